@@ -1,0 +1,62 @@
+//! What a node keeps between queries.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::ObjectId;
+
+/// Names a value in memory: an object, or something derived from objects, and a place in it.
+pub type CacheKey = (ObjectId, u64);
+
+/// A memory tier of decoded values over a disk tier of stored bytes. Either may forget anything at
+/// any time, and no method waits for the network.
+pub trait Cache: Send + Sync {
+    /// The value kept in memory under `key`.
+    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>>;
+
+    /// Keeps a `value` that takes `bytes` of memory.
+    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, bytes: usize);
+
+    /// A range of an object, if the disk holds all of it. The caller verifies it.
+    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes>;
+
+    /// Keeps `bytes` on disk as the part of `object` that starts at `offset`.
+    fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes);
+
+    /// Drops what the disk holds of `range`, which failed its checksum.
+    fn forget_stored(&self, object: ObjectId, range: Range<u64>);
+}
+
+/// The cache that keeps nothing.
+pub struct NoCache;
+
+impl Cache for NoCache {
+    fn value(&self, _: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
+        None
+    }
+
+    fn keep_value(&self, _: CacheKey, _: Arc<dyn Any + Send + Sync>, _: usize) {}
+
+    fn stored(&self, _: ObjectId, _: Range<u64>) -> Option<Bytes> {
+        None
+    }
+
+    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
+
+    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
+}
+
+/// A value that the memory tier can hold.
+pub trait Weight: Any + Send + Sync {
+    /// The memory that it keeps alive, in bytes.
+    fn weight(&self) -> usize;
+}
+
+impl<T: Copy + Any + Send + Sync> Weight for Vec<T> {
+    fn weight(&self) -> usize {
+        self.capacity() * size_of::<T>()
+    }
+}

@@ -1,0 +1,39 @@
+//! Checksummed ranges of immutable objects, read in waves.
+//!
+//! Every index file is an *object*: a run of [`Block`]s, then a header that locates them. Code that
+//! searches objects does no I/O. It asks [`Reads`] for blocks, and when one is not at hand it returns
+//! [`Error::Pending`]. The caller then fetches everything that was missed, as one wave of parallel
+//! reads, and runs the search again. A warm search is thus one synchronous pass, and the dependent
+//! reads of a cold one can be counted.
+
+mod cache;
+mod object;
+mod reads;
+
+pub use cache::{Cache, CacheKey, NoCache, Weight};
+pub use object::{Block, FORMAT_VERSION, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};
+pub use reads::{Reads, all, run_in_memory};
+
+/// Why a computation over blocks has no result.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A block is not at hand. Fetch [`Reads::take_wave`] and run the computation again.
+    #[error("a block has not been fetched yet")]
+    Pending,
+    /// Stored bytes fail their checksum or do not parse.
+    #[error("corrupt index data: {0}")]
+    Corrupt(String),
+    /// The object was written by a later release.
+    #[error("index format {0} is newer than this release, which reads format {FORMAT_VERSION}")]
+    Format(u32),
+}
+
+impl Error {
+    /// An [`Error::Corrupt`] that says what was wrong.
+    pub fn corrupt(cause: impl std::fmt::Display) -> Self {
+        Self::Corrupt(cause.to_string())
+    }
+}
+
+/// The result of a computation over blocks.
+pub type Result<T> = std::result::Result<T, Error>;

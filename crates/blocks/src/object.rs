@@ -1,0 +1,177 @@
+//! The layout of an object: blocks that each end in a checksum, the last of them a header.
+
+use std::fmt;
+use std::hash::Hash;
+use std::ops::Range;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Error, Result};
+
+/// The format of every object that this release writes.
+pub const FORMAT_VERSION: u32 = 1;
+
+const CHECKSUM_BYTES: usize = 4;
+
+/// The name of an immutable object. It is never reused, so nothing cached under it goes stale.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(pub [u8; 16]);
+
+impl ObjectId {
+    /// A name that no other object has.
+    pub fn random() -> Self {
+        Self(uuid::Uuid::new_v4().into_bytes())
+    }
+
+    /// The name of something computed from immutable `inputs`. For caches only: it may differ
+    /// between releases and platforms.
+    pub fn derived(inputs: impl Hash) -> Self {
+        let mut hasher = Xxh3::new();
+        inputs.hash(&mut hasher);
+        Self(hasher.digest128().to_le_bytes())
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for ObjectId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(hex: &str) -> std::result::Result<Self, Self::Err> {
+        u128::from_str_radix(hex, 16).map(|id| Self(id.to_be_bytes()))
+    }
+}
+
+/// A range of an object that can be read and verified alone.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Block {
+    /// Where it starts in the object.
+    pub offset: u64,
+    /// Its stored length, checksum included.
+    pub len: u32,
+}
+
+impl Block {
+    /// The bytes that a block takes beyond its payload.
+    pub const OVERHEAD: u32 = CHECKSUM_BYTES as u32;
+
+    /// Its stored bytes within the object.
+    pub fn range(self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.len.into())
+    }
+
+    /// Checks this block's `stored` bytes and returns the payload.
+    pub fn verify(self, object: ObjectId, mut stored: Bytes) -> Result<Bytes> {
+        match stored.split_last_chunk::<CHECKSUM_BYTES>() {
+            Some((payload, sum)) if *sum == checksum(object, self.offset, payload) => {
+                stored.truncate(payload.len());
+                Ok(stored)
+            }
+            _ => Err(Error::Corrupt(format!("bad checksum at byte {} of {object}", self.offset))),
+        }
+    }
+}
+
+/// Covers the block's place as well as its bytes, so that a right block in a wrong place fails.
+fn checksum(object: ObjectId, offset: u64, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let place = (u128::from_le_bytes(object.0) as u64 ^ offset).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    let mut hasher = crc32fast::Hasher::new_with_initial((place >> 32) as u32);
+    hasher.update(payload);
+    hasher.finalize().to_le_bytes()
+}
+
+/// All that is needed to open an object with one read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ObjectRef {
+    /// Its name.
+    pub id: ObjectId,
+    /// Its last block, which locates the others.
+    pub header: Block,
+}
+
+impl ObjectRef {
+    /// The object's length in bytes.
+    pub fn size(self) -> u64 {
+        self.header.range().end
+    }
+
+    /// Verifies and parses the `stored` bytes of the header block.
+    pub fn parse_header<T: DeserializeOwned>(self, stored: Bytes) -> Result<T> {
+        parse_header_payload(&self.header.verify(self.id, stored)?)
+    }
+}
+
+pub(crate) fn parse_header_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
+    match postcard::take_from_bytes::<u32>(payload).map_err(Error::corrupt)? {
+        (FORMAT_VERSION, header) => from_bytes(header),
+        (version, _) => Err(Error::Format(version)),
+    }
+}
+
+/// The one encoding of structured values in objects.
+pub fn to_bytes<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("stored types have lengths known in advance")
+}
+
+/// The inverse of [`to_bytes`].
+pub fn from_bytes<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(Error::corrupt)
+}
+
+/// Lays out a new object in memory.
+pub struct ObjectWriter {
+    id: ObjectId,
+    bytes: Vec<u8>,
+}
+
+impl Default for ObjectWriter {
+    fn default() -> Self {
+        Self::named(ObjectId::random())
+    }
+}
+
+impl ObjectWriter {
+    /// A writer for an object whose name is already chosen.
+    pub fn named(id: ObjectId) -> Self {
+        Self { id, bytes: Vec::new() }
+    }
+
+    /// The object's name.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// Where the next block will start.
+    pub fn position(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// Appends `payload` as one block.
+    pub fn block(&mut self, payload: &[u8]) -> Block {
+        let offset = self.position();
+        let len = u32::try_from(payload.len() + CHECKSUM_BYTES).expect("a block is under 4 GiB");
+        self.bytes.extend_from_slice(payload);
+        self.bytes.extend_from_slice(&checksum(self.id, offset, payload));
+        Block { offset, len }
+    }
+
+    /// Ends the object with its format version and `header`.
+    pub fn finish<T: Serialize>(mut self, header: &T) -> (ObjectRef, Bytes) {
+        let header = self.block(&to_bytes(&(FORMAT_VERSION, header)));
+        (ObjectRef { id: self.id, header }, self.bytes.into())
+    }
+}

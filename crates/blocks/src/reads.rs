@@ -1,0 +1,188 @@
+//! One query's view of the blocks: those at hand, and those to fetch in its next wave.
+
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
+
+use crate::object::parse_header_payload;
+use crate::{Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectRef, Result, Weight};
+
+/// Ranges this close are read as one: the bytes between them cost less than a request.
+const JOINED_GAP_BYTES: u64 = 128 << 10;
+/// Joining stops at this length, whose transfer takes about 10 ms.
+const JOINED_MAX_BYTES: u64 = 1 << 20;
+
+/// Hands out the blocks that need no network, and remembers the others for the next wave.
+///
+/// What a wave fetched stays at hand for as long as this value lives, whatever the cache does, so
+/// every wave makes progress.
+pub struct Reads {
+    cache: Arc<dyn Cache>,
+    fetched: RwLock<BTreeMap<CacheKey, Bytes>>,
+    wanted: Mutex<Vec<(ObjectId, Block)>>,
+}
+
+impl Reads {
+    /// Starts with only what `cache` holds.
+    pub fn new(cache: Arc<dyn Cache>) -> Self {
+        Self { cache, fetched: RwLock::default(), wanted: Mutex::default() }
+    }
+
+    /// Starts with whole `objects` at hand, and no cache.
+    pub fn of_objects(objects: impl IntoIterator<Item = (ObjectId, Bytes)>) -> Self {
+        let reads = Self::new(Arc::new(NoCache));
+        for (object, bytes) in objects {
+            reads.supply(object, 0, bytes);
+        }
+        reads
+    }
+
+    /// A block's verified payload, from a wave or the disk. It is not kept in memory, and has no
+    /// particular alignment.
+    pub fn bytes(&self, object: ObjectId, block: Block) -> Result<Bytes> {
+        if let Some(stored) = self.fetched(object, block.range()) {
+            return block.verify(object, stored);
+        }
+        if let Some(stored) = self.cache.stored(object, block.range()) {
+            match block.verify(object, stored) {
+                Ok(payload) => return Ok(payload),
+                Err(_) => self.cache.forget_stored(object, block.range()),
+            }
+        }
+        self.wanted.lock().push((object, block));
+        Err(Error::Pending)
+    }
+
+    /// A block as `decode` makes it, kept in memory for later queries.
+    pub fn decoded<T: Weight>(
+        &self,
+        object: ObjectId,
+        block: Block,
+        decode: impl FnOnce(&[u8]) -> Result<T>,
+    ) -> Result<Arc<T>> {
+        self.kept((object, block.offset), || decode(&self.bytes(object, block)?))
+    }
+
+    /// The result of `compute`, kept in memory for later queries. `inputs` must name all that the
+    /// result depends on.
+    pub fn memo<T: Weight>(
+        &self,
+        inputs: impl Hash,
+        compute: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        self.kept((ObjectId::derived((TypeId::of::<T>(), inputs)), 0), compute)
+    }
+
+    /// An object's header.
+    pub fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
+        parse_header_payload(&self.bytes(object.id, object.header)?)
+    }
+
+    /// Adds a block to the next wave, should there be one, because a later step may need it. A hint
+    /// may span several adjacent blocks.
+    pub fn hint(&self, object: ObjectId, block: Block) {
+        self.wanted.lock().push((object, block));
+    }
+
+    /// The ranges to fetch after a computation returned [`Error::Pending`]: what was missed or
+    /// hinted and is not at hand, with near ranges joined.
+    pub fn take_wave(&self) -> Vec<(ObjectId, Range<u64>)> {
+        let mut wanted = std::mem::take(&mut *self.wanted.lock());
+        wanted.sort_unstable_by_key(|(object, block)| (*object, block.offset, !block.len));
+        let mut wave: Vec<(ObjectId, Range<u64>)> = Vec::new();
+        for (object, block) in wanted {
+            let range = block.range();
+            match wave.last_mut() {
+                Some((last, joined)) if *last == object && range.end <= joined.end => {}
+                _ if self.fetched(object, range.clone()).is_some() => {}
+                Some((last, joined))
+                    if *last == object
+                        && range.start <= joined.end.saturating_add(JOINED_GAP_BYTES)
+                        && range.end - joined.start <= JOINED_MAX_BYTES =>
+                {
+                    joined.end = range.end;
+                }
+                _ => wave.push((object, range)),
+            }
+        }
+        wave
+    }
+
+    /// Hands over the `bytes` that were fetched from `offset` of `object`.
+    pub fn supply(&self, object: ObjectId, offset: u64, bytes: Bytes) {
+        let end = offset + bytes.len() as u64;
+        if self.fetched(object, offset..end).is_some() {
+            return;
+        }
+        // With no range inside another, only the nearest start can cover a wanted range.
+        let mut fetched = self.fetched.write();
+        let covered = |(_, start): &CacheKey, old: &mut Bytes| start + old.len() as u64 <= end;
+        fetched.extract_if((object, offset)..(object, end), covered).for_each(drop);
+        fetched.insert((object, offset), bytes);
+    }
+
+    fn fetched(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        let fetched = self.fetched.read();
+        let (&(_, start), bytes) =
+            fetched.range((object, 0)..=(object, range.start)).next_back()?;
+        let within = (range.start - start) as usize..(range.end - start) as usize;
+        (within.end <= bytes.len()).then(|| bytes.slice(within))
+    }
+
+    fn kept<T: Weight>(&self, key: CacheKey, make: impl FnOnce() -> Result<T>) -> Result<Arc<T>> {
+        if let Some(value) = self.cache.value(key).and_then(|value| value.downcast().ok()) {
+            return Ok(value);
+        }
+        let value = Arc::new(make()?);
+        self.cache.keep_value(key, value.clone(), size_of::<T>() + value.weight());
+        Ok(value)
+    }
+}
+
+/// Collects `steps` like `collect` does, but runs them all even when one is pending, so that all
+/// their misses share a wave.
+pub fn all<T>(steps: impl IntoIterator<Item = Result<T>>) -> Result<Vec<T>> {
+    let mut values = Vec::new();
+    let mut pending = false;
+    for step in steps {
+        match step {
+            Ok(value) => values.push(value),
+            Err(Error::Pending) => pending = true,
+            Err(error) => return Err(error),
+        }
+    }
+    if pending { Err(Error::Pending) } else { Ok(values) }
+}
+
+/// Runs `compute` with nothing cached, against a store that holds `objects`. Returns its result and
+/// the number of dependent waves that it took.
+pub fn run_in_memory<T>(
+    objects: &[(ObjectId, Bytes)],
+    mut compute: impl FnMut(&Reads) -> Result<T>,
+) -> Result<(T, usize)> {
+    let reads = Reads::new(Arc::new(NoCache));
+    let mut waves = 0;
+    loop {
+        match compute(&reads) {
+            Err(Error::Pending) => waves += 1,
+            done => return done.map(|value| (value, waves)),
+        }
+        for (object, range) in reads.take_wave() {
+            let (_, bytes) = objects
+                .iter()
+                .find(|(id, bytes)| *id == object && range.end <= bytes.len() as u64)
+                .ok_or_else(|| Error::Corrupt(format!("{object} has no bytes {range:?}")))?;
+            reads.supply(
+                object,
+                range.start,
+                bytes.slice(range.start as usize..range.end as usize),
+            );
+        }
+    }
+}

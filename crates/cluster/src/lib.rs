@@ -1,0 +1,1 @@
+//! Membership, calls between nodes and caches.

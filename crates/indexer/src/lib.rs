@@ -1,0 +1,1 @@
+//! Follows commits and builds index versions.

@@ -1,0 +1,1 @@
+//! Iceberg catalogs, storage, snapshots and deletes.

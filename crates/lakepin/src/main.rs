@@ -1,0 +1,3 @@
+//! Search over Apache Iceberg tables: vectors, text and filters in one query.
+
+fn main() {}

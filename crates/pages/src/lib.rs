@@ -1,0 +1,1 @@
+//! Scans Parquet data files, maps their pages and fetches single rows.

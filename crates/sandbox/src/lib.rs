@@ -1,0 +1,1 @@
+//! A slow object store, generated tables and load.

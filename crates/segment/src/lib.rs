@@ -1,0 +1,1 @@
+//! Builds and searches one segment, without I/O.

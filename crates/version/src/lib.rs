@@ -1,0 +1,1 @@
+//! Index versions: their roots, publication, pins and clean-up.
