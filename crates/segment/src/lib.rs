@@ -1,1 +1,34 @@
 //! Builds and searches one segment, without I/O.
+//!
+//! A segment is an immutable object with vector, text and filter parts over one dense numbering of
+//! its rows. It knows nothing of deletes, or of where its rows lie now: a mask and a row map say that.
+
+/// A segment's numbering of its rows, beside the order in which they arrived.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Numbering {
+    /// Each row's number, in order of arrival.
+    pub number_of: Vec<u32>,
+    /// Each row's place in the order of arrival, by number.
+    pub arrival_of: Vec<u32>,
+}
+
+impl Numbering {
+    /// Numbers the rows in the order of `arrival_of`, a permutation.
+    pub fn new(arrival_of: Vec<u32>) -> Self {
+        let mut number_of = vec![0; arrival_of.len()];
+        for (number, &arrival) in (0..).zip(&arrival_of) {
+            number_of[arrival as usize] = number;
+        }
+        Self { number_of, arrival_of }
+    }
+
+    /// Numbers `rows` rows as they arrived.
+    pub fn by_arrival(rows: u32) -> Self {
+        Self::new((0..rows).collect())
+    }
+}
+
+/// Why a column's values cannot be indexed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BuildError(pub String);
