@@ -1,0 +1,202 @@
+//! The answer to a search, as JSON or as Arrow.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::{Field, Schema};
+use arrow::error::ArrowError;
+use arrow::ipc::writer::StreamWriter;
+use chrono::{DateTime, SecondsFormat};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::{ErrorCode, QueryError, SnapshotId, json};
+
+/// An answer before it is encoded.
+#[derive(Debug)]
+pub struct Answer {
+    /// All but the rows' fields.
+    pub body: AnswerBody,
+    /// The selected columns, a row for each hit.
+    pub rows: RecordBatch,
+}
+
+/// An answer as JSON.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct AnswerBody {
+    /// The snapshot that everything in this answer reflects. Null for a table that has none.
+    pub snapshot: Option<SnapshotName>,
+    /// Best first.
+    pub hits: Vec<Hit>,
+    /// What `allow_partial` left out.
+    pub skipped: Vec<Skipped>,
+    /// The number of matching rows, if asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<u64>,
+    /// For each column asked for, its values among the matching rows, most frequent first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+    /// Present whenever more hits remain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_cursor: Option<String>,
+    /// The plan and its costs, if asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<Explain>,
+}
+
+/// A committed snapshot, and the schema that it is read with.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotName {
+    /// Its id.
+    pub id: SnapshotId,
+    /// Its sequence number.
+    pub sequence_number: i64,
+    /// The schema that names and types the columns.
+    pub schema_id: i32,
+    /// ISO 8601, in UTC.
+    pub committed_at: String,
+}
+
+impl SnapshotName {
+    pub(crate) fn new(id: i64, sequence_number: i64, schema_id: i32, committed_at_ms: i64) -> Self {
+        let committed_at = DateTime::from_timestamp_millis(committed_at_ms).unwrap_or_default();
+        let committed_at = committed_at.to_rfc3339_opts(SecondsFormat::Millis, true);
+        Self { id: SnapshotId(id), sequence_number, schema_id, committed_at }
+    }
+}
+
+/// One row of the answer.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Hit {
+    /// The exact distance, BM25 or fused score. Null where the query has no such ranking.
+    pub score: Option<f64>,
+    /// The selected columns.
+    #[schema(value_type = Object)]
+    pub row: Box<RawValue>,
+    /// The data file that holds the row.
+    #[schema(value_type = String)]
+    pub file: Arc<str>,
+    /// The row's place in that file, from 0.
+    pub position: u64,
+    /// Under fusion, the row's distance, if the vector ranking reached it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector_score: Option<f64>,
+    /// Under fusion, the row's BM25, if the text ranking reached it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_score: Option<f64>,
+}
+
+/// A segment or a data file that a partial answer left out.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Skipped {
+    /// The segment's name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub segment: Option<String>,
+    /// The data file's location.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
+    /// Why it could not be read.
+    pub reason: String,
+}
+
+/// A value and the matching rows that hold it.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Facet {
+    /// The value, written as in a row.
+    pub value: serde_json::Value,
+    /// The number of rows.
+    pub count: u64,
+}
+
+/// How a query ran.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Explain {
+    /// The plan, in words.
+    pub plan: String,
+    /// The segments of the index version.
+    pub segments: usize,
+    /// The nodes that worked on it.
+    pub nodes: usize,
+    /// Rounds of store reads that each waited for the one before.
+    pub waves: u32,
+    /// Requests to the object store.
+    pub store_requests: u64,
+    /// Bytes from the object store.
+    pub store_bytes: u64,
+    /// Time from arrival to answer.
+    pub elapsed_ms: f64,
+    /// The same, step by step.
+    pub stages: Vec<Stage>,
+}
+
+/// One step of a query: a round of calls to the nodes.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Stage {
+    /// `example`, `statistics`, `rank` or `rows`.
+    pub name: String,
+    /// When it began, from the query's arrival.
+    pub start_ms: f64,
+    /// How long it took.
+    pub elapsed_ms: f64,
+    /// The nodes that answered.
+    pub nodes: usize,
+    /// The most waves that any of them needed.
+    pub waves: u32,
+    /// Requests to the object store.
+    pub store_requests: u64,
+    /// Bytes from the object store.
+    pub store_bytes: u64,
+    /// Time that the nodes spent searching, summed.
+    pub search_ms: f64,
+}
+
+impl Answer {
+    /// The answer as an [`AnswerBody`].
+    pub fn to_json(mut self) -> Result<Vec<u8>, QueryError> {
+        for (hit, row) in self.body.hits.iter_mut().zip(json::rows(&self.rows).map_err(unwritable)?)
+        {
+            hit.row = row;
+        }
+        serde_json::to_vec(&self.body).map_err(unwritable)
+    }
+
+    /// The hits as an Arrow stream: the selected columns, then `_score`, `_file` and `_position`.
+    /// The schema's metadata holds each other field of the answer, as JSON.
+    pub fn to_arrow(mut self) -> Result<Vec<u8>, QueryError> {
+        let hits = std::mem::take(&mut self.body.hits);
+        let about: [(&str, ArrayRef); 3] = [
+            ("_score", Arc::new(Float64Array::from_iter(hits.iter().map(|hit| hit.score)))),
+            ("_file", Arc::new(StringArray::from_iter_values(hits.iter().map(|hit| &hit.file)))),
+            (
+                "_position",
+                Arc::new(Int64Array::from_iter_values(hits.iter().map(|hit| hit.position as i64))),
+            ),
+        ];
+        let (schema, mut columns, _) = self.rows.into_parts();
+        let mut fields = schema.fields().to_vec();
+        for (name, column) in about {
+            fields.push(Field::new(name, column.data_type().clone(), true).into());
+            columns.push(column);
+        }
+        let body = serde_json::to_value(&self.body).map_err(unwritable)?;
+        let others = body.as_object().into_iter().flatten().filter(|(name, _)| *name != "hits");
+        let metadata = others.map(|(name, value)| (name.clone(), value.to_string())).collect();
+        let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
+        RecordBatch::try_new(schema, columns)
+            .and_then(|batch| arrow_stream(&batch))
+            .map_err(unwritable)
+    }
+}
+
+/// One batch in Arrow's streaming format.
+pub(crate) fn arrow_stream(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+    writer.write(batch)?;
+    writer.into_inner()
+}
+
+fn unwritable(cause: impl std::fmt::Display) -> QueryError {
+    ErrorCode::BadRequest.because(format!("cannot write the selected columns: {cause}"))
+}

@@ -1,0 +1,73 @@
+//! Why a query has no answer.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What the client should do about an error.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::IntoStaticStr,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ErrorCode {
+    /// The request is wrong.
+    BadRequest,
+    /// The bearer token is missing or wrong.
+    Unauthorized,
+    /// No such indexed table, snapshot or tag.
+    NotFound,
+    /// The request or its answer is past a limit.
+    TooLarge,
+    /// A rollback abandoned the snapshot.
+    SnapshotAbandoned,
+    /// The lake no longer keeps the snapshot.
+    SnapshotExpired,
+    /// The node has more work than it can finish. Retry.
+    Overloaded,
+    /// No index version is new enough. Retry.
+    IndexBehind,
+    /// The node cannot show that its snapshot is fresh. Retry.
+    CatalogUnavailable,
+    /// A needed file cannot be read. Retry.
+    StoreUnavailable,
+    /// The query ran out of time. Retry.
+    DeadlineExceeded,
+}
+
+impl ErrorCode {
+    /// An error of this kind.
+    pub fn because(self, cause: impl Display) -> QueryError {
+        QueryError { code: self, message: cause.to_string() }
+    }
+}
+
+/// A failed query.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct QueryError {
+    /// The kind of failure.
+    pub code: ErrorCode,
+    /// Its cause.
+    pub message: String,
+}
+
+impl QueryError {
+    /// The HTTP status that goes with it.
+    pub fn status(&self) -> u16 {
+        match self.code {
+            ErrorCode::BadRequest => 400,
+            ErrorCode::Unauthorized => 401,
+            ErrorCode::NotFound => 404,
+            ErrorCode::SnapshotAbandoned => 409,
+            ErrorCode::SnapshotExpired => 410,
+            ErrorCode::TooLarge => 413,
+            ErrorCode::Overloaded => 429,
+            ErrorCode::IndexBehind
+            | ErrorCode::CatalogUnavailable
+            | ErrorCode::StoreUnavailable => 503,
+            ErrorCode::DeadlineExceeded => 504,
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Rows as JSON. Arrow's encoders write most types; these write the ones where lakepin differs.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+/// Each row of `batch` as an object.
+pub fn rows(batch: &RecordBatch) -> Result<Vec<Box<RawValue>>, ArrowError> {
+    let options =
+        EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Values));
+    let mut columns = Vec::new();
+    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        columns.push((field.name(), make_encoder(field, column, &options)?));
+    }
+    let object = |row| {
+        let mut out = Vec::with_capacity(256);
+        enclose(b"{}", &mut columns, &mut out, |(name, column), out| {
+            write_json(name, out);
+            out.push(b':');
+            write_nullable(column, row, out);
+        });
+        serde_json::from_slice(&out).map_err(|error| ArrowError::JsonError(error.to_string()))
+    };
+    (0..batch.num_rows()).map(object).collect()
+}
+
+#[derive(Debug)]
+struct Values;
+
+impl EncoderFactory for Values {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        array: &'a dyn Array,
+        options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let encoder: Box<dyn Encoder> = match array.data_type() {
+            DataType::Float32 => {
+                let floats = array.as_primitive::<Float32Type>();
+                by(|row, out| write_float(floats.value(row), out))
+            }
+            DataType::Float64 => {
+                let floats = array.as_primitive::<Float64Type>();
+                by(|row, out| write_float(floats.value(row), out))
+            }
+            DataType::Binary => {
+                by(|row, out| write_base64(array.as_binary::<i32>().value(row), out))
+            }
+            DataType::LargeBinary => {
+                by(|row, out| write_base64(array.as_binary::<i64>().value(row), out))
+            }
+            DataType::FixedSizeBinary(_) => {
+                by(|row, out| write_base64(array.as_fixed_size_binary().value(row), out))
+            }
+            DataType::Decimal128(..) => {
+                let decimals = ArrayFormatter::try_new(array, &FormatOptions::default())?;
+                by(move |row, out| write_json(&decimals.value(row).to_string(), out))
+            }
+            DataType::Map(..) => map_encoder(array, options)?,
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
+    }
+}
+
+/// A map is an object. A key that is not a string is named by its own JSON text.
+fn map_encoder<'a>(
+    array: &'a dyn Array,
+    options: &'a EncoderOptions,
+) -> Result<Box<dyn Encoder + 'a>, ArrowError> {
+    let map = array.as_map();
+    let fields = map.entries().fields();
+    let mut keys = make_encoder(&fields[0], map.keys(), options)?;
+    let mut values = make_encoder(&fields[1], map.values(), options)?;
+    Ok(by(move |row, out| {
+        let entries = map.value_offsets()[row] as usize..map.value_offsets()[row + 1] as usize;
+        enclose(b"{}", entries, out, |entry, out| {
+            let start = out.len();
+            keys.encode(entry, out);
+            if out[start] != b'"' {
+                write_json(&String::from_utf8_lossy(&out.split_off(start)), out);
+            }
+            out.push(b':');
+            write_nullable(&mut values, entry, out);
+        });
+    }))
+}
+
+fn by<'a>(write: impl FnMut(usize, &mut Vec<u8>) + 'a) -> Box<dyn Encoder + 'a> {
+    struct By<F>(F);
+    impl<F: FnMut(usize, &mut Vec<u8>)> Encoder for By<F> {
+        fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+            self.0(row, out);
+        }
+    }
+    Box::new(By(write))
+}
+
+fn enclose<T>(
+    [open, close]: &[u8; 2],
+    items: impl IntoIterator<Item = T>,
+    out: &mut Vec<u8>,
+    mut write: impl FnMut(T, &mut Vec<u8>),
+) {
+    out.push(*open);
+    for (index, item) in items.into_iter().enumerate() {
+        if index > 0 {
+            out.push(b',');
+        }
+        write(item, out);
+    }
+    out.push(*close);
+}
+
+fn write_nullable(column: &mut NullableEncoder<'_>, row: usize, out: &mut Vec<u8>) {
+    if column.is_null(row) { out.extend_from_slice(b"null") } else { column.encode(row, out) }
+}
+
+/// JSON has no numbers for NaN and the infinities, and null would mean a missing value.
+fn write_float<F: Serialize + Into<f64> + Copy>(value: F, out: &mut Vec<u8>) {
+    match value.into() {
+        f64::INFINITY => write_json("Infinity", out),
+        f64::NEG_INFINITY => write_json("-Infinity", out),
+        wide if wide.is_nan() => write_json("NaN", out),
+        _ => write_json(&value, out),
+    }
+}
+
+fn write_base64(bytes: &[u8], out: &mut Vec<u8>) {
+    write_json(&BASE64_STANDARD.encode(bytes), out);
+}
+
+fn write_json(value: &(impl Serialize + ?Sized), out: &mut impl Write) {
+    serde_json::to_writer(out, value).expect("strings and finite numbers always encode");
+}

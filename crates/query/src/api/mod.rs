@@ -1,0 +1,12 @@
+//! What clients send and receive.
+
+mod answer;
+mod error;
+mod json;
+mod request;
+mod status;
+
+pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
+pub use error::{ErrorCode, QueryError};
+pub use request::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch};
+pub use status::{ColumnStatus, IndexStatus, TableStatus, TextColumnStatus, VectorColumnStatus};

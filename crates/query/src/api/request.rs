@@ -1,0 +1,131 @@
+//! The body of a search.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use utoipa::ToSchema;
+
+/// One query. Any of `vector`, `text` and `filter` may be absent.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchRequest {
+    /// Ranks by distance to a vector. Text and filter then only restrict.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<VectorSearch>,
+    /// Words that a row must hold. Without a vector, BM25 ranks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<TextSearch>,
+    /// A SQL `WHERE` expression over filter columns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<String>,
+    /// The columns of each hit. Default: all but vectors and binary columns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub select: Option<Vec<String>>,
+    /// The most hits to return. Default 10, at most 10,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u64>,
+    /// Which snapshot answers. Default: the newest indexed one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<SnapshotChoice>,
+    /// How long the query may take. Default 5,000, at most 60,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
+    /// Lists what cannot be read in `skipped`, instead of failing.
+    #[serde(default)]
+    pub allow_partial: bool,
+    /// A filter column: only the best hit of each of its values is returned.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub distinct_by: Option<String>,
+    /// Adds the exact number of matching rows.
+    #[serde(default)]
+    pub count: bool,
+    /// Filter columns whose values are counted over the matching rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<Vec<String>>,
+    /// A filter column and a direction, such as `captured_at DESC`, for a query without a vector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order_by: Option<String>,
+    /// How to combine the vector and text rankings.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rank: Option<Rank>,
+    /// The `next_cursor` of the previous page of this same request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    /// Searches vectors exhaustively.
+    #[serde(default)]
+    pub exact: bool,
+    /// Adds the plan and its costs.
+    #[serde(default)]
+    pub explain: bool,
+}
+
+/// The vector to rank by: either `values` or `like`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VectorSearch {
+    /// May be omitted where the index has one vector column.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column: Option<String>,
+    /// The vector itself.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub values: Option<Vec<f32>>,
+    /// A filter that picks the one row whose vector is used. That row is left out of the hits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub like: Option<String>,
+}
+
+/// The words to look for.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TextSearch {
+    /// May be omitted where the index has one text column.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column: Option<String>,
+    /// Words, `"phrases"`, `-exclusions` and `OR`.
+    pub query: String,
+}
+
+/// A way to combine rankings.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Rank {
+    /// Reciprocal rank fusion of the vector ranking and the BM25 ranking, each under the filter.
+    Fusion,
+}
+
+/// Which snapshot answers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotChoice {
+    /// This snapshot or a descendant.
+    AtLeast(SnapshotId),
+    /// This snapshot, with its own schema.
+    Exact(SnapshotId),
+    /// The snapshot that this tag names, with its own schema.
+    Ref(String),
+}
+
+/// A snapshot's id. It travels as a string, since JavaScript rounds 64-bit numbers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ToSchema)]
+#[schema(value_type = String, example = "5781947118336215154")]
+pub struct SnapshotId(pub i64);
+
+impl fmt::Display for SnapshotId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Serialize for SnapshotId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for SnapshotId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let id = String::deserialize(deserializer)?;
+        let not_an_id = |_| de::Error::custom(format!("{id:?} is not a snapshot id"));
+        id.trim().parse().map(Self).map_err(not_an_id)
+    }
+}

@@ -1,0 +1,73 @@
+//! What a node reports about a table.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::SnapshotName;
+
+/// An indexed table, as this node serves it.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct TableStatus {
+    /// `namespace.table`.
+    pub name: String,
+    /// The served version's columns. Empty until a version is served.
+    pub schema: Vec<ColumnStatus>,
+    /// What the served version indexes.
+    pub index: IndexStatus,
+    /// The served snapshot.
+    pub snapshot: Option<SnapshotName>,
+    /// The table's newest snapshots, newest first.
+    pub snapshots: Vec<SnapshotName>,
+    /// How long ago the served snapshot was last known to be the head. Zero while it still is.
+    pub lag_ms: Option<u64>,
+    /// The served snapshot's live rows.
+    pub rows: u64,
+    /// The served version's segments.
+    pub segments: usize,
+    /// The size of all of the served version's index files.
+    pub index_bytes: u64,
+    /// The query nodes that this node knows.
+    pub nodes: usize,
+    /// Why the table is not being indexed or served, if so.
+    pub error: Option<String>,
+}
+
+/// A column of the table.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ColumnStatus {
+    /// Its name.
+    pub name: String,
+    /// Its Iceberg type.
+    pub r#type: String,
+}
+
+/// The indexed columns.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct IndexStatus {
+    /// Vector columns.
+    pub vector: Vec<VectorColumnStatus>,
+    /// Text columns.
+    pub text: Vec<TextColumnStatus>,
+    /// Filter columns.
+    pub filter: Vec<String>,
+}
+
+/// An indexed vector column.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct VectorColumnStatus {
+    /// Its name.
+    pub column: String,
+    /// `cosine`, `l2` or `dot`.
+    pub metric: String,
+    /// Unknown until the table holds a vector.
+    pub dimensions: Option<usize>,
+}
+
+/// An indexed text column.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct TextColumnStatus {
+    /// Its name.
+    pub column: String,
+    /// Whether English words are stemmed.
+    pub stem: bool,
+}
