@@ -8,7 +8,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Error, Result};
 
@@ -113,6 +113,20 @@ impl ObjectRef {
     pub fn parse_header<T: DeserializeOwned>(self, stored: Bytes) -> Result<T> {
         parse_header_payload(&self.header.verify(self.id, stored)?)
     }
+
+    /// Verifies every byte of the `stored` object, without knowing where its blocks lie.
+    pub fn verify_whole(self, stored: &Bytes) -> Result<()> {
+        if stored.len() as u64 != self.size() {
+            let (found, expected) = (stored.len(), self.size());
+            return Err(Error::Corrupt(format!("{} has {found} bytes, not {expected}", self.id)));
+        }
+        let body = self.header.offset as usize;
+        let header = self.header.verify(self.id, stored.slice(body..))?;
+        if !header.ends_with(&xxh3_64(&stored[..body]).to_le_bytes()) {
+            return Err(Error::Corrupt(format!("bad checksum over the blocks of {}", self.id)));
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn parse_header_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
@@ -169,9 +183,10 @@ impl ObjectWriter {
         Block { offset, len }
     }
 
-    /// Ends the object with its format version and `header`.
+    /// Ends the object with its format version, `header`, and a checksum over all earlier blocks.
     pub fn finish<T: Serialize>(mut self, header: &T) -> (ObjectRef, Bytes) {
-        let header = self.block(&to_bytes(&(FORMAT_VERSION, header)));
+        let body_checksum = xxh3_64(&self.bytes).to_le_bytes();
+        let header = self.block(&to_bytes(&(FORMAT_VERSION, header, body_checksum)));
         (ObjectRef { id: self.id, header }, self.bytes.into())
     }
 }

@@ -1,1 +1,1 @@
-//! Follows commits and builds index versions.
+//! Follows the commits of indexed tables and publishes their index versions.
