@@ -3,6 +3,11 @@
 //! A segment is an immutable object with vector, text and filter parts over one dense numbering of
 //! its rows. It knows nothing of deletes, or of where its rows lie now: a mask and a row map say that.
 
+mod rows;
+mod varint;
+
+pub use rows::{RowBits, RowSet};
+
 /// A segment's numbering of its rows, beside the order in which they arrived.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Numbering {

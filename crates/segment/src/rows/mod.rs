@@ -1,0 +1,521 @@
+//! Sets of a segment's row numbers.
+//!
+//! A set is a bitmap in 64-row words. Where few words hold a row, only those are kept, each with
+//! its place. Similar rows have near numbers, so a rare word or label fills few words, and an
+//! intersection costs one step for each word of its rarer side.
+
+mod build;
+mod encoding;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::{Either, EitherOrBoth, Itertools};
+use lakepin_blocks::Weight;
+use multiversion::multiversion;
+
+pub use build::RowBits;
+use build::SortedWords;
+pub use encoding::{encode_sorted, for_each_encoded};
+
+const WORD_ROWS: u32 = u64::BITS;
+/// A set keeps its empty words too once one word in this many holds a row.
+const DENSE_FROM_ONE_IN: usize = 4;
+
+/// An immutable set of row numbers, cheap to clone.
+#[derive(Clone, Default)]
+pub struct RowSet(Arc<Words>);
+
+#[derive(Default)]
+struct Words {
+    /// The ascending place of each of `words`, none of them zero. Absent if no word is left out.
+    places: Option<Vec<u32>>,
+    /// The last is not zero.
+    words: Vec<u64>,
+    len: u32,
+}
+
+impl RowSet {
+    /// The set without rows.
+    pub fn empty() -> Self {
+        Self::default()
+    }
+
+    /// Every row of a segment of `rows` rows.
+    pub fn all(rows: u32) -> Self {
+        let mut words = vec![u64::MAX; rows.div_ceil(WORD_ROWS) as usize];
+        if let Some(last) = words.last_mut() {
+            *last >>= rows.wrapping_neg() % WORD_ROWS;
+        }
+        Self(Arc::new(Words { places: None, words, len: rows }))
+    }
+
+    /// The set of `rows`, which never descend. To gather rows in any order, use [`RowBits`].
+    pub fn from_sorted(rows: impl IntoIterator<Item = u32>) -> Self {
+        let mut words = SortedWords::default();
+        rows.into_iter().for_each(|row| words.add(row / WORD_ROWS, 1 << (row % WORD_ROWS)));
+        words.finish()
+    }
+
+    /// The set in which bit `row % 64` of `words[row / 64]` tells whether it holds `row`.
+    pub fn from_words(mut words: Vec<u64>) -> Self {
+        words.truncate(words.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1));
+        let (len, occupied) = count_bits_and_words(&words);
+        if occupied * DENSE_FROM_ONE_IN >= words.len() {
+            words.shrink_to_fit();
+            return Self(Arc::new(Words { places: None, words, len }));
+        }
+        Self::of_occupied(occupied, (0..).zip(words))
+    }
+
+    /// Keeps the ascending `words` that are not zero, of which there are `at_most`.
+    fn of_occupied(at_most: usize, words: impl Iterator<Item = (u32, u64)>) -> Self {
+        let (mut places, mut kept, mut count) = (vec![0; at_most + 1], vec![0; at_most + 1], 0);
+        // Writing every word and stepping past only the occupied ones needs no branch.
+        for (place, word) in words {
+            (places[count], kept[count]) = (place, word);
+            count += usize::from(word != 0);
+        }
+        places.truncate(count);
+        kept.truncate(count);
+        Self::of_places(places, kept)
+    }
+
+    fn of_places(mut places: Vec<u32>, mut words: Vec<u64>) -> Self {
+        let (len, _) = count_bits_and_words(&words);
+        let span = places.last().map_or(0, |&last| last as usize + 1);
+        if words.len() * DENSE_FROM_ONE_IN >= span {
+            let mut dense = vec![0; span];
+            places.iter().zip(words).for_each(|(&place, word)| dense[place as usize] = word);
+            return Self(Arc::new(Words { places: None, words: dense, len }));
+        }
+        places.shrink_to_fit();
+        words.shrink_to_fit();
+        Self(Arc::new(Words { places: Some(places), words, len }))
+    }
+
+    /// How many rows it holds.
+    pub fn len(&self) -> u32 {
+        self.0.len
+    }
+
+    /// Whether it holds no row.
+    pub fn is_empty(&self) -> bool {
+        self.0.len == 0
+    }
+
+    /// One more than its highest row, or zero.
+    pub fn end(&self) -> u32 {
+        let Some(last) = self.0.words.last() else { return 0 };
+        (self.span() as u32 - 1) * WORD_ROWS + (WORD_ROWS - last.leading_zeros())
+    }
+
+    /// Whether it holds `row`.
+    #[inline]
+    pub fn contains(&self, row: u32) -> bool {
+        let index = match &self.0.places {
+            None => Some((row / WORD_ROWS) as usize),
+            Some(places) => places.binary_search(&(row / WORD_ROWS)).ok(),
+        };
+        let word = index.and_then(|index| self.0.words.get(index));
+        word.is_some_and(|word| word >> (row % WORD_ROWS) & 1 == 1)
+    }
+
+    /// Its rows, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
+        self.words().flat_map(rows_of_word)
+    }
+
+    /// Its rows within `range`, ascending.
+    pub fn iter_range(&self, range: Range<u32>) -> impl Iterator<Item = u32> + '_ {
+        self.words_within(range).flat_map(rows_of_word)
+    }
+
+    /// How many of its rows lie within `range`.
+    pub fn count_range(&self, range: Range<u32>) -> u32 {
+        self.words_within(range).map(|(_, word)| word.count_ones()).sum()
+    }
+
+    /// For each two neighbours among the ascending `bounds`, how many rows lie from the first to
+    /// before the second.
+    pub fn counts_between(&self, bounds: &[u32]) -> Vec<u32> {
+        match &self.0.places {
+            None if self.len() == self.end() => {
+                let rank = |bound: u32| bound.min(self.len());
+                bounds.windows(2).map(|pair| rank(pair[1]) - rank(pair[0])).collect()
+            }
+            None => dense_counts_between(&self.0.words, bounds),
+            Some(places) => sparse_counts_between(places, &self.0.words, bounds),
+        }
+    }
+
+    /// Sets bit `i % 64` of `out[i / 64]` if it holds row `range.start + i`, and clears all other
+    /// bits. `out` has at least one bit for each row of `range`.
+    pub fn bits(&self, range: Range<u32>, out: &mut [u64]) {
+        out.fill(0);
+        let (first, shift) = (range.start / WORD_ROWS, range.start % WORD_ROWS);
+        for (place, word) in self.words_within(range) {
+            let index = (place - first) as usize;
+            if let Some(target) = out.get_mut(index) {
+                *target |= word >> shift;
+            }
+            if shift > 0 && index > 0 {
+                out[index - 1] |= word << (WORD_ROWS - shift);
+            }
+        }
+    }
+
+    /// The rows that are in both.
+    pub fn and(&self, other: &Self) -> Self {
+        let (few, many) = self.by_cost(other);
+        if few.is_empty() || many.holds_all_below(few.end()) {
+            return few.clone();
+        }
+        if few.holds_all_below(many.end()) {
+            return many.clone();
+        }
+        match (few.dense(), many.dense()) {
+            (Some(few), Some(many)) => {
+                Self::from_words(few.iter().zip(many).map(|(a, b)| a & b).collect())
+            }
+            _ => few.combined(many, |a, b| a & b),
+        }
+    }
+
+    /// The rows that are in this set and not in `other`.
+    pub fn and_not(&self, other: &Self) -> Self {
+        if self.is_empty() || other.is_empty() {
+            return self.clone();
+        }
+        match self.dense() {
+            Some(words) => {
+                let mut words = words.to_vec();
+                other.apply_to(&mut words, |word, removed| word & !removed);
+                Self::from_words(words)
+            }
+            None => self.combined(other, |word, removed| word & !removed),
+        }
+    }
+
+    /// The rows that are in either.
+    pub fn or(&self, other: &Self) -> Self {
+        let (few, many) = self.by_cost(other);
+        if few.is_empty() {
+            return many.clone();
+        }
+        if few.dense().is_some() || many.dense().is_some() {
+            let mut words = vec![0; few.span().max(many.span())];
+            many.apply_to(&mut words, |_, added| added);
+            few.apply_to(&mut words, |word, added| word | added);
+            return Self::from_words(words);
+        }
+        let merged = few.words().merge_join_by(many.words(), |a, b| a.0.cmp(&b.0));
+        let joined = |pair: EitherOrBoth<(u32, u64)>| pair.reduce(|a, b| (a.0, a.1 | b.1));
+        Self::of_occupied(few.0.words.len() + many.0.words.len(), merged.map(joined))
+    }
+
+    /// The rows that are in any of `sets`.
+    pub fn union(sets: &[Self]) -> Self {
+        if let [] | [_] | [_, _] = sets {
+            return sets.iter().fold(Self::empty(), |union, set| union.or(set));
+        }
+        let mut words = vec![0; sets.iter().map(Self::span).max().unwrap_or(0)];
+        sets.iter().for_each(|set| set.apply_to(&mut words, |word, added| word | added));
+        Self::from_words(words)
+    }
+
+    /// How many rows are in both.
+    pub fn and_len(&self, other: &Self) -> u32 {
+        let (few, many) = self.by_cost(other);
+        if let (Some(few), Some(many)) = (few.dense(), many.dense()) {
+            return count_common_bits(few, many);
+        }
+        let mut word_at = many.reader();
+        few.words().map(|(place, word)| (word & word_at(place)).count_ones()).sum()
+    }
+
+    /// The words as in [`RowSet::from_words`], for a segment of `rows` rows.
+    pub fn to_words(&self, rows: u32) -> Vec<u64> {
+        let mut words = vec![0; rows.div_ceil(WORD_ROWS) as usize];
+        self.apply_to(&mut words, |_, word| word);
+        words
+    }
+
+    fn dense(&self) -> Option<&[u64]> {
+        self.0.places.is_none().then_some(&self.0.words)
+    }
+
+    /// The number of words up to its last, empty ones included.
+    fn span(&self) -> usize {
+        let last_place = self.0.places.as_ref().and_then(|places| places.last());
+        last_place.map_or(self.0.words.len(), |&last| last as usize + 1)
+    }
+
+    fn holds_all_below(&self, end: u32) -> bool {
+        self.len() >= end && self.len() == self.end()
+    }
+
+    /// Both sets, the one with fewer stored words first.
+    fn by_cost<'a>(&'a self, other: &'a Self) -> (&'a Self, &'a Self) {
+        if self.0.words.len() <= other.0.words.len() { (self, other) } else { (other, self) }
+    }
+
+    /// Each stored word, with its place.
+    fn words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
+        self.stored_words(0..self.0.words.len())
+    }
+
+    fn stored_words(&self, indexes: Range<usize>) -> impl Iterator<Item = (u32, u64)> + '_ {
+        let words = self.0.words[indexes.clone()].iter().copied();
+        match &self.0.places {
+            None => Either::Left((indexes.start as u32..).zip(words)),
+            Some(places) => Either::Right(places[indexes].iter().copied().zip(words)),
+        }
+    }
+
+    /// The stored words that overlap `range`, without their rows outside it.
+    fn words_within(&self, range: Range<u32>) -> impl Iterator<Item = (u32, u64)> + '_ {
+        let index_of = |place: u32| match &self.0.places {
+            None => self.0.words.len().min(place as usize),
+            Some(places) => places.partition_point(|&stored| stored < place),
+        };
+        let start = index_of(range.start / WORD_ROWS);
+        let end = if range.is_empty() { start } else { index_of(range.end.div_ceil(WORD_ROWS)) };
+        self.stored_words(start..end).map(move |(place, word)| {
+            (place, word & bits_below(place, range.end) & !bits_below(place, range.start))
+        })
+    }
+
+    /// A function from ascending places to their words.
+    fn reader(&self) -> impl FnMut(u32) -> u64 + '_ {
+        let (words, mut index) = (&self.0.words[..], 0);
+        let places = self.0.places.as_deref();
+        move |place| {
+            let Some(places) = places else {
+                return words.get(place as usize).copied().unwrap_or(0);
+            };
+            index = skip_below(places, index, place);
+            let found = places.get(index) == Some(&place);
+            words.get(index).map_or(0, |word| word * u64::from(found))
+        }
+    }
+
+    /// Each of its words `with` the word of `other` in the same place.
+    fn combined(&self, other: &Self, with: impl Fn(u64, u64) -> u64) -> Self {
+        let mut word_at = other.reader();
+        let words = self.words().map(|(place, word)| (place, with(word, word_at(place))));
+        Self::of_occupied(self.0.words.len(), words)
+    }
+
+    /// Replaces each of the dense `targets` that it has a word for by `with(target, word)`.
+    fn apply_to(&self, targets: &mut [u64], with: impl Fn(u64, u64) -> u64) {
+        let words = &self.0.words;
+        let Some(places) = &self.0.places else {
+            return targets.iter_mut().zip(words).for_each(|(to, &word)| *to = with(*to, word));
+        };
+        for (&place, &word) in places.iter().zip(words) {
+            let Some(target) = targets.get_mut(place as usize) else { break };
+            *target = with(*target, word);
+        }
+    }
+}
+
+/// The bits of the word at `place` that stand for rows below `bound`.
+#[inline]
+fn bits_below(place: u32, bound: u32) -> u64 {
+    !u64::MAX.unbounded_shl(bound.saturating_sub(place * WORD_ROWS))
+}
+
+fn rows_of_word((place, mut word): (u32, u64)) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros())?;
+        word &= word - 1;
+        Some(place * WORD_ROWS + bit)
+    })
+}
+
+/// The first index from `index` on at which the ascending `values` reach `bound`.
+#[inline]
+fn skip_below(values: &[u32], mut index: usize, bound: u32) -> usize {
+    // Counting within a window has no branch that depends on the data.
+    const WINDOW: usize = 16;
+    while let Some(window) = values[index..].first_chunk::<WINDOW>() {
+        let below: u32 = window.iter().map(|&value| u32::from(value < bound)).sum();
+        index += below as usize;
+        if (below as usize) < WINDOW {
+            return index;
+        }
+    }
+    index + values[index..].partition_point(|&value| value < bound)
+}
+
+/// The set bits, and the words that have any.
+#[multiversion(targets("x86_64+avx512f+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+fn count_bits_and_words(words: &[u64]) -> (u32, usize) {
+    let (mut bits, mut occupied) = (0, 0);
+    for &word in words {
+        bits += u64::from(word.count_ones());
+        occupied += usize::from(word != 0);
+    }
+    (bits as u32, occupied)
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+fn count_common_bits(left: &[u64], right: &[u64]) -> u32 {
+    let mut bits = 0;
+    for (left, right) in left.iter().zip(right) {
+        bits += u64::from((left & right).count_ones());
+    }
+    bits as u32
+}
+
+#[multiversion(targets("x86_64+avx2+popcnt+bmi2"))]
+fn dense_counts_between(words: &[u64], bounds: &[u32]) -> Vec<u32> {
+    let (mut rows_before, mut total) = (vec![0; words.len()], 0);
+    for (before, word) in rows_before.iter_mut().zip(words) {
+        *before = total;
+        total += word.count_ones();
+    }
+    let mut ranks = vec![total; bounds.len()];
+    for (rank, &bound) in ranks.iter_mut().zip(bounds) {
+        let place = (bound / WORD_ROWS) as usize;
+        if let (Some(word), Some(before)) = (words.get(place), rows_before.get(place)) {
+            *rank = before + (word & !(u64::MAX << (bound % WORD_ROWS))).count_ones();
+        }
+    }
+    ranks.windows(2).map(|pair| pair[1] - pair[0]).collect()
+}
+
+#[multiversion(targets("x86_64+avx2+popcnt+bmi2"))]
+fn sparse_counts_between(places: &[u32], words: &[u64], bounds: &[u32]) -> Vec<u32> {
+    // Slot `i` counts the rows below `bounds[i]` and not below the bound before it.
+    let (mut slots, mut slot) = (vec![0; bounds.len() + 1], 0);
+    for (&place, mut word) in places.iter().zip(words.iter().copied()) {
+        while word != 0 {
+            slot = skip_below(bounds, slot, place * WORD_ROWS + word.trailing_zeros() + 1);
+            let taken = bounds.get(slot).map_or(word, |&bound| word & bits_below(place, bound));
+            slots[slot] += taken.count_ones();
+            word ^= taken;
+        }
+    }
+    slots.pop();
+    slots.drain(..bounds.len().min(1));
+    slots
+}
+
+impl PartialEq for RowSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.len() == other.len() && self.and_len(other) == self.len()
+    }
+}
+
+impl Eq for RowSet {}
+
+impl fmt::Debug for RowSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+impl FromIterator<u32> for RowSet {
+    /// Gathers rows in any order.
+    fn from_iter<I: IntoIterator<Item = u32>>(rows: I) -> Self {
+        Self::from_sorted(rows.into_iter().sorted_unstable())
+    }
+}
+
+impl Weight for RowSet {
+    fn weight(&self) -> usize {
+        size_of::<Words>() + self.0.words.weight() + self.0.places.as_ref().map_or(0, Vec::weight)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Runs of rows, from scattered to solid.
+    fn random_rows(rng: &mut fastrand::Rng) -> BTreeSet<u32> {
+        let end = rng.choice([0, 1, 64, 130, 5_000, 40_000]).unwrap();
+        let gap = rng.choice([1, 2, 30, 600, 5_000]).unwrap();
+        let run = rng.choice([1, 3, 200]).unwrap();
+        let (mut rows, mut next) = (BTreeSet::new(), rng.u32(0..gap));
+        while next < end {
+            let run_end = end.min(next + rng.u32(1..=run));
+            rows.extend(next..run_end);
+            next = run_end + rng.u32(0..gap);
+        }
+        rows
+    }
+
+    #[track_caller]
+    fn assert_same<'a>(set: &RowSet, expected: impl IntoIterator<Item = &'a u32>) {
+        let expected = expected.into_iter().copied().collect_vec();
+        assert_eq!(set.iter().collect_vec(), expected);
+        assert_eq!(set.len() as usize, expected.len());
+        assert_eq!(set.end(), expected.last().map_or(0, |last| last + 1));
+    }
+
+    #[test]
+    fn algebra_equals_a_tree_set() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..1_000 {
+            let models = [(); 3].map(|()| random_rows(&mut rng));
+            let sets = models.each_ref().map(|rows| RowSet::from_sorted(rows.iter().copied()));
+            let ([a, b, c], [left, right, _]) = (&models, &sets);
+            assert_same(&left.and(right), a.intersection(b));
+            assert_same(&left.or(right), a.union(b));
+            assert_same(&left.and_not(right), a.difference(b));
+            assert_same(&RowSet::union(&sets), (a | b).union(c));
+            assert_eq!(left.and_len(right) as usize, a.intersection(b).count());
+            assert_eq!(left == right, a == b);
+            let rows = rng.u32(0..6_000);
+            assert_same(&RowSet::all(rows).and(left), a.range(..rows));
+            assert_same(&RowSet::from_words(left.to_words(40_000)), a);
+        }
+    }
+
+    #[test]
+    fn ranges_equal_a_tree_set() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        for _ in 0..500 {
+            let model = random_rows(&mut rng);
+            let set: RowSet = model.iter().rev().copied().collect();
+            let bounds = (0..rng.usize(0..200)).map(|_| rng.u32(0..7_000)).sorted().collect_vec();
+            let counts = set.counts_between(&bounds);
+            assert_eq!(counts.len(), bounds.len().saturating_sub(1));
+            for ((&start, &end), count) in bounds.iter().tuple_windows().zip(counts) {
+                let expected = model.range(start..end).copied().collect_vec();
+                assert_eq!(count as usize, expected.len());
+                assert_eq!(set.count_range(start..end), count);
+                assert_eq!(set.iter_range(start..end).collect_vec(), expected);
+                assert_eq!(set.contains(start), model.contains(&start));
+                let mut words = vec![7; (end - start).div_ceil(64) as usize];
+                set.bits(start..end, &mut words);
+                let found = RowSet::from_words(words).iter().map(|i| start + i).collect_vec();
+                assert_eq!(found, expected);
+            }
+        }
+    }
+
+    #[test]
+    fn encoding_round_trips_and_survives_damage() {
+        let mut rng = fastrand::Rng::with_seed(3);
+        for _ in 0..1_000 {
+            let model = random_rows(&mut rng);
+            let mut bytes = RowSet::from_sorted(model.iter().copied()).encode();
+            assert_same(&RowSet::decode(&bytes, 40_000).unwrap(), &model);
+            let mut bits = RowBits::new(40_000);
+            bits.insert_encoded(&bytes).unwrap();
+            assert_same(&bits.finish(), &model);
+            let Some(&last) = model.last() else { continue };
+            assert!(RowSet::decode(&bytes, last).is_err());
+            let place = rng.usize(..bytes.len());
+            bytes[place] = rng.u8(..);
+            assert!(RowSet::decode(&bytes, 40_000).map_or(true, |set| set.end() <= 40_000));
+        }
+    }
+}
