@@ -1,0 +1,148 @@
+//! What each S3 operation does.
+
+use std::fs::{self, File};
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+
+use super::call::{Call, Operation, decode};
+use super::error::{Result, S3Error, element, xml};
+use super::objects::{Condition, Objects};
+use super::{Store, listing};
+
+const MAX_XML_BYTES: usize = 16 << 20;
+
+impl Store {
+    pub(super) async fn serve(self: Arc<Self>, call: Call, body: Body) -> Result<Response> {
+        let served = match call.label.operation {
+            Operation::Get | Operation::Head => return self.get(call),
+            Operation::Put | Operation::UploadPart => {
+                let staged = self.receive(&call, body).await?;
+                tokio::task::spawn_blocking(move || put(&self.objects, &call, staged))
+            }
+            _ => {
+                let body = axum::body::to_bytes(body, MAX_XML_BYTES).await;
+                let body = body.map_err(|_| S3Error::new(400, "IncompleteBody"))?;
+                tokio::task::spawn_blocking(move || serve_blocking(&self.objects, &call, &body))
+            }
+        };
+        served.await.map_err(io::Error::from)?
+    }
+}
+
+fn serve_blocking(objects: &Objects, call: &Call, body: &[u8]) -> Result<Response> {
+    let (bucket, no_content) = (&call.bucket, |()| StatusCode::NO_CONTENT.into_response());
+    match call.label.operation {
+        Operation::List => listing::list(objects, call),
+        Operation::Copy => copy(objects, call),
+        Operation::Delete => objects.delete(bucket, &call.key).map(no_content),
+        Operation::DeleteMany => delete_many(objects, bucket, parse(body)?),
+        Operation::CreateUpload => {
+            objects.target(bucket, &call.key)?;
+            let id = element("UploadId", objects.create_upload()?);
+            Ok(xml("InitiateMultipartUploadResult", &(bucket_and_key(call) + &id)))
+        }
+        Operation::CompleteUpload => complete_upload(objects, call, parse(body)?),
+        Operation::AbortUpload => {
+            let folder = objects.upload_folder(call.parameter("uploadId"))?;
+            Ok(fs::remove_dir_all(folder).map(no_content)?)
+        }
+        Operation::CreateBucket => objects.create_bucket(bucket).map(IntoResponse::into_response),
+        Operation::DeleteBucket => objects.delete_bucket(bucket).map(no_content),
+        Operation::HeadBucket | Operation::BucketLocation => {
+            objects.existing_bucket(bucket).map(|_| xml("LocationConstraint", ""))
+        }
+        Operation::ListBuckets => {
+            let entry = |name| format!("<Bucket>{}</Bucket>", element("Name", name));
+            let entries: String = objects.buckets()?.into_iter().map(entry).collect();
+            Ok(xml("ListAllMyBucketsResult", &format!("<Buckets>{entries}</Buckets>")))
+        }
+        _ => Err(S3Error::new(501, "NotImplemented")),
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    quick_xml::de::from_reader(body).map_err(|e| S3Error::new(400, "MalformedXML").because(e))
+}
+
+fn bucket_and_key(call: &Call) -> String {
+    element("Bucket", &call.bucket) + &element("Key", &call.key)
+}
+
+fn publish(objects: &Objects, call: &Call, staged: NamedTempFile) -> Result<String> {
+    objects.publish(staged, &objects.target(&call.bucket, &call.key)?, &call.condition())
+}
+
+fn put(objects: &Objects, call: &Call, staged: NamedTempFile) -> Result<Response> {
+    let etag = if call.label.operation == Operation::UploadPart {
+        let number = call.parameter("partNumber").parse::<u16>();
+        let number = number.map_err(|error| S3Error::new(400, "InvalidArgument").because(error))?;
+        let part = objects.upload_folder(call.parameter("uploadId"))?.join(number.to_string());
+        objects.publish(staged, &part, &Condition::default())?
+    } else {
+        publish(objects, call, staged)?
+    };
+    Ok([("etag", etag)].into_response())
+}
+
+fn copy(objects: &Objects, call: &Call) -> Result<Response> {
+    let source = decode(call.header("x-amz-copy-source").unwrap_or_default());
+    let (bucket, key) = source.trim_start_matches('/').split_once('/').unwrap_or_default();
+    let ((mut file, _), mut staged) = (objects.read(bucket, key)?, objects.stage()?);
+    io::copy(&mut file, staged.as_file_mut())?;
+    Ok(xml("CopyObjectResult", &element("ETag", publish(objects, call, staged)?)))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Deletion {
+    object: Vec<DeletedObject>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct DeletedObject {
+    key: String,
+}
+
+fn delete_many(objects: &Objects, bucket: &str, deletion: Deletion) -> Result<Response> {
+    let mut deleted = String::new();
+    for DeletedObject { key } in deletion.object {
+        objects.delete(bucket, &key)?;
+        deleted += &format!("<Deleted>{}</Deleted>", element("Key", key));
+    }
+    Ok(xml("DeleteResult", &deleted))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Completion {
+    part: Vec<Part>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Part {
+    part_number: u16,
+}
+
+fn complete_upload(objects: &Objects, call: &Call, completion: Completion) -> Result<Response> {
+    if !completion.part.is_sorted_by(|a, b| a.part_number < b.part_number) {
+        return Err(S3Error::new(400, "InvalidPartOrder"));
+    }
+    let folder = objects.upload_folder(call.parameter("uploadId"))?;
+    let mut staged = objects.stage()?;
+    for Part { part_number } in completion.part {
+        let part = File::open(folder.join(part_number.to_string()));
+        io::copy(&mut part.map_err(|_| S3Error::new(400, "InvalidPart"))?, staged.as_file_mut())?;
+    }
+    let etag = element("ETag", publish(objects, call, staged)?);
+    fs::remove_dir_all(folder)?;
+    Ok(xml("CompleteMultipartUploadResult", &(bucket_and_key(call) + &etag)))
+}
