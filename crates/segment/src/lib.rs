@@ -5,6 +5,7 @@
 
 mod rows;
 mod varint;
+pub mod vector;
 
 pub use rows::{RowBits, RowSet};
 

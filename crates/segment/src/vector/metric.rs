@@ -1,0 +1,140 @@
+//! The distances that vectors are ranked by, and how vectors are read from Arrow.
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use multiversion::multiversion;
+use serde::{Deserialize, Serialize};
+
+/// How two vectors are compared. Under each, a smaller score is better.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Metric {
+    /// One minus the cosine of their angle.
+    Cosine,
+    /// The squared Euclidean distance.
+    L2,
+    /// The negative inner product.
+    Dot,
+}
+
+impl Metric {
+    /// The exact score of two rankable vectors of one length. It is the same on every processor.
+    pub fn distance(self, a: &[f32], b: &[f32]) -> f64 {
+        match self {
+            Self::Cosine => (1.0 - dot(a, b) / (dot(a, a) * dot(b, b)).sqrt()).clamp(0.0, 2.0),
+            Self::L2 => squared_distance(a, b),
+            Self::Dot => 0.0 - dot(a, b),
+        }
+    }
+
+    /// Whether `vector` has a score: it is not empty, it is finite, and under cosine it is not zero.
+    pub fn can_rank(self, vector: &[f32]) -> bool {
+        self.accepts_norm(norm(vector)) && !vector.is_empty()
+    }
+
+    pub(super) fn accepts_norm(self, norm: f64) -> bool {
+        norm.is_finite() && (norm > 0.0 || self != Self::Cosine)
+    }
+}
+
+impl std::fmt::Display for Metric {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Cosine => "cosine",
+            Self::L2 => "l2",
+            Self::Dot => "dot",
+        })
+    }
+}
+
+impl std::str::FromStr for Metric {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        [Self::Cosine, Self::L2, Self::Dot]
+            .into_iter()
+            .find(|metric| name.eq_ignore_ascii_case(&metric.to_string()))
+            .ok_or_else(|| format!("unknown metric {name:?}: use cosine, l2 or dot"))
+    }
+}
+
+/// The vector in `row` of a list of floats or doubles, in single precision. It is `None` where the
+/// list is null or holds a null, and for an array of any other type.
+pub fn values(array: &dyn Array, row: usize) -> Option<Vec<f32>> {
+    let mut converted = Vec::new();
+    Lists::of(array)?.get(row, &mut converted).map(<[f32]>::to_vec)
+}
+
+/// An Arrow array of lists of floats or doubles.
+pub(super) struct Lists<'a> {
+    lists: &'a dyn Array,
+    elements: &'a dyn Array,
+}
+
+impl<'a> Lists<'a> {
+    pub fn of(lists: &'a dyn Array) -> Option<Self> {
+        let elements = match lists.data_type() {
+            DataType::List(_) => lists.as_list::<i32>().values(),
+            DataType::LargeList(_) => lists.as_list::<i64>().values(),
+            DataType::FixedSizeList(..) => lists.as_fixed_size_list().values(),
+            _ => return None,
+        };
+        matches!(elements.data_type(), DataType::Float32 | DataType::Float64)
+            .then_some(Self { lists, elements })
+    }
+
+    /// The vector in `row`, unless it is null or holds a null. Doubles pass through `converted`.
+    pub fn get<'b>(&'b self, row: usize, converted: &'b mut Vec<f32>) -> Option<&'b [f32]> {
+        if self.lists.is_null(row) {
+            return None;
+        }
+        let (start, len) = if let Some(lists) = self.lists.as_list_opt::<i32>() {
+            (lists.offsets()[row] as usize, lists.value_length(row) as usize)
+        } else if let Some(lists) = self.lists.as_list_opt::<i64>() {
+            (lists.offsets()[row] as usize, lists.value_length(row) as usize)
+        } else {
+            let lists = self.lists.as_fixed_size_list();
+            (lists.value_offset(row) as usize, lists.value_length() as usize)
+        };
+        let nulls = self.elements.nulls().filter(|nulls| nulls.null_count() > 0);
+        if nulls.is_some_and(|nulls| nulls.slice(start, len).null_count() > 0) {
+            return None;
+        }
+        if let Some(floats) = self.elements.as_primitive_opt::<Float32Type>() {
+            return Some(&floats.values()[start..start + len]);
+        }
+        let doubles = &self.elements.as_primitive::<Float64Type>().values()[start..start + len];
+        converted.clear();
+        converted.extend(doubles.iter().map(|&value| value as f32));
+        Some(converted)
+    }
+}
+
+/// The length of `vector`. No finite vector overflows or underflows it.
+pub(super) fn norm(vector: &[f32]) -> f64 {
+    dot(vector, vector).sqrt()
+}
+
+#[multiversion(targets = "simd")]
+pub(super) fn dot(a: &[f32], b: &[f32]) -> f64 {
+    sum_of(a, b, |a, b| a * b)
+}
+
+#[multiversion(targets = "simd")]
+fn squared_distance(a: &[f32], b: &[f32]) -> f64 {
+    sum_of(a, b, |a, b| (a - b) * (a - b))
+}
+
+#[inline(always)]
+fn sum_of(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f64 {
+    const LANES: usize = 16;
+    let ((a_chunks, a_rest), (b_chunks, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());
+    let mut sums = [0.0; LANES];
+    for (a, b) in a_chunks.iter().zip(b_chunks) {
+        for lane in 0..LANES {
+            sums[lane] += term(a[lane].into(), b[lane].into());
+        }
+    }
+    let rest = a_rest.iter().zip(b_rest).map(|(&a, &b)| term(a.into(), b.into()));
+    sums.into_iter().chain(rest).sum()
+}

@@ -1,0 +1,52 @@
+//! Cutting rows whose scores are known only within bounds.
+
+use foldhash::HashMap;
+
+/// Keeps the `items` that may still be among the best `limit`, in their order. `bounds` gives an
+/// item's least and greatest score, and its group if only the best of each group counts.
+pub fn shortlist<T>(
+    items: &mut Vec<T>,
+    limit: usize,
+    bounds: impl Fn(&T) -> (f64, f64, Option<u64>),
+) {
+    let cuts = Cuts::of(items.iter().map(&bounds).map(|(_, upper, group)| (upper, group)), limit);
+    items.retain(|item| {
+        let (lower, _, group) = bounds(item);
+        lower <= cuts.for_group(group)
+    });
+}
+
+/// The scores that a row must reach to be among the best.
+pub(super) struct Cuts {
+    /// The last of the best scores, or infinity while there are too few.
+    pub overall: f64,
+    by_group: HashMap<u64, f64>,
+}
+
+impl Cuts {
+    pub fn of(scores: impl Iterator<Item = (f64, Option<u64>)>, limit: usize) -> Self {
+        let mut by_group = HashMap::default();
+        let mut contenders = Vec::new();
+        for (score, group) in scores {
+            match group {
+                Some(group) => {
+                    let best = by_group.entry(group).or_insert(score);
+                    *best = score.min(*best);
+                }
+                None => contenders.push(score),
+            }
+        }
+        contenders.extend(by_group.values());
+        let overall = match limit {
+            0 => f64::NEG_INFINITY,
+            _ if limit > contenders.len() => f64::INFINITY,
+            _ => *contenders.select_nth_unstable_by(limit - 1, f64::total_cmp).1,
+        };
+        Self { overall, by_group }
+    }
+
+    pub fn for_group(&self, group: Option<u64>) -> f64 {
+        let best = group.and_then(|group| self.by_group.get(&group));
+        best.map_or(self.overall, |best| best.min(self.overall))
+    }
+}
