@@ -1,0 +1,45 @@
+//! Which columns an index covers, and how.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::text::Analyzer;
+use crate::vector::Metric;
+
+/// The indexed columns, by Iceberg field id. One column may be in several lists.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Columns {
+    /// Columns that are searched by distance. The first decides the numbering of a segment's rows.
+    pub vectors: Vec<VectorColumn>,
+    /// Columns that are searched by words.
+    pub texts: Vec<TextColumn>,
+    /// Columns that filters may name.
+    pub filters: Vec<i32>,
+}
+
+/// A column that is searched by distance.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VectorColumn {
+    /// Its Iceberg field id.
+    pub field: i32,
+    /// How its distances are measured.
+    pub metric: Metric,
+}
+
+/// A column that is searched by words.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TextColumn {
+    /// Its Iceberg field id.
+    pub field: i32,
+    /// How its values, and queries on it, become terms.
+    pub analyzer: Analyzer,
+}
+
+impl Columns {
+    /// Each indexed field once: vectors, then texts, then filters.
+    pub fn fields(&self) -> Vec<i32> {
+        let vectors = self.vectors.iter().map(|column| column.field);
+        let texts = self.texts.iter().map(|column| column.field);
+        vectors.chain(texts).chain(self.filters.iter().copied()).unique().collect()
+    }
+}

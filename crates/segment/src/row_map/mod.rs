@@ -1,0 +1,300 @@
+//! Where a segment's rows lie in the table's data files.
+//!
+//! The files are sorted and laid end to end, so that an address becomes one integer, its *ordinal*,
+//! and ordinals sort as addresses do. A block covers 1,024 row numbers. It holds the rows at which a
+//! run of consecutive ordinals starts, and one bit-packed value for each run.
+
+mod runs;
+
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use itertools::{Either, Itertools};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_SEGMENT_ROWS, RowSet};
+use runs::{BLOCK_ROWS, Runs};
+
+/// A row's place in the table. Addresses sort by file, then position.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address {
+    /// The data file, as the manifest spells it.
+    pub file: Arc<str>,
+    /// The row's position in that file.
+    pub position: u64,
+}
+
+/// Maps a segment's row numbers to addresses.
+#[derive(Debug)]
+pub struct RowMap {
+    id: ObjectId,
+    header: Header,
+    /// Indexes of the blocks, by their lowest ordinal.
+    by_lowest: Vec<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Header {
+    rows: u32,
+    files: Vec<Arc<str>>,
+    /// The ordinal at which each file starts, then the one at which the last ends.
+    file_starts: Vec<u64>,
+    blocks: Vec<BlockEntry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct BlockEntry {
+    block: Block,
+    /// From its lowest ordinal to just past its highest.
+    ordinals: Range<u64>,
+}
+
+impl RowMap {
+    /// Lays out a row map as a new object. `addresses` gives each row number an index into `files`
+    /// and a position; only a dead row may have none.
+    pub fn write(files: &[Arc<str>], addresses: &[Option<(u32, u64)>]) -> (ObjectRef, Bytes) {
+        let mut lengths = vec![0; files.len()];
+        for &(file, position) in addresses.iter().flatten() {
+            lengths[file as usize] = u64::max(lengths[file as usize], position + 1);
+        }
+        let used = files.iter().zip(lengths).filter(|&(_, length)| length > 0);
+        let (mut sorted, mut file_starts) = (Vec::new(), vec![0]);
+        for (file, length) in used.into_grouping_map().max().into_iter().sorted() {
+            file_starts.push(file_starts[sorted.len()] + length);
+            sorted.push(file.clone());
+        }
+        let start_of = |file| file_starts[sorted.partition_point(|other| other < file)];
+        let starts = files.iter().map(start_of).collect_vec();
+        let ordinal = |&(file, position): &(u32, u64)| starts[file as usize] + position;
+
+        let mut out = ObjectWriter::default();
+        let write_block = |addresses: &[Option<(u32, u64)>]| {
+            let ordinals = addresses.iter().map(|at| at.as_ref().map(ordinal)).collect_vec();
+            let span = ordinals.iter().flatten().minmax().into_option();
+            let block = out.block(&Runs::encode(&ordinals));
+            BlockEntry { block, ordinals: span.map_or(0..0, |(low, high)| *low..high + 1) }
+        };
+        let blocks = addresses.chunks(BLOCK_ROWS as usize).map(write_block).collect();
+        out.finish(&Header { rows: addresses.len() as u32, files: sorted, file_starts, blocks })
+    }
+
+    /// Reads a row map's header, in one wave.
+    pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
+        let header: Header = reads.header(object)?;
+        let consistent = header.rows <= MAX_SEGMENT_ROWS
+            && header.blocks.len() == header.rows.div_ceil(BLOCK_ROWS) as usize
+            && header.file_starts.len() == header.files.len() + 1
+            && header.file_starts[0] == 0
+            && header.file_starts.is_sorted()
+            && header.files.is_sorted();
+        if !consistent {
+            return Err(Error::Corrupt(format!("the row map {} contradicts itself", object.id)));
+        }
+        let lowest = |&index: &u32| header.blocks[index as usize].ordinals.start;
+        let by_lowest = (0..header.blocks.len() as u32).sorted_by_key(lowest).collect();
+        Ok(Self { id: object.id, header, by_lowest })
+    }
+
+    /// The object's name.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// How many row numbers it covers, dead ones included.
+    pub fn rows(&self) -> u32 {
+        self.header.rows
+    }
+
+    /// The files that hold at least one of its rows, sorted.
+    pub fn files(&self) -> &[Arc<str>] {
+        &self.header.files
+    }
+
+    /// Puts the addresses of `rows` into the next wave, should there be one.
+    pub fn hint(&self, reads: &Reads, rows: Range<u32>) {
+        let indexes = rows.start / BLOCK_ROWS..rows.end.min(self.rows()).div_ceil(BLOCK_ROWS);
+        indexes.for_each(|index| reads.hint(self.id, self.header.blocks[index as usize].block));
+    }
+
+    /// The address of each of the live `rows`, which may come in any order. Takes one wave.
+    pub fn addresses(&self, reads: &Reads, rows: &[u32]) -> Result<Vec<Address>> {
+        let mut addresses = vec![None; rows.len()];
+        let by_row = rows.iter().copied().zip(0..).sorted_unstable().collect_vec();
+        let by_block = by_row.chunk_by(|a, b| a.0 / BLOCK_ROWS == b.0 / BLOCK_ROWS);
+        all(by_block.map(|rows: &[(u32, usize)]| {
+            let runs = self.runs(reads, rows[0].0 / BLOCK_ROWS)?;
+            let mut cursor = runs.cursor();
+            for &(row, place) in rows {
+                let ordinal = cursor.ordinal(row).filter(|_| row < self.rows());
+                addresses[place] = Some(self.address(ordinal.ok_or_else(|| self.lacks(row))?)?);
+            }
+            Ok(())
+        }))?;
+        Ok(addresses.into_iter().flatten().collect())
+    }
+
+    /// The `count` rows of `among` with the lowest addresses beyond `after`, in address order.
+    /// Takes one wave, and reads only the blocks that could hold one of them.
+    pub fn first(
+        &self,
+        reads: &Reads,
+        among: &RowSet,
+        after: Option<&Address>,
+        count: usize,
+    ) -> Result<Vec<(u32, Address)>> {
+        if among.end() > self.rows() {
+            return Err(self.lacks(among.end() - 1));
+        }
+        let from = after.map_or(0, |after| self.ordinal_beyond(after));
+        let mut lowest = Lowest { count, kept: BinaryHeap::new() };
+        let mut pending = false;
+        for index in self.blocks_in_order(among) {
+            let ordinals = &self.header.blocks[index as usize].ordinals;
+            if !lowest.wants(ordinals.start) {
+                break;
+            }
+            let mut rows = among.iter_range(self.rows_of(index)).peekable();
+            if ordinals.end <= from && after.is_some() || rows.peek().is_none() {
+                continue;
+            }
+            match self.runs(reads, index) {
+                Ok(runs) => {
+                    let mut cursor = runs.cursor();
+                    for row in rows {
+                        let ordinal = cursor.ordinal(row).ok_or_else(|| self.lacks(row))?;
+                        if ordinal >= from {
+                            lowest.offer(ordinal, row);
+                        }
+                    }
+                }
+                Err(Error::Pending) => {
+                    pending = true;
+                    // The block's end bounds its rows, which may keep later blocks out of the wave.
+                    if ordinals.start >= from {
+                        rows.take(count).for_each(|row| lowest.offer(ordinals.end, row));
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if pending {
+            return Err(Error::Pending);
+        }
+        let found = lowest.kept.into_sorted_vec().into_iter();
+        found.map(|(ordinal, row)| Ok((row, self.address(ordinal)?))).collect()
+    }
+
+    /// The rows that lie at `positions` of `file`. Takes one wave.
+    pub fn numbers_of(
+        &self,
+        reads: &Reads,
+        file: &str,
+        positions: &RoaringTreemap,
+    ) -> Result<RowSet> {
+        let file = self.files().binary_search_by(|other| (**other).cmp(file));
+        let (Ok(file), Some(lowest), Some(highest)) = (file, positions.min(), positions.max())
+        else {
+            return Ok(RowSet::empty());
+        };
+        let (start, end) = (self.header.file_starts[file], self.header.file_starts[file + 1]);
+        let wanted = start.saturating_add(lowest)
+            ..end.min(start.saturating_add(highest).saturating_add(1));
+        let overlaps = |other: &Range<u64>| other.start < wanted.end && wanted.start < other.end;
+        let blocks = (0..).zip(&self.header.blocks).filter(|(_, entry)| overlaps(&entry.ordinals));
+        let blocks = all(blocks.map(|(index, _)| Ok((index, self.runs(reads, index)?))))?;
+        let is_wanted = |ordinal| wanted.contains(&ordinal) && positions.contains(ordinal - start);
+        Ok(RowSet::from_sorted(blocks.iter().flat_map(|(index, runs)| {
+            let mut cursor = runs.cursor();
+            self.rows_of(*index).filter(move |&row| cursor.ordinal(row).is_some_and(is_wanted))
+        })))
+    }
+
+    /// For each row number, an index into [`RowMap::files`] and a position. Takes one wave.
+    pub fn read_all(&self, reads: &Reads) -> Result<Vec<Option<(u32, u64)>>> {
+        let blocks = all((0..self.header.blocks.len() as u32).map(|index| self.runs(reads, index)))?;
+        let mut addresses = Vec::with_capacity(self.rows() as usize);
+        for (index, runs) in (0..).zip(blocks) {
+            let mut cursor = runs.cursor();
+            for row in self.rows_of(index) {
+                addresses.push(cursor.ordinal(row).map(|at| self.locate(at)).transpose()?);
+            }
+        }
+        Ok(addresses)
+    }
+
+    /// Blocks by their lowest ordinal, among them all that hold a row of `among`.
+    fn blocks_in_order(&self, among: &RowSet) -> impl Iterator<Item = u32> {
+        if among.len() as usize >= self.by_lowest.len() {
+            return Either::Left(self.by_lowest.iter().copied());
+        }
+        let lowest = |&index: &u32| self.header.blocks[index as usize].ordinals.start;
+        let occupied = among.iter().map(|row| row / BLOCK_ROWS).dedup();
+        Either::Right(occupied.sorted_unstable_by_key(lowest))
+    }
+
+    fn rows_of(&self, index: u32) -> Range<u32> {
+        index * BLOCK_ROWS..self.rows().min((index + 1) * BLOCK_ROWS)
+    }
+
+    fn runs(&self, reads: &Reads, index: u32) -> Result<Arc<Runs>> {
+        let entry = self.header.blocks.get(index as usize);
+        reads.decoded(self.id, entry.ok_or_else(|| self.lacks(index * BLOCK_ROWS))?.block, Runs::decode)
+    }
+
+    /// The lowest ordinal whose address is above `address`, whose file may not be one of this map's.
+    fn ordinal_beyond(&self, address: &Address) -> u64 {
+        let starts = &self.header.file_starts;
+        match self.files().binary_search(&address.file) {
+            Ok(file) => {
+                starts[file + 1].min(starts[file].saturating_add(address.position).saturating_add(1))
+            }
+            Err(next_file) => starts[next_file],
+        }
+    }
+
+    fn locate(&self, ordinal: u64) -> Result<(u32, u64)> {
+        let starts = &self.header.file_starts;
+        let file = starts.partition_point(|&start| start <= ordinal) - 1;
+        if file == self.files().len() {
+            return Err(Error::Corrupt(format!("the row map {} points past its files", self.id)));
+        }
+        Ok((file as u32, ordinal - starts[file]))
+    }
+
+    fn address(&self, ordinal: u64) -> Result<Address> {
+        let (file, position) = self.locate(ordinal)?;
+        Ok(Address { file: self.files()[file as usize].clone(), position })
+    }
+
+    #[cold]
+    fn lacks(&self, row: u32) -> Error {
+        Error::Corrupt(format!("the row map {} has no address for row {row}", self.id))
+    }
+}
+
+/// The `count` lowest ordinals that were offered, each with its row.
+struct Lowest {
+    count: usize,
+    kept: BinaryHeap<(u64, u32)>,
+}
+
+impl Lowest {
+    #[inline]
+    fn wants(&self, ordinal: u64) -> bool {
+        self.kept.len() < self.count || self.kept.peek().is_some_and(|worst| ordinal < worst.0)
+    }
+
+    #[inline]
+    fn offer(&mut self, ordinal: u64, row: u32) {
+        if self.wants(ordinal) {
+            if self.kept.len() == self.count {
+                self.kept.pop();
+            }
+            self.kept.push((ordinal, row));
+        }
+    }
+}

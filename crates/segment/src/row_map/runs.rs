@@ -1,0 +1,68 @@
+//! One block of a row map: runs of consecutive ordinals.
+
+use itertools::Itertools;
+use lakepin_blocks::{Error, Result, Weight};
+
+use crate::packed::Packed;
+use crate::rows::{RankCursor, Ranks};
+
+/// The row numbers that one block covers: about eight cells.
+pub const BLOCK_ROWS: u32 = 1024;
+
+/// One block. A row's *shift* is its ordinal plus its distance from the block's end, so it is the
+/// same all through a run, and never zero. Zero marks rows without an address.
+pub struct Runs {
+    /// Where each run starts, counted from the block's first row.
+    starts: Ranks,
+    shifts: Packed,
+}
+
+impl Runs {
+    /// The stored form of up to [`BLOCK_ROWS`] rows.
+    pub fn encode(ordinals: &[Option<u64>]) -> Vec<u8> {
+        let shift = |(offset, ordinal): (u32, &Option<u64>)| {
+            (offset, ordinal.map_or(0, |ordinal| ordinal + u64::from(BLOCK_ROWS - offset)))
+        };
+        let runs = (0..).zip(ordinals).map(shift).dedup_by(|a, b| a.1 == b.1);
+        let (starts, shifts): (Vec<u32>, Vec<u64>) = runs.unzip();
+        let mut bytes = Vec::new();
+        Ranks::put(&starts, &mut bytes);
+        Packed::put(&shifts, &mut bytes);
+        bytes
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Result<Self> {
+        let starts = Ranks::take(&mut bytes, BLOCK_ROWS)?;
+        if !starts.rows().contains(0) {
+            return Err(Error::corrupt("a block of a row map lacks its first row"));
+        }
+        let shifts = Packed::take(&mut bytes, starts.rows().len() as usize)?;
+        Ok(Self { starts, shifts })
+    }
+
+    pub fn cursor(&self) -> RunCursor<'_> {
+        RunCursor { starts: self.starts.cursor(), shifts: &self.shifts }
+    }
+}
+
+impl Weight for Runs {
+    fn weight(&self) -> usize {
+        self.starts.weight() + self.shifts.weight()
+    }
+}
+
+/// One pass over a block's rows, which must not descend.
+pub struct RunCursor<'a> {
+    starts: RankCursor<'a>,
+    shifts: &'a Packed,
+}
+
+impl RunCursor<'_> {
+    /// The ordinal of a `row` of the segment that this block covers.
+    #[inline]
+    pub fn ordinal(&mut self, row: u32) -> Option<u64> {
+        let offset = row % BLOCK_ROWS;
+        let (runs_begun, _) = self.starts.seek(offset + 1);
+        self.shifts.get(runs_begun - 1).checked_sub(u64::from(BLOCK_ROWS - offset))
+    }
+}
