@@ -3,6 +3,7 @@
 //! A segment is an immutable object with vector, text and filter parts over one dense numbering of
 //! its rows. It knows nothing of deletes, or of where its rows lie now: a mask and a row map say that.
 
+mod dictionary;
 mod rows;
 mod varint;
 pub mod vector;

@@ -1,0 +1,177 @@
+//! Sorted byte keys with payloads, any of which is found with one read.
+//!
+//! Entries are packed into adjacent blocks, and the segment's header holds a key for each block. An
+//! entry is the length of the prefix that it shares with the key before it, the lengths of the rest
+//! of its key and of its payload, and then those two.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::varint;
+
+/// A block ends at this size, and a payload of this size has a block of its own.
+const BLOCK_BYTES: usize = 4 << 10;
+
+/// Locates a dictionary's blocks.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Dictionary {
+    fences: Vec<Fence>,
+    /// The fences' keys, end to end.
+    keys: Vec<u8>,
+}
+
+/// Has a key above all those of earlier blocks, and not above any of its own block.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Fence {
+    key_start: u32,
+    key_len: u32,
+    /// The block holds this very key and no other, so a search for another need not read it.
+    alone: bool,
+    block: Block,
+}
+
+impl Dictionary {
+    /// The block that would hold `key`, unless the header shows that none does.
+    pub fn locate(&self, key: &[u8]) -> Option<Block> {
+        let after = self.fences.partition_point(|fence| self.key_of(fence) <= key);
+        let fence = &self.fences[after.checked_sub(1)?];
+        (!fence.alone || self.key_of(fence) == key).then_some(fence.block)
+    }
+
+    /// The payload of `key`, if it has one.
+    pub fn get(&self, reads: &Reads, object: ObjectId, key: &[u8]) -> Result<Option<Bytes>> {
+        let Some(block) = self.locate(key) else { return Ok(None) };
+        let bytes = reads.bytes(object, block)?;
+        let (mut entries, mut current) = (&bytes[..], Vec::new());
+        while !entries.is_empty() {
+            let shared = varint::take(&mut entries)?;
+            let (rest_len, payload_len) =
+                (varint::take(&mut entries)?, varint::take(&mut entries)?);
+            if shared > current.len() as u64 {
+                return Err(Error::corrupt("a key shares more than the key before it holds"));
+            }
+            current.truncate(shared as usize);
+            current.extend_from_slice(varint::take_bytes(&mut entries, rest_len)?);
+            let payload = varint::take_bytes(&mut entries, payload_len)?;
+            match current[..].cmp(key) {
+                Ordering::Less => {}
+                Ordering::Equal => return Ok(Some(bytes.slice_ref(payload))),
+                Ordering::Greater => break,
+            }
+        }
+        Ok(None)
+    }
+
+    fn key_of(&self, fence: &Fence) -> &[u8] {
+        let start = fence.key_start as usize;
+        self.keys.get(start..start + fence.key_len as usize).unwrap_or_default()
+    }
+}
+
+/// Writes a [`Dictionary`]. Other blocks may be written between its calls.
+#[derive(Default)]
+pub struct DictionaryWriter {
+    dictionary: Dictionary,
+    entries: Vec<u8>,
+    /// The key of the fence before `entries`.
+    fence: Vec<u8>,
+    previous: Option<Vec<u8>>,
+}
+
+impl DictionaryWriter {
+    /// Adds an entry whose `key` is above all earlier ones.
+    pub fn push(&mut self, key: &[u8], payload: &[u8], out: &mut ObjectWriter) {
+        assert!(self.previous.as_deref() < Some(key), "keys must ascend");
+        let alone = payload.len() >= BLOCK_BYTES;
+        if alone {
+            self.end_block(false, out);
+        }
+        let previous = self.previous.get_or_insert_default();
+        let mut shared = shared_prefix_len(previous, key);
+        key.clone_into(previous);
+        if self.entries.is_empty() {
+            let fence_len = if alone { key.len() } else { key.len().min(shared + 1) };
+            key[..fence_len].clone_into(&mut self.fence);
+            shared = 0;
+        }
+        for len in [shared, key.len() - shared, payload.len()] {
+            varint::put(&mut self.entries, len as u64);
+        }
+        self.entries.extend_from_slice(&key[shared..]);
+        self.entries.extend_from_slice(payload);
+        if self.entries.len() >= BLOCK_BYTES {
+            self.end_block(alone, out);
+        }
+    }
+
+    /// Writes the last block.
+    pub fn finish(mut self, out: &mut ObjectWriter) -> Dictionary {
+        self.end_block(false, out);
+        self.dictionary
+    }
+
+    fn end_block(&mut self, alone: bool, out: &mut ObjectWriter) {
+        if self.entries.is_empty() {
+            return;
+        }
+        let Dictionary { fences, keys } = &mut self.dictionary;
+        let (key_start, key_len) = (keys.len() as u32, self.fence.len() as u32);
+        fences.push(Fence { key_start, key_len, alone, block: out.block(&self.entries) });
+        keys.extend_from_slice(&self.fence);
+        self.entries.clear();
+    }
+}
+
+/// How many bytes `left` and `right` begin with alike.
+pub fn shared_prefix_len(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use lakepin_blocks::run_in_memory;
+
+    use super::*;
+
+    fn random_key(rng: &mut fastrand::Rng) -> Vec<u8> {
+        (0..rng.usize(0..9)).map(|_| rng.choice([0, 1, b'a', 255]).unwrap()).collect()
+    }
+
+    #[test]
+    fn finds_what_a_tree_map_finds_in_one_wave() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for entries in [0, 1, 40, 5_000] {
+            let mut model = BTreeMap::new();
+            for _ in 0..entries {
+                let len = if rng.u8(..) < 4 { 2 * BLOCK_BYTES } else { rng.usize(0..20) };
+                model.insert(random_key(&mut rng), vec![rng.u8(..); len]);
+            }
+            let (mut writer, mut out) = (DictionaryWriter::default(), ObjectWriter::default());
+            model.iter().for_each(|(key, payload)| writer.push(key, payload, &mut out));
+            let dictionary = writer.finish(&mut out);
+            let (object, bytes) = out.finish(&());
+            let others: Vec<_> = (0..500).map(|_| random_key(&mut rng)).collect();
+            for key in model.keys().chain(&others) {
+                let get = |reads: &Reads| dictionary.get(reads, object.id, key);
+                let (found, waves) = run_in_memory(&[(object.id, bytes.clone())], get).unwrap();
+                assert_eq!(found.as_deref(), model.get(key).map(Vec::as_slice));
+                assert!(waves <= 1);
+            }
+        }
+    }
+
+    #[test]
+    fn a_missing_key_does_not_read_a_large_neighbour() {
+        let (mut writer, mut out) = (DictionaryWriter::default(), ObjectWriter::default());
+        writer.push(b"cup", &[0; BLOCK_BYTES], &mut out);
+        writer.push(b"the", &[0; BLOCK_BYTES], &mut out);
+        let dictionary = writer.finish(&mut out);
+        assert_eq!(dictionary.locate(b"cups"), None);
+        assert!(dictionary.locate(b"cup").is_some());
+    }
+}
