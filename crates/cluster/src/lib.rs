@@ -1,1 +1,126 @@
-//! Membership, calls between nodes and caches.
+//! What query nodes share: who is in the cluster, who owns what, calls between nodes, and each
+//! node's caches. Nothing here knows of search, and nothing here is a source of truth: a wrong view
+//! of the members or a lost cache costs time only.
+
+mod cache;
+mod calls;
+mod key;
+mod members;
+mod membership;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+
+pub use cache::{CacheStats, NodeCache};
+pub use calls::{CallError, Handler, MAX_MESSAGE_BYTES};
+pub use members::{Members, NodeId};
+
+use calls::{Callee, Caller, Credentials};
+use key::Key;
+use membership::Membership;
+
+/// How a node finds its peers and proves itself to them.
+#[derive(Clone)]
+pub struct ClusterConfig {
+    /// Where the node serves HTTP, with the real port. Membership uses the same port on UDP.
+    pub listen: SocketAddr,
+    /// The `host:port` at which peers reach it, if that is not `listen`.
+    pub advertise: Option<String>,
+    /// The `host:port` of any other nodes. A name may stand for many, and may resolve only later.
+    pub join: Vec<String>,
+    /// The secret that all nodes share.
+    pub key: Option<String>,
+    /// The certificate with which the node serves HTTPS. All nodes use TLS, or none.
+    pub tls: Option<CertificateDer<'static>>,
+}
+
+impl ClusterConfig {
+    /// A node at `listen` that joins no other, with no key and no TLS.
+    pub fn new(listen: SocketAddr) -> Self {
+        Self { listen, advertise: None, join: Vec::new(), key: None, tls: None }
+    }
+}
+
+/// One node's part in the cluster.
+pub struct Cluster {
+    me: NodeId,
+    membership: Membership,
+    caller: Arc<Caller>,
+    callee: Arc<Callee>,
+}
+
+impl Cluster {
+    /// Joins the cluster. Returns once a peer has listed the members, or after a short wait if none
+    /// answers; the node then keeps trying.
+    pub async fn start(config: ClusterConfig) -> io::Result<Arc<Self>> {
+        let key = Key::new(config.key.as_deref());
+        let (me, membership) = Membership::start(&config, key).await?;
+        let credentials = Credentials::new(key, config.tls);
+        let caller = Arc::new(Caller::new(credentials.clone(), membership.watch()));
+        let callee = Arc::new(Callee::new(me, credentials));
+        Ok(Arc::new(Self { me, membership, caller, callee }))
+    }
+
+    /// The route on which peers connect. Serve it on `listen`, with upgrades and `TCP_NODELAY`. It
+    /// does its own authentication.
+    pub fn routes(&self) -> axum::Router {
+        self.callee.clone().routes()
+    }
+
+    /// Answers calls with `handler` from now on. Until then they fail.
+    pub fn serve(&self, handler: Arc<dyn Handler>) {
+        self.callee.set_handler(handler);
+    }
+
+    /// This node.
+    pub fn me(&self) -> NodeId {
+        self.me
+    }
+
+    /// The nodes that are up. They include this one, until it leaves peers behind.
+    pub fn members(&self) -> Arc<Members> {
+        self.membership.members()
+    }
+
+    /// False while the node was told to join others and has never heard from one.
+    pub fn joined(&self) -> bool {
+        self.membership.joined()
+    }
+
+    /// Follows [`Self::members`].
+    pub fn watch(&self) -> watch::Receiver<Arc<Members>> {
+        self.membership.watch()
+    }
+
+    /// Runs the handler of `node` on `request`. Dropping the future cancels the handler.
+    ///
+    /// A call to a dead node fails at once. One to a silent node fails only after seconds, so hedge
+    /// when it is [`Self::suspected`].
+    pub async fn call(&self, node: NodeId, request: Bytes) -> Result<Bytes, CallError> {
+        if node == self.me {
+            return self.callee.answer(request).await.map_err(|cause| CallError { node, cause });
+        }
+        self.caller.call(node, request).await
+    }
+
+    /// Whether `node` refused a connection or left calls and pings unanswered for 150 to 200 ms.
+    /// It is probed in the background, and cleared when it answers.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.caller.is_suspect(node)
+    }
+
+    /// Resolves when [`Self::is_suspect`] holds for `node`.
+    pub async fn suspected(&self, node: NodeId) {
+        self.caller.suspected(node).await;
+    }
+
+    /// Tells the peers to stop counting on this node. Calls in both directions still work.
+    pub async fn leave(&self) {
+        self.membership.leave().await;
+    }
+}

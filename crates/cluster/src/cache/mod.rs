@@ -1,0 +1,168 @@
+//! A node's caches: decoded values in memory, over ranges of objects on disk.
+
+mod disk;
+mod extents;
+mod holes;
+
+use std::any::Any;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use foldhash::fast::RandomState;
+use lakepin_blocks::{Cache, CacheKey, ObjectId};
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use disk::Disk;
+
+/// A value must fit its shard, so shards are no smaller than this.
+const MIN_SHARD_BYTES: u64 = 32 << 20;
+const MAX_SHARDS: u64 = 32;
+/// An entry's key, links and counts, its share of the table, and the allocator's rounding.
+const ENTRY_OVERHEAD_BYTES: u64 = 160;
+
+type Value = Arc<dyn Any + Send + Sync>;
+type Memory = quick_cache::sync::Cache<CacheKey, (Value, usize), ByBytes, RandomState>;
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<CacheKey, (Value, usize)> for ByBytes {
+    fn weight(&self, _: &CacheKey, (_, bytes): &(Value, usize)) -> u64 {
+        *bytes as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// What the caches hold, and how often they were of use.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct CacheStats {
+    /// The weight of the values in memory.
+    pub memory_bytes: u64,
+    /// Look-ups that found a value.
+    pub memory_hits: u64,
+    /// Look-ups that found none.
+    pub memory_misses: u64,
+    /// The bytes of objects on disk.
+    pub disk_bytes: u64,
+    /// Ranges that were read from disk.
+    pub disk_hits: u64,
+    /// Ranges that the disk did not hold.
+    pub disk_misses: u64,
+    /// Bytes that were not kept because the disk was behind or failed.
+    pub disk_dropped_bytes: u64,
+}
+
+/// The [`Cache`] of a query node. Trouble with the disk only ever makes it miss.
+pub struct NodeCache {
+    memory: Memory,
+    disk: Option<Disk>,
+}
+
+impl NodeCache {
+    /// Opens caches of these sizes, where 0 turns one off. The disk cache is one file in `dir`, and
+    /// starts with what [`Self::close`] left there. With no `dir` it is a temporary file.
+    pub fn open(dir: Option<&Path>, memory_bytes: u64, disk_bytes: u64) -> Self {
+        let shards = 1 << (memory_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARDS).ilog2();
+        let options = OptionsBuilder::new()
+            .shards(shards)
+            .weight_capacity(memory_bytes)
+            .estimated_items_capacity((memory_bytes >> 14) as usize)
+            .build()
+            .expect("the capacities are set");
+        let memory = Memory::with_options(
+            options,
+            ByBytes,
+            RandomState::default(),
+            DefaultLifecycle::default(),
+        );
+        let disk = (disk_bytes > 0).then(|| Disk::open(dir, disk_bytes)).and_then(|opened| {
+            opened
+                .inspect_err(|error| tracing::warn!(?dir, %error, "running with no disk cache"))
+                .ok()
+        });
+        Self { memory, disk }
+    }
+
+    /// Whether the disk holds all of a range.
+    pub fn holds(&self, object: ObjectId, range: Range<u64>) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.holds(object, range))
+    }
+
+    /// Like [`Cache::keep_stored`], but waits for the disk instead of dropping `bytes` when it is
+    /// behind. Returns once they are written.
+    pub async fn warm(&self, object: ObjectId, offset: u64, bytes: Bytes) {
+        if let Some(disk) = &self.disk {
+            disk.write(object, offset, bytes).await;
+        }
+    }
+
+    /// Frees all that is kept under the names of `objects`, which no version needs any more.
+    pub fn forget_objects(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        let objects: HashSet<ObjectId> = objects.into_iter().collect();
+        if !objects.is_empty() {
+            self.memory.retain(|(object, _), _| !objects.contains(object));
+            objects.into_iter().for_each(|object| self.forget_stored(object, 0..u64::MAX));
+        }
+    }
+
+    /// The size of the memory tier.
+    pub fn memory_capacity(&self) -> u64 {
+        self.memory.capacity()
+    }
+
+    /// The bytes of objects that the disk can hold. 0 if it is off or unusable.
+    pub fn disk_capacity(&self) -> u64 {
+        self.disk.as_ref().map_or(0, Disk::capacity)
+    }
+
+    /// The bytes that the disk can take before it evicts.
+    pub fn free_disk_bytes(&self) -> u64 {
+        self.disk.as_ref().map_or(0, Disk::free_bytes)
+    }
+
+    /// The current figures.
+    pub fn stats(&self) -> CacheStats {
+        CacheStats {
+            memory_bytes: self.memory.weight(),
+            memory_hits: self.memory.hits(),
+            memory_misses: self.memory.misses(),
+            ..self.disk.as_ref().map(Disk::stats).unwrap_or_default()
+        }
+    }
+
+    /// Stops writing, and leaves the disk cache for the next process that opens its directory.
+    pub async fn close(&self) {
+        if let Some(disk) = &self.disk {
+            disk.close().await;
+        }
+    }
+}
+
+impl Cache for NodeCache {
+    fn value(&self, key: CacheKey) -> Option<Value> {
+        self.memory.get(&key).map(|(value, _)| value)
+    }
+
+    fn keep_value(&self, key: CacheKey, value: Value, bytes: usize) {
+        self.memory.insert(key, (value, bytes));
+    }
+
+    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        self.disk.as_ref()?.read(object, range)
+    }
+
+    fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes) {
+        if let Some(disk) = &self.disk {
+            disk.write_unless_behind(object, offset, bytes);
+        }
+    }
+
+    fn forget_stored(&self, object: ObjectId, range: Range<u64>) {
+        if let Some(disk) = &self.disk {
+            disk.forget(object, range);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Calls between nodes. A caller opens one connection to a peer's HTTP port when it first needs it,
+//! upgrades it, and sends all its calls to that peer over it.
+
+mod callee;
+mod caller;
+mod handshake;
+mod wire;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub(crate) use callee::Callee;
+pub(crate) use caller::Caller;
+pub(crate) use handshake::Credentials;
+pub use wire::MAX_MESSAGE_BYTES;
+
+use crate::NodeId;
+
+/// Answers the calls that reach a node.
+#[async_trait]
+pub trait Handler: Send + Sync {
+    /// The reply to `request`. The future is dropped if the caller gives up.
+    async fn handle(&self, request: Bytes) -> Bytes;
+}
+
+/// A call got no reply. The handler may or may not have run.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("the call to node {node} failed: {cause}")]
+pub struct CallError {
+    /// The node that was called.
+    pub node: NodeId,
+    /// What went wrong.
+    pub cause: String,
+}

@@ -1,0 +1,21 @@
+//! The secret that nodes share. It never travels: only tags made with it do.
+
+pub(crate) const TAG_BYTES: usize = blake3::OUT_LEN;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Key([u8; blake3::KEY_LEN]);
+
+impl Key {
+    pub fn new(secret: Option<&str>) -> Self {
+        Self(blake3::derive_key("lakepin cluster key 1", secret.unwrap_or_default().as_bytes()))
+    }
+
+    /// Vouches for `parts`, of which the first names the purpose. Tags compare in constant time.
+    pub fn tag(&self, parts: &[&[u8]]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for part in parts {
+            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        }
+        hasher.finalize()
+    }
+}

@@ -1,0 +1,129 @@
+//! Which nodes are up: SWIM (foca) on UDP, and a repair by whole lists.
+//!
+//! Gossip spreads single changes cheaply, but teaches a newcomer a thousand members slowly. So every
+//! packet carries a digest of its sender's list, and a node that sees another digest pulls that list.
+
+mod address;
+mod packet;
+mod protocol;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use tokio::net::UdpSocket;
+use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::key::Key;
+use crate::{ClusterConfig, Members, NodeId};
+use packet::{Identity, MAX_PACKET_BYTES};
+use protocol::Protocol;
+
+/// A node that believes that it is alone takes on every object, so it waits this long for peers.
+const JOIN_WAIT: Duration = Duration::from_secs(2);
+const RESOLVE_PERIOD: Duration = Duration::from_secs(5);
+
+pub(crate) struct Membership {
+    members: watch::Receiver<Arc<Members>>,
+    /// A receiver that never looks, and so tells whether the members ever changed.
+    first_members: Option<watch::Receiver<Arc<Members>>>,
+    leave: DropGuard,
+}
+
+impl Membership {
+    pub async fn start(config: &ClusterConfig, key: Key) -> io::Result<(NodeId, Self)> {
+        let socket = UdpSocket::bind(config.listen).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on UDP {}: {error}", config.listen))
+        })?;
+        let seeds = address::resolve(&config.join, config.listen).await?;
+        let me = NodeId(address::advertised(config, &seeds).await?);
+        let expects_peers = !config.join.is_empty() && seeds != [me.0];
+
+        let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let protocol =
+            Protocol::new(Identity { node: me, generation }, key, rand::random(), Instant::now());
+        let (publish, mut members) = watch::channel(protocol.members());
+        let first_members = expects_peers.then(|| members.clone());
+        let (resolved, seeds) = watch::channel(seeds);
+        let leave = CancellationToken::new();
+        tokio::spawn(keep_resolving(config.join.clone(), config.listen, resolved));
+        tokio::spawn(drive(protocol, socket, seeds, publish, leave.clone()));
+        if expects_peers {
+            let _ = timeout(JOIN_WAIT, members.changed()).await;
+        }
+        Ok((me, Self { members, first_members, leave: leave.drop_guard() }))
+    }
+
+    pub fn members(&self) -> Arc<Members> {
+        self.members.borrow().clone()
+    }
+
+    pub fn joined(&self) -> bool {
+        self.first_members.as_ref().is_none_or(|first| first.has_changed().unwrap_or(true))
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Members>> {
+        let mut members = self.members.clone();
+        members.mark_unchanged();
+        members
+    }
+
+    pub async fn leave(&self) {
+        self.leave.token().cancel();
+        let mut members = self.watch();
+        while members.changed().await.is_ok() {}
+    }
+}
+
+/// Gives the protocol its packets and its time, and carries out what it decides.
+async fn drive(
+    mut protocol: Protocol,
+    socket: UdpSocket,
+    seeds: watch::Receiver<Vec<SocketAddr>>,
+    publish: watch::Sender<Arc<Members>>,
+    leave: CancellationToken,
+) {
+    let mut buffer = [0; MAX_PACKET_BYTES];
+    let mut has_left = false;
+    while !has_left {
+        tokio::select! {
+            () = leave.cancelled() => {
+                protocol.leave(Instant::now());
+                has_left = true;
+            }
+            received = socket.recv(&mut buffer) => if let Ok(len) = received {
+                protocol.receive(&buffer[..len], Instant::now());
+            },
+            () = sleep_until(protocol.next_timer().into()) => {
+                protocol.advance(&seeds.borrow(), Instant::now());
+            }
+        }
+        for (to, packet) in protocol.take_outgoing() {
+            // The protocol tolerates loss, so a packet that cannot be sent is merely lost.
+            let _ = socket.send_to(&packet, to).await;
+        }
+        let members = protocol.members();
+        if !Arc::ptr_eq(&members, &publish.borrow()) {
+            metrics::gauge!("lakepin_cluster_members").set(members.nodes().len() as f64);
+            tracing::debug!(nodes = members.nodes().len(), "the members changed");
+            publish.send_replace(members);
+        }
+    }
+}
+
+/// The addresses behind a name change as nodes are replaced.
+async fn keep_resolving(
+    join: Vec<String>,
+    listen: SocketAddr,
+    seeds: watch::Sender<Vec<SocketAddr>>,
+) {
+    while join.iter().any(|name| name.parse::<SocketAddr>().is_err()) {
+        sleep(RESOLVE_PERIOD).await;
+        if seeds.send(address::resolve(&join, listen).await.unwrap_or_default()).is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The datagrams of the membership protocol.
+
+use foca::Member;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+use crate::key::{Key, TAG_BYTES};
+
+pub(super) const MAX_PACKET_BYTES: usize = 1400;
+/// What is left for foca beside the longest envelope and the tag.
+pub(super) const MAX_SWIM_BYTES: usize = 1300;
+/// As many of the longest members as fit a packet.
+pub(super) const MEMBERS_PER_PACKET: usize = 38;
+const PURPOSE: &[u8] = b"membership 1";
+
+/// One life of a node. SWIM never revives an identity, so a node that was declared down comes back
+/// under a higher generation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub node: NodeId,
+    pub generation: u64,
+}
+
+impl foca::Identity for Identity {
+    type Addr = NodeId;
+
+    fn renew(&self) -> Option<Self> {
+        Some(Self { generation: self.generation.checked_add(1)?, ..*self })
+    }
+
+    fn addr(&self) -> NodeId {
+        self.node
+    }
+
+    fn win_addr_conflict(&self, other: &Self) -> bool {
+        self.generation > other.generation
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Packet {
+    pub from: Identity,
+    /// Equal on nodes that hold the same identities to be up.
+    pub digest: u64,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Body {
+    Swim(bytes::Bytes),
+    /// Asks for the whole list, if the digests differ.
+    Pull,
+    /// Part of the sender's list.
+    List(Vec<Member<Identity>>),
+}
+
+impl Packet {
+    pub fn seal(&self, key: &Key) -> Vec<u8> {
+        let mut bytes = lakepin_blocks::to_bytes(self);
+        bytes.extend_from_slice(key.tag(&[PURPOSE, &bytes]).as_bytes());
+        bytes
+    }
+
+    /// `None` unless a holder of `key` sealed it.
+    pub fn open(sealed: &[u8], key: &Key) -> Option<Self> {
+        let (bytes, tag) = sealed.split_last_chunk::<TAG_BYTES>()?;
+        (key.tag(&[PURPOSE, bytes]) == *tag).then(|| lakepin_blocks::from_bytes(bytes).ok())?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_packets_fit_and_only_their_key_opens_them() {
+        let from = Identity { node: NodeId(([255_u8; 16], 65535).into()), generation: u64::MAX };
+        let member = Member::new(from, u16::MAX, foca::State::Down);
+        let key = Key::new(Some("one"));
+        for body in [
+            Body::Swim(vec![0; MAX_SWIM_BYTES].into()),
+            Body::List(vec![member; MEMBERS_PER_PACKET]),
+        ] {
+            let mut sealed = Packet { from, digest: u64::MAX, body }.seal(&key);
+            assert!(sealed.len() <= MAX_PACKET_BYTES);
+            assert!(Packet::open(&sealed, &key).is_some());
+            assert!(Packet::open(&sealed, &Key::new(Some("two"))).is_none());
+            sealed[3] ^= 1;
+            assert!(Packet::open(&sealed, &key).is_none());
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The membership protocol as a state machine, with no socket and no clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foca::{AccumulatingRuntime, Identity as _, Member, NoCustomBroadcast, PostcardCodec, State};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+
+use super::packet::{Body, Identity, MAX_SWIM_BYTES, MEMBERS_PER_PACKET, Packet};
+use crate::key::Key;
+use crate::members::seed;
+use crate::{Members, NodeId};
+
+const REPAIR_PERIOD: Duration = Duration::from_millis(500);
+/// Changes within this time are published as one, since each makes every node place objects anew.
+const PUBLISH_DELAY: Duration = Duration::from_millis(50);
+/// How long a member has to deny that a pulled list has it down.
+const DENIAL_TIME: Duration = Duration::from_secs(3);
+/// How long a member that went down is remembered, and sought in case it was only cut off.
+const MEMORY_OF_LOST: Duration = Duration::from_secs(3600);
+/// While it has peers, a node seeks the absent in one of this many repairs.
+const REPAIRS_PER_SEARCH: u64 = 4;
+
+type Foca = foca::Foca<Identity, PostcardCodec, SmallRng, NoCustomBroadcast>;
+
+enum Timer {
+    Swim(foca::Timer<Identity>),
+    Repair,
+    Publish,
+    Believe(Member<Identity>),
+}
+
+pub(super) struct Protocol {
+    foca: Foca,
+    effects: AccumulatingRuntime<Identity>,
+    key: Key,
+    rng: SmallRng,
+    /// Keyed by due time, then by order of creation.
+    timers: BTreeMap<(Instant, u64), Timer>,
+    timers_made: u64,
+    outgoing: Vec<(SocketAddr, Vec<u8>)>,
+    members: Arc<Members>,
+    digest: u64,
+    is_publish_due: bool,
+    repairs: u64,
+    /// The last peer whose digest was not ours.
+    differing: Option<NodeId>,
+    /// Members that a list had down, and that have been asked.
+    doubted: BTreeSet<NodeId>,
+    /// Former members, and when they went.
+    lost: BTreeMap<NodeId, Instant>,
+}
+
+impl Protocol {
+    pub fn new(me: Identity, key: Key, random_seed: u64, now: Instant) -> Self {
+        let mut rng = SmallRng::seed_from_u64(random_seed);
+        Self {
+            foca: new_foca(me, &mut rng),
+            effects: AccumulatingRuntime::new(),
+            key,
+            rng,
+            timers: BTreeMap::from([((now, 0), Timer::Repair)]),
+            timers_made: 1,
+            outgoing: Vec::new(),
+            members: Arc::new(Members::from_iter([me.node])),
+            digest: seed(me),
+            is_publish_due: false,
+            repairs: 0,
+            differing: None,
+            doubted: BTreeSet::new(),
+            lost: BTreeMap::new(),
+        }
+    }
+
+    /// The same allocation, until the members change.
+    pub fn members(&self) -> Arc<Members> {
+        self.members.clone()
+    }
+
+    pub fn take_outgoing(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
+        std::mem::take(&mut self.outgoing)
+    }
+
+    /// When [`Self::advance`] is next due.
+    pub fn next_timer(&self) -> Instant {
+        self.timers.first_key_value().expect("a repair is always scheduled").0.0
+    }
+
+    pub fn receive(&mut self, sealed: &[u8], now: Instant) {
+        let Some(Packet { from, digest, body }) = Packet::open(sealed, &self.key) else {
+            metrics::counter!("lakepin_membership_packets_refused_total").increment(1);
+            return;
+        };
+        if from.node == self.me().node {
+            return;
+        }
+        let is_news = !matches!(body, Body::List(_));
+        self.apply([Member::alive(from)], is_news);
+        if digest != self.digest && is_news {
+            self.differing = Some(from.node);
+        }
+        match body {
+            Body::Swim(data) => log(self.foca.handle_data(&data, &mut self.effects)),
+            Body::Pull if digest == self.digest => {}
+            Body::Pull => self.send_list(from.node),
+            Body::List(list) => self.merge(from.node, list, now),
+        }
+        self.carry_out_effects(now);
+    }
+
+    /// Runs the timers that are due. `seeds` are the addresses that the node was told to join.
+    pub fn advance(&mut self, seeds: &[SocketAddr], now: Instant) {
+        while let Some(due) = self.timers.first_entry().filter(|timer| timer.key().0 <= now) {
+            match due.remove() {
+                Timer::Swim(timer) => log(self.foca.handle_timer(timer, &mut self.effects)),
+                Timer::Repair => self.repair(seeds, now),
+                Timer::Publish => self.publish(now),
+                Timer::Believe(down) => {
+                    self.doubted.remove(&down.id().node);
+                    self.apply([down], false);
+                }
+            }
+            self.carry_out_effects(now);
+        }
+    }
+
+    /// Announces the node's departure. Nothing but its last packets may follow.
+    pub fn leave(&mut self, now: Instant) {
+        log(self.foca.leave_cluster(&mut self.effects));
+        self.carry_out_effects(now);
+        if self.foca.num_members() > 0 {
+            self.members = Arc::new(self.foca.iter_members().map(|peer| peer.id().node).collect());
+        }
+    }
+
+    fn me(&self) -> Identity {
+        *self.foca.identity()
+    }
+
+    fn send(&mut self, to: SocketAddr, body: Body) {
+        let packet = Packet { from: self.me(), digest: self.digest, body };
+        self.outgoing.push((to, packet.seal(&self.key)));
+    }
+
+    fn send_list(&mut self, to: NodeId) {
+        let list: Vec<_> = self.foca.iter_membership_state().cloned().collect();
+        for part in list.chunks(MEMBERS_PER_PACKET) {
+            self.send(to.0, Body::List(part.to_vec()));
+        }
+    }
+
+    fn schedule(&mut self, due: Instant, timer: Timer) {
+        self.timers.insert((due, self.timers_made), timer);
+        self.timers_made += 1;
+    }
+
+    fn apply(&mut self, updates: impl IntoIterator<Item = Member<Identity>>, gossip: bool) {
+        log(self.foca.apply_many(updates.into_iter(), gossip, &mut self.effects));
+    }
+
+    /// Takes in part of a peer's list. After a partition each side lists the other as down, so a
+    /// member that is up here is first given the chance to deny it.
+    fn merge(&mut self, from: NodeId, list: Vec<Member<Identity>>, now: Instant) {
+        for member in list {
+            let (node, is_down) = (member.id().node, member.state() == State::Down);
+            if node == self.me().node {
+                self.answer_claim(from, &member);
+            } else if !is_down || !self.members.contains(node) {
+                self.apply([member], false);
+            } else if self.doubted.insert(node) {
+                self.send(node.0, Body::List(vec![member.clone()]));
+                self.schedule(now + DENIAL_TIME, Timer::Believe(member));
+            }
+        }
+    }
+
+    /// Outbids what `from` holds of this node, if that is its end or a later life. A later life is
+    /// one from before a restart, under a clock that has since gone back.
+    fn answer_claim(&mut self, from: NodeId, claim: &Member<Identity>) {
+        let (me, is_down) = (self.me(), claim.state() == State::Down);
+        let is_outdated = claim.id().win_addr_conflict(&me) || (is_down && *claim.id() == me);
+        if is_outdated && let Some(next) = claim.id().renew() {
+            log(self.foca.change_identity(next, &mut self.effects));
+            self.apply([], false);
+        }
+        if is_outdated || is_down {
+            self.send(from.0, Body::List(Vec::new()));
+        }
+    }
+
+    /// Pulls the list of a peer that differs, and seeks seeds and lost members, which finds the
+    /// other side of a healed partition.
+    fn repair(&mut self, seeds: &[SocketAddr], now: Instant) {
+        self.schedule(now + REPAIR_PERIOD, Timer::Repair);
+        self.repairs += 1;
+        let mut targets = Vec::from_iter(self.differing.take().map(|peer| peer.0));
+        let is_alone = self.foca.num_members() == 0;
+        if is_alone || self.repairs.is_multiple_of(REPAIRS_PER_SEARCH) {
+            let members = &self.members;
+            self.lost
+                .retain(|node, since| !members.contains(*node) && now < *since + MEMORY_OF_LOST);
+            let absent_seeds = seeds.iter().filter(|seed| !members.contains(NodeId(**seed)));
+            targets.extend(absent_seeds.sample(&mut self.rng, 3));
+            targets.extend(self.lost.keys().choose(&mut self.rng).map(|node| node.0));
+        }
+        for target in targets {
+            self.send(target, Body::Pull);
+        }
+    }
+
+    fn publish(&mut self, now: Instant) {
+        self.is_publish_due = false;
+        let up = || self.foca.iter_members().map(|peer| *peer.id()).chain([self.me()]);
+        let members: Members = up().map(|identity| identity.node).collect();
+        self.digest = up().map(seed).fold(0, u64::wrapping_add);
+        if members == *self.members {
+            return;
+        }
+        let gone = self.members.nodes().iter().filter(|node| !members.contains(**node));
+        self.lost.extend(gone.map(|node| (*node, now)));
+        log(self.foca.set_config(config(members.nodes().len())));
+        self.members = Arc::new(members);
+        if self.foca.num_members() == 0 {
+            // It is likely this node that was cut off. It must not gossip its verdicts on return.
+            self.foca = new_foca(self.me(), &mut self.rng);
+            self.timers.retain(|_, timer| !matches!(timer, Timer::Swim(_)));
+        }
+    }
+
+    fn carry_out_effects(&mut self, now: Instant) {
+        while let Some((to, data)) = self.effects.to_send() {
+            self.send(to.node.0, Body::Swim(data));
+        }
+        while let Some((delay, timer)) = self.effects.to_schedule() {
+            self.schedule(now + delay, Timer::Swim(timer));
+        }
+        while self.effects.to_notify().is_some() {
+            if !std::mem::replace(&mut self.is_publish_due, true) {
+                self.schedule(now + PUBLISH_DELAY, Timer::Publish);
+            }
+        }
+    }
+}
+
+fn new_foca(me: Identity, rng: &mut SmallRng) -> Foca {
+    Foca::new(me, config(1), SmallRng::from_rng(rng), PostcardCodec)
+}
+
+fn config(node_count: usize) -> foca::Config {
+    // Below this size the library's formula would send each update only once or twice.
+    let sized_for = NonZeroU32::new(node_count.max(10) as u32).expect("it is at least 10");
+    foca::Config {
+        max_packet_size: NonZeroUsize::new(MAX_SWIM_BYTES).expect("it is not zero"),
+        remove_down_after: Some(MEMORY_OF_LOST),
+        periodic_announce: None,
+        periodic_announce_to_down_members: None,
+        ..foca::Config::new_lan(sized_for)
+    }
+}
+
+/// foca reports stale packets and late timers as errors, and carries on.
+fn log(outcome: Result<(), foca::Error>) {
+    if let Err(error) = outcome {
+        tracing::debug!(%error, "SWIM ignored an event");
+    }
+}
