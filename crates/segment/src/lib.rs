@@ -3,12 +3,23 @@
 //! A segment is an immutable object with vector, text and filter parts over one dense numbering of
 //! its rows. It knows nothing of deletes, or of where its rows lie now: a mask and a row map say that.
 
+mod columns;
 mod dictionary;
+mod mask;
+mod packed;
+mod row_map;
 mod rows;
+pub mod text;
 mod varint;
 pub mod vector;
 
+pub use columns::{Columns, TextColumn, VectorColumn};
+pub use mask::Mask;
+pub use row_map::{Address, RowMap};
 pub use rows::{RowBits, RowSet};
+
+/// The most rows that one segment may hold.
+pub const MAX_SEGMENT_ROWS: u32 = 1 << 24;
 
 /// A segment's numbering of its rows, beside the order in which they arrived.
 #[derive(Debug, Clone, PartialEq, Eq)]

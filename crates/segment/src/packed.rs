@@ -13,6 +13,7 @@ const WORD_BYTES: usize = size_of::<u64>();
 const MAX_UNALIGNED_BITS: u32 = u64::BITS - 7;
 
 /// A list of integers with random access.
+#[derive(Default)]
 pub struct Packed {
     len: usize,
     chunks: Vec<Chunk>,
@@ -63,7 +64,7 @@ impl Packed {
         for start in (0..len).step_by(CHUNK_VALUES) {
             let least = varint::take(bytes)?;
             let width = varint::take(bytes)?;
-            if width > MAX_UNALIGNED_BITS.into() && width != u64::BITS.into() {
+            if width > u64::from(MAX_UNALIGNED_BITS) && width != u64::from(u64::BITS) {
                 return Err(Error::Corrupt(format!("a list has values of {width} bits")));
             }
             let offset = u32::try_from(bits.len()).map_err(Error::corrupt)?;

@@ -201,8 +201,8 @@ impl RowMap {
             return Ok(RowSet::empty());
         };
         let (start, end) = (self.header.file_starts[file], self.header.file_starts[file + 1]);
-        let wanted = start.saturating_add(lowest)
-            ..end.min(start.saturating_add(highest).saturating_add(1));
+        let wanted =
+            start.saturating_add(lowest)..end.min(start.saturating_add(highest).saturating_add(1));
         let overlaps = |other: &Range<u64>| other.start < wanted.end && wanted.start < other.end;
         let blocks = (0..).zip(&self.header.blocks).filter(|(_, entry)| overlaps(&entry.ordinals));
         let blocks = all(blocks.map(|(index, _)| Ok((index, self.runs(reads, index)?))))?;
@@ -215,7 +215,8 @@ impl RowMap {
 
     /// For each row number, an index into [`RowMap::files`] and a position. Takes one wave.
     pub fn read_all(&self, reads: &Reads) -> Result<Vec<Option<(u32, u64)>>> {
-        let blocks = all((0..self.header.blocks.len() as u32).map(|index| self.runs(reads, index)))?;
+        let blocks =
+            all((0..self.header.blocks.len() as u32).map(|index| self.runs(reads, index)))?;
         let mut addresses = Vec::with_capacity(self.rows() as usize);
         for (index, runs) in (0..).zip(blocks) {
             let mut cursor = runs.cursor();
@@ -242,16 +243,19 @@ impl RowMap {
 
     fn runs(&self, reads: &Reads, index: u32) -> Result<Arc<Runs>> {
         let entry = self.header.blocks.get(index as usize);
-        reads.decoded(self.id, entry.ok_or_else(|| self.lacks(index * BLOCK_ROWS))?.block, Runs::decode)
+        reads.decoded(
+            self.id,
+            entry.ok_or_else(|| self.lacks(index * BLOCK_ROWS))?.block,
+            Runs::decode,
+        )
     }
 
     /// The lowest ordinal whose address is above `address`, whose file may not be one of this map's.
     fn ordinal_beyond(&self, address: &Address) -> u64 {
         let starts = &self.header.file_starts;
         match self.files().binary_search(&address.file) {
-            Ok(file) => {
-                starts[file + 1].min(starts[file].saturating_add(address.position).saturating_add(1))
-            }
+            Ok(file) => starts[file + 1]
+                .min(starts[file].saturating_add(address.position).saturating_add(1)),
             Err(next_file) => starts[next_file],
         }
     }

@@ -6,6 +6,7 @@
 
 mod build;
 mod encoding;
+mod ranks;
 
 use std::fmt;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use multiversion::multiversion;
 pub use build::RowBits;
 use build::SortedWords;
 pub use encoding::{encode_sorted, for_each_encoded};
+pub use ranks::{RankCursor, Ranks};
 
 const WORD_ROWS: u32 = u64::BITS;
 /// A set keeps its empty words too once one word in this many holds a row.
@@ -223,6 +225,12 @@ impl RowSet {
         let mut words = vec![0; sets.iter().map(Self::span).max().unwrap_or(0)];
         sets.iter().for_each(|set| set.apply_to(&mut words, |word, added| word | added));
         Self::from_words(words)
+    }
+
+    /// The rows that are in all of `sets`, or none if there is no set.
+    pub fn intersection<'a>(sets: impl IntoIterator<Item = &'a Self>) -> Self {
+        let smallest_first = sets.into_iter().sorted_by_key(|set| set.len()).cloned();
+        smallest_first.reduce(|common, set| common.and(&set)).unwrap_or_default()
     }
 
     /// How many rows are in both.

@@ -80,7 +80,8 @@ impl RankCursor<'_> {
                 stored = places.get(self.index) == Some(&place);
             }
         }
-        let (Some(&word), Some(&before)) = (self.words.get(self.index), self.before.get(self.index))
+        let (Some(&word), Some(&before)) =
+            (self.words.get(self.index), self.before.get(self.index))
         else {
             return (self.len as usize, false);
         };

@@ -152,9 +152,10 @@ mod tests {
     #[test]
     fn tokens_are_runs_of_letters_and_numbers() {
         assert_eq!(terms("Pick-up robot's v7_b, 3.5!"), terms("pick up robot s v7 b 3 5"));
-        assert_eq!(terms("CAFE\u{301} Straße ΟΔΟΣ 抓取失败 ½ ☕"), [
-            "café", "straße", "οδος", "抓取失败", "½"
-        ]);
+        assert_eq!(
+            terms("CAFE\u{301} Straße ΟΔΟΣ 抓取失败 ½ ☕"),
+            ["café", "straße", "οδος", "抓取失败", "½"]
+        );
         assert_eq!(terms("\u{1112}\u{1161}\u{11AB}"), ["한"]);
         assert!(terms(" -- ").is_empty());
     }

@@ -1,0 +1,198 @@
+//! Builds the text part of a segment.
+
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::DataType;
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::ObjectWriter;
+
+use super::analyzer::Splitter;
+use super::lengths::Lengths;
+use super::part::Entry;
+use super::postings::{Encoded, Encoder, Occurrence};
+use super::{Analyzer, TextPart};
+use crate::dictionary::DictionaryWriter;
+use crate::{BuildError, Numbering};
+
+/// Terms are inverted in batches of about this many occurrences, which take eight bytes each.
+const BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 25 };
+/// Lengths are cut into blocks of this size, which a wave reads in parallel.
+const LENGTHS_BLOCK_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
+/// Keeps every count within `u32`, and every entry within a block.
+const MAX_TOKENS: u64 = 1 << 30;
+
+/// Builds the text part of a segment from one column. It holds four bytes for each token, and none
+/// for a text that repeats the one before it.
+#[derive(Default)]
+pub struct TextBuilder {
+    vocabulary: Vocabulary,
+    splitter: Splitter,
+    /// The term ids of the texts' tokens, end to end.
+    tokens: Vec<u32>,
+    /// Each row's share of `tokens`, unless it is null.
+    rows: Vec<Option<Range<u32>>>,
+    token_count: u64,
+}
+
+impl TextBuilder {
+    /// A builder with no rows.
+    pub fn new(analyzer: Analyzer) -> Self {
+        Self { vocabulary: Vocabulary { analyzer, ..Vocabulary::default() }, ..Self::default() }
+    }
+
+    /// Adds the next rows.
+    pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
+        match array.data_type() {
+            DataType::Utf8 => self.push_texts(array.as_string::<i32>()),
+            DataType::LargeUtf8 => self.push_texts(array.as_string::<i64>()),
+            DataType::Utf8View => self.push_texts(array.as_string_view()),
+            other => Err(BuildError(format!("a text column must hold strings, not {other}"))),
+        }
+    }
+
+    fn push_texts<'a>(
+        &mut self,
+        texts: impl IntoIterator<Item = Option<&'a str>>,
+    ) -> Result<(), BuildError> {
+        let Self { vocabulary, splitter, tokens, rows, token_count } = self;
+        let (mut previous, mut share) = ("", 0..0);
+        for text in texts {
+            if let Some(text) = text {
+                if text != previous {
+                    let start = tokens.len() as u32;
+                    splitter.split(text, |word, _| tokens.push(vocabulary.id_of(word)));
+                    (previous, share) = (text, start..tokens.len() as u32);
+                }
+                *token_count += share.len() as u64;
+            }
+            if *token_count > MAX_TOKENS {
+                return Err(BuildError(format!(
+                    "one segment may hold {MAX_TOKENS} words of a column; lower --max-segment-rows"
+                )));
+            }
+            rows.push(text.map(|_| share.clone()));
+        }
+        Ok(())
+    }
+
+    /// Writes the part: lengths, then each term's rows and repeats, then positions.
+    pub fn finish(self, numbering: &Numbering, out: &mut ObjectWriter) -> TextPart {
+        let Self { vocabulary, mut tokens, rows, token_count, .. } = self;
+        let terms = vocabulary.sort(&mut tokens);
+        let share_of = |&arrival: &u32| rows[arrival as usize].clone();
+        let shares = numbering.arrival_of.iter().map(share_of).collect_vec();
+        let lengths = shares.iter().map(|share| share.as_ref().map(|share| share.len() as u32));
+        let lengths = Lengths::encode(lengths);
+        let lengths = lengths.chunks(LENGTHS_BLOCK_BYTES).map(|bytes| out.block(bytes)).collect();
+
+        let mut postings = DictionaryWriter::default();
+        let mut positions_by_term = Vec::with_capacity(terms.len());
+        let mut encoder = Encoder::default();
+        let texts = Texts { tokens: &tokens, shares: &shares };
+        texts.invert(&Texts { tokens: &tokens, shares: &rows }.count(terms.len()), |id, found| {
+            let Encoded { rows, repeats, positions } = encoder.encode(found);
+            postings.push(&Entry::Rows.key(&terms[id]), &rows, out);
+            if !repeats.is_empty() {
+                postings.push(&Entry::Repeats.key(&terms[id]), &repeats, out);
+            }
+            positions_by_term.push(positions);
+        });
+        let postings = postings.finish(out);
+        let mut positions = DictionaryWriter::default();
+        for (term, payload) in terms.iter().zip(positions_by_term) {
+            positions.push(term.as_bytes(), &payload, out);
+        }
+        TextPart {
+            rows: shares.len() as u32,
+            not_null: shares.iter().flatten().count() as u32,
+            tokens: token_count,
+            lengths,
+            postings,
+            positions: positions.finish(out),
+        }
+    }
+}
+
+/// Gives each term an id.
+#[derive(Default)]
+struct Vocabulary {
+    analyzer: Analyzer,
+    terms: HashMap<Box<str>, u32>,
+    /// Spares stemming a word twice. A key of up to 16 bytes is compared without a pointer.
+    short_words: HashMap<[u8; 16], u32>,
+}
+
+impl Vocabulary {
+    #[inline]
+    fn id_of(&mut self, word: &str) -> u32 {
+        let Self { analyzer, terms, short_words } = self;
+        let mut look_up = || {
+            let (term, next_id) = (analyzer.term(word), terms.len() as u32);
+            terms.get(&*term).copied().unwrap_or_else(|| {
+                terms.insert(term.into(), next_id);
+                next_id
+            })
+        };
+        let mut key = [0; 16];
+        let Some(prefix) = key.get_mut(..word.len()) else { return look_up() };
+        prefix.copy_from_slice(word.as_bytes());
+        *short_words.entry(key).or_insert_with(look_up)
+    }
+
+    /// The terms in order. Each of `ids` becomes an index into them.
+    fn sort(self, ids: &mut [u32]) -> Vec<Box<str>> {
+        let (terms, old_ids): (_, Vec<u32>) = self.terms.into_iter().sorted_unstable().unzip();
+        let new_ids = Numbering::new(old_ids).number_of;
+        ids.iter_mut().for_each(|id| *id = new_ids[*id as usize]);
+        terms
+    }
+}
+
+/// Rows as lists of term ids.
+struct Texts<'a> {
+    tokens: &'a [u32],
+    shares: &'a [Option<Range<u32>>],
+}
+
+impl Texts<'_> {
+    fn rows(&self) -> impl Iterator<Item = &[u32]> {
+        let shares = self.shares.iter().map(|share| share.clone().unwrap_or_default());
+        shares.map(|share| &self.tokens[share.start as usize..share.end as usize])
+    }
+
+    /// How often each of `terms` ids occurs.
+    fn count(&self, terms: usize) -> Vec<u32> {
+        let mut counts = vec![0; terms];
+        self.rows().for_each(|row| row.iter().for_each(|&id| counts[id as usize] += 1));
+        counts
+    }
+
+    /// Visits each term id in order, with its occurrences. This is a counting sort.
+    fn invert(&self, counts: &[u32], mut visit: impl FnMut(usize, &[Occurrence])) {
+        let (mut first_id, mut occurrences) = (0, Vec::new());
+        while first_id < counts.len() {
+            let (mut next_slots, mut total) = (Vec::new(), 0);
+            while total < BATCH_OCCURRENCES
+                && let Some(&count) = counts.get(first_id + next_slots.len())
+            {
+                next_slots.push(total as u32);
+                total += count as usize;
+            }
+            occurrences.resize(total, Occurrence::default());
+            for (row, ids) in (0..).zip(self.rows()) {
+                for (position, &id) in (0..).zip(ids) {
+                    if let Some(slot) = next_slots.get_mut((id as usize).wrapping_sub(first_id)) {
+                        occurrences[*slot as usize] = Occurrence { row, position };
+                        *slot += 1;
+                    }
+                }
+            }
+            for (id, &end) in (first_id..).zip(&next_slots) {
+                visit(id, &occurrences[(end - counts[id]) as usize..end as usize]);
+            }
+            first_id += next_slots.len();
+        }
+    }
+}
