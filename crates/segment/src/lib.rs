@@ -9,6 +9,7 @@ mod mask;
 mod packed;
 mod row_map;
 mod rows;
+mod segment;
 pub mod text;
 mod varint;
 pub mod vector;
@@ -17,6 +18,7 @@ pub use columns::{Columns, TextColumn, VectorColumn};
 pub use mask::Mask;
 pub use row_map::{Address, RowMap};
 pub use rows::{RowBits, RowSet};
+pub use segment::{BuiltSegment, Segment, SegmentBuilder};
 
 /// The most rows that one segment may hold.
 pub const MAX_SEGMENT_ROWS: u32 = 1 << 24;

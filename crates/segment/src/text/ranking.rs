@@ -108,7 +108,7 @@ impl<'a> Ranking<'a> {
         let sources = all(occupied.map(|(index, scope)| Source::load(reads, terms, index, scope)))?;
         let bm25 = Bm25::new(statistics, terms.len());
         let rarest_first = |&a: &usize, &b: &usize| bm25.idf[b].total_cmp(&bm25.idf[a]);
-        let index_of = |term| terms.binary_search(term).ok();
+        let index_of = |term: &String| terms.binary_search(term).ok();
         let required = |side: &Vec<_>| required_terms(side).filter_map(index_of).collect();
         let mut ranking = Self {
             split_order: (0..terms.len()).sorted_by(rarest_first).collect(),

@@ -1,0 +1,168 @@
+//! A whole segment: its parts over one numbering of rows, in one object.
+
+use arrow::array::ArrayRef;
+use bytes::Bytes;
+use iceberg::spec::Schema;
+use itertools::Itertools;
+use lakepin_blocks::{Error, ObjectId, ObjectRef, ObjectWriter, Reads};
+use serde::{Deserialize, Serialize};
+
+use crate::text::{TextBuilder, TextPart};
+use crate::vector::{VectorBuilder, VectorPart};
+use crate::{BuildError, Columns, MAX_SEGMENT_ROWS, Numbering};
+
+/// A mounted segment. It holds all that locates its blocks, and none of the blocks.
+#[derive(Debug)]
+pub struct Segment {
+    id: ObjectId,
+    header: Header,
+}
+
+/// Each part comes with its column's field id.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Header {
+    rows: u32,
+    vectors: Vec<(i32, VectorPart)>,
+    texts: Vec<(i32, TextPart)>,
+}
+
+impl Segment {
+    /// Reads a segment's header, in one wave.
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
+        let header: Header = reads.header(object)?;
+        let texts_agree = header.texts.iter().all(|(_, part)| part.rows() == header.rows);
+        if header.rows > MAX_SEGMENT_ROWS || !texts_agree {
+            return Err(Error::Corrupt(format!("the segment {} miscounts its rows", object.id)));
+        }
+        Ok(Self { id: object.id, header })
+    }
+
+    /// The object's name.
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// How many rows it numbers, dead ones included.
+    pub fn rows(&self) -> u32 {
+        self.header.rows
+    }
+
+    /// The vector part for a field, if it has one.
+    pub fn vector(&self, field: i32) -> Option<&VectorPart> {
+        part_of(&self.header.vectors, field)
+    }
+
+    /// The text part for a field, if it has one.
+    pub fn text(&self, field: i32) -> Option<&TextPart> {
+        part_of(&self.header.texts, field)
+    }
+}
+
+fn part_of<P>(parts: &[(i32, P)], field: i32) -> Option<&P> {
+    parts.iter().find(|(id, _)| *id == field).map(|(_, part)| part)
+}
+
+/// A segment that is ready to be stored.
+#[derive(Debug)]
+pub struct BuiltSegment {
+    /// Its name and header.
+    pub object: ObjectRef,
+    /// The whole object.
+    pub bytes: Bytes,
+    /// The numbers that its rows were given.
+    pub numbering: Numbering,
+}
+
+/// Builds a segment from batches of rows. After an error it is of no further use.
+pub struct SegmentBuilder {
+    rows: u32,
+    column_count: usize,
+    vectors: Vec<(Input, VectorBuilder)>,
+    texts: Vec<(Input, TextBuilder)>,
+}
+
+/// The column that a part is built from.
+struct Input {
+    field: i32,
+    name: String,
+    /// Its place in a batch.
+    index: usize,
+}
+
+impl Input {
+    fn blame(&self, error: impl std::fmt::Display) -> BuildError {
+        BuildError(format!("column {}: {error}", self.name))
+    }
+}
+
+impl SegmentBuilder {
+    /// A builder with no rows, for `columns` as `schema` types them.
+    pub fn new(columns: &Columns, schema: &Schema) -> Result<Self, BuildError> {
+        let fields = columns.fields();
+        let input = |field| {
+            let absent = || BuildError(format!("the schema has no column with field id {field}"));
+            let spec = schema.field_by_id(field).ok_or_else(absent)?;
+            let name = schema.name_by_field_id(field).unwrap_or(&spec.name).to_owned();
+            let index = fields.iter().take_while(|&&other| other != field).count();
+            Ok::<_, BuildError>((Input { field, name, index }, &*spec.field_type))
+        };
+        let (mut vectors, mut texts) = (Vec::new(), Vec::new());
+        for column in &columns.vectors {
+            vectors.push((input(column.field)?.0, VectorBuilder::new(column.metric)));
+        }
+        for column in &columns.texts {
+            texts.push((input(column.field)?.0, TextBuilder::new(column.analyzer)));
+        }
+        Ok(Self { rows: 0, column_count: fields.len(), vectors, texts })
+    }
+
+    /// How many rows it holds so far.
+    pub fn rows(&self) -> u32 {
+        self.rows
+    }
+
+    /// Adds the next rows, given as one array for each of [`Columns::fields`].
+    pub fn push(&mut self, batch: &[ArrayRef]) -> Result<(), BuildError> {
+        let rows = batch.iter().map(|array| array.len()).all_equal_value();
+        let (Ok(rows), true) = (rows, batch.len() == self.column_count) else {
+            let wanted = self.column_count;
+            return Err(BuildError(format!("a batch needs {wanted} columns of one length")));
+        };
+        if rows > (MAX_SEGMENT_ROWS - self.rows) as usize {
+            return Err(BuildError(format!("a segment holds at most {MAX_SEGMENT_ROWS} rows")));
+        }
+        self.rows += rows as u32;
+        for (input, builder) in &mut self.vectors {
+            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+        }
+        for (input, builder) in &mut self.texts {
+            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+        }
+        Ok(())
+    }
+
+    /// Lays out the segment as a new object.
+    pub fn finish(self) -> Result<BuiltSegment, BuildError> {
+        let mut out = ObjectWriter::default();
+        let mut header = Header { rows: self.rows, ..Header::default() };
+        let mut vectors = self.vectors.into_iter();
+        let numbering = match vectors.next() {
+            None => Numbering::by_arrival(self.rows),
+            Some((input, builder)) => {
+                let (part, numbering) =
+                    builder.finish_first(&mut out).map_err(|error| input.blame(error))?;
+                header.vectors.push((input.field, part));
+                numbering
+            }
+        };
+        for (input, builder) in vectors {
+            let part = builder.finish(&numbering, &mut out).map_err(|error| input.blame(error))?;
+            header.vectors.push((input.field, part));
+        }
+        for (input, builder) in self.texts {
+            header.texts.push((input.field, builder.finish(&numbering, &mut out)));
+        }
+        let (object, bytes) = out.finish(&header);
+        Ok(BuiltSegment { object, bytes, numbering })
+    }
+}
