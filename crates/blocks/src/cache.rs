@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::RwLock;
 
 use crate::ObjectId;
 
@@ -39,6 +40,37 @@ impl Cache for NoCache {
     }
 
     fn keep_value(&self, _: CacheKey, _: Arc<dyn Any + Send + Sync>, _: usize) {}
+
+    fn stored(&self, _: ObjectId, _: Range<u64>) -> Option<Bytes> {
+        None
+    }
+
+    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
+
+    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
+}
+
+/// A memory tier without a limit, and no disk: for tests and benchmarks of warm searches.
+#[derive(Default)]
+pub struct UnboundedCache(RwLock<foldhash::HashMap<CacheKey, (Value, usize)>>);
+
+type Value = Arc<dyn Any + Send + Sync>;
+
+impl UnboundedCache {
+    /// The memory that its values take, in bytes.
+    pub fn weight(&self) -> usize {
+        self.0.read().values().map(|(_, bytes)| bytes).sum()
+    }
+}
+
+impl Cache for UnboundedCache {
+    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
+        self.0.read().get(&key).map(|(value, _)| value.clone())
+    }
+
+    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, bytes: usize) {
+        self.0.write().insert(key, (value, bytes));
+    }
 
     fn stored(&self, _: ObjectId, _: Range<u64>) -> Option<Bytes> {
         None

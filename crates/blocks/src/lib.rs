@@ -10,7 +10,7 @@ mod cache;
 mod object;
 mod reads;
 
-pub use cache::{Cache, CacheKey, NoCache, Weight};
+pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
 pub use object::{Block, FORMAT_VERSION, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};
 pub use reads::{Reads, all, run_in_memory};
 

@@ -12,6 +12,8 @@ mod postings;
 mod query;
 mod ranking;
 mod term;
+#[cfg(test)]
+mod tests;
 
 pub use analyzer::{Analyzer, Token};
 pub use bm25::Statistics;

@@ -44,7 +44,7 @@ impl Encoder {
     /// Encodes a term's `occurrences`, which are sorted by row and then position.
     pub fn encode(&mut self, occurrences: &[Occurrence]) -> Encoded {
         let Self { rows, firsts, repeats, counts, further } = self;
-        [&mut *rows, firsts, repeats, counts, further].map(Vec::clear);
+        [&mut *rows, firsts, repeats, counts, further].into_iter().for_each(Vec::clear);
         for in_row in occurrences.chunk_by(|a, b| a.row == b.row) {
             rows.push(in_row[0].row);
             firsts.push(in_row[0].position);

@@ -1,0 +1,160 @@
+//! What goes into a wave, and what is at hand after it.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{
+    Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectWriter, Reads, UnboundedCache, all,
+    run_in_memory,
+};
+use parking_lot::Mutex;
+
+/// An object whose block `i` holds `lengths[i]` times the byte `i`.
+fn object_of(lengths: impl IntoIterator<Item = usize>) -> (ObjectId, Vec<Block>, Bytes) {
+    let mut writer = ObjectWriter::default();
+    let blocks = lengths.into_iter().zip(0..).map(|(len, i)| writer.block(&vec![i; len])).collect();
+    let (object, bytes) = writer.finish(&());
+    (object.id, blocks, bytes)
+}
+
+fn slice(bytes: &Bytes, range: Range<u64>) -> Bytes {
+    bytes.slice(range.start as usize..range.end as usize)
+}
+
+fn covers(outer: &Range<u64>, inner: &Range<u64>) -> bool {
+    outer.start <= inner.start && inner.end <= outer.end
+}
+
+#[test]
+fn a_wave_covers_what_was_wanted_and_is_not_repeated() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let objects = [(); 2].map(|()| {
+        object_of((0..60).map(|_| rng.choice([0, 900, 50_000, 200_000, 1_200_000]).unwrap()))
+    });
+    for _ in 0..300 {
+        let reads = Reads::new(Arc::new(NoCache));
+        let mut wanted = Vec::new();
+        for _wave in 0..3 {
+            for _ in 0..rng.usize(..12) {
+                let (id, blocks, _) = rng.choice(&objects).unwrap();
+                let first = rng.usize(..blocks.len() - 3);
+                let span = &blocks[first..=first + rng.usize(..3)];
+                let len = span.iter().map(|block| block.len).sum();
+                reads.hint(*id, Block { offset: span[0].offset, len });
+                wanted.extend(span.iter().map(|&block| (*id, block)));
+            }
+            let wave = reads.take_wave();
+            assert!(wave.is_sorted_by(|a, b| (a.0, a.1.end) < (b.0, b.1.end)));
+            for (id, range) in wave {
+                let (_, _, bytes) = objects.iter().find(|object| object.0 == id).unwrap();
+                reads.supply(id, range.start, slice(bytes, range));
+            }
+            for &(id, block) in &wanted {
+                reads.hint(id, block);
+            }
+            assert_eq!(reads.take_wave(), []);
+        }
+        assert!(wanted.iter().take(4).all(|&(id, block)| reads.bytes(id, block).is_ok()));
+    }
+}
+
+#[test]
+fn near_ranges_are_joined_up_to_a_limit() {
+    let (id, blocks, _) = object_of([10, 1_000, 10, 200_000, 10, 600_000, 600_000]);
+    let wave_of = |indexes: &[usize]| {
+        let reads = Reads::new(Arc::new(NoCache));
+        for &index in indexes {
+            assert_eq!(reads.bytes(id, blocks[index]), Err(Error::Pending));
+        }
+        reads.take_wave().into_iter().map(|(_, range)| range).collect::<Vec<_>>()
+    };
+    assert_eq!(wave_of(&[2, 0, 2, 4]), [0..blocks[2].range().end, blocks[4].range()]);
+    assert_eq!(wave_of(&[5, 6]), [blocks[5].range(), blocks[6].range()]);
+}
+
+#[test]
+fn a_block_is_at_hand_if_any_supplied_range_covers_it() {
+    let mut rng = fastrand::Rng::with_seed(2);
+    let (id, blocks, bytes) = object_of((0..20).map(|_| rng.usize(..6)));
+    for _ in 0..2_000 {
+        let (reads, mut supplied) = (Reads::new(Arc::new(NoCache)), Vec::new());
+        for _ in 0..rng.usize(..10) {
+            let start = rng.u64(..bytes.len() as u64);
+            let range = start..rng.u64(start..=(start + 40).min(bytes.len() as u64));
+            reads.supply(id, start, slice(&bytes, range.clone()));
+            supplied.push(range);
+        }
+        for (&block, index) in blocks.iter().zip(0..) {
+            let payload = vec![index; (block.len - Block::OVERHEAD) as usize];
+            let is_covered = supplied.iter().any(|range| covers(range, &block.range()));
+            let expected = if is_covered { Ok(payload.into()) } else { Err(Error::Pending) };
+            assert_eq!(reads.bytes(id, block), expected);
+            assert_eq!(reads.bytes(ObjectId([0xFF; 16]), block), Err(Error::Pending));
+        }
+    }
+}
+
+#[test]
+fn all_shares_a_wave_that_collect_would_split() {
+    let (id, blocks, bytes) = object_of([1, 200_000, 1, 200_000, 1]);
+    let (objects, apart) = ([(id, bytes)], [blocks[0], blocks[2], blocks[4]]);
+    let together = |reads: &Reads| all(apart.map(|block| reads.bytes(id, block)));
+    let in_turn = |reads: &Reads| apart.iter().map(|&block| reads.bytes(id, block)).collect();
+    let (payloads, waves) = run_in_memory(&objects, together).unwrap();
+    assert_eq!(waves, 1);
+    assert_eq!(run_in_memory(&objects, in_turn), Ok((payloads, 3)));
+    assert_eq!(all([Err(Error::Pending), Ok(1), Err(Error::Format(9))]), Err(Error::Format(9)));
+}
+
+#[test]
+fn values_outlive_a_query_and_are_told_apart_by_type() {
+    let (id, blocks, bytes) = object_of([3]);
+    let cache = Arc::new(UnboundedCache::default());
+    let (first, second) = (Reads::new(cache.clone()), Reads::new(cache));
+    first.supply(id, 0, bytes);
+    for reads in [&first, &second] {
+        assert_eq!(*reads.decoded(id, blocks[0], |bytes| Ok(bytes.to_vec())).unwrap(), [0; 3]);
+    }
+    assert_eq!(*first.memo("key", || Ok(vec![1u8])).unwrap(), [1]);
+    assert_eq!(*first.memo("key", || Ok(vec![2u16])).unwrap(), [2]);
+    assert_eq!(*second.memo("key", || Ok(vec![3u8])).unwrap(), [1]);
+    assert_eq!(second.take_wave(), []);
+}
+
+/// A disk that holds one object until any of it is found to be damaged.
+struct Disk(Mutex<Option<Bytes>>);
+
+impl Cache for Disk {
+    fn value(&self, _: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
+        None
+    }
+
+    fn keep_value(&self, _: CacheKey, _: Arc<dyn Any + Send + Sync>, _: usize) {}
+
+    fn stored(&self, _: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        self.0.lock().as_ref().map(|bytes| slice(bytes, range))
+    }
+
+    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
+
+    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {
+        *self.0.lock() = None;
+    }
+}
+
+#[test]
+fn damage_on_disk_is_a_miss_and_damage_in_the_store_an_error() {
+    let (id, blocks, bytes) = object_of([4, 4]);
+    let mut damaged = bytes.to_vec();
+    damaged[blocks[1].offset as usize] ^= 1;
+    let disk = Arc::new(Disk(Mutex::new(Some(damaged.clone().into()))));
+    let reads = Reads::new(disk.clone());
+    assert!(reads.bytes(id, blocks[0]).is_ok());
+    assert_eq!(reads.bytes(id, blocks[1]), Err(Error::Pending));
+    assert!(disk.0.lock().is_none());
+    assert_eq!(reads.take_wave(), [(id, blocks[1].range())]);
+    reads.supply(id, 0, damaged.into());
+    assert!(matches!(reads.bytes(id, blocks[1]), Err(Error::Corrupt(_))));
+}

@@ -1,0 +1,159 @@
+//! Times the text part and the row map on one core, warm.
+//!
+//! `cargo run --release -p lakepin-segment --example text_speed -- notes|distinct|long|FILE`
+//!
+//! It builds ten segments from generated texts, or from the lines of FILE drawn at random.
+
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::StringArray;
+use fastrand::Rng;
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result, UnboundedCache};
+use lakepin_segment::text::{
+    Analyzer, Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery,
+};
+use lakepin_segment::{Numbering, RowMap, RowSet};
+
+const SEGMENTS: usize = 10;
+const LIMIT: usize = 10;
+/// Rows that keep their order when they are numbered, as an episode's frames do within a cell.
+const RUN_ROWS: usize = 50;
+
+struct Built {
+    object: ObjectId,
+    part: TextPart,
+    map: RowMap,
+    one_in_twenty: RowSet,
+}
+
+/// Between half and three halves of `count` words, Zipf over 20,000.
+fn words(rng: &mut Rng, count: u32) -> String {
+    let count = rng.u32(count / 2..=count * 3 / 2);
+    (0..count).map(|_| format!("w{}", 20_000f64.powf(rng.f64()) as u32)).join(" ")
+}
+
+fn texts(rng: &mut Rng, kind: &str, lines: &[&str]) -> Vec<String> {
+    match kind {
+        "distinct" => (0..1_000_000).map(|_| words(rng, 15)).collect(),
+        "long" => (0..30_000).map(|_| words(rng, 500)).collect(),
+        "notes" => (0..5_000)
+            .flat_map(|_| {
+                let episode = words(rng, 11);
+                let phases = [(); 20].map(|()| vec![format!("{episode} {}", words(rng, 4)); 10]);
+                phases.into_iter().flatten()
+            })
+            .collect(),
+        _ => (0..1_000_000).map(|_| lines[rng.usize(..lines.len())].to_owned()).collect(),
+    }
+}
+
+fn build(reads: &Reads, rng: &mut Rng, texts: &[String]) -> anyhow::Result<Built> {
+    let rows = texts.len() as u32;
+    let arrivals = (0..rows).collect_vec();
+    let mut runs = arrivals.chunks(RUN_ROWS).collect_vec();
+    rng.shuffle(&mut runs);
+    let numbering = Numbering::new(runs.concat());
+    let batches = texts.chunks(8_192).map(StringArray::from_iter_values).collect_vec();
+
+    let start = Instant::now();
+    let (mut builder, mut out) = (TextBuilder::new(Analyzer::default()), ObjectWriter::default());
+    batches.iter().try_for_each(|batch| builder.push(batch))?;
+    let part = builder.finish(&numbering, &mut out);
+    let (object, bytes) = out.finish(&part);
+    let elapsed = start.elapsed();
+
+    let places = numbering.arrival_of.iter().map(|&at| Some((0, at.into()))).collect_vec();
+    let (map, map_bytes) = RowMap::write(&[object.id.to_string().into()], &places);
+    let [text, header, row_map] = [bytes.len(), object.header.len as usize, map_bytes.len()]
+        .map(|bytes| bytes as f64 / f64::from(rows));
+    let build = elapsed / rows;
+    println!(
+        "a row: {build:?}, {text:.1} B of text ({header:.2} in the header), {row_map:.2} of map"
+    );
+    reads.supply(object.id, 0, bytes);
+    reads.supply(map.id, 0, map_bytes);
+    let one_in_twenty = (0..rows).filter(|_| rng.u8(..20) == 0).collect();
+    Ok(Built { object: object.id, part, map: RowMap::open(reads, map)?, one_in_twenty })
+}
+
+/// Finds the top ten. Returns the matching rows, and the time to match, to rank and to break ties.
+fn search(
+    reads: &Reads,
+    segments: &[Built],
+    query: &TextQuery,
+    filtered: bool,
+) -> Result<(u32, [Duration; 3])> {
+    let start = Instant::now();
+    let mut among = Vec::new();
+    for Built { object, part, one_in_twenty, .. } in segments {
+        let rows = part.matches(reads, *object, query)?;
+        among.push(if filtered { rows.and(one_in_twenty) } else { rows });
+    }
+    let matched = start.elapsed();
+    let (mut statistics, mut scopes) = (Statistics::default(), Vec::new());
+    for (Built { object, part, .. }, rows) in segments.iter().zip(&among) {
+        statistics += part.statistics(reads, *object, query.scored_terms(), None)?;
+        scopes.push(Scope { object: *object, part, rows });
+    }
+    let (mut ranking, mut best) = (Ranking::new(reads, query, &statistics, &scopes, None)?, vec![]);
+    while best.iter().map(|(_, rows): &(_, RowSet)| rows.len() as usize).sum::<usize>() < LIMIT {
+        let Some(tie) = ranking.next() else { break };
+        best.extend(tie?.rows);
+    }
+    let ranked = start.elapsed();
+    for (scope, rows) in &best {
+        black_box(segments[*scope].map.first(reads, rows, None, LIMIT)?);
+    }
+    Ok((among.iter().map(RowSet::len).sum(), [matched, ranked - matched, start.elapsed() - ranked]))
+}
+
+fn main() -> anyhow::Result<()> {
+    let kind = std::env::args().nth(1).unwrap_or("notes".into());
+    let is_generated = ["notes", "distinct", "long"].contains(&&*kind);
+    let file = if is_generated { String::new() } else { std::fs::read_to_string(&kind)? };
+    let (lines, rng) = (file.lines().collect_vec(), &mut Rng::with_seed(1));
+    let cache = Arc::new(UnboundedCache::default());
+    let reads = Reads::new(cache.clone());
+    let (mut segments, mut sample) = (Vec::new(), Vec::new());
+    for _ in 0..SEGMENTS {
+        sample = texts(rng, &kind, &lines);
+        segments.push(build(&reads, rng, &sample)?);
+    }
+    println!("query: mean matches; mean us to match, rank, break ties; slowest; mean first time");
+    for shape in ["_", "_ _", "_ _ _", "_ OR _", "_ OR _ OR _ OR _", "\"_ _\"", "_ filtered"] {
+        const QUERIES: u32 = 200;
+        let (pattern, filtered) =
+            shape.strip_suffix("filtered").map_or((shape, false), |p| (p, true));
+        // Neighbouring words of a stored text: as common as words are in use.
+        let mut draw = || loop {
+            let tokens = Analyzer::default().tokens(&sample[rng.usize(..sample.len())]);
+            let rest = tokens.iter().skip(rng.usize(..=tokens.len()));
+            let spelled =
+                rest.fold(pattern.to_owned(), |it, token| it.replacen('_', &token.term, 1));
+            if !spelled.contains('_') {
+                break TextQuery::parse(&spelled, Analyzer::default());
+            }
+        };
+        let queries: Vec<TextQuery> = (0..QUERIES).map(|_| draw()).try_collect()?;
+        let run = || queries.iter().map(|query| search(&reads, &segments, query, filtered));
+        let (first, again): (Vec<_>, Vec<_>) = (run().try_collect()?, run().try_collect()?);
+        let total = |(_, times): &(u32, [Duration; 3])| times.iter().sum::<Duration>().as_micros();
+        let mean = |step: usize| {
+            (again.iter().map(|it| it.1[step]).sum::<Duration>() / QUERIES).as_micros()
+        };
+        println!(
+            "{shape:>16}: {:>8}; {:>4} {:>5} {:>4}; {:>6}; {:>6}",
+            again.iter().map(|it| u64::from(it.0)).sum::<u64>() / u64::from(QUERIES),
+            mean(0),
+            mean(1),
+            mean(2),
+            again.iter().map(total).max().unwrap_or(0),
+            first.iter().map(total).sum::<u128>() / u128::from(QUERIES),
+        );
+    }
+    println!("{} MB were kept in memory", cache.weight() / 1_000_000);
+    Ok(())
+}
