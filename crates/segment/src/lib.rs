@@ -5,6 +5,7 @@
 
 mod columns;
 mod dictionary;
+pub mod filter;
 mod mask;
 mod packed;
 mod row_map;

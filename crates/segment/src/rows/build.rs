@@ -19,6 +19,17 @@ impl RowBits {
         Self { rows, words: vec![0; rows.div_ceil(WORD_ROWS) as usize] }
     }
 
+    /// Starts with the rows of `set`, out of `rows` rows.
+    pub fn of(set: &RowSet, rows: u32) -> Self {
+        Self { rows, words: set.to_words(rows) }
+    }
+
+    /// Whether it holds `row`, which must be one of the segment's.
+    #[inline]
+    pub fn contains(&self, row: u32) -> bool {
+        self.words[(row / WORD_ROWS) as usize] >> (row % WORD_ROWS) & 1 == 1
+    }
+
     /// Adds `row`, which must be one of the segment's.
     #[inline]
     pub fn insert(&mut self, row: u32) {
@@ -31,7 +42,41 @@ impl RowBits {
         for_each_word(bytes, self.rows, |place, word| self.words[place as usize] |= word)
     }
 
-    /// The rows that were added.
+    /// How many rows of an encoded set it holds.
+    #[inline]
+    pub fn count_encoded(&self, bytes: &[u8]) -> Result<u32> {
+        let mut count = 0;
+        let add = |place, word: u64| count += (self.words[place as usize] & word).count_ones();
+        for_each_word(bytes, self.rows, add).map(|()| count)
+    }
+
+    /// Adds the rows of `set`.
+    pub fn insert_set(&mut self, set: &RowSet) {
+        set.apply_to(&mut self.words, |word, added| word | added);
+    }
+
+    /// Drops the rows that `set` lacks.
+    pub fn retain_set(&mut self, set: &RowSet) {
+        let mut next = 0;
+        for &place in set.0.places.iter().flatten() {
+            self.words.iter_mut().take(place as usize).skip(next).for_each(|word| *word = 0);
+            next = place as usize + 1;
+        }
+        self.words.iter_mut().skip(set.span()).for_each(|word| *word = 0);
+        set.apply_to(&mut self.words, |word, kept| word & kept);
+    }
+
+    /// Adds the rows of `other`.
+    pub fn insert_all(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, added)| *word |= added);
+    }
+
+    /// Drops the rows of `other`.
+    pub fn remove_all(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, removed)| *word &= !removed);
+    }
+
+    /// The rows that it holds.
     pub fn finish(self) -> RowSet {
         RowSet::from_words(self.words)
     }

@@ -1,0 +1,177 @@
+//! Turns a column's Arrow arrays into keys, and sorts its rows by them.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::error::ArrowError;
+use iceberg::arrow::type_to_arrow_type;
+use iceberg::spec::{PrimitiveType, Type};
+use indexmap::{Equivalent, IndexSet};
+use itertools::Itertools;
+use lakepin_blocks::ObjectWriter;
+
+use super::FilterPart;
+use super::key::{Key, KeyRef, NANOS_PER_DAY, NANOS_PER_MICRO, float_rank};
+use super::write::PartWriter;
+use crate::{BuildError, Numbering};
+
+/// Builds the [`FilterPart`] of one column.
+pub struct FilterBuilder {
+    /// The type of the column, or of its list's elements.
+    scalar: Type,
+    list: bool,
+    rows: u32,
+    /// The null rows, by arrival.
+    nulls: Vec<u32>,
+    /// Each value as a number, or as its place in `interned`.
+    codes: Vec<i64>,
+    /// The row of each of `codes`, by arrival.
+    arrivals: Vec<u32>,
+    /// The distinct keys of a type that 64 bits cannot hold.
+    interned: IndexSet<Key, foldhash::fast::RandomState>,
+}
+
+impl FilterBuilder {
+    /// Starts the index of a `column` that [`check_indexable`](super::check_indexable) accepts.
+    pub fn new(column: &Type) -> Self {
+        let (scalar, list) = match column {
+            Type::List(list) => (&*list.element_field.field_type, true),
+            scalar => (scalar, false),
+        };
+        let (nulls, codes, arrivals, interned) = Default::default();
+        Self { scalar: scalar.clone(), list, rows: 0, nulls, codes, arrivals, interned }
+    }
+
+    /// Adds the next rows.
+    pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
+        let first = self.rows;
+        self.rows = u32::try_from(first as usize + array.len())
+            .map_err(|_| BuildError("too many rows for one segment".into()))?;
+        let mut arrivals = (first..self.rows).map(Some).collect_vec();
+        if let Some(nulls) = array.logical_nulls() {
+            let null_rows = arrivals.iter_mut().zip(&nulls).filter(|(_, valid)| !valid);
+            self.nulls.extend(null_rows.filter_map(|(arrival, _)| arrival.take()));
+        }
+        let pushed = match array.data_type() {
+            DataType::Null => Ok(()),
+            _ if self.list => self.push_lists(array, &arrivals),
+            _ => self.push_values(array, arrivals.into_iter()),
+        };
+        let found = array.data_type();
+        pushed.map_err(|cause| BuildError(format!("cannot index {found} as a filter: {cause}")))
+    }
+
+    fn push_lists(
+        &mut self,
+        array: &dyn Array,
+        arrivals: &[Option<u32>],
+    ) -> Result<(), ArrowError> {
+        use DataType::{FixedSizeList, LargeList, List};
+        let (List(element) | LargeList(element) | FixedSizeList(element, _)) = array.data_type()
+        else {
+            return Err(ArrowError::CastError("the column is a list".into()));
+        };
+        let lists = cast(array, &LargeList(element.clone()))?;
+        let lists = lists.as_list::<i64>();
+        let offsets = lists.offsets();
+        let (start, end) = (offsets[0] as usize, offsets[lists.len()] as usize);
+        let arrivals = arrivals.iter().zip(offsets.lengths());
+        let arrivals = arrivals.flat_map(|(&arrival, len)| std::iter::repeat_n(arrival, len));
+        self.push_values(&lists.values().slice(start, end - start), arrivals)
+    }
+
+    /// Adds each of `values` that is not null and has a row in `arrivals`.
+    fn push_values(
+        &mut self,
+        values: &dyn Array,
+        arrivals: impl Iterator<Item = Option<u32>>,
+    ) -> Result<(), ArrowError> {
+        let values = self.widened(values)?;
+        let interned = &mut self.interned;
+        let mut intern = |key: KeyRef<'_>| {
+            interned.get_index_of(&key).unwrap_or_else(|| interned.insert_full(key.owned()).0)
+                as i64
+        };
+        let codes: Vec<Option<i64>> = match values.data_type() {
+            DataType::Int64 => values.as_primitive::<Int64Type>().iter().collect(),
+            DataType::Float64 => {
+                values.as_primitive::<Float64Type>().iter().map(|v| v.map(float_rank)).collect()
+            }
+            DataType::Decimal128(..) => {
+                let digits = values.as_primitive::<Decimal128Type>().iter();
+                digits.map(|digits| digits.map(Key::Number).map(&mut intern)).collect()
+            }
+            _ => {
+                let values = values.as_binary::<i64>().iter();
+                values.map(|bytes| bytes.map(Key::Bytes).map(&mut intern)).collect()
+            }
+        };
+        for (code, arrival) in codes.into_iter().zip(arrivals).filter_map(|(c, a)| c.zip(a)) {
+            self.codes.push(code);
+            self.arrivals.push(arrival);
+        }
+        Ok(())
+    }
+
+    /// The same `values` in one of four types.
+    fn widened(&self, values: &dyn Array) -> Result<ArrayRef, ArrowError> {
+        use PrimitiveType::{Binary, Decimal, Double, Fixed, Float, String, Uuid};
+        let declared = type_to_arrow_type(&self.scalar)
+            .map_err(|cause| ArrowError::CastError(cause.to_string()))?;
+        let wide = match self.scalar.as_primitive_type() {
+            Some(Decimal { .. }) => &declared,
+            Some(Float | Double) => &DataType::Float64,
+            Some(String | Uuid | Fixed(_) | Binary) => &DataType::LargeBinary,
+            Some(_) => &DataType::Int64,
+            None => return Err(ArrowError::CastError("it is not a scalar".into())),
+        };
+        let strictly = CastOptions { safe: false, ..CastOptions::default() };
+        cast_with_options(&cast_with_options(values, &declared, &strictly)?, wide, &strictly)
+    }
+
+    /// Writes the index, with its rows as `numbering` numbers them.
+    pub fn finish(self, numbering: &Numbering, out: &mut ObjectWriter) -> FilterPart {
+        let Self { scalar, list, rows, nulls, mut codes, arrivals, interned } = self;
+        let interned = interned.iter().map(Key::as_ref).zip(0..).sorted_unstable().collect_vec();
+        if !interned.is_empty() {
+            let rank_of =
+                Numbering::new(interned.iter().map(|&(_, code)| code).collect()).number_of;
+            codes.iter_mut().for_each(|code| *code = rank_of[*code as usize].into());
+        }
+        let unit = match scalar.as_primitive_type() {
+            Some(PrimitiveType::Date) => NANOS_PER_DAY,
+            Some(PrimitiveType::Time | PrimitiveType::Timestamp | PrimitiveType::Timestamptz) => {
+                NANOS_PER_MICRO
+            }
+            _ => 1,
+        };
+        let key_of = |code: i128| match interned.get(code as usize) {
+            Some(&(key, _)) => key,
+            None => Key::Number(code * unit),
+        };
+
+        // One integer for a value and its row sorts faster than a pair does.
+        let number_of = |arrival: u32| numbering.number_of[arrival as usize];
+        let packed =
+            |(code, arrival)| i128::from(code) << u32::BITS | i128::from(number_of(arrival));
+        let mut sorted = codes.into_iter().zip(arrivals).map(packed).collect_vec();
+        sorted.sort_unstable();
+        sorted.dedup();
+
+        let mut writer =
+            PartWriter::new(rows, list, &nulls.into_iter().map(number_of).collect(), out);
+        let mut numbers = Vec::new();
+        for tie in sorted.chunk_by(|a, b| a >> u32::BITS == b >> u32::BITS) {
+            numbers.clear();
+            numbers.extend(tie.iter().map(|&packed| packed as u32));
+            writer.push(key_of(tie[0] >> u32::BITS), &numbers);
+        }
+        writer.finish(sorted.iter().map(|&packed| packed as u32))
+    }
+}
+
+impl Equivalent<Key> for KeyRef<'_> {
+    fn equivalent(&self, key: &Key) -> bool {
+        *self == key.as_ref()
+    }
+}

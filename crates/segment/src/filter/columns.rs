@@ -1,0 +1,184 @@
+//! Finds the columns that users name.
+
+use iceberg::spec::{NestedFieldRef, Schema, Type};
+use itertools::Itertools;
+
+use super::{FilterError, excerpt};
+
+/// How many names a message lists.
+const LISTED_COLUMNS: usize = 12;
+
+/// The field id of the column or struct field that `name` spells.
+///
+/// Dots part a struct from its field, or belong to a name such as `observation.state`. Double
+/// quotes keep a name in one piece. Case matters only between columns that differ in nothing else.
+pub fn resolve_column(name: &str, schema: &Schema) -> Result<i32, FilterError> {
+    let plain = name.split('.').map(str::to_owned).collect_vec();
+    resolve_path(&plain, schema).or_else(|unknown| match quoted_path(name.trim()) {
+        Some(path) => resolve_path(&path, schema),
+        None => Err(unknown),
+    })
+}
+
+/// Like [`resolve_column`], for a column that must be among the `indexed` filter columns.
+pub fn resolve_indexed(name: &str, schema: &Schema, indexed: &[i32]) -> Result<i32, FilterError> {
+    let field = resolve_column(name, schema)?;
+    check_indexed(schema, field, indexed).map(|()| field)
+}
+
+/// Checks that `field` can be a filter column: a scalar, or a list of scalars.
+pub fn check_indexable(schema: &Schema, field: i32) -> Result<(), FilterError> {
+    let name = name_of(schema, field);
+    let found = match type_of(schema, field)? {
+        Type::Primitive(_) => return Ok(()),
+        Type::List(list) if list.element_field.field_type.is_primitive() => return Ok(()),
+        Type::Struct(_) => {
+            let fields = listed(schema, &leaves(schema, field));
+            return Err(FilterError(format!(
+                "`{name}` is a struct; name one of its fields: {fields}"
+            )));
+        }
+        Type::List(_) => "a list of nested values",
+        Type::Map(_) => "a map",
+        Type::Variant(_) => "a variant",
+    };
+    Err(FilterError(format!(
+        "`{name}` is {found}, and a filter column is a scalar or a list of scalars; \
+         copy the value that you need into a column of its own"
+    )))
+}
+
+/// Checks that the filter column `field` has one value a row, as sorting and grouping need.
+pub fn check_single_valued(schema: &Schema, field: i32) -> Result<(), FilterError> {
+    if type_of(schema, field)?.is_primitive() {
+        return Ok(());
+    }
+    let name = name_of(schema, field);
+    Err(FilterError(format!("`{name}` is a list; name a column that has one value a row")))
+}
+
+/// The fields within the struct `field`, at any depth, that can be filter columns. Any other field,
+/// or a struct without such fields, stands for itself.
+pub fn leaves(schema: &Schema, field: i32) -> Vec<i32> {
+    let Ok(Type::Struct(fields)) = type_of(schema, field) else { return vec![field] };
+    let scalar = |id: &i32| match type_of(schema, *id) {
+        Ok(Type::List(list)) => list.element_field.field_type.is_primitive(),
+        other => other.is_ok_and(Type::is_primitive),
+    };
+    let leaves = nested_ids(fields.fields()).into_iter().filter(scalar).collect_vec();
+    if leaves.is_empty() { vec![field] } else { leaves }
+}
+
+pub(super) fn check_indexed(
+    schema: &Schema,
+    field: i32,
+    indexed: &[i32],
+) -> Result<(), FilterError> {
+    check_indexable(schema, field)?;
+    if indexed.contains(&field) {
+        return Ok(());
+    }
+    let name = name_of(schema, field);
+    let others = match indexed {
+        [] => "the index has none".to_owned(),
+        _ => format!("the index has {}", listed(schema, indexed)),
+    };
+    Err(FilterError(format!(
+        "`{name}` is not a filter column ({others}); add it with `lakepin index alter`"
+    )))
+}
+
+pub(super) fn resolve_path(path: &[String], schema: &Schema) -> Result<i32, FilterError> {
+    let fields = schema.as_struct().fields();
+    let same_folded = |a: &str, b: &str| a.to_lowercase() == b.to_lowercase();
+    if let Some(field) = find(fields, path, &|a, b| a == b).first() {
+        return Ok(*field);
+    }
+    let name = excerpt(path.join("."));
+    match find(fields, path, &same_folded)[..] {
+        [field] => Ok(field),
+        [] => Err(unknown(&name, schema)),
+        ref several => Err(FilterError(format!(
+            "`{name}` could be any of {}; write it in the column's own case",
+            listed(schema, several)
+        ))),
+    }
+}
+
+/// The fields that `path` may mean. Those whose structs have the shortest names come first.
+fn find(fields: &[NestedFieldRef], path: &[String], same: &dyn Fn(&str, &str) -> bool) -> Vec<i32> {
+    let most_parts = fields.iter().map(|field| field.name.split('.').count()).max().unwrap_or(0);
+    let mut found = Vec::new();
+    for parts in 1..=path.len().min(most_parts) {
+        let (name, rest) = (path[..parts].join("."), &path[parts..]);
+        for field in fields.iter().filter(|field| same(&field.name, &name)) {
+            match &*field.field_type {
+                _ if rest.is_empty() => found.push(field.id),
+                Type::Struct(inner) => found.extend(find(inner.fields(), rest, same)),
+                _ => {}
+            }
+        }
+    }
+    found
+}
+
+/// Splits at the dots outside double quotes, within which two quotes stand for one.
+fn quoted_path(name: &str) -> Option<Vec<String>> {
+    let (mut path, mut quoted, mut chars) = (vec![String::new()], false, name.chars().peekable());
+    while let Some(next) = chars.next() {
+        match next {
+            '"' if !(quoted && chars.next_if_eq(&'"').is_some()) => quoted = !quoted,
+            '.' if !quoted => path.push(String::new()),
+            other => path.last_mut()?.push(other),
+        }
+    }
+    (!quoted).then_some(path)
+}
+
+fn unknown(name: &str, schema: &Schema) -> FilterError {
+    let (fields, wanted) = (nested_ids(schema.as_struct().fields()), name.to_lowercase());
+    let distance = |field: &i32| {
+        let full = name_of(schema, *field).to_lowercase();
+        let last = full.rsplit('.').next().unwrap_or_default();
+        let edits = strsim::osa_distance(&wanted, &full).min(strsim::osa_distance(&wanted, last));
+        if wanted.len() >= 3 && full.contains(&wanted) { edits.min(1) } else { edits }
+    };
+    let nearest = fields.iter().map(|field| (distance(field), *field)).min();
+    let remedy = match nearest {
+        Some((edits, field)) if edits <= wanted.chars().count() / 3 => {
+            format!("did you mean `{}`?", name_of(schema, field))
+        }
+        _ => format!("the table has {}", listed(schema, &fields)),
+    };
+    FilterError(format!("there is no column `{name}`; {remedy}"))
+}
+
+/// The ids of `fields` and of all fields within their structs.
+fn nested_ids(fields: &[NestedFieldRef]) -> Vec<i32> {
+    let mut ids = Vec::new();
+    for field in fields {
+        ids.push(field.id);
+        if let Type::Struct(inner) = &*field.field_type {
+            ids.extend(nested_ids(inner.fields()));
+        }
+    }
+    ids
+}
+
+fn listed(schema: &Schema, fields: &[i32]) -> String {
+    let names = fields.iter().filter_map(|&field| schema.name_by_field_id(field));
+    let shown = names.take(LISTED_COLUMNS).map(|name| format!("`{name}`")).join(", ");
+    match fields.len().saturating_sub(LISTED_COLUMNS) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+pub(super) fn name_of(schema: &Schema, field: i32) -> &str {
+    schema.name_by_field_id(field).unwrap_or_default()
+}
+
+pub(super) fn type_of(schema: &Schema, field: i32) -> Result<&Type, FilterError> {
+    let found = schema.field_by_id(field).map(|field| &*field.field_type);
+    found.ok_or_else(|| FilterError(format!("the schema has no field with id {field}")))
+}

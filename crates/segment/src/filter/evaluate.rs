@@ -1,0 +1,107 @@
+//! Finds the rows of one segment that pass a predicate.
+
+use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
+
+use super::part::{FilterPart, Stretch};
+use super::predicate::{Condition, Join, Predicate, Within};
+use crate::RowSet;
+
+/// How many operands' rows are held at once.
+const OPERANDS_AT_ONCE: usize = 32;
+
+type PartOf<'a, 'p> = &'a dyn Fn(i32) -> Option<&'p FilterPart>;
+
+impl Predicate {
+    /// The rows that pass, of the `rows` of segment `object`. Takes one wave at most, and none where
+    /// the header decides. A field without a part is null in every row.
+    pub fn evaluate<'p>(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        rows: u32,
+        part_of: &dyn Fn(i32) -> Option<&'p FilterPart>,
+    ) -> Result<RowSet> {
+        Plan::new(&self.0, part_of).run(reads, object, rows)
+    }
+}
+
+/// What is left of a condition once a segment's header has decided all that it can.
+enum Plan<'c, 'p> {
+    Constant(bool),
+    Null(&'p FilterPart),
+    Within(&'p FilterPart, &'c Within, Vec<Stretch>),
+    Not(Box<Self>),
+    Joined(Join, Vec<Self>),
+}
+
+impl<'c, 'p> Plan<'c, 'p> {
+    fn new(condition: &'c Condition, part_of: PartOf<'_, 'p>) -> Self {
+        match condition {
+            Condition::Constant(value) => Self::Constant(*value),
+            Condition::Null(field) => part_of(*field).map_or(Self::Constant(true), Self::null),
+            Condition::Within(within) => {
+                let Some(part) = part_of(within.field) else { return Self::Constant(false) };
+                match part.stretches(&within.keys) {
+                    stretches if stretches.is_empty() => Self::Constant(false),
+                    stretches if part.is_all_but_nulls(&stretches) => Self::null(part).negated(),
+                    stretches => Self::Within(part, within, stretches),
+                }
+            }
+            Condition::Not(condition) => Self::new(condition, part_of).negated(),
+            Condition::Joined(join, operands) => {
+                let mut open = Vec::new();
+                for operand in operands {
+                    match Self::new(operand, part_of) {
+                        Self::Constant(value) if value == join.decisive() => {
+                            return Self::Constant(value);
+                        }
+                        Self::Constant(_) => {}
+                        plan => open.push(plan),
+                    }
+                }
+                match open.len() {
+                    0 | 1 => open.pop().unwrap_or(Self::Constant(!join.decisive())),
+                    _ => Self::Joined(*join, open),
+                }
+            }
+        }
+    }
+
+    fn null(part: &'p FilterPart) -> Self {
+        part.is_null_throughout().map_or(Self::Null(part), Self::Constant)
+    }
+
+    fn negated(self) -> Self {
+        match self {
+            Self::Constant(value) => Self::Constant(!value),
+            plan => Self::Not(Box::new(plan)),
+        }
+    }
+
+    fn run(&self, reads: &Reads, object: ObjectId, rows: u32) -> Result<RowSet> {
+        let (join, operands) = match self {
+            Self::Constant(false) => return Ok(RowSet::empty()),
+            Self::Constant(true) => return Ok(RowSet::all(rows)),
+            Self::Null(part) => return part.null_rows(reads, object),
+            Self::Within(part, within, stretches) => {
+                return part.rows_within(reads, object, within, stretches);
+            }
+            Self::Not(plan) => {
+                return Ok(RowSet::all(rows).and_not(&plan.run(reads, object, rows)?));
+            }
+            Self::Joined(join, operands) => (join, operands),
+        };
+        let mut joined = None;
+        all(operands.chunks(OPERANDS_AT_ONCE).map(|operands| {
+            let mut sets = all(operands.iter().map(|plan| plan.run(reads, object, rows)))?;
+            sets.extend(joined.take());
+            sets.sort_unstable_by_key(RowSet::len);
+            joined = match join {
+                Join::All => sets.into_iter().reduce(|both, set| both.and(&set)),
+                Join::Any => Some(RowSet::union(&sets)),
+            };
+            Ok::<_, Error>(())
+        }))?;
+        Ok(joined.unwrap_or_default())
+    }
+}

@@ -1,0 +1,40 @@
+//! SQL filters, and the index of one column that answers them.
+//!
+//! [`Predicate::parse`] binds a `WHERE` expression to a schema. That settles all of SQL's types and
+//! three-valued logic, and leaves ranges of [`Key`]s joined by plain set algebra. A [`FilterPart`]
+//! lists a column's keys in order, each with its rows, and finds the rows of any ranges in one wave.
+
+mod bin;
+mod build;
+mod columns;
+mod evaluate;
+mod key;
+mod part;
+mod predicate;
+mod ranges;
+mod slices;
+mod sql;
+mod values;
+mod write;
+
+pub use build::FilterBuilder;
+pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, resolve_indexed};
+pub use key::Key;
+pub use part::FilterPart;
+pub use predicate::Predicate;
+pub use values::Column;
+
+/// Why a filter or a column's name is refused. The message names the part and the remedy.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct FilterError(pub String);
+
+/// The start of what a user wrote, short enough for a message.
+fn excerpt(text: impl std::fmt::Display) -> String {
+    const MAX_CHARS: usize = 120;
+    let text = text.to_string();
+    match text.char_indices().nth(MAX_CHARS) {
+        Some((cut, _)) => format!("{}…", &text[..cut]),
+        None => text,
+    }
+}

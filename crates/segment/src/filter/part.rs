@@ -1,0 +1,182 @@
+//! The index of one column in one segment, and the search for ranges of keys in it.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use lakepin_blocks::{Block, ObjectId, Reads, Result, all};
+use serde::{Deserialize, Serialize};
+
+use super::bin::{Entries, for_each_posting};
+use super::key::Key;
+use super::predicate::Within;
+use super::ranges::KeyRanges;
+use super::slices::{Band, Slices};
+use crate::{RowBits, RowSet};
+
+/// Fewer bands than this cost less to read than the slices do.
+const SLICED_MIN_BANDS: usize = 6;
+
+/// Locates the blocks of one column's index. They are adjacent, so that small ones are read as one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FilterPart {
+    pub(super) rows: u32,
+    /// A row may have any number of keys.
+    pub(super) list: bool,
+    pub(super) null_count: u32,
+    /// Absent if no row is null, or all are.
+    pub(super) nulls: Option<Block>,
+    /// In the order of their keys.
+    pub(super) bins: Vec<Bin>,
+    /// Absent where reading the bins of a wide range costs little.
+    pub(super) slices: Vec<Block>,
+}
+
+/// One block of keys with their rows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Bin {
+    /// Holds all its keys, and overlaps no other bin's.
+    pub span: Range<Key>,
+    /// It has one key, the start of its span, and its block is a plain set of rows.
+    pub alone: bool,
+    /// Zero in a part without slices.
+    pub band: Band,
+    pub block: Block,
+}
+
+/// Neighbouring bins that a search needs.
+pub(super) struct Stretch {
+    bins: Range<usize>,
+    /// All their keys match.
+    whole: bool,
+}
+
+impl FilterPart {
+    /// Whether every row is null, if the answer is the same for all rows.
+    pub(super) fn is_null_throughout(&self) -> Option<bool> {
+        self.nulls.is_none().then_some(self.null_count > 0)
+    }
+
+    pub(super) fn null_rows(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
+        match self.nulls {
+            Some(block) => self.set(reads, object, block),
+            None => Ok(RowSet::all(self.null_count.min(self.rows))),
+        }
+    }
+
+    /// The bins that may hold any of `keys`. It takes a step for each range or bin, whichever are
+    /// fewer.
+    pub(super) fn stretches(&self, keys: &KeyRanges) -> Vec<Stretch> {
+        let (mut stretches, mut start) = (Vec::<Stretch>::new(), 0);
+        while let Some(bin) = self.bins.get(start) {
+            let (inside, change) = keys.at(bin.span.start.as_ref());
+            let alike = self.bins[start..]
+                .partition_point(|bin| change.is_none_or(|change| bin.span.end <= *change));
+            let (bins, whole) = (start..start + alike.max(1), alike > 0);
+            start = bins.end;
+            match stretches.last_mut() {
+                _ if whole && !inside => {}
+                Some(last) if last.whole == whole && last.bins.end == bins.start => {
+                    last.bins.end = bins.end;
+                }
+                _ => stretches.push(Stretch { bins, whole }),
+            }
+        }
+        stretches
+    }
+
+    /// Whether `stretches` hold every row that is not null.
+    pub(super) fn is_all_but_nulls(&self, stretches: &[Stretch]) -> bool {
+        matches!(stretches, [Stretch { bins, whole: true }] if bins.len() == self.bins.len())
+            && !self.list
+    }
+
+    /// The rows that meet `within`, whose keys lie in `stretches`.
+    pub(super) fn rows_within(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        within: &Within,
+        stretches: &[Stretch],
+    ) -> Result<RowSet> {
+        if let [stretch] = stretches
+            && let [bin @ Bin { alone: true, .. }] = &self.bins[stretch.bins.clone()]
+        {
+            return self.set(reads, object, bin.block);
+        }
+        let gather = || self.gather(reads, object, &within.keys, stretches);
+        reads.memo((object, within.field, within.digest), gather).map(Arc::unwrap_or_clone)
+    }
+
+    fn gather(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        keys: &KeyRanges,
+        stretches: &[Stretch],
+    ) -> Result<RowSet> {
+        let mut bits = RowBits::new(self.rows);
+        all(stretches.iter().map(|stretch| {
+            let bands = self.sliced_bands(stretch);
+            let sliced = bands.clone().map_or(Ok(()), |bands| {
+                bits.insert_all(&self.slices(reads, object)?.rows_in(bands, self.rows));
+                Ok(())
+            });
+            let is_sliced = |bin: &Bin| bands.as_ref().is_some_and(|all| all.contains(&bin.band));
+            let others = self.bins[stretch.bins.clone()].iter().filter(|bin| !is_sliced(bin));
+            let keys = (!stretch.whole).then_some(keys);
+            all(others.map(|bin| self.add_bin(reads, object, bin, keys, &mut bits)).chain([sliced]))
+        }))?;
+        Ok(bits.finish())
+    }
+
+    /// The bands that lie wholly in `stretch`, if the slices are the cheaper way to their rows.
+    fn sliced_bands(&self, stretch: &Stretch) -> Option<RangeInclusive<Band>> {
+        let Range { start, end } = stretch.bins;
+        let before = self.bins[..start].last().map_or(0, |bin| bin.band);
+        let last = match self.bins.get(end) {
+            Some(after) => after.band.checked_sub(1)?,
+            None => self.bins.last()?.band,
+        };
+        let bands = before.checked_add(1)?..=last;
+        (stretch.whole && bands.len() >= SLICED_MIN_BANDS).then_some(bands)
+    }
+
+    /// Adds the rows of those keys of `bin` that are among `keys`, or of all.
+    fn add_bin(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        bin: &Bin,
+        keys: Option<&KeyRanges>,
+        bits: &mut RowBits,
+    ) -> Result<()> {
+        if bin.alone {
+            bits.insert_set(&self.set(reads, object, bin.block)?);
+            return Ok(());
+        }
+        let payload = reads.bytes(object, bin.block)?;
+        let Some(keys) = keys else {
+            return for_each_posting(&payload, self.rows, |posting| posting.add_to(bits)).map(drop);
+        };
+        let (mut inside, mut change) = keys.at(bin.span.start.as_ref());
+        for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
+            if change.is_some_and(|change| change.as_ref() <= key) {
+                (inside, change) = keys.at(key);
+            }
+            if inside {
+                posting.add_to(bits)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn slices(&self, reads: &Reads, object: ObjectId) -> Result<Slices> {
+        all(self.slices.iter().map(|&block| self.set(reads, object, block))).map(Slices)
+    }
+
+    /// The rows in a block that is a plain set.
+    pub(super) fn set(&self, reads: &Reads, object: ObjectId, block: Block) -> Result<RowSet> {
+        let decode = |bytes: &[u8]| RowSet::decode(bytes, self.rows);
+        reads.decoded(object, block, decode).map(Arc::unwrap_or_clone)
+    }
+}

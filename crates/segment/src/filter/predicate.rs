@@ -1,0 +1,134 @@
+//! A filter that is bound to a schema.
+
+use std::collections::BTreeMap;
+
+use iceberg::spec::Schema;
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use super::ranges::KeyRanges;
+use super::{FilterError, sql};
+
+/// The most tests that a filter may keep once those on one column are merged.
+const MAX_TESTS: usize = 20_000;
+
+/// Says which rows a filter lets through, by field id and key.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Predicate(pub(super) Condition);
+
+impl Predicate {
+    /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
+    pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
+        let predicate = Self(sql::condition(sql, schema, indexed)?);
+        let mut tests = 0;
+        predicate.0.for_each_field(&mut |_| tests += 1);
+        if tests > MAX_TESTS {
+            return Err(FilterError(format!(
+                "the filter makes {tests} separate tests and the limit is {MAX_TESTS}; \
+                 gather the values of each column in IN lists, or split the query"
+            )));
+        }
+        Ok(predicate)
+    }
+
+    /// The fields that it tests, ascending.
+    pub fn fields(&self) -> Vec<i32> {
+        let mut fields = Vec::new();
+        self.0.for_each_field(&mut |field| fields.push(field));
+        fields.into_iter().sorted_unstable().dedup().collect()
+    }
+}
+
+/// Holds or does not hold for each row: there is no third value.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Condition {
+    Constant(bool),
+    Null(i32),
+    Within(Within),
+    Not(Box<Condition>),
+    Joined(Join, Vec<Condition>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Join {
+    All,
+    Any,
+}
+
+impl Join {
+    /// The value of an operand that makes the others irrelevant.
+    pub fn decisive(self) -> bool {
+        self == Self::Any
+    }
+}
+
+/// The field's value, or an element of its list, is among `keys`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Within {
+    pub field: i32,
+    list: bool,
+    pub keys: KeyRanges,
+    /// Names `keys` in caches, so that a long list is hashed once and not for each segment.
+    pub digest: ObjectId,
+}
+
+impl Condition {
+    pub fn within(field: i32, list: bool, keys: KeyRanges) -> Self {
+        if keys.is_empty() {
+            return Self::Constant(false);
+        }
+        Self::Within(Within { field, list, digest: ObjectId::derived(&keys), keys })
+    }
+
+    /// Itself if `wanted`, otherwise its opposite.
+    pub fn is(self, wanted: bool) -> Self {
+        match self {
+            condition if wanted => condition,
+            Self::Constant(value) => Self::Constant(!value),
+            Self::Not(condition) => *condition,
+            condition => Self::Not(Box::new(condition)),
+        }
+    }
+
+    /// Joins `operands`, and merges those on one column: two comparisons become one window, and a
+    /// chain of equalities one list.
+    pub fn joined(join: Join, operands: impl IntoIterator<Item = Self>) -> Self {
+        let mut keys_of: BTreeMap<(i32, bool), Vec<KeyRanges>> = BTreeMap::new();
+        let mut others = Vec::new();
+        let flattened = operands.into_iter().flat_map(|operand| match operand {
+            Self::Joined(inner, operands) if inner == join => operands,
+            operand => vec![operand],
+        });
+        for operand in flattened {
+            match operand {
+                // Different elements of a list may meet different operands.
+                Self::Within(Within { field, list, keys, .. }) if !list || join == Join::Any => {
+                    keys_of.entry((field, list)).or_default().push(keys);
+                }
+                operand => others.push(operand),
+            }
+        }
+        others.extend(keys_of.into_iter().map(|((field, list), sets)| match join {
+            Join::All => Self::within(field, list, KeyRanges::intersection(sets)),
+            Join::Any => Self::within(field, list, KeyRanges::union(sets)),
+        }));
+        if others.contains(&Self::Constant(join.decisive())) {
+            return Self::Constant(join.decisive());
+        }
+        others.retain(|operand| !matches!(operand, Self::Constant(_)));
+        match others.len() {
+            0 | 1 => others.pop().unwrap_or(Self::Constant(!join.decisive())),
+            _ => Self::Joined(join, others),
+        }
+    }
+
+    fn for_each_field(&self, visit: &mut dyn FnMut(i32)) {
+        match self {
+            Self::Constant(_) => {}
+            Self::Null(field) | Self::Within(Within { field, .. }) => visit(*field),
+            Self::Not(condition) => condition.for_each_field(visit),
+            Self::Joined(_, operands) => operands.iter().for_each(|one| one.for_each_field(visit)),
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Turns an expression into the condition under which it is true, or false.
+//!
+//! Null makes a third outcome, so "false" is not "not true". Asking for one outcome at a time
+//! carries `NOT` down to the comparisons, where it becomes other ranges of keys.
+
+use iceberg::spec::Schema;
+use itertools::Itertools;
+use sqlparser::ast::{
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, InTarget,
+    UnaryOperator,
+};
+
+use super::comparison::Comparison;
+use super::literal::{Kind, Literal};
+use super::operand::{Operand, Subject, is_condition};
+use super::{MAX_DEPTH, too_deep, unsupported};
+use crate::filter::predicate::{Condition, Join};
+use crate::filter::ranges::{KeyRange, KeyRanges};
+use crate::filter::{FilterError, Key, excerpt};
+
+const GRAMMAR: &str = "use comparisons of a column with a literal, BETWEEN, IN, IS NULL, \
+                       LIKE 'prefix%', list_contains(column, value), AND, OR and NOT";
+
+type Bound = Result<Condition, FilterError>;
+
+pub(super) struct Binder<'a> {
+    pub schema: &'a Schema,
+    pub indexed: &'a [i32],
+}
+
+impl Binder<'_> {
+    /// The condition under which `expr` has the value `outcome`.
+    pub fn when(&self, expr: &Expr, outcome: bool, depth: usize) -> Bound {
+        if depth > MAX_DEPTH {
+            return Err(too_deep());
+        }
+        let inner = |expr, outcome| self.when(expr, outcome, depth + 1);
+        match bare(expr) {
+            chain @ Expr::BinaryOp {
+                op: op @ (BinaryOperator::And | BinaryOperator::Or), ..
+            } => {
+                let operands = operands_of(chain, op).into_iter().map(|one| inner(one, outcome));
+                let join = join_for(*op == BinaryOperator::And, outcome);
+                operands.process_results(|operands| Condition::joined(join, operands))
+            }
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => inner(expr, !outcome),
+            Expr::IsTrue(expr) => Ok(inner(expr, true)?.is(outcome)),
+            Expr::IsNotTrue(expr) => Ok(inner(expr, true)?.is(!outcome)),
+            Expr::IsFalse(expr) => Ok(inner(expr, false)?.is(outcome)),
+            Expr::IsNotFalse(expr) => Ok(inner(expr, false)?.is(!outcome)),
+            Expr::BinaryOp {
+                left,
+                op: op @ (BinaryOperator::Eq | BinaryOperator::NotEq),
+                right,
+            } if is_condition(left)
+                && let Expr::Value(value) = bare(right)
+                && let sqlparser::ast::Value::Boolean(value) = value.value =>
+            {
+                inner(left, (value == outcome) == (*op == BinaryOperator::Eq))
+            }
+            test => self.test(test, outcome),
+        }
+    }
+
+    /// Binds an expression that holds no other condition.
+    fn test(&self, test: &Expr, outcome: bool) -> Bound {
+        match test {
+            Expr::IsNull(expr) | Expr::IsUnknown(expr) => Ok(self.null(expr)?.is(outcome)),
+            Expr::IsNotNull(expr) | Expr::IsNotUnknown(expr) => Ok(self.null(expr)?.is(!outcome)),
+            Expr::IsNotDistinctFrom(left, right) => Ok(self.same(left, right)?.is(outcome)),
+            Expr::IsDistinctFrom(left, right) => Ok(self.same(left, right)?.is(!outcome)),
+            Expr::BinaryOp { left, op, right } => match Comparison::of(op) {
+                Some(comparison) => self.compare(left, comparison, right, outcome),
+                None => Err(unsupported(test, GRAMMAR)),
+            },
+            Expr::Between { expr, negated, low, high } => {
+                self.between(expr, low, high, outcome != *negated)
+            }
+            Expr::In { expr, target: InTarget::List(list), negated, global: false } => {
+                self.among(&self.scalar(expr)?, list.iter(), outcome != *negated)
+            }
+            Expr::In { .. } => Err(unsupported(test, "list the values, as in IN (1, 2, 3)")),
+            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
+                self.like(expr, pattern, escape_char.as_deref(), outcome != *negated)
+            }
+            Expr::ILike { .. } | Expr::SimilarTo { .. } | Expr::RLike { .. } => {
+                Err(unsupported(test, "use LIKE 'prefix%', or a text query to find words"))
+            }
+            Expr::Function(function) if is_condition(test) => self.contains(function, outcome),
+            Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) => {
+                self.flag(test, outcome)
+            }
+            _ => Err(unsupported(test, GRAMMAR)),
+        }
+    }
+
+    fn null(&self, expr: &Expr) -> Bound {
+        Ok(match self.operand(expr)? {
+            Operand::Column(column) => Condition::Null(column.field),
+            Operand::Literal(literal) => Condition::Constant(literal == Literal::Null),
+        })
+    }
+
+    /// Equality under which null equals null.
+    fn same(&self, left: &Expr, right: &Expr) -> Bound {
+        let both_null = Condition::joined(Join::All, [self.null(left)?, self.null(right)?]);
+        let equal = self.compare(left, Comparison::Equal, right, true)?;
+        Ok(Condition::joined(Join::Any, [both_null, equal]))
+    }
+
+    /// A boolean column or literal on its own.
+    fn flag(&self, expr: &Expr, outcome: bool) -> Bound {
+        let subject = self.scalar(expr)?;
+        if subject.kind().is_some_and(|kind| kind != Kind::Boolean) || subject.is_quoted() {
+            let name = excerpt(expr);
+            return Err(FilterError(format!(
+                "`{name}` is not a condition; compare a column with a value, as in model = 'v7'"
+            )));
+        }
+        let value = Literal::Typed(Kind::Boolean, Key::Number(outcome.into()));
+        let (subject, ranges) = subject.equal_ranges(&[value])?;
+        Ok(subject.within(KeyRanges::new(ranges.into_iter().flatten().map(closed))))
+    }
+
+    fn compare(&self, left: &Expr, comparison: Comparison, right: &Expr, outcome: bool) -> Bound {
+        let (subject, comparison, literal) = match self.operand(left)? {
+            Operand::Literal(literal) => (self.scalar(right)?, comparison.flipped(), literal),
+            Operand::Column(_) => (self.scalar(left)?, comparison, self.literal(right)?),
+        };
+        let (subject, mut equal) = subject.equal_ranges(&[literal])?;
+        Ok(subject.within(comparison.keys(equal.pop().flatten(), outcome)))
+    }
+
+    fn between(&self, expr: &Expr, low: &Expr, high: &Expr, outcome: bool) -> Bound {
+        let comparisons = [Comparison::GreaterOrEqual, Comparison::LessOrEqual];
+        let tests = if let Operand::Literal(_) = self.operand(expr)? {
+            let test = |(comparison, bound)| self.compare(expr, comparison, bound, outcome);
+            comparisons.into_iter().zip([low, high]).map(test).try_collect()?
+        } else {
+            let bounds = [self.literal(low)?, self.literal(high)?];
+            let (subject, equal) = self.scalar(expr)?.equal_ranges(&bounds)?;
+            let test = |(comparison, equal): (Comparison, _)| comparison.keys(equal, outcome);
+            comparisons
+                .into_iter()
+                .zip(equal)
+                .map(test)
+                .map(|keys| subject.within(keys))
+                .collect_vec()
+        };
+        Ok(Condition::joined(join_for(true, outcome), tests))
+    }
+
+    fn among<'e>(
+        &self,
+        subject: &Operand,
+        list: impl Iterator<Item = &'e Expr>,
+        outcome: bool,
+    ) -> Bound {
+        let literals: Vec<_> = list.map(|expr| self.literal(expr)).try_collect()?;
+        let (subject, equal) = subject.equal_ranges(&literals)?;
+        let keys = KeyRanges::new(equal.into_iter().flatten().map(closed));
+        Ok(match subject {
+            _ if outcome => subject.within(keys),
+            _ if literals.contains(&Literal::Null) => Condition::Constant(false),
+            Subject::List(field) => Condition::joined(
+                Join::All,
+                [Condition::Null(field).is(false), subject.within(keys).is(false)],
+            ),
+            _ => subject.within(keys.complement()),
+        })
+    }
+
+    fn contains(&self, function: &Function, outcome: bool) -> Bound {
+        let Some([list, value]) = plain_arguments(function) else {
+            return Err(unsupported(function, "write list_contains(column, value)"));
+        };
+        match self.operand(list)? {
+            Operand::Column(column) if column.list => {
+                self.among(&Operand::Column(column), [value].into_iter(), outcome)
+            }
+            _ => Err(unsupported(function, "its first argument is not a list column: use = or IN")),
+        }
+    }
+
+    fn like(&self, expr: &Expr, pattern: &Expr, escape: Option<&Expr>, outcome: bool) -> Bound {
+        let subject = self.scalar(expr)?;
+        if subject.kind().is_some_and(|kind| kind != Kind::Text) {
+            let part = format!("{expr} LIKE {pattern}");
+            return Err(unsupported(part, "LIKE needs a string column: use = or BETWEEN"));
+        }
+        let escape = match escape.map(|escape| self.literal(escape)).transpose()? {
+            None => None,
+            Some(Literal::Quoted(text)) if text.chars().count() <= 1 => text.chars().next(),
+            Some(_) => {
+                return Err(FilterError("ESCAPE takes one character, as in ESCAPE '\\'".into()));
+            }
+        };
+        let keys = match self.literal(pattern)? {
+            Literal::Null => return Ok(Condition::Constant(false)),
+            Literal::Quoted(text) => like_range(&text, escape),
+            Literal::Typed(..) => Err("put the pattern in single quotes"),
+        };
+        let keys = keys.map_err(|remedy| unsupported(format!("LIKE {pattern}"), remedy))?;
+        let keys = KeyRanges::new([keys]);
+        let (subject, _) = subject.equal_ranges(&[])?;
+        Ok(subject.within(if outcome { keys } else { keys.complement() }))
+    }
+}
+
+/// The strings that match `pattern`, or the remedy.
+fn like_range(pattern: &str, escape: Option<char>) -> Result<KeyRange, &'static str> {
+    let (mut prefix, mut open, mut chars) = (String::new(), false, pattern.chars());
+    while let Some(next) = chars.next() {
+        match next {
+            '%' if escape != Some('%') => open = true,
+            _ if open => return Err("% may only end the pattern: use a text query to find words"),
+            _ if escape == Some(next) => {
+                prefix.push(chars.next().ok_or("the pattern must not end with its escape")?);
+            }
+            '_' => {
+                return Err("_ would match any character: for an underscore itself, \
+                            write LIKE 'a\\_b%' ESCAPE '\\'");
+            }
+            _ => prefix.push(next),
+        }
+    }
+    let start = Key::Bytes(prefix.as_bytes().into());
+    let end = if open { Key::after_prefix(prefix.as_bytes()) } else { Some(start.successor()) };
+    Ok((start, end))
+}
+
+fn closed(range: std::ops::Range<Key>) -> KeyRange {
+    (range.start, Some(range.end))
+}
+
+/// De Morgan's laws: a conjunction is false when any operand is.
+fn join_for(conjunction: bool, outcome: bool) -> Join {
+    if conjunction == outcome { Join::All } else { Join::Any }
+}
+
+/// `expr` without its parentheses.
+pub(super) fn bare(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+/// The operands of a `chain` of `operator`, found without recursion.
+fn operands_of<'e>(chain: &'e Expr, operator: &BinaryOperator) -> Vec<&'e Expr> {
+    let (mut operands, mut unread) = (Vec::new(), vec![chain]);
+    while let Some(expr) = unread.pop() {
+        match bare(expr) {
+            Expr::BinaryOp { left, op, right } if op == operator => unread.extend([&**right, left]),
+            operand => operands.push(operand),
+        }
+    }
+    operands
+}
+
+/// The two arguments of a call that has nothing else.
+fn plain_arguments(function: &Function) -> Option<[&Expr; 2]> {
+    let FunctionArguments::List(list) = &function.args else { return None };
+    let plain = function.parameters == FunctionArguments::None
+        && (function.filter.is_none() && function.over.is_none())
+        && (function.null_treatment.is_none() && function.within_group.is_empty())
+        && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
+    use {FunctionArg::Unnamed, FunctionArgExpr::Expr};
+    match &list.args[..] {
+        [Unnamed(Expr(first)), Unnamed(Expr(second))] if plain => Some([first, second]),
+        _ => None,
+    }
+}

@@ -1,0 +1,131 @@
+//! Dates and times as DuckDB reads them in a UTC session, in nanoseconds.
+//!
+//! Chrono's and Arrow's parsers differ from it in what they take and in what they make of offsets.
+
+use chrono::{DateTime, NaiveDate, Offset, TimeDelta, TimeZone};
+use chrono_tz::{TZ_VARIANTS, Tz};
+
+use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
+
+/// Beyond every date that Iceberg can hold.
+const INFINITY: i128 = NANOS_PER_DAY << 32;
+
+/// The start of the day that `text` names. A time of day after it is dropped.
+pub(super) fn date(text: &str) -> Option<i128> {
+    special(text).or_else(|| Some(Written::parse(text)?.day))
+}
+
+/// The instant that `text` names. Unless the type is `zoned`, an offset or zone is dropped.
+pub(super) fn timestamp(text: &str, nanos: bool, zoned: bool) -> Option<i128> {
+    special(text).or_else(|| {
+        let Written { day, time, zone } = Written::parse(text)?;
+        let local = day + if nanos { time } else { time - time % NANOS_PER_MICRO };
+        let offset = offset_seconds(zone, local)?;
+        Some(if zoned { local - offset * NANOS_PER_SECOND } else { local })
+    })
+}
+
+/// The time of day in `text`.
+pub(super) fn time(mut text: &str) -> Option<i128> {
+    let time = match Written::parse(text) {
+        Some(written) => written.time,
+        None => take_time(&mut text).filter(|_| offset_seconds(text, 0).is_some())?,
+    };
+    Some(time - time % NANOS_PER_MICRO)
+}
+
+fn special(text: &str) -> Option<i128> {
+    let words = [("infinity", INFINITY), ("-infinity", -INFINITY), ("epoch", 0)];
+    words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, nanos)| nanos)
+}
+
+/// The parts of `2025-03-01 12:30:00.5+09:00`.
+struct Written<'a> {
+    day: i128,
+    time: i128,
+    zone: &'a str,
+}
+
+impl<'a> Written<'a> {
+    fn parse(mut text: &'a str) -> Option<Self> {
+        let sign = if take_mark(&mut text, &['-']).is_some() { -1 } else { 1 };
+        let year = sign * take_number(&mut text, 2..=6)? as i32;
+        let separator = take_mark(&mut text, &['-', '/'])?;
+        let month = take_number(&mut text, 1..=2)?;
+        take_mark(&mut text, &[separator])?;
+        let date = NaiveDate::from_ymd_opt(year, month, take_number(&mut text, 1..=2)?)?;
+        let day = i128::from((date - DateTime::UNIX_EPOCH.date_naive()).num_days()) * NANOS_PER_DAY;
+        if text.is_empty() {
+            return Some(Self { day, time: 0, zone: text });
+        }
+        take_mark(&mut text, &[' ', 'T'])?;
+        text = text.trim_ascii_start();
+        let time = take_time(&mut text)?;
+        offset_seconds(text, 0).map(|_| Self { day, time, zone: text })
+    }
+}
+
+/// Takes `12:30`, `12:30:00` or `12:30:00.5`.
+fn take_time(text: &mut &str) -> Option<i128> {
+    let hour = take_number(text, 1..=2)?;
+    take_mark(text, &[':'])?;
+    let minute = take_number(text, 1..=2)?;
+    let (mut second, mut nanos) = (0, 0);
+    if take_mark(text, &[':']).is_some() {
+        second = take_number(text, 1..=2)?;
+        if take_mark(text, &['.']).is_some() {
+            nanos = format!("{:0<9.9}", take_digits(text)).parse().ok()?;
+        }
+    }
+    let time = i128::from((hour * 60 + minute) * 60 + second) * NANOS_PER_SECOND + nanos;
+    (minute < 60 && second < 60 && time <= NANOS_PER_DAY).then_some(time)
+}
+
+/// How far ahead of UTC `zone` is when its clocks show `local`.
+fn offset_seconds(zone: &str, local: i128) -> Option<i128> {
+    let mut zone = zone.trim_ascii_start();
+    if matches!(zone, "" | "Z") {
+        return Some(0);
+    }
+    let Some(sign) = take_mark(&mut zone, &['+', '-']) else {
+        let named = TZ_VARIANTS.iter().find(|known| known.name().eq_ignore_ascii_case(zone))?;
+        return named_offset_seconds(*named, local);
+    };
+    let mut seconds = i128::from(take_number(&mut zone, 2..=2)?) * 3_600;
+    for unit in [60, 1] {
+        if !zone.is_empty() {
+            take_mark(&mut zone, &[':']);
+            seconds += i128::from(take_number(&mut zone, 2..=2)?) * unit;
+        }
+    }
+    zone.is_empty().then_some(if sign == '-' { -seconds } else { seconds })
+}
+
+/// A time that clocks show twice is the later. One that they skip has the offset from before.
+fn named_offset_seconds(zone: Tz, local: i128) -> Option<i128> {
+    let seconds = i64::try_from(local.div_euclid(NANOS_PER_SECOND)).ok()?;
+    let local = DateTime::from_timestamp(seconds, 0)?.naive_utc();
+    let offset_at = |local| zone.offset_from_local_datetime(&local).latest();
+    let day_before = || offset_at(local.checked_sub_signed(TimeDelta::days(1))?);
+    Some(offset_at(local).or_else(day_before)?.fix().local_minus_utc().into())
+}
+
+fn take_mark(text: &mut &str, marks: &[char]) -> Option<char> {
+    let mark = text.chars().next()?;
+    *text = text.strip_prefix(marks)?;
+    Some(mark)
+}
+
+fn take_digits<'a>(text: &mut &'a str) -> &'a str {
+    let digits;
+    (digits, *text) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    digits
+}
+
+/// Takes a number of as many digits as there are, up to the most that `digits` allows.
+fn take_number(text: &mut &str, digits: std::ops::RangeInclusive<usize>) -> Option<u32> {
+    let len = text.bytes().take(*digits.end()).take_while(u8::is_ascii_digit).count();
+    let number = text[..len].parse().ok().filter(|_| digits.contains(&len))?;
+    *text = &text[len..];
+    Some(number)
+}

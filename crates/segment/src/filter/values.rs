@@ -1,0 +1,232 @@
+//! Goes from rows to their values, for facets, sorting and grouping.
+
+use std::sync::Arc;
+
+use itertools::{Either, Itertools};
+use lakepin_blocks::{Error, ObjectId, Reads, Result, Weight, all};
+
+use super::bin::{Entries, Posting};
+use super::key::{Key, KeyRef, Keys};
+use super::part::{Bin, FilterPart};
+use crate::{RowBits, RowSet};
+
+/// The rows that have one key, or that are null.
+type Tie = (Option<Key>, RowSet);
+
+impl FilterPart {
+    /// How many rows of `among` have each key that any has, by key and with null last. A list counts
+    /// once for each of its distinct elements. Takes one wave.
+    pub fn facets(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+    ) -> Result<Vec<(Option<Key>, u64)>> {
+        let mut facets = Vec::new();
+        if among.is_empty() {
+            return Ok(facets);
+        }
+        let (nulls, mut bits) = (self.null_rows(reads, object), None);
+        let mut add = |key: Option<KeyRef<'_>>, count: u32| {
+            if count > 0 {
+                facets.push((key.map(KeyRef::owned), count.into()));
+            }
+        };
+        all(self.bins.iter().map(|bin| {
+            if bin.alone {
+                let rows = self.set(reads, object, bin.block)?;
+                add(Some(bin.span.start.as_ref()), rows.and_len(among));
+                return Ok(());
+            }
+            let payload = reads.bytes(object, bin.block)?;
+            let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
+            for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
+                add(Some(key), posting.count_among(bits)?);
+            }
+            Ok(())
+        }))?;
+        add(None, nulls?.and_len(among));
+        Ok(facets)
+    }
+
+    /// The first `at_least` rows of `among` in the order of their keys, with nulls last, in whole
+    /// groups of equal keys. Starts at the key `from`, inclusive. Takes two waves at most.
+    pub fn in_order(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+        descending: bool,
+        from: Option<&Option<Key>>,
+        at_least: usize,
+    ) -> Result<Vec<Tie>> {
+        if among.is_empty() || at_least == 0 {
+            return Ok(Vec::new());
+        }
+        let walk = Walk { descending, from: from.and_then(Option::as_ref), at_least };
+        let bins = match from {
+            Some(None) => &[],
+            _ => walk.bins_ahead(&self.bins),
+        };
+        let nulls = self.null_rows(reads, object);
+        let bins = self.bins_to_walk(reads, object, among, bins, &walk)?;
+        let (mut ties, found) = self.walk(reads, object, among, &bins, &walk)?;
+        if found < at_least {
+            let nulls = nulls?.and(among);
+            ties.extend((!nulls.is_empty()).then_some((None, nulls)));
+        }
+        Ok(ties)
+    }
+
+    /// Those of `bins` that the walk may need, in its order. The slices rule out the bands that hold
+    /// no row of `among`, which are most when it is small or follows this column.
+    fn bins_to_walk<'b>(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+        bins: &'b [Bin],
+        walk: &Walk<'_>,
+    ) -> Result<Vec<&'b Bin>> {
+        let mut bins = walk.ordered(bins.iter()).collect_vec();
+        if let Some(first) = bins.first().filter(|_| !self.slices.is_empty()) {
+            let slices = self.slices(reads, object)?;
+            let bands = slices.first_bands(among, walk.descending, first.band, walk.at_least);
+            bins.retain(|bin| bands.contains(&bin.band));
+        }
+        Ok(bins)
+    }
+
+    /// The ties in `bins` until there are enough rows, and how many rows they hold.
+    fn walk(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+        bins: &[&Bin],
+        walk: &Walk<'_>,
+    ) -> Result<(Vec<Tie>, usize)> {
+        let (mut ties, mut found, mut bits) = (Vec::new(), 0, None);
+        let mut add = |key: KeyRef<'_>, rows: RowSet| {
+            found += rows.len() as usize;
+            ties.extend((!rows.is_empty()).then(|| (Some(key.owned()), rows)));
+            found >= walk.at_least
+        };
+        let mut add_bin = |bin: &Bin| {
+            if bin.alone {
+                let rows = self.set(reads, object, bin.block)?;
+                return Ok(add(bin.span.start.as_ref(), rows.and(among)));
+            }
+            let payload = reads.bytes(object, bin.block)?;
+            let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
+            for (key, posting) in walk.ordered(Entries::parse(&payload, self.rows)?.iter()) {
+                if walk.is_ahead(key) && posting.count_among(bits)? > 0 {
+                    let mut rows = Vec::new();
+                    posting.for_each(self.rows, |row| rows.push(row))?;
+                    rows.retain(|&row| bits.contains(row));
+                    if add(key, RowSet::from_sorted(rows)) {
+                        return Ok(true);
+                    }
+                }
+            }
+            Ok(false)
+        };
+        let hint_all = |_: &Error| bins.iter().for_each(|bin| reads.hint(object, bin.block));
+        for bin in bins {
+            if add_bin(bin).inspect_err(hint_all)? {
+                break;
+            }
+        }
+        Ok((ties, found))
+    }
+
+    /// Each row's key. Takes one wave, and is kept in memory.
+    pub fn column(&self, reads: &Reads, object: ObjectId) -> Result<Arc<Column>> {
+        let name = (object, self.bins.first().map(|bin| bin.block));
+        reads.memo(name, || {
+            let payloads = all(self.bins.iter().map(|bin| reads.bytes(object, bin.block)))?;
+            let (mut keys, mut ranks) = (Keys::default(), vec![0; self.rows as usize]);
+            let mut add = |key: KeyRef<'_>, posting: Posting<'_>| {
+                keys.push(key);
+                posting.for_each(self.rows, |row| ranks[row as usize] = keys.len() as u32)
+            };
+            for (bin, payload) in self.bins.iter().zip(&payloads) {
+                if bin.alone {
+                    add(bin.span.start.as_ref(), Posting::Encoded(payload))?;
+                    continue;
+                }
+                let entries = Entries::parse(payload, self.rows)?;
+                entries.iter().try_for_each(|(key, posting)| add(key, posting))?;
+            }
+            let narrow = ranks.iter().map(|&rank| u16::try_from(rank)).try_collect();
+            Ok(Column { keys, ranks: narrow.map_or(Either::Right(ranks), Either::Left) })
+        })
+    }
+}
+
+/// A walk through a column's keys in order.
+struct Walk<'a> {
+    descending: bool,
+    from: Option<&'a Key>,
+    at_least: usize,
+}
+
+impl Walk<'_> {
+    fn ordered<I: DoubleEndedIterator>(
+        &self,
+        ascending: I,
+    ) -> impl Iterator<Item = I::Item> + use<I> {
+        if self.descending { Either::Left(ascending.rev()) } else { Either::Right(ascending) }
+    }
+
+    fn is_ahead(&self, key: KeyRef<'_>) -> bool {
+        let from = self.from.map(Key::as_ref);
+        from.is_none_or(|from| if self.descending { key <= from } else { key >= from })
+    }
+
+    fn bins_ahead<'b>(&self, bins: &'b [Bin]) -> &'b [Bin] {
+        match self.from {
+            None => bins,
+            Some(from) if self.descending => {
+                &bins[..bins.partition_point(|bin| bin.span.start <= *from)]
+            }
+            Some(from) => &bins[bins.partition_point(|bin| bin.span.end <= *from)..],
+        }
+    }
+}
+
+/// The key of each row of a segment.
+pub struct Column {
+    keys: Keys,
+    /// By row: its key's place in `keys` counted from one, or zero for null.
+    ranks: Either<Vec<u16>, Vec<u32>>,
+}
+
+impl Column {
+    /// What [`Column::group`] gives for null.
+    pub const NULL_GROUP: u64 = 0;
+
+    /// The key of `row`, unless it is null.
+    pub fn key(&self, row: u32) -> Option<Key> {
+        self.key_ref(row).map(KeyRef::owned)
+    }
+
+    /// A hash of the key of `row`, the same in every segment.
+    pub fn group(&self, row: u32) -> u64 {
+        self.key_ref(row).map_or(Self::NULL_GROUP, KeyRef::digest)
+    }
+
+    fn key_ref(&self, row: u32) -> Option<KeyRef<'_>> {
+        let rank = match &self.ranks {
+            Either::Left(ranks) => usize::from(*ranks.get(row as usize)?),
+            Either::Right(ranks) => *ranks.get(row as usize)? as usize,
+        };
+        rank.checked_sub(1).map(|index| self.keys.get(index))
+    }
+}
+
+impl Weight for Column {
+    fn weight(&self) -> usize {
+        self.keys.memory_bytes() + self.ranks.as_ref().either(Vec::weight, Vec::weight)
+    }
+}
