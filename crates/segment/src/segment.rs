@@ -7,6 +7,7 @@ use itertools::Itertools;
 use lakepin_blocks::{Error, ObjectId, ObjectRef, ObjectWriter, Reads};
 use serde::{Deserialize, Serialize};
 
+use crate::filter::{FilterBuilder, FilterPart};
 use crate::text::{TextBuilder, TextPart};
 use crate::vector::{VectorBuilder, VectorPart};
 use crate::{BuildError, Columns, MAX_SEGMENT_ROWS, Numbering};
@@ -24,6 +25,7 @@ struct Header {
     rows: u32,
     vectors: Vec<(i32, VectorPart)>,
     texts: Vec<(i32, TextPart)>,
+    filters: Vec<(i32, FilterPart)>,
 }
 
 impl Segment {
@@ -56,6 +58,11 @@ impl Segment {
     pub fn text(&self, field: i32) -> Option<&TextPart> {
         part_of(&self.header.texts, field)
     }
+
+    /// The filter part for a field, if it has one.
+    pub fn filter(&self, field: i32) -> Option<&FilterPart> {
+        part_of(&self.header.filters, field)
+    }
 }
 
 fn part_of<P>(parts: &[(i32, P)], field: i32) -> Option<&P> {
@@ -79,6 +86,7 @@ pub struct SegmentBuilder {
     column_count: usize,
     vectors: Vec<(Input, VectorBuilder)>,
     texts: Vec<(Input, TextBuilder)>,
+    filters: Vec<(Input, FilterBuilder)>,
 }
 
 /// The column that a part is built from.
@@ -106,14 +114,18 @@ impl SegmentBuilder {
             let index = fields.iter().take_while(|&&other| other != field).count();
             Ok::<_, BuildError>((Input { field, name, index }, &*spec.field_type))
         };
-        let (mut vectors, mut texts) = (Vec::new(), Vec::new());
+        let (mut vectors, mut texts, mut filters) = (Vec::new(), Vec::new(), Vec::new());
         for column in &columns.vectors {
             vectors.push((input(column.field)?.0, VectorBuilder::new(column.metric)));
         }
         for column in &columns.texts {
             texts.push((input(column.field)?.0, TextBuilder::new(column.analyzer)));
         }
-        Ok(Self { rows: 0, column_count: fields.len(), vectors, texts })
+        for &field in &columns.filters {
+            let (input, field_type) = input(field)?;
+            filters.push((input, FilterBuilder::new(field_type)));
+        }
+        Ok(Self { rows: 0, column_count: fields.len(), vectors, texts, filters })
     }
 
     /// How many rows it holds so far.
@@ -138,6 +150,9 @@ impl SegmentBuilder {
         for (input, builder) in &mut self.texts {
             builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
         }
+        for (input, builder) in &mut self.filters {
+            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+        }
         Ok(())
     }
 
@@ -158,6 +173,10 @@ impl SegmentBuilder {
         for (input, builder) in vectors {
             let part = builder.finish(&numbering, &mut out).map_err(|error| input.blame(error))?;
             header.vectors.push((input.field, part));
+        }
+        // Filters lie next to the start of the text part, so that one request can span both.
+        for (input, builder) in self.filters {
+            header.filters.push((input.field, builder.finish(&numbering, &mut out)));
         }
         for (input, builder) in self.texts {
             header.texts.push((input.field, builder.finish(&numbering, &mut out)));
