@@ -3,6 +3,8 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use arrow::error::ArrowError;
+
 /// Why a data file could not be read. Each kind asks the caller for something different.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -36,33 +38,49 @@ pub enum Error {
 /// The result of reading a data file.
 pub type Result<T> = std::result::Result<T, Error>;
 
-/// What is wrong with some bytes, before it is known which file they came from.
-#[derive(Debug)]
-pub(crate) struct Malformed(String);
+/// An error from code that does not know which file it is working on.
+#[derive(Debug, Clone)]
+pub(crate) enum Fault {
+    Malformed(String),
+    Read(Error),
+}
 
-pub(crate) type Parsed<T> = std::result::Result<T, Malformed>;
+pub(crate) type Parsed<T> = std::result::Result<T, Fault>;
 
-impl Malformed {
-    pub fn new(cause: impl Display) -> Self {
-        Self(cause.to_string())
+impl Fault {
+    pub fn malformed(cause: impl Display) -> Self {
+        Self::Malformed(cause.to_string())
+    }
+
+    pub fn truncated() -> Self {
+        Self::malformed("a page ends too early")
     }
 
     pub fn in_file(self, file: &Arc<str>) -> Error {
-        Error::Corrupt { file: file.clone(), cause: self.0 }
+        match self {
+            Self::Malformed(cause) => Error::Corrupt { file: file.clone(), cause },
+            Self::Read(error) => error,
+        }
     }
 }
 
-impl<E: std::error::Error> From<E> for Malformed {
-    fn from(error: E) -> Self {
-        Self::new(error)
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Read(error)
     }
 }
 
-/// Returns [`Malformed`] with the formatted cause unless the condition holds.
+impl From<ArrowError> for Fault {
+    fn from(error: ArrowError) -> Self {
+        Self::malformed(error)
+    }
+}
+
+/// Returns [`Fault::Malformed`] with the formatted cause unless the condition holds.
 macro_rules! ensure {
     ($condition:expr, $($cause:tt)+) => {
         if !$condition {
-            return Err($crate::error::Malformed::new(format_args!($($cause)+)));
+            return Err($crate::error::Fault::Malformed(format!($($cause)+)));
         }
     };
 }

@@ -1,0 +1,165 @@
+//! What fetches keep on the cache's disk: pages of narrow columns, cut into pieces that are cheap to
+//! read alone, and the maps of chunks that the indexer did not read.
+//!
+//! A kept object is a block with the length of its directory, the directory, and then the pieces.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{Block, Cache, ObjectId, ObjectWriter, Reads, Weight, from_bytes, to_bytes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::Parsed;
+use crate::format::{Cells, Cursor, Leaf, RowReader, Run, Values};
+use crate::map::Pages;
+
+/// A piece holds about this many bytes before compression.
+const PIECE_BYTES: usize = 2048;
+const MAX_PIECE_ROWS: usize = 1024;
+/// The rows that are read to estimate their size.
+const SAMPLED_ROWS: u32 = 256;
+const LENGTH_BLOCK: Block = Block { offset: 0, len: 4 + Block::OVERHEAD };
+
+/// A directory, and where the pieces after it start.
+struct Kept<T> {
+    directory: T,
+    pieces_offset: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pieces {
+    rows_each: u32,
+    /// Where each piece starts and the last one ends.
+    bounds: Vec<u32>,
+}
+
+impl Weight for Pieces {
+    fn weight(&self) -> usize {
+        self.bounds.weight()
+    }
+}
+
+/// The fetches' view of a node's cache.
+pub struct Shelf(pub Arc<dyn Cache>);
+
+impl Shelf {
+    /// Keeps the `rows` rows that start in the first of `pages`.
+    pub fn keep_page(&self, id: ObjectId, leaf: Leaf, pages: &[Cursor], rows: u32) -> Parsed<()> {
+        let mut piece = Cells::default();
+        let sampled = rows.min(SAMPLED_ROWS);
+        read_rows(leaf, pages, 0..sampled, &mut piece)?;
+        let sampled_bytes = piece.values.len() + piece.runs.len() * 3;
+        let rows_each = PIECE_BYTES * sampled as usize / sampled_bytes.max(1);
+        let rows_each = rows_each.clamp(1, MAX_PIECE_ROWS) as u32;
+
+        let (mut reader, mut pages) = (RowReader::new(leaf), pages.iter().cloned());
+        let (mut pieces, mut bounds) = (Vec::new(), vec![0u32]);
+        for start in (0..rows).step_by(rows_each as usize) {
+            piece.runs.clear();
+            piece.values.clear();
+            reader.read(start..rows.min(start + rows_each), &mut piece, || Ok(pages.next()))?;
+            let packed = pack(&piece);
+            let end = bounds[pieces.len()].checked_add(packed.len() as u32 + Block::OVERHEAD);
+            let Some(end) = end else { return Ok(()) };
+            bounds.push(end);
+            pieces.push(packed);
+        }
+        self.keep(id, &Pieces { rows_each, bounds }, &pieces);
+        Ok(())
+    }
+
+    /// Whether the disk holds the page `id`.
+    pub fn has_page(&self, id: ObjectId) -> bool {
+        self.0.stored(id, LENGTH_BLOCK.range()).is_some()
+    }
+
+    /// The ascending `rows` of the page `id`, if it is kept.
+    pub fn rows(&self, id: ObjectId, leaf: Leaf, rows: &[u32]) -> Option<Cells> {
+        let kept = self.directory::<Pieces>(id)?;
+        let Pieces { rows_each, bounds } = &kept.directory;
+        let mut cells = Cells::default();
+        for rows in rows.chunk_by(|a, b| a / rows_each == b / rows_each) {
+            let index = (rows[0] / rows_each) as usize;
+            let &[start, end] = bounds.get(index..index + 2)? else { return None };
+            let block = Block { offset: kept.pieces_offset + u64::from(start), len: end - start };
+            let piece = unpack(&self.block(id, block)?)?;
+            read_rows(leaf, &[piece], rows.iter().map(|row| row % rows_each), &mut cells).ok()?;
+        }
+        Some(cells)
+    }
+
+    pub fn keep_chunk_map(&self, id: ObjectId, pages: &Arc<Pages>) {
+        let pieces_offset = self.keep(id, pages, &[]);
+        let kept = Kept { directory: ChunkMap(pages.clone()), pieces_offset };
+        self.0.keep_value((id, 0), Arc::new(kept), pages.weight());
+    }
+
+    pub fn chunk_map(&self, id: ObjectId) -> Option<Arc<Pages>> {
+        self.directory::<ChunkMap>(id).map(|kept| kept.directory.0.clone())
+    }
+
+    /// Returns where the pieces start.
+    fn keep(&self, id: ObjectId, directory: &impl Serialize, pieces: &[Vec<u8>]) -> u64 {
+        let directory = to_bytes(directory);
+        let mut object = ObjectWriter::named(id);
+        object.block(&(directory.len() as u32).to_le_bytes());
+        object.block(&directory);
+        let pieces_offset = object.position();
+        for piece in pieces {
+            object.block(piece);
+        }
+        self.0.keep_stored(id, 0, object.finish(&()).1);
+        pieces_offset
+    }
+
+    fn directory<T: DeserializeOwned + Weight>(&self, id: ObjectId) -> Option<Arc<Kept<T>>> {
+        if let Some(kept) = self.0.value((id, 0)).and_then(|value| value.downcast().ok()) {
+            return Some(kept);
+        }
+        let len = u32::from_le_bytes(*self.block(id, LENGTH_BLOCK)?.first_chunk()?);
+        let block = Block { offset: LENGTH_BLOCK.len.into(), len: len + Block::OVERHEAD };
+        let directory: T = from_bytes(&self.block(id, block)?).ok()?;
+        let weight = size_of::<Kept<T>>() + directory.weight();
+        let kept = Arc::new(Kept { directory, pieces_offset: block.range().end });
+        self.0.keep_value((id, 0), kept.clone(), weight);
+        Some(kept)
+    }
+
+    fn block(&self, id: ObjectId, block: Block) -> Option<Bytes> {
+        Reads::new(self.0.clone()).bytes(id, block).ok()
+    }
+}
+
+#[derive(Deserialize)]
+struct ChunkMap(Arc<Pages>);
+
+impl Weight for ChunkMap {
+    fn weight(&self) -> usize {
+        self.0.weight()
+    }
+}
+
+/// Appends the ascending `rows`, counted from the first that starts in `pages`, to `out`.
+pub fn read_rows(
+    leaf: Leaf,
+    pages: &[Cursor],
+    rows: impl IntoIterator<Item = u32>,
+    out: &mut Cells,
+) -> Parsed<()> {
+    let (mut reader, mut pages) = (RowReader::new(leaf), pages.iter().cloned());
+    rows.into_iter().try_for_each(|row| reader.read(row..row + 1, out, || Ok(pages.next())))
+}
+
+fn pack(piece: &Cells) -> Vec<u8> {
+    // This is how a slice of bytes is serialised, without a call for each byte.
+    let mut plain = to_bytes(&(&piece.runs, piece.values.len()));
+    plain.extend_from_slice(&piece.values);
+    lz4_flex::compress_prepend_size(&plain)
+}
+
+fn unpack(packed: &[u8]) -> Option<Cursor> {
+    let plain = Bytes::from(lz4_flex::decompress_size_prepended(packed).ok()?);
+    let (runs, values): (Vec<Run>, &[u8]) = from_bytes(&plain).ok()?;
+    Some(Cursor::new(runs, Values::Plain(plain.slice_ref(values))))
+}

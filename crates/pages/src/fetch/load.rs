@@ -1,0 +1,172 @@
+//! Loads whole pages and maps of chunks. Concurrent fetches that need the same one share its load,
+//! which runs as a task of its own, so that it outlives a query that gives up.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use lakepin_blocks::ObjectId;
+use parking_lot::Mutex;
+
+use super::kept::Shelf;
+use super::wave::Wave;
+use crate::FileSource;
+use crate::error::{Fault, Parsed};
+use crate::format::{Codec, Cursor, Leaf};
+use crate::map::{Extent, Pages};
+
+/// The loads that are under way.
+pub struct Flights<T>(Arc<Mutex<HashMap<ObjectId, Flight<T>>>>);
+
+/// The outcome of a load, for all who wait for it.
+#[derive(Clone)]
+pub struct Flight<T>(Shared<oneshot::Receiver<Parsed<T>>>);
+
+/// The duty to finish a load. Others join the load for as long as this lives.
+pub struct Pilot<T> {
+    id: ObjectId,
+    outcome: Option<oneshot::Sender<Parsed<T>>>,
+    flights: Flights<T>,
+}
+
+impl<T> Default for Flights<T> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<T: Clone> Flights<T> {
+    /// The load of `id`, and the duty to do it if nobody has that yet.
+    pub fn join(&self, id: ObjectId) -> (Flight<T>, Option<Pilot<T>>) {
+        let mut flights = self.0.lock();
+        if let Some(flight) = flights.get(&id) {
+            return (flight.clone(), None);
+        }
+        let (sender, receiver) = oneshot::channel();
+        let flight = Flight(receiver.shared());
+        flights.insert(id, flight.clone());
+        (flight, Some(Pilot { id, outcome: Some(sender), flights: Self(self.0.clone()) }))
+    }
+}
+
+impl<T: Clone> Flight<T> {
+    pub async fn outcome(self, source: &FileSource) -> Parsed<T> {
+        self.0.await.map_err(|_| source.abandoned())?
+    }
+}
+
+impl<T> Pilot<T> {
+    pub fn land(&mut self, outcome: Parsed<T>) {
+        if let Some(sender) = self.outcome.take() {
+            // The list of flights holds a receiver, so this cannot fail.
+            let _ = sender.send(outcome);
+        }
+    }
+}
+
+impl<T> Drop for Pilot<T> {
+    fn drop(&mut self) {
+        self.flights.0.lock().remove(&self.id);
+    }
+}
+
+/// One leaf column of one row group, ready to be read.
+#[derive(Clone)]
+pub struct Column {
+    /// Names what is cached of it.
+    pub id: ObjectId,
+    pub leaf: Leaf,
+    pub codec: Codec,
+    pub is_wide: bool,
+    pub rows: u32,
+    pub pages: Arc<Pages>,
+}
+
+impl Column {
+    /// Names the rows that start in `page`.
+    pub fn page_id(&self, page: usize) -> ObjectId {
+        ObjectId::derived((self.id, page))
+    }
+
+    /// What to read for the rows that start in `pages`: the dictionary if any needs it, and the rest.
+    pub fn extents(&self, pages: impl Iterator<Item = usize>) -> (Option<Extent>, Vec<Extent>) {
+        let data: Vec<_> = pages.flat_map(|page| self.pages.spanned_from(page)).collect();
+        let needs_dictionary = data.iter().any(|page| page.needs_dictionary);
+        let extents = data.iter().map(|page| page.extent).collect();
+        (self.pages.dictionary.filter(|_| needs_dictionary), extents)
+    }
+}
+
+/// A page and those that its last row reaches into, decoded.
+pub type Loaded = Arc<Vec<Cursor>>;
+
+/// Pages of one column that are loaded together, so that their dictionary is decoded once.
+pub struct Load {
+    column: Column,
+    pages: Vec<(usize, Pilot<Loaded>)>,
+}
+
+impl Load {
+    /// Adds `page` to the last of `loads`, or to a new one.
+    pub fn add(loads: &mut Vec<Self>, column: &Column, page: usize, pilot: Pilot<Loaded>) {
+        match loads.last_mut() {
+            Some(last) if last.column.id == column.id => last.pages.push((page, pilot)),
+            _ => loads.push(Self { column: column.clone(), pages: vec![(page, pilot)] }),
+        }
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let (dictionary, data) = self.extents();
+        dictionary.into_iter().chain(data).map(Extent::range)
+    }
+
+    /// Reads and decodes the pages, hands them to those who wait, and then keeps narrow ones.
+    pub async fn run(mut self, wave: Arc<Wave>, shelf: Arc<Shelf>) {
+        let stored = wave.read(self.ranges()).await;
+        let decode = move || {
+            let loaded = stored.map_err(Fault::from).and_then(|stored| self.decode(stored));
+            for (index, (_, pilot)) in self.pages.iter_mut().enumerate() {
+                pilot.land(loaded.as_ref().map(|pages| pages[index].clone()).map_err(Fault::clone));
+            }
+            let Column { leaf, rows, ref pages, is_wide, .. } = self.column;
+            let narrow = loaded.into_iter().flatten().filter(|_| !is_wide);
+            for ((page, _), loaded) in self.pages.iter().zip(narrow) {
+                let rows = pages.rows_of(*page, rows).len() as u32;
+                // A page that cannot be cut is not kept, and fails the fetch that needs its bad row.
+                let _ = shelf.keep_page(self.column.page_id(*page), leaf, &loaded, rows);
+            }
+            drop(wave);
+        };
+        // Should it not finish, the dropped pilots tell those who wait.
+        let _ = tokio::task::spawn_blocking(decode).await;
+    }
+
+    fn extents(&self) -> (Option<Extent>, Vec<Extent>) {
+        self.column.extents(self.pages.iter().map(|(page, _)| *page))
+    }
+
+    /// Decodes the `stored` bytes of [`Self::ranges`].
+    fn decode(&self, stored: Vec<Bytes>) -> Parsed<Vec<Loaded>> {
+        let Column { leaf, codec, pages, .. } = &self.column;
+        let mut stored = stored.into_iter();
+        let mut next = |extent: Extent| {
+            let page = extent.verify(stored.next().ok_or_else(Fault::truncated)?)?;
+            page.decompress(*codec).map(|body| (page, body))
+        };
+        let dictionary = self.extents().0.map(&mut next).transpose()?;
+        let dictionary = dictionary.map(|(page, body)| page.dictionary(leaf, body)).transpose()?;
+        let mut loaded = Vec::new();
+        for (first, _) in &self.pages {
+            let cursors = pages.spanned_from(*first).iter().map(|page| {
+                let (page, body) = next(page.extent)?;
+                page.data(leaf, &body)?.into_cursor(leaf, dictionary.as_ref())
+            });
+            loaded.push(Arc::new(cursors.collect::<Parsed<_>>()?));
+        }
+        Ok(loaded)
+    }
+}

@@ -1,0 +1,102 @@
+//! Fetches single rows: from the cache where it can, and the rest in one wave of reads.
+
+mod call;
+mod kept;
+mod load;
+mod wave;
+
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use lakepin_blocks::Cache;
+
+use crate::error::{Error, Result};
+use crate::map::Pages;
+use crate::{FileFacts, FileSource, PageMap, Projection};
+use call::Call;
+use kept::Shelf;
+use load::{Flights, Loaded};
+use wave::Limits;
+
+/// A data file with all that is needed to fetch its rows.
+#[derive(Debug, Clone, Copy)]
+pub struct MappedFile<'a> {
+    /// Where it lies.
+    pub source: &'a FileSource,
+    /// Where its rows lie.
+    pub map: &'a PageMap,
+    /// What its manifest entry says.
+    pub facts: &'a FileFacts,
+}
+
+/// What a fetch asked of the store. Hedges, and loads that another fetch started, are not counted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Requests sent.
+    pub requests: u64,
+    /// Bytes asked for.
+    pub bytes: u64,
+    /// Dependent waves of reads.
+    pub waves: u32,
+}
+
+impl std::ops::AddAssign for Cost {
+    /// Adds the cost of a later step.
+    fn add_assign(&mut self, later: Self) {
+        self.requests += later.requests;
+        self.bytes += later.bytes;
+        self.waves += later.waves;
+    }
+}
+
+/// Fetched rows.
+#[derive(Debug)]
+pub struct Fetched {
+    /// One array a projected field, with one value a position.
+    pub columns: Vec<ArrayRef>,
+    /// What it took.
+    pub cost: Cost,
+}
+
+/// Fetches rows through a node's cache. A node has one, and clones share its limits and loads.
+#[derive(Clone)]
+pub struct Fetcher {
+    shelf: Arc<Shelf>,
+    limits: Arc<Limits>,
+    page_loads: Arc<Flights<Loaded>>,
+    chunk_maps: Arc<Flights<Arc<Pages>>>,
+}
+
+impl Fetcher {
+    /// A fetcher that keeps narrow columns on the disk of `cache`, and hot wide values in its memory.
+    pub fn new(cache: Arc<dyn Cache>) -> Self {
+        Self {
+            shelf: Arc::new(Shelf(cache)),
+            limits: Arc::default(),
+            page_loads: Arc::default(),
+            chunk_maps: Arc::default(),
+        }
+    }
+
+    /// Reads the rows at `positions`, which are sorted and distinct.
+    pub async fn fetch(
+        &self,
+        file: MappedFile<'_>,
+        projection: &Projection,
+        positions: &[u64],
+    ) -> Result<Fetched> {
+        let (rows, location) = (file.map.rows(), &file.source.location);
+        if !positions.is_sorted_by(|a, b| a < b) || positions.last() >= Some(&rows) {
+            let cause = format!("positions in {location} must ascend and be under {rows}");
+            return Err(Error::Invalid(cause));
+        }
+        let fetched = Call::new(self, file).fetch(projection, positions).await;
+        fetched.map_err(|fault| fault.in_file(location))
+    }
+
+    /// Loads the pages of the narrow columns of `projection` that the cache lacks.
+    pub async fn warm(&self, file: MappedFile<'_>, projection: &Projection) -> Result<Cost> {
+        let cost = Call::new(self, file).warm(projection).await;
+        cost.map_err(|fault| fault.in_file(&file.source.location))
+    }
+}

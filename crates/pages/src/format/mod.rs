@@ -1,0 +1,22 @@
+//! The Parquet format, from a page's stored bytes to the [`Cells`] of its rows. No I/O.
+
+mod bits;
+mod cells;
+mod codec;
+mod delta;
+mod header;
+mod page;
+mod schema;
+mod values;
+
+pub use cells::{Cells, Cursor, RowReader, Run};
+pub use codec::Codec;
+pub use header::{Encoding, PageHeader, PageKind};
+pub use page::StoredPage;
+pub use schema::{FileSchema, Leaf, Meaning, Node, Physical, Shape};
+pub use values::{Dictionary, Values, byte_arrays};
+
+/// The most that one page may take in memory, so that a corrupt size cannot exhaust it.
+const MAX_PAGE_BYTES: usize = 1 << 30;
+/// The most values that one page may hold.
+const MAX_PAGE_VALUES: usize = 1 << 27;

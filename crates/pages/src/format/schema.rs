@@ -1,0 +1,244 @@
+//! A file's schema, with the several spellings of lists and maps reduced to one.
+
+use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as PhysicalType};
+use parquet::schema::types::Type;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Fault, Parsed, ensure};
+
+const MAX_DEPTH: u8 = 100;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Physical {
+    Boolean,
+    Int32,
+    Int64,
+    Int96,
+    Float,
+    Double,
+    Bytes,
+    Fixed(u32),
+}
+
+/// The part of a leaf's annotation that changes how its values are read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Meaning {
+    Plain,
+    Text,
+    Unsigned,
+    Date,
+    Decimal {
+        scale: i32,
+    },
+    /// A time or a timestamp.
+    Ticks {
+        nanos_each: u32,
+    },
+}
+
+/// A column of primitive values.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leaf {
+    pub physical: Physical,
+    pub meaning: Meaning,
+    pub max_repetition: u8,
+    pub max_definition: u8,
+}
+
+impl Leaf {
+    /// The bytes of each value, if they are all alike.
+    pub fn width(&self) -> Option<usize> {
+        match self.physical {
+            Physical::Boolean => Some(1),
+            Physical::Int32 | Physical::Float => Some(4),
+            Physical::Int64 | Physical::Double => Some(8),
+            Physical::Int96 => Some(12),
+            Physical::Fixed(len) => Some(len as usize),
+            Physical::Bytes => None,
+        }
+    }
+
+    /// Whether its values are opaque bytes, such as pictures.
+    pub fn is_binary(&self) -> bool {
+        matches!(self.physical, Physical::Bytes | Physical::Fixed(_))
+            && self.meaning == Meaning::Plain
+    }
+}
+
+/// A field of the file.
+#[derive(Debug, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub name: Box<str>,
+    pub id: Option<i32>,
+    /// The definition level from which it is not null.
+    pub defined: u8,
+    /// The first leaf within it, whose levels also describe this field.
+    pub first_leaf: u32,
+    pub shape: Shape,
+}
+
+#[derive(Debug, Hash, Serialize, Deserialize)]
+pub enum Shape {
+    Leaf,
+    Struct(Vec<Node>),
+    /// Also a map, as a list of structs of key and value.
+    List(Box<Node>),
+}
+
+#[derive(Debug, Default, Hash, Serialize, Deserialize)]
+pub struct FileSchema {
+    pub fields: Vec<Node>,
+    /// In the order of a row group's column chunks.
+    pub leaves: Vec<Leaf>,
+}
+
+/// The levels at a place in the schema.
+#[derive(Clone, Copy, Default)]
+struct Levels {
+    repetition: u8,
+    definition: u8,
+    depth: u8,
+}
+
+impl Levels {
+    fn within(self, repetition: Repetition) -> Self {
+        Self {
+            repetition: self.repetition + u8::from(repetition == Repetition::REPEATED),
+            definition: self.definition + u8::from(repetition != Repetition::REQUIRED),
+            depth: self.depth + 1,
+        }
+    }
+}
+
+impl FileSchema {
+    pub fn new(root: &Type) -> Parsed<Self> {
+        let mut schema = Self::default();
+        schema.fields = schema.children(root, Levels::default())?;
+        Ok(schema)
+    }
+
+    fn children(&mut self, group: &Type, levels: Levels) -> Parsed<Vec<Node>> {
+        let mut children = Vec::new();
+        for child in group.get_fields() {
+            let node = self.field(child, levels)?;
+            // A group without leaves stores nothing, so it counts as absent.
+            if (node.first_leaf as usize) < self.leaves.len() {
+                children.push(node);
+            }
+        }
+        Ok(children)
+    }
+
+    fn field(&mut self, field: &Type, parent: Levels) -> Parsed<Node> {
+        let repetition = repetition(field);
+        let node = self.node(field, parent.within(repetition))?;
+        if repetition != Repetition::REPEATED {
+            return Ok(node);
+        }
+        // A repeated field outside a list annotation is a required list of required elements.
+        let (name, id, first_leaf) = (node.name.clone(), node.id, node.first_leaf);
+        let shape = Shape::List(Box::new(node));
+        Ok(Node { name, id, defined: parent.definition, first_leaf, shape })
+    }
+
+    /// Reads `field`, whose own repetition `levels` already counts.
+    fn node(&mut self, field: &Type, levels: Levels) -> Parsed<Node> {
+        ensure!(levels.depth <= MAX_DEPTH, "its schema is nested more than {MAX_DEPTH} deep");
+        let first_leaf = self.leaves.len() as u32;
+        let shape = if field.is_primitive() {
+            self.leaves.push(leaf(field, levels)?);
+            Shape::Leaf
+        } else if let Some(repeated) = repeated_child(field) {
+            let levels = levels.within(Repetition::REPEATED);
+            Shape::List(Box::new(match wrapped_element(field, repeated) {
+                Some(element) => self.field(element, levels)?,
+                None => self.node(repeated, levels)?,
+            }))
+        } else {
+            Shape::Struct(self.children(field, levels)?)
+        };
+        let info = field.get_basic_info();
+        let id = info.has_id().then(|| info.id());
+        Ok(Node { name: field.name().into(), id, defined: levels.definition, first_leaf, shape })
+    }
+}
+
+fn repetition(field: &Type) -> Repetition {
+    let info = field.get_basic_info();
+    if info.has_repetition() { info.repetition() } else { Repetition::REQUIRED }
+}
+
+fn is_list(group: &Type) -> bool {
+    group.get_basic_info().converted_type() == ConvertedType::LIST
+}
+
+/// The repeated field within a group that is annotated as a list or a map.
+fn repeated_child(group: &Type) -> Option<&Type> {
+    let annotation = group.get_basic_info().converted_type();
+    let is_map = matches!(annotation, ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE);
+    match group.get_fields() {
+        [child] if (is_list(group) || is_map) && repetition(child) == Repetition::REPEATED => {
+            Some(child)
+        }
+        _ => None,
+    }
+}
+
+/// The element of a list in three levels. In the older forms, which the format's rules for backward
+/// compatibility describe, and in maps, the repeated field is itself the element.
+fn wrapped_element<'a>(list: &Type, repeated: &'a Type) -> Option<&'a Type> {
+    let is_legacy_name =
+        repeated.name() == "array" || repeated.name().strip_suffix("_tuple") == Some(list.name());
+    if !is_list(list) || repeated.is_primitive() || is_legacy_name {
+        return None;
+    }
+    match repeated.get_fields() {
+        [element] if repetition(element) != Repetition::REPEATED => Some(element),
+        _ => None,
+    }
+}
+
+fn leaf(field: &Type, levels: Levels) -> Parsed<Leaf> {
+    let &Type::PrimitiveType { physical_type, type_length, scale, .. } = field else {
+        return Err(Fault::malformed("a group stands where a primitive should"));
+    };
+    let physical = match physical_type {
+        PhysicalType::BOOLEAN => Physical::Boolean,
+        PhysicalType::INT32 => Physical::Int32,
+        PhysicalType::INT64 => Physical::Int64,
+        PhysicalType::INT96 => Physical::Int96,
+        PhysicalType::FLOAT => Physical::Float,
+        PhysicalType::DOUBLE => Physical::Double,
+        PhysicalType::BYTE_ARRAY => Physical::Bytes,
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => {
+            ensure!(type_length > 0, "column {} has values of {type_length} bytes", field.name());
+            Physical::Fixed(type_length as u32)
+        }
+    };
+    let meaning = meaning(field, scale);
+    let (max_repetition, max_definition) = (levels.repetition, levels.definition);
+    Ok(Leaf { physical, meaning, max_repetition, max_definition })
+}
+
+fn meaning(field: &Type, scale: i32) -> Meaning {
+    use ConvertedType as Converted;
+    let info = field.get_basic_info();
+    if let Some(LogicalType::Time { unit, .. } | LogicalType::Timestamp { unit, .. }) =
+        info.logical_type_ref()
+        && *unit == TimeUnit::NANOS
+    {
+        return Meaning::Ticks { nanos_each: 1 };
+    }
+    // The parser derives the converted type from every other logical type that matters here.
+    match info.converted_type() {
+        Converted::UTF8 | Converted::ENUM | Converted::JSON => Meaning::Text,
+        Converted::UINT_32 | Converted::UINT_64 => Meaning::Unsigned,
+        Converted::DATE => Meaning::Date,
+        Converted::DECIMAL => Meaning::Decimal { scale },
+        Converted::TIME_MILLIS | Converted::TIMESTAMP_MILLIS => {
+            Meaning::Ticks { nanos_each: 1_000_000 }
+        }
+        Converted::TIME_MICROS | Converted::TIMESTAMP_MICROS => Meaning::Ticks { nanos_each: 1000 },
+        _ => Meaning::Plain,
+    }
+}

@@ -1,0 +1,182 @@
+//! The page map: where the rows of every column of a file lie.
+
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Weight};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Parsed, ensure};
+use crate::format::{Codec, FileSchema, Node, StoredPage};
+
+/// Where the rows of one file lie. Cheap to clone.
+#[derive(Debug, Clone)]
+pub struct PageMap {
+    pub(crate) id: ObjectId,
+    /// The same for all files with the same schema.
+    pub(crate) schema_id: ObjectId,
+    pub(crate) layout: Arc<Layout>,
+}
+
+impl PageMap {
+    /// Loads the object's header, which is all of it.
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
+        let layout: Layout = reads.header(object)?;
+        if !layout.is_consistent() {
+            return Err(lakepin_blocks::Error::corrupt("a page map contradicts itself"));
+        }
+        let schema_id = ObjectId::derived(&layout.schema);
+        Ok(Self { id: object.id, schema_id, layout: Arc::new(layout) })
+    }
+
+    /// The rows of the file.
+    pub fn rows(&self) -> u64 {
+        self.layout.rows()
+    }
+}
+
+impl Weight for PageMap {
+    fn weight(&self) -> usize {
+        let chunks = self.layout.groups.iter().flat_map(|group| &group.chunks);
+        let chunk =
+            |chunk: &Chunk| size_of::<Chunk>() + chunk.pages.as_ref().map_or(0, |p| p.weight());
+        self.layout.schema.leaves.len() * 2 * size_of::<Node>() + chunks.map(chunk).sum::<usize>()
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub schema: FileSchema,
+    /// The row groups that have rows.
+    pub groups: Vec<Group>,
+}
+
+impl Layout {
+    pub fn write(&self) -> (ObjectRef, Bytes) {
+        ObjectWriter::default().finish(self)
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.groups.last().map_or(0, |group| group.positions().end)
+    }
+
+    fn is_consistent(&self) -> bool {
+        let mut next_row = 0;
+        self.groups.iter().all(|group| {
+            let mut pages = group.chunks.iter().filter_map(|chunk| chunk.pages.as_ref());
+            std::mem::replace(&mut next_row, group.positions().end) == group.first_row
+                && group.chunks.len() == self.schema.leaves.len()
+                && pages.all(|pages| pages.cover(group.rows))
+        })
+    }
+}
+
+/// A row group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub first_row: u64,
+    pub rows: u32,
+    /// One for each leaf of the schema.
+    pub chunks: Vec<Chunk>,
+}
+
+impl Group {
+    pub fn positions(&self) -> Range<u64> {
+        self.first_row..self.first_row.saturating_add(self.rows.into())
+    }
+}
+
+/// One leaf column of one row group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub range: Range<u64>,
+    pub codec: Codec,
+    /// Whether its rows are so large, as vectors and pictures are, that only hot ones are cached.
+    pub is_wide: bool,
+    /// `None` for a large binary column without an offset index, which the indexer does not read.
+    pub pages: Option<Arc<Pages>>,
+}
+
+/// The pages of a chunk.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pages {
+    pub dictionary: Option<Extent>,
+    pub data: Vec<DataPage>,
+}
+
+impl Pages {
+    /// The index of the page in which `row` of the group starts.
+    pub fn page_of(&self, row: u32) -> usize {
+        self.data.partition_point(|page| page.first_row <= row) - 1
+    }
+
+    /// The rows that start in page `index`, in a group of `rows`.
+    pub fn rows_of(&self, index: usize, rows: u32) -> Range<u32> {
+        self.data[index].first_row..self.data.get(index + 1).map_or(rows, |next| next.first_row)
+    }
+
+    /// The pages that hold the whole of the rows that start in page `index`.
+    pub fn spanned_from(&self, index: usize) -> &[DataPage] {
+        let next_row = self.data.get(index + 1).map(|next| next.first_row);
+        let continues = |page: &&DataPage| page.continues && Some(page.first_row) == next_row;
+        &self.data[index..=index + self.data[index + 1..].iter().take_while(continues).count()]
+    }
+
+    /// Whether every one of `rows` starts in some page.
+    pub fn cover(&self, rows: u32) -> bool {
+        self.data.first().is_some_and(|page| page.first_row == 0)
+            && self.data.is_sorted_by_key(|page| page.first_row)
+            && self.data.last().is_some_and(|page| page.first_row <= rows)
+    }
+}
+
+impl Weight for Pages {
+    fn weight(&self) -> usize {
+        size_of::<Self>() + self.data.weight()
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct DataPage {
+    pub extent: Extent,
+    /// The number of the group's rows that start in earlier pages.
+    pub first_row: u32,
+    /// Whether it starts within a row.
+    pub continues: bool,
+    pub needs_dictionary: bool,
+}
+
+/// The stored bytes of a page, with its header.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub len: u32,
+    /// `None` for a page that only the file's offset index told of.
+    pub checksum: Option<NonZeroU32>,
+}
+
+impl Extent {
+    pub fn of(offset: u64, bytes: &[u8]) -> Self {
+        Self { offset, len: bytes.len() as u32, checksum: Some(checksum(bytes)) }
+    }
+
+    pub fn range(self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.len.into())
+    }
+
+    /// The page in `bytes`, if they are those that the indexer saw.
+    pub fn verify(self, bytes: Bytes) -> Parsed<StoredPage> {
+        ensure!(
+            self.checksum.is_none_or(|expected| expected == checksum(&bytes)),
+            "the page at byte {} has changed since it was indexed",
+            self.offset
+        );
+        StoredPage::parse(bytes)
+    }
+}
+
+fn checksum(bytes: &[u8]) -> NonZeroU32 {
+    NonZeroU32::new(crc32fast::hash(bytes)).unwrap_or(NonZeroU32::MAX)
+}

@@ -1,0 +1,208 @@
+//! Fits a projection to the schema of a file.
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Fields};
+use iceberg::spec::{Literal, NestedFieldRef, Type};
+
+use super::Wanted;
+use super::constant::{child_default, literal_array};
+use crate::error::{Fault, Parsed, ensure};
+use crate::format::{FileSchema, Leaf, Node, Shape};
+
+/// How to make a projection's columns from the leaves of files with one schema.
+#[derive(Debug)]
+pub struct Plan {
+    /// The leaves to read, as indices into the file's schema. A *slot* is an index into this list.
+    pub leaves: Vec<usize>,
+    pub(super) columns: Vec<(i32, Source)>,
+}
+
+/// Where the values of a field come from.
+#[derive(Debug)]
+pub enum Source {
+    Stored {
+        presence: Presence,
+        name: Box<str>,
+        data_type: DataType,
+        parts: Parts,
+    },
+    /// `default` has one element. It applies only to the rows in which `parent` is not null.
+    Absent {
+        id: i32,
+        default: ArrayRef,
+        parent: Option<Presence>,
+    },
+}
+
+/// A field is not null where the leaf in `slot` has at least the level `defined`.
+#[derive(Debug, Clone, Copy)]
+pub struct Presence {
+    pub slot: usize,
+    pub defined: u8,
+}
+
+#[derive(Debug)]
+pub enum Parts {
+    Values(Leaf),
+    Struct(Vec<Source>),
+    List(Box<Source>),
+}
+
+impl Plan {
+    pub(super) fn new(wanted: &Wanted, schema: &FileSchema) -> Parsed<Self> {
+        ensure!(
+            wanted.mapped_names.is_some() || schema.fields.iter().any(|node| node.id.is_some()),
+            "it has no field ids, and the table has no schema.name-mapping.default"
+        );
+        let mut binder = Binder { wanted, schema, leaves: Vec::new() };
+        let mut columns = Vec::new();
+        for (path, column) in wanted.paths.iter().zip(wanted.schema.fields()) {
+            columns.push((path[path.len() - 1].id, binder.column(path, column.data_type())?));
+        }
+        Ok(Self { leaves: binder.leaves, columns })
+    }
+}
+
+struct Binder<'a> {
+    wanted: &'a Wanted,
+    schema: &'a FileSchema,
+    leaves: Vec<usize>,
+}
+
+impl<'a> Binder<'a> {
+    fn column(&mut self, path: &[NestedFieldRef], data_type: &DataType) -> Parsed<Source> {
+        let target = &path[path.len() - 1];
+        let mut parent: Option<&Node> = None;
+        let mut siblings = &self.schema.fields;
+        for (depth, field) in path.iter().enumerate() {
+            let Some(node) = self.find(siblings, field.id) else {
+                let default = default_at(&path[depth..]);
+                let parent = parent.filter(|_| default.is_some()).map(|node| self.presence(node));
+                let default = literal_array(default, &target.field_type, data_type)?;
+                return Ok(Source::Absent { id: target.id, default, parent });
+            };
+            parent = Some(node);
+            match &node.shape {
+                _ if field.id == target.id => {
+                    return self.stored(node, &field.field_type, data_type);
+                }
+                Shape::Struct(children) => siblings = children,
+                _ => break,
+            }
+        }
+        Err(Fault::malformed(format!("the column around {} is not a struct", target.name)))
+    }
+
+    fn find(&self, nodes: &'a [Node], id: i32) -> Option<&'a Node> {
+        let names = self.wanted.mapped_names.as_ref().and_then(|names| names.get(&id));
+        let is_mapped = |node: &&Node| {
+            node.id.is_none() && names.is_some_and(|names| names.iter().any(|n| **n == *node.name))
+        };
+        nodes.iter().find(|node| node.id == Some(id)).or_else(|| nodes.iter().find(is_mapped))
+    }
+
+    fn presence(&mut self, node: &Node) -> Presence {
+        let leaf = node.first_leaf as usize;
+        let slot = self.leaves.iter().position(|&known| known == leaf).unwrap_or_else(|| {
+            self.leaves.push(leaf);
+            self.leaves.len() - 1
+        });
+        Presence { slot, defined: node.defined }
+    }
+
+    fn stored(&mut self, node: &'a Node, wanted: &Type, data_type: &DataType) -> Parsed<Source> {
+        let mismatch = || Fault::malformed(format!("column {} is not a {wanted}", node.name));
+        let parts = match (&node.shape, wanted, data_type) {
+            (Shape::Leaf, Type::Primitive(_), _) => return self.values(node, data_type),
+            (Shape::Struct(nodes), Type::Struct(wanted), DataType::Struct(arrow)) => {
+                Parts::Struct(self.children(nodes, wanted.fields(), arrow)?)
+            }
+            (Shape::Struct(nodes), Type::Variant(_), DataType::Struct(arrow)) => {
+                ensure!(nodes.len() == 2, "column {} is a shredded variant", node.name);
+                let parts = arrow.iter().map(|part| {
+                    let stored = nodes.iter().find(|node| *node.name == *part.name());
+                    self.values(stored.ok_or_else(mismatch)?, part.data_type())
+                });
+                Parts::Struct(parts.collect::<Parsed<_>>()?)
+            }
+            (Shape::List(element), Type::List(list), DataType::List(arrow)) => {
+                let wanted = &list.element_field.field_type;
+                Parts::List(Box::new(self.stored(element, wanted, arrow.data_type())?))
+            }
+            (Shape::List(entry), Type::Map(map), DataType::Map(arrow, _)) => {
+                let (Shape::Struct(nodes), DataType::Struct(pair)) =
+                    (&entry.shape, arrow.data_type())
+                else {
+                    return Err(mismatch());
+                };
+                let [key, value] = &nodes[..] else { return Err(mismatch()) };
+                let parts = Parts::Struct(vec![
+                    self.stored(key, &map.key_field.field_type, pair[0].data_type())?,
+                    self.stored(value, &map.value_field.field_type, pair[1].data_type())?,
+                ]);
+                Parts::List(Box::new(self.source(entry, arrow.data_type(), parts)))
+            }
+            _ => return Err(mismatch()),
+        };
+        Ok(self.source(node, data_type, parts))
+    }
+
+    fn values(&mut self, node: &Node, data_type: &DataType) -> Parsed<Source> {
+        let leaf = self.schema.leaves.get(node.first_leaf as usize);
+        let leaf = leaf.filter(|_| matches!(node.shape, Shape::Leaf));
+        let leaf = leaf.ok_or_else(|| Fault::malformed(format!("{} is not a leaf", node.name)))?;
+        Ok(self.source(node, data_type, Parts::Values(*leaf)))
+    }
+
+    fn children(
+        &mut self,
+        nodes: &'a [Node],
+        fields: &[NestedFieldRef],
+        arrow: &Fields,
+    ) -> Parsed<Vec<Source>> {
+        let child = |(field, arrow): (&NestedFieldRef, &DataType)| match self.find(nodes, field.id)
+        {
+            Some(node) => self.stored(node, &field.field_type, arrow),
+            None => literal_array(field.initial_default.as_ref(), &field.field_type, arrow)
+                .map(|default| Source::Absent { id: field.id, default, parent: None }),
+        };
+        fields.iter().zip(arrow.iter().map(|field| field.data_type())).map(child).collect()
+    }
+
+    fn source(&mut self, node: &Node, data_type: &DataType, parts: Parts) -> Source {
+        // Any leaf below a field describes it, so one that is read anyway is best.
+        let inner = match &parts {
+            Parts::Values(_) => None,
+            Parts::Struct(children) => children.iter().find_map(Source::slot),
+            Parts::List(element) => element.slot(),
+        };
+        let presence = match inner {
+            Some(slot) => Presence { slot, defined: node.defined },
+            None => self.presence(node),
+        };
+        Source::Stored { presence, name: node.name.clone(), data_type: data_type.clone(), parts }
+    }
+}
+
+impl Source {
+    fn slot(&self) -> Option<usize> {
+        match self {
+            Self::Stored { presence, .. } => Some(presence.slot),
+            Self::Absent { .. } => None,
+        }
+    }
+}
+
+/// The default of the last field of `path`, all of which the file lacks.
+fn default_at(path: &[NestedFieldRef]) -> Option<&Literal> {
+    let mut default = path[0].initial_default.as_ref()?;
+    for pair in path.windows(2) {
+        let (Literal::Struct(values), Type::Struct(parent)) = (default, &*pair[0].field_type)
+        else {
+            return None;
+        };
+        let index = parent.fields().iter().position(|field| field.id == pair[1].id)?;
+        default = child_default(values, index, &pair[1])?;
+    }
+    Some(default)
+}

@@ -1,0 +1,98 @@
+//! Iceberg's rules for reading a file under a later schema: fields are found by id, or else by the
+//! name mapping, and a field that the file lacks takes its partition value, its default or null.
+
+mod assemble;
+mod bind;
+mod constant;
+mod convert;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, SchemaRef};
+use foldhash::HashMap;
+use iceberg::arrow::schema_to_arrow_schema;
+use iceberg::metadata_columns::get_metadata_field;
+use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, Schema, StructType, Type};
+use lakepin_blocks::ObjectId;
+use parking_lot::RwLock;
+
+pub(crate) use bind::Plan;
+pub use constant::{Constant, FileFacts};
+
+use crate::error::{Error, Parsed, Result};
+use crate::format::FileSchema;
+
+/// The fields to read. Build it once and share it: it remembers how it fits each file schema.
+#[derive(Debug, Clone)]
+pub struct Projection(Arc<Wanted>);
+
+#[derive(Debug)]
+struct Wanted {
+    /// For each column, the structs around its field and then the field.
+    paths: Vec<Vec<NestedFieldRef>>,
+    schema: SchemaRef,
+    /// The names that a field has in files without ids.
+    mapped_names: Option<HashMap<i32, Vec<String>>>,
+    plans: RwLock<HashMap<ObjectId, Arc<Plan>>>,
+}
+
+impl Projection {
+    /// Projects `fields`, which are top-level, nested in structs, or reserved: `_row_id`,
+    /// `_last_updated_sequence_number`, and a position delete file's `file_path` and `pos`.
+    pub fn new(schema: &Schema, fields: &[i32], mapping: Option<&NameMapping>) -> Result<Self> {
+        let mut paths = Vec::new();
+        let mut columns = Vec::new();
+        for &id in fields {
+            let reserved = || get_metadata_field(id).ok().map(|field| vec![field.clone()]);
+            let path = path_to(schema.as_struct(), id).or_else(reserved).ok_or_else(|| {
+                Error::Invalid(format!("field {id} is not a column or a field of a struct"))
+            })?;
+            columns.push(column(&path).map_err(|error| Error::Invalid(error.to_string()))?);
+            paths.push(path);
+        }
+        let mapped_names = mapping.map(|mapping| {
+            let mut names = HashMap::default();
+            mapping.fields().iter().for_each(|field| collect_names(field, &mut names));
+            names
+        });
+        let schema = Arc::new(arrow::datatypes::Schema::new(columns));
+        Ok(Self(Arc::new(Wanted { paths, schema, mapped_names, plans: RwLock::default() })))
+    }
+
+    /// One nullable column a field, named by its full dotted name.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.0.schema
+    }
+
+    /// How to read this projection from files with `schema`, which `schema_id` names.
+    pub(crate) fn plan(&self, schema: &FileSchema, schema_id: ObjectId) -> Parsed<Arc<Plan>> {
+        if let Some(plan) = self.0.plans.read().get(&schema_id) {
+            return Ok(plan.clone());
+        }
+        let plan = Arc::new(Plan::new(&self.0, schema)?);
+        self.0.plans.write().insert(schema_id, plan.clone());
+        Ok(plan)
+    }
+}
+
+fn path_to(parent: &StructType, id: i32) -> Option<Vec<NestedFieldRef>> {
+    parent.fields().iter().find_map(|field| match &*field.field_type {
+        _ if field.id == id => Some(vec![field.clone()]),
+        Type::Struct(inner) => Some([vec![field.clone()], path_to(inner, id)?].concat()),
+        _ => None,
+    })
+}
+
+fn column(path: &[NestedFieldRef]) -> iceberg::Result<Field> {
+    let alone = Schema::builder().with_fields(path.last().cloned()).build()?;
+    let names: Vec<&str> = path.iter().map(|field| field.name.as_str()).collect();
+    let column = schema_to_arrow_schema(&alone)?.field(0).clone();
+    Ok(column.with_name(names.join(".")).with_nullable(true))
+}
+
+fn collect_names(field: &MappedField, names: &mut HashMap<i32, Vec<String>>) {
+    if let Some(id) = field.field_id() {
+        names.insert(id, field.names().to_vec());
+    }
+    field.fields().iter().for_each(|child| collect_names(child, names));
+}

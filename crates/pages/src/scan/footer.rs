@@ -1,0 +1,172 @@
+//! Reads a file's layout from its footer and its offset indexes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder,
+    ParquetMetaDataReader,
+};
+use parquet::file::page_index::offset_index::PageLocation;
+use parquet::{DecodeResult, file::FOOTER_SIZE};
+
+use crate::FileSource;
+use crate::error::{Fault, Parsed, ensure};
+use crate::format::{Codec, FileSchema, Leaf, Meaning};
+use crate::map::{Chunk, DataPage, Extent, Group, Layout, Pages};
+
+/// The first read, which holds the whole footer of most files.
+const TAIL_BYTES: u64 = 64 << 10;
+const MAX_FOOTER_BYTES: u64 = 256 << 20;
+const MAGIC_BYTES: u64 = 4;
+/// From this size of a row on, a column that is not text is wide.
+const WIDE_ROW_BYTES: u64 = 256;
+/// A binary chunk is large if it exceeds both of these. Hashes and ids do not.
+const LARGE_BINARY_ROW_BYTES: u64 = 64;
+const LARGE_BINARY_CHUNK_BYTES: u64 = 64 << 10;
+
+/// The end of a file, parsed.
+pub struct Footer {
+    metadata: ParquetMetaData,
+    tail: Bytes,
+    /// Has no pages yet.
+    pub layout: Layout,
+}
+
+impl Footer {
+    pub async fn read(source: &FileSource) -> Parsed<Self> {
+        let size = source.size;
+        ensure!(size >= MAGIC_BYTES + FOOTER_SIZE as u64, "it has only {size} bytes");
+        let mut tail = source.read(size.saturating_sub(TAIL_BYTES)..size).await?;
+        let end =
+            FooterTail::try_from(&tail[tail.len() - FOOTER_SIZE..]).map_err(Fault::malformed)?;
+        ensure!(!end.is_encrypted_footer(), "it is encrypted");
+        let len = end.metadata_length() + FOOTER_SIZE;
+        ensure!(len as u64 <= size.min(MAX_FOOTER_BYTES), "its footer claims {len} bytes");
+        if len > tail.len() {
+            tail = source.read(size - len as u64..size).await?;
+        }
+        let parse = move || {
+            let encoded = &tail[tail.len() - len..tail.len() - FOOTER_SIZE];
+            let metadata =
+                ParquetMetaDataReader::decode_metadata(encoded).map_err(Fault::malformed)?;
+            Ok(Self { layout: layout(&metadata, size)?, metadata, tail })
+        };
+        tokio::task::spawn_blocking(parse).await.map_err(Fault::malformed)?
+    }
+
+    /// Maps the pages of the `chunks`, given as (group, leaf), for which the file has an offset index.
+    pub async fn map_from_offset_index(
+        &mut self,
+        source: &FileSource,
+        chunks: &[(usize, usize)],
+    ) -> Parsed<()> {
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        let metadata = self.with_offset_index(source).await.or_else(|fault| match fault {
+            // The index is only a shortcut, so a bad one costs no more than a missing one.
+            Fault::Malformed(_) => Ok(self.metadata.clone()),
+            read => Err(read),
+        })?;
+        let Some(index) = metadata.offset_index() else { return Ok(()) };
+        let groups = metadata.row_groups().iter().zip(index);
+        let index: Vec<_> = groups.filter(|(group, _)| group.num_rows() > 0).collect();
+        for &(group, leaf) in chunks {
+            let Some(offsets) = index.get(group).and_then(|(_, leaves)| leaves.get(leaf)) else {
+                continue;
+            };
+            let Group { rows, chunks, .. } = &mut self.layout.groups[group];
+            let pages = indexed_pages(&chunks[leaf].range, offsets.page_locations());
+            chunks[leaf].pages = pages.filter(|pages| pages.cover(*rows)).map(Arc::new);
+        }
+        Ok(())
+    }
+
+    async fn with_offset_index(&self, source: &FileSource) -> Parsed<ParquetMetaData> {
+        let mut decoder =
+            ParquetMetaDataPushDecoder::try_new_with_metadata(source.size, self.metadata.clone())
+                .map_err(Fault::malformed)?
+                .with_column_index_policy(PageIndexPolicy::Skip)
+                .with_offset_index_policy(PageIndexPolicy::Optional);
+        let tail = source.size - self.tail.len() as u64..source.size;
+        decoder.push_range(tail, self.tail.clone()).map_err(Fault::malformed)?;
+        loop {
+            let ranges = match decoder.try_decode().map_err(Fault::malformed)? {
+                DecodeResult::Data(metadata) => return Ok(metadata),
+                DecodeResult::NeedsData(ranges) => ranges,
+                DecodeResult::Finished => return Err(Fault::malformed("it has no offset index")),
+            };
+            for range in ranges {
+                let is_sane = range.start < range.end && range.end <= source.size;
+                ensure!(is_sane && range.end - range.start <= MAX_FOOTER_BYTES, "bad offset index");
+                let bytes = source.read(range.clone()).await?;
+                decoder.push_range(range, bytes).map_err(Fault::malformed)?;
+            }
+        }
+    }
+}
+
+/// Whether a chunk of `rows` rows is too large to download only for its page map.
+pub fn is_large_binary(leaf: &Leaf, chunk: &Chunk, rows: u32) -> bool {
+    let least = LARGE_BINARY_CHUNK_BYTES.max(LARGE_BINARY_ROW_BYTES * u64::from(rows));
+    leaf.is_binary() && chunk.range.end - chunk.range.start > least
+}
+
+fn layout(metadata: &ParquetMetaData, size: u64) -> Parsed<Layout> {
+    let schema = FileSchema::new(metadata.file_metadata().schema())?;
+    let mut groups = Vec::new();
+    let mut first_row = 0;
+    for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
+        let rows = u32::try_from(group.num_rows())
+            .map_err(|_| Fault::malformed(format!("a row group has {} rows", group.num_rows())))?;
+        ensure!(group.num_columns() == schema.leaves.len(), "a row group lacks columns");
+        let columns = group.columns().iter().zip(&schema.leaves);
+        let chunks = columns.map(|(column, leaf)| chunk(column, leaf, rows, size));
+        groups.push(Group { first_row, rows, chunks: chunks.collect::<Parsed<_>>()? });
+        first_row += u64::from(rows);
+    }
+    Ok(Layout { schema, groups })
+}
+
+fn chunk(column: &ColumnChunkMetaData, leaf: &Leaf, rows: u32, size: u64) -> Parsed<Chunk> {
+    ensure!(column.file_path().is_none(), "column {} lies in another file", column.column_path());
+    let data = column.data_page_offset();
+    // Some writers give a chunk without a dictionary the dictionary offset 0.
+    let start =
+        column.dictionary_page_offset().filter(|&at| at > 0).map_or(data, |at| at.min(data));
+    let range = start as u64..(start as u64).saturating_add(column.compressed_size() as u64);
+    ensure!(
+        range.start >= MAGIC_BYTES && !range.is_empty() && range.end <= size,
+        "column {} lies outside the file",
+        column.column_path()
+    );
+    let decoded_bytes = match leaf.width() {
+        Some(width) => (column.num_values() as u64).saturating_mul(width as u64),
+        None => column.uncompressed_size() as u64,
+    };
+    let is_wide =
+        leaf.meaning != Meaning::Text && decoded_bytes / u64::from(rows) >= WIDE_ROW_BYTES;
+    Ok(Chunk { range, codec: Codec::new(column.compression())?, is_wide, pages: None })
+}
+
+/// The pages that an offset index lists, if they fill the chunk. The format makes each start a row.
+fn indexed_pages(chunk: &Range<u64>, locations: &[PageLocation]) -> Option<Pages> {
+    let unchecked = |offset, len| Extent { offset, len, checksum: None };
+    let mut next = u64::try_from(locations.first()?.offset).ok()?;
+    let dictionary_len = u32::try_from(next.checked_sub(chunk.start)?).ok()?;
+    let dictionary = (dictionary_len > 0).then(|| unchecked(chunk.start, dictionary_len));
+    let mut data = Vec::new();
+    for location in locations.iter() {
+        let extent = unchecked(next, u32::try_from(location.compressed_page_size).ok()?);
+        if location.offset as u64 != next {
+            return None;
+        }
+        next = extent.range().end;
+        let first_row = u32::try_from(location.first_row_index).ok()?;
+        let needs_dictionary = dictionary.is_some();
+        data.push(DataPage { extent, first_row, continues: false, needs_dictionary });
+    }
+    (next == chunk.end).then_some(Pages { dictionary, data })
+}

@@ -1,0 +1,240 @@
+//! Streams the rows of a file, and maps its pages on the way.
+
+mod footer;
+mod read_ahead;
+mod walk;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use lakepin_blocks::{ObjectId, ObjectRef};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use crate::error::{Error, Fault, Parsed, Result};
+use crate::format::{Cells, Leaf, RowReader};
+use crate::map::{Chunk, Layout, Pages};
+use crate::project::Plan;
+use crate::{FileFacts, FileSource, Projection};
+use footer::{Footer, is_large_binary};
+use read_ahead::ReadAhead;
+pub(crate) use read_ahead::{AHEAD_BYTES, WINDOW_BYTES};
+use walk::ChunkWalk;
+
+/// A batch has about this many bytes, so that it stays in a core's cache.
+const BATCH_BYTES: usize = 1 << 20;
+const FIRST_BATCH_ROWS: u32 = 256;
+const MAX_BATCH_ROWS: u32 = 8192;
+/// Decoded batches that may wait for the caller.
+const QUEUED_BATCHES: usize = 4;
+
+/// What a scan covers.
+#[derive(Debug, Clone, Default)]
+pub struct ScanOptions {
+    /// The positions to return. `None` is all. A row group is read from its start.
+    pub rows: Option<Range<u64>>,
+    /// Whether to build the page map, which reads the whole file whatever `rows` is.
+    pub map_pages: bool,
+}
+
+/// A stream of a file's rows. A blocking thread decodes them, and ends when this is dropped.
+pub struct Scan {
+    source: FileSource,
+    file_rows: u64,
+    maps_pages: bool,
+    batches: mpsc::Receiver<RecordBatch>,
+    decoder: Option<JoinHandle<Parsed<Layout>>>,
+    outcome: Option<Result<Layout>>,
+}
+
+impl Scan {
+    /// Reads the footer and starts to read ahead.
+    pub async fn open(
+        source: &FileSource,
+        projection: &Projection,
+        facts: &FileFacts,
+        options: ScanOptions,
+    ) -> Result<Self> {
+        let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
+        let decoder = Decoder::new(source, projection, facts, &options, sender).await;
+        let decoder = decoder.map_err(|fault| fault.in_file(&source.location))?;
+        Ok(Self {
+            source: source.clone(),
+            file_rows: decoder.layout.rows(),
+            maps_pages: options.map_pages,
+            batches,
+            decoder: Some(tokio::task::spawn_blocking(|| decoder.run())),
+            outcome: None,
+        })
+    }
+
+    /// The rows of the whole file.
+    pub fn file_rows(&self) -> u64 {
+        self.file_rows
+    }
+
+    /// The next rows, in position order.
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        if let Some(batch) = self.batches.recv().await {
+            return Ok(Some(batch));
+        }
+        if let Some(decoder) = &mut self.decoder {
+            let layout = decoder.await.map_err(Fault::malformed).flatten();
+            self.outcome = Some(layout.map_err(|fault| fault.in_file(&self.source.location)));
+            self.decoder = None;
+        }
+        match &self.outcome {
+            Some(Err(error)) => Err(error.clone()),
+            _ => Ok(None),
+        }
+    }
+
+    /// Finishes the scan and returns the page map as an object.
+    pub async fn page_map(mut self) -> Result<(ObjectRef, Bytes)> {
+        while self.next().await?.is_some() {}
+        match self.outcome {
+            Some(Ok(layout)) if self.maps_pages => Ok(layout.write()),
+            _ => Err(Error::Invalid("the scan was not opened to map pages".into())),
+        }
+    }
+}
+
+/// Downloads a chunk of `rows` rows to map its pages, in bounded memory.
+pub(crate) async fn map_chunk(
+    source: FileSource,
+    leaf: Leaf,
+    chunk: Chunk,
+    rows: u32,
+) -> Parsed<Pages> {
+    let mut reads = ReadAhead::start(source, vec![(0, chunk.range.clone())])?;
+    let walk = move || ChunkWalk::new(leaf, &chunk, rows, false).finish(&mut reads);
+    tokio::task::spawn_blocking(walk).await.map_err(Fault::malformed)?
+}
+
+/// The blocking side of a scan.
+struct Decoder {
+    layout: Layout,
+    /// For each row group the leaves to walk. Those of the plan come first, if any rows are wanted.
+    walked: Vec<Vec<usize>>,
+    wanted: Range<u64>,
+    maps_pages: bool,
+    plan: Arc<Plan>,
+    schema: SchemaRef,
+    facts: FileFacts,
+    reads: ReadAhead,
+    batch_rows: u32,
+    batches: mpsc::Sender<RecordBatch>,
+}
+
+impl Decoder {
+    async fn new(
+        source: &FileSource,
+        projection: &Projection,
+        facts: &FileFacts,
+        options: &ScanOptions,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> Parsed<Self> {
+        let mut footer = Footer::read(source).await?;
+        let Layout { schema, groups } = &footer.layout;
+        let plan = projection.plan(schema, ObjectId::derived(schema))?;
+        let wanted = options.rows.clone().unwrap_or(0..u64::MAX);
+        let (mut walked, mut unread, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, group) in groups.iter().enumerate() {
+            let is_wanted = !within(&wanted, group.positions()).is_empty();
+            let mut leaves = if is_wanted { plan.leaves.clone() } else { Vec::new() };
+            for (leaf, chunk) in group.chunks.iter().enumerate().filter(|_| options.map_pages) {
+                if is_wanted && plan.leaves.contains(&leaf) {
+                    continue;
+                }
+                if is_large_binary(&schema.leaves[leaf], chunk, group.rows) {
+                    unread.push((index, leaf));
+                } else {
+                    leaves.push(leaf);
+                }
+            }
+            ranges.extend(leaves.iter().map(|&leaf| (index, group.chunks[leaf].range.clone())));
+            walked.push(leaves);
+        }
+        let reads = ReadAhead::start(source.clone(), ranges)?;
+        footer.map_from_offset_index(source, &unread).await?;
+        Ok(Self {
+            layout: footer.layout,
+            walked,
+            wanted,
+            maps_pages: options.map_pages,
+            plan,
+            schema: projection.schema().clone(),
+            facts: facts.clone(),
+            reads,
+            batch_rows: FIRST_BATCH_ROWS,
+            batches,
+        })
+    }
+
+    fn run(mut self) -> Parsed<Layout> {
+        for index in 0..self.layout.groups.len() {
+            self.row_group(index)?;
+        }
+        Ok(self.layout)
+    }
+
+    fn row_group(&mut self, index: usize) -> Parsed<()> {
+        let group = &self.layout.groups[index];
+        let (first_row, group_rows) = (group.first_row, group.rows);
+        let wanted = within(&self.wanted, group.positions());
+        let decoded = if wanted.is_empty() { 0 } else { self.plan.leaves.len() };
+        let (mut walks, mut readers) = (Vec::new(), Vec::new());
+        for (slot, &leaf) in self.walked[index].iter().enumerate() {
+            let (chunk, leaf) = (&group.chunks[leaf], self.layout.schema.leaves[leaf]);
+            walks.push(ChunkWalk::new(leaf, chunk, group_rows, slot < decoded));
+            readers.extend((slot < decoded).then(|| RowReader::new(leaf)));
+        }
+        // All chunks move on together, in the order in which they are read ahead.
+        let is_walked_whole = self.maps_pages || wanted.end == group_rows;
+        let last = if is_walked_whole { group_rows } else { wanted.end };
+        let mut start = 0;
+        while start < last && !(walks.is_empty() && start >= wanted.end) {
+            let stop = [wanted.start, wanted.end].into_iter().find(|&stop| stop > start);
+            let end = stop.unwrap_or(last).min(start.saturating_add(self.batch_rows));
+            let rows = if wanted.contains(&start) { start..end } else { end..end };
+            let mut cells = vec![Cells::default(); decoded];
+            for ((walk, reader), out) in walks.iter_mut().zip(&mut readers).zip(&mut cells) {
+                reader.read(rows.clone(), out, || walk.next_page(&mut self.reads))?;
+            }
+            walks[decoded..].iter_mut().try_for_each(|walk| walk.pass(end, &mut self.reads))?;
+            self.emit(cells, first_row, rows)?;
+            start = end;
+        }
+        if is_walked_whole {
+            for (walk, &leaf) in walks.into_iter().zip(&self.walked[index]) {
+                let pages = walk.finish(&mut self.reads)?;
+                self.layout.groups[index].chunks[leaf].pages = Some(Arc::new(pages));
+            }
+        }
+        Ok(())
+    }
+
+    fn emit(&mut self, cells: Vec<Cells>, first_row: u64, rows: Range<u32>) -> Parsed<()> {
+        let dropped = || Fault::Read(Error::Invalid("the scan was dropped".into()));
+        if rows.is_empty() {
+            return if self.batches.is_closed() { Err(dropped()) } else { Ok(()) };
+        }
+        let row_bytes = cells.iter().map(|cells| cells.values.len()).sum::<usize>() / rows.len();
+        self.batch_rows = ((BATCH_BYTES / row_bytes.max(1)) as u32).clamp(1, MAX_BATCH_ROWS);
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let positions = rows.map(|row| first_row + u64::from(row));
+        let columns = self.plan.assemble(cells, &self.facts, positions)?;
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?;
+        self.batches.blocking_send(batch).map_err(|_| dropped())
+    }
+}
+
+/// The `wanted` positions that lie in a `group`, counted from its start.
+fn within(wanted: &Range<u64>, group: Range<u64>) -> Range<u32> {
+    let clamp = |position: u64| (position.clamp(group.start, group.end) - group.start) as u32;
+    let rows = clamp(wanted.start)..clamp(wanted.end);
+    if rows.is_empty() { 0..0 } else { rows }
+}

@@ -1,0 +1,125 @@
+//! Walks the pages of one column chunk and maps them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::ReadAhead;
+use crate::error::{Parsed, ensure};
+use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, PageHeader, PageKind, StoredPage};
+use crate::map::{Chunk, DataPage, Extent, Pages};
+
+/// Enough for a page header, unless it holds long statistics.
+const USUAL_HEADER_BYTES: u64 = 256;
+const MAX_HEADER_BYTES: u64 = 16 << 20;
+
+/// A pass over the pages of one chunk.
+pub struct ChunkWalk {
+    leaf: Leaf,
+    codec: Codec,
+    /// Whether the caller reads values. If not, pages are only decompressed to count their rows.
+    decodes: bool,
+    unread: Range<u64>,
+    group_rows: u32,
+    rows_started: u32,
+    dictionary: Option<Arc<Dictionary>>,
+    pages: Pages,
+}
+
+impl ChunkWalk {
+    pub fn new(leaf: Leaf, chunk: &Chunk, group_rows: u32, decodes: bool) -> Self {
+        Self {
+            leaf,
+            codec: chunk.codec,
+            decodes,
+            unread: chunk.range.clone(),
+            group_rows,
+            rows_started: 0,
+            dictionary: None,
+            pages: Pages::default(),
+        }
+    }
+
+    /// The next data page of a walk that decodes.
+    pub fn next_page(&mut self, reads: &mut ReadAhead) -> Parsed<Option<Cursor>> {
+        while !self.unread.is_empty() {
+            if let Some(cursor) = self.step(reads)? {
+                return Ok(Some(cursor));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves on until `rows` rows have started.
+    pub fn pass(&mut self, rows: u32, reads: &mut ReadAhead) -> Parsed<()> {
+        while self.rows_started < rows && !self.unread.is_empty() {
+            self.step(reads)?;
+        }
+        Ok(())
+    }
+
+    /// Walks the rest of the chunk and returns its map.
+    pub fn finish(mut self, reads: &mut ReadAhead) -> Parsed<Pages> {
+        self.decodes = false;
+        self.pass(u32::MAX, reads)?;
+        let (found, rows) = (self.rows_started, self.group_rows);
+        ensure!(found == rows, "a column has {found} rows in a row group of {rows}");
+        Ok(self.pages)
+    }
+
+    /// Takes one page of any kind.
+    fn step(&mut self, reads: &mut ReadAhead) -> Parsed<Option<Cursor>> {
+        let offset = self.unread.start;
+        let stored = self.take_stored(reads)?;
+        let extent = Extent::of(offset, &stored.bytes);
+        match stored.header.kind {
+            PageKind::Dictionary => {
+                let is_first = self.pages.dictionary.is_none() && self.pages.data.is_empty();
+                ensure!(is_first, "a dictionary follows another page at byte {offset}");
+                self.pages.dictionary = Some(extent);
+                if self.decodes {
+                    let body = stored.decompress(self.codec)?;
+                    self.dictionary = Some(stored.dictionary(&self.leaf, body)?);
+                }
+                Ok(None)
+            }
+            PageKind::Other => Ok(None),
+            _ if stored.header.count == 0 => Ok(None),
+            _ => self.data_page(&stored, extent),
+        }
+    }
+
+    fn data_page(&mut self, stored: &StoredPage, extent: Extent) -> Parsed<Option<Cursor>> {
+        let page = if self.decodes || self.leaf.max_repetition > 0 {
+            Some(stored.data(&self.leaf, &stored.decompress(self.codec)?)?)
+        } else {
+            None
+        };
+        let rows = page.as_ref().map_or(stored.header.count as u32, |page| page.rows());
+        let continues = page.as_ref().is_some_and(|page| page.continues());
+        ensure!(!(continues && self.rows_started == 0), "a column starts within a row");
+        ensure!(rows <= self.group_rows - self.rows_started, "a column has too many rows");
+        let needs_dictionary = stored.header.encoding == Encoding::Dictionary;
+        let first_row = self.rows_started;
+        self.pages.data.push(DataPage { extent, first_row, continues, needs_dictionary });
+        self.rows_started += rows;
+        let page = page.filter(|_| self.decodes);
+        page.map(|page| page.into_cursor(&self.leaf, self.dictionary.as_ref())).transpose()
+    }
+
+    fn take_stored(&mut self, reads: &mut ReadAhead) -> Parsed<StoredPage> {
+        let Range { start, end } = self.unread;
+        let mut guess = USUAL_HEADER_BYTES;
+        let header = loop {
+            match PageHeader::parse(&reads.bytes(start..end.min(start + guess))?) {
+                Err(_) if start + guess < end && guess < MAX_HEADER_BYTES => guess *= 16,
+                parsed => break parsed?,
+            }
+        };
+        let range = start..start + header.stored_bytes() as u64;
+        ensure!(range.end <= end, "the page at byte {start} ends after its column chunk");
+        let bytes = reads.bytes(range.clone())?;
+        self.unread.start = range.end;
+        reads.release(range);
+        Ok(StoredPage { header, bytes })
+    }
+}

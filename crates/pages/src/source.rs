@@ -1,0 +1,58 @@
+//! A data file in an object store.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore};
+
+use crate::error::{Error, Fault, Result};
+
+/// Where a Parquet file lies.
+#[derive(Debug, Clone)]
+pub struct FileSource {
+    /// The store that holds it.
+    pub store: Arc<dyn ObjectStore>,
+    /// Its key in that store.
+    pub path: Path,
+    /// The manifest's spelling, for messages.
+    pub location: Arc<str>,
+    /// Its length in bytes.
+    pub size: u64,
+}
+
+impl FileSource {
+    /// Reads exactly `range`, with one request.
+    pub(crate) async fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let options = GetOptions::new().with_range(Some(range.clone()));
+        let reply = self.store.get_opts(&self.path, options).await.map_err(|e| self.failed(e))?;
+        if reply.meta.size != self.size || reply.range != range {
+            let (found, size) = (reply.meta.size, self.size);
+            return Err(self.corrupt(format!("it has {found} bytes, but its manifest says {size}")));
+        }
+        let bytes = reply.bytes().await.map_err(|error| self.failed(error))?;
+        if bytes.len() as u64 != range.end - range.start {
+            let cause = format!("the store sent {} bytes for {range:?}", bytes.len());
+            return Err(Error::Unavailable { file: self.location.clone(), cause });
+        }
+        Ok(bytes)
+    }
+
+    pub(crate) fn corrupt(&self, cause: impl std::fmt::Display) -> Error {
+        Fault::malformed(cause).in_file(&self.location)
+    }
+
+    /// The error for a task that ended without a result, as all do when the runtime shuts down.
+    pub(crate) fn abandoned(&self) -> Error {
+        Error::Unavailable { file: self.location.clone(), cause: "the read was abandoned".into() }
+    }
+
+    fn failed(&self, error: object_store::Error) -> Error {
+        let file = self.location.clone();
+        match error {
+            object_store::Error::NotFound { .. } => Error::NotFound { file },
+            other => Error::Unavailable { file, cause: other.to_string() },
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Corrupt files, failing stores and corrupt caches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array};
+use fastrand::Rng;
+use lakepin_pages::{Error, Fetcher, PageMap, Projection};
+use object_store::ObjectStoreExt;
+
+use crate::round_trip::{random_properties, random_table};
+use crate::support::*;
+
+async fn numbers() -> (TestFile, PageMap, Projection, Vec<ArrayRef>) {
+    let (schema, batch) = table(vec![Arc::new(Int64Array::from_iter_values(0..1000))]);
+    let file = TestFile::write(&batch, Default::default()).await;
+    let projection = every_field(&schema);
+    let map = file.check(&projection, batch.columns()).await;
+    (file, map, projection, batch.columns().to_vec())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_bytes_never_panic_and_never_pass_a_fetch() {
+    let mut refused = 0;
+    for seed in 0..60 {
+        let rng = &mut Rng::with_seed(seed);
+        let (schema, batch) = random_table(rng, 100);
+        let file = TestFile::write(&batch, random_properties(rng, &batch)).await;
+        let projection = every_field(&schema);
+        let map = file.check(&projection, batch.columns()).await;
+        let all: Vec<u64> = (0..100).collect();
+        for _ in 0..40 {
+            let mut bytes = file.bytes.to_vec();
+            let at = rng.usize(..bytes.len());
+            bytes[at] ^= rng.u8(1..);
+            let damaged = TestFile::new(bytes).await;
+            if let Err(error) = damaged.scan(&projection, None).await {
+                let message = error.to_string();
+                assert!(matches!(error, Error::Corrupt { .. }), "{message}");
+                assert!(message.contains("a.parquet") && !message.contains("panic"), "{message}");
+            }
+            match uncached().fetch(damaged.mapped(&map), &projection, &all).await {
+                Ok(fetched) => assert_eq!(fetched.columns, batch.columns()),
+                Err(Error::Corrupt { .. }) => refused += 1,
+                Err(other) => panic!("seed {seed}: {other}"),
+            }
+        }
+    }
+    assert!(refused > 500, "{refused}");
+}
+
+#[tokio::test]
+async fn files_that_are_not_parquet_are_refused() {
+    let (file, _, projection, _) = numbers().await;
+    for bytes in
+        [&b""[..], b"PAR1", b"PAR1\xff\xff\xff\x7fPAR1", &file.bytes[..500], &file.bytes[500..]]
+    {
+        let scanned = TestFile::new(bytes.to_vec()).await.scan(&projection, None).await;
+        assert!(matches!(scanned, Err(Error::Corrupt { .. })));
+    }
+}
+
+#[tokio::test]
+async fn errors_tell_denied_from_gone_from_misused() {
+    let (file, map, projection, expected) = numbers().await;
+    let fetcher = uncached();
+    let fetch = async |positions| fetcher.fetch(file.mapped(&map), &projection, positions).await;
+    assert!(matches!(fetch(&[1000]).await, Err(Error::Invalid(_))));
+    assert!(matches!(fetch(&[2, 2]).await, Err(Error::Invalid(_))));
+
+    file.store.mishaps.lock().push(Mishap::Deny);
+    assert!(matches!(fetch(&[1]).await, Err(Error::Unavailable { .. })));
+    file.check_fetch(&fetcher, &map, (&projection, &expected), &[1]).await;
+
+    file.store.delete(&file.source.path).await.unwrap();
+    let fetched = uncached().fetch(file.mapped(&map), &projection, &[1]).await;
+    assert!(matches!(fetched, Err(Error::NotFound { .. })));
+    assert!(matches!(file.scan(&projection, None).await, Err(Error::NotFound { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_read_is_hedged() {
+    let (file, map, projection, expected) = numbers().await;
+    let stall = Duration::from_secs(3600);
+    file.store.mishaps.lock().push(Mishap::Stall(stall));
+    let start = tokio::time::Instant::now();
+    file.check_fetch(&uncached(), &map, (&projection, &expected), &[1]).await;
+    assert!(start.elapsed() < stall);
+}
+
+#[tokio::test]
+async fn a_corrupt_cache_is_read_around() {
+    let (file, map, projection, expected) = numbers().await;
+    let all: Vec<u64> = (0..1000).collect();
+    for at in [0, 9, 100, 2000] {
+        let cache = Arc::<TestCache>::default();
+        let fetcher = Fetcher::new(cache.clone());
+        fetcher.warm(file.mapped(&map), &projection).await.unwrap();
+        for kept in cache.disk.lock().values_mut() {
+            let mut bytes = kept.to_vec();
+            bytes[at] ^= 1;
+            *kept = bytes.into();
+        }
+        assert_eq!(
+            file.check_fetch(&fetcher, &map, (&projection, &expected), &all).await.requests,
+            1
+        );
+    }
+}

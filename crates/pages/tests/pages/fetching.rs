@@ -1,0 +1,121 @@
+//! What fetches ask of the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, LargeBinaryArray, RecordBatch, StringArray};
+use fastrand::Rng;
+use futures::future::join_all;
+use iceberg::spec::Schema;
+use lakepin_pages::{Cost, Fetcher, Projection};
+use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+
+use crate::support::*;
+
+const ROWS: usize = 3000;
+
+/// A key, a note, a vector and a picture.
+fn frames() -> (Schema, RecordBatch) {
+    let rng = &mut Rng::with_seed(0);
+    let embeddings: Vec<_> = (0..ROWS).map(|_| Some(random_vector(rng, 64))).collect();
+    let pictures = (0..ROWS).map(|_| (0..500).map(|_| rng.u8(..)).collect::<Vec<u8>>());
+    table(vec![
+        Arc::new(Int64Array::from_iter_values(0..ROWS as i64)) as ArrayRef,
+        Arc::new(StringArray::from_iter_values((0..ROWS).map(|row| format!("cup {}", row / 9)))),
+        vectors(&embeddings),
+        Arc::new(LargeBinaryArray::from_iter_values(pictures)),
+    ])
+}
+
+fn small_pages(has_offset_index: bool) -> WriterProperties {
+    WriterProperties::builder()
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_offset_index_disabled(!has_offset_index)
+        .set_dictionary_page_size_limit(20_000)
+        .set_write_batch_size(100)
+        .set_data_page_row_count_limit(200)
+        .set_max_row_group_row_count(Some(2000))
+        .build()
+}
+
+#[tokio::test]
+async fn warm_columns_and_hot_vectors_need_no_reads() {
+    let (schema, batch) = frames();
+    let file = TestFile::write(&batch, small_pages(false)).await;
+    let narrow = (&Projection::new(&schema, &[1, 2], None).unwrap(), &batch.columns()[..2]);
+    let hits = (&Projection::new(&schema, &[1, 2, 3], None).unwrap(), &batch.columns()[..3]);
+    let (_, map) = file.scan(hits.0, None).await.unwrap();
+    let cache = Arc::<TestCache>::default();
+    let fetcher = Fetcher::new(cache.clone());
+    assert!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().bytes < 100_000);
+    assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap(), Cost::default());
+    assert_eq!(
+        file.check_fetch(&fetcher, &map, narrow, &[0, 7, 1999, 2000, 2999]).await,
+        Cost::default()
+    );
+
+    file.store.reads.lock().clear();
+    let cost = file.check_fetch(&fetcher, &map, hits, &[700, 701, 705, 2900]).await;
+    assert_eq!((cost.requests, cost.waves, file.store.reads.lock().len()), (2, 1, 2));
+    assert_eq!(file.check_fetch(&fetcher, &map, hits, &[701, 2900]).await, Cost::default());
+
+    cache.memory.lock().clear();
+    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[1, 2500]).await, Cost::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_fetches_share_a_load_even_if_its_starter_gives_up() {
+    let (schema, batch) = frames();
+    let file = TestFile::write(&batch, small_pages(false)).await;
+    let key = (&Projection::new(&schema, &[1], None).unwrap(), &batch.columns()[..1]);
+    let (_, map) = file.scan(key.0, None).await.unwrap();
+    file.store.reads.lock().clear();
+    file.store.mishaps.lock().push(Mishap::Stall(Duration::from_millis(100)));
+    let fetcher = uncached();
+    let impatient = fetcher.fetch(file.mapped(&map), key.0, &[0]);
+    assert!(tokio::time::timeout(Duration::from_millis(1), impatient).await.is_err());
+    let positions: Vec<u64> = (0..20).collect();
+    join_all(positions.chunks(1).map(|row| file.check_fetch(&fetcher, &map, key, row))).await;
+    assert_eq!(file.store.reads.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn the_scan_leaves_pictures_alone_and_fetches_find_them() {
+    let (schema, batch) = frames();
+    let pictures = (&Projection::new(&schema, &[4], None).unwrap(), &batch.columns()[3..]);
+    for has_offset_index in [true, false] {
+        let file = TestFile::write(&batch, small_pages(has_offset_index)).await;
+        let (_, map) =
+            file.scan(&Projection::new(&schema, &[1], None).unwrap(), None).await.unwrap();
+        let metadata = ParquetMetaDataReader::new().parse_and_finish(&file.bytes).unwrap();
+        let stored: i64 =
+            metadata.row_groups().iter().map(|group| group.column(3).compressed_size()).sum();
+        let read: u64 = file.store.reads.lock().iter().map(|range| range.end - range.start).sum();
+        assert!(read <= file.source.size - stored as u64 + (64 << 10));
+
+        let cache = Arc::<TestCache>::default();
+        let fetcher = Fetcher::new(cache.clone());
+        let first = file.check_fetch(&fetcher, &map, pictures, &[5, 1500]).await;
+        assert_eq!(first.waves, if has_offset_index { 1 } else { 2 });
+        cache.memory.lock().clear();
+        let later = file.check_fetch(&fetcher, &map, pictures, &[900]).await;
+        assert!(later.waves == 1 && later.bytes < 200_000, "{later:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_larger_than_the_read_ahead_streams_and_is_fetched_in_several_waves() {
+    let rng = &mut Rng::with_seed(0);
+    let distinct: Vec<_> = (0..97).map(|_| random_vector(rng, 1024)).collect();
+    let embeddings: Vec<_> = (0..20_000).map(|row| Some(distinct[row % 97].clone())).collect();
+    let (schema, batch) =
+        table(vec![Arc::new(Int64Array::from_iter_values(0..20_000)), vectors(&embeddings)]);
+    let plain = WriterProperties::builder().set_dictionary_enabled(false).build();
+    let file = TestFile::write(&batch, plain).await;
+    let projection = every_field(&schema);
+    let map = file.check(&projection, batch.columns()).await;
+    let half: Vec<u64> = (0..20_000).step_by(2).collect();
+    let cost = file.check_fetch(&uncached(), &map, (&projection, batch.columns()), &half).await;
+    assert!(cost.waves > 1 && cost.bytes < file.source.size * 11 / 10, "{cost:?}");
+}

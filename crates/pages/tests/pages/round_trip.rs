@@ -1,0 +1,125 @@
+//! Random schemas, rows and writer settings.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use fastrand::Rng;
+use iceberg::arrow::schema_to_arrow_schema;
+use iceberg::spec::{ListType, MapType, NestedField, PrimitiveType, Schema, StructType, Type};
+use lakepin_pages::{Fetcher, Projection, Scan, ScanOptions};
+use parquet::arrow::ArrowSchemaConverter;
+use parquet::basic::{Compression, Encoding, Type as Physical};
+use parquet::file::properties::{WriterProperties, WriterVersion};
+
+use crate::support::*;
+
+fn random_field(rng: &mut Rng, next_id: &mut i32, name: &str, depth: u32) -> NestedField {
+    use PrimitiveType::*;
+    *next_id += 1;
+    let id = *next_id;
+    let mut child = |rng: &mut Rng, name: &str| random_field(rng, next_id, name, depth + 1);
+    let field_type = match if depth < 3 { rng.u8(..7) } else { 7 } {
+        0 | 1 => Type::List(ListType::new(child(rng, "element").into())),
+        2 => Type::Struct(StructType::new(vec![child(rng, "a").into(), child(rng, "b").into()])),
+        3 => {
+            let value = child(rng, "value");
+            let key = NestedField::map_key_element(id + 10_000, Type::Primitive(String));
+            Type::Map(MapType::new(key.into(), value.into()))
+        }
+        _ => {
+            let decimal = Decimal { precision: [5, 15, 30][rng.usize(..3)], scale: 2 };
+            let numbers = [Boolean, Int, Long, Float, Double, decimal];
+            let times = [Date, Time, Timestamp, Timestamptz, TimestampNs, TimestamptzNs];
+            let all = [&numbers[..], &times, &[String, String, Uuid, Fixed(3), Binary]].concat();
+            Type::Primitive(rng.choice(all).unwrap())
+        }
+    };
+    NestedField::new(id, name, field_type, rng.u8(..4) == 0)
+}
+
+pub fn random_table(rng: &mut Rng, rows: usize) -> (Schema, RecordBatch) {
+    let mut next_id = 0;
+    let fields: Vec<_> =
+        (0..4).map(|i| random_field(rng, &mut next_id, &format!("c{i}"), 0).into()).collect();
+    let schema = Schema::builder().with_fields(fields).build().unwrap();
+    let arrow = Arc::new(schema_to_arrow_schema(&schema).unwrap());
+    let columns = arrow.fields().iter().map(|field| random_array(rng, field, rows)).collect();
+    (schema, RecordBatch::try_new(arrow, columns).unwrap())
+}
+
+pub fn random_properties(rng: &mut Rng, batch: &RecordBatch) -> WriterProperties {
+    let codecs = [
+        Compression::UNCOMPRESSED,
+        Compression::SNAPPY,
+        Compression::GZIP(Default::default()),
+        Compression::BROTLI(Default::default()),
+        Compression::LZ4,
+        Compression::LZ4_RAW,
+        Compression::ZSTD(Default::default()),
+    ];
+    let mut properties = WriterProperties::builder()
+        .set_writer_version(
+            rng.choice([WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0]).unwrap(),
+        )
+        .set_compression(rng.choice(codecs).unwrap())
+        .set_dictionary_enabled(rng.bool())
+        .set_dictionary_page_size_limit(rng.usize(50..5000))
+        .set_write_page_header_statistics(rng.bool())
+        .set_write_batch_size(rng.usize(1..100))
+        .set_data_page_size_limit(rng.usize(50..5000))
+        .set_max_row_group_row_count(Some(
+            rng.usize(batch.num_rows() / 4 + 1..batch.num_rows() * 2 + 2),
+        ));
+    for column in ArrowSchemaConverter::new().convert(&batch.schema()).unwrap().columns() {
+        use Encoding::*;
+        let encodings: &[Encoding] = match column.physical_type() {
+            Physical::BOOLEAN => &[PLAIN, RLE],
+            Physical::INT32 | Physical::INT64 => &[PLAIN, DELTA_BINARY_PACKED, BYTE_STREAM_SPLIT],
+            Physical::BYTE_ARRAY => &[PLAIN, DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY],
+            Physical::FIXED_LEN_BYTE_ARRAY => &[PLAIN, DELTA_BYTE_ARRAY, BYTE_STREAM_SPLIT],
+            _ => &[PLAIN, BYTE_STREAM_SPLIT],
+        };
+        properties =
+            properties.set_column_encoding(column.path().clone(), *rng.choice(encodings).unwrap());
+    }
+    properties.build()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scans_and_fetches_give_what_was_written() {
+    for seed in 0..300 {
+        println!("seed {seed}");
+        let rng = &mut Rng::with_seed(seed);
+        let rows = rng.usize(1..700);
+        let (schema, batch) = random_table(rng, rows);
+        let file = TestFile::write(&batch, random_properties(rng, &batch)).await;
+        let projection = every_field(&schema);
+        file.check(&projection, batch.columns()).await;
+
+        // A map from a scan of part of one column serves all rows of all columns.
+        let (start, len) = (rng.usize(..rows), rng.usize(..rows));
+        let part = Some(start as u64..(start + len) as u64);
+        let expected = batch.slice(start, len.min(rows - start));
+        let first = Projection::new(&schema, &[1], None).unwrap();
+        let (scanned, map) = file.scan(&first, part.clone()).await.unwrap();
+        assert_eq!(scanned.column(0), expected.column(0));
+        let fetcher = Fetcher::new(Arc::<TestCache>::default());
+        for count in [1, 5, 40, 5, 0] {
+            let positions = random_positions(rng, rows, count);
+            let cost =
+                file.check_fetch(&fetcher, &map, (&projection, batch.columns()), &positions).await;
+            assert!(cost.waves <= 1);
+        }
+
+        let options = ScanOptions { rows: part, map_pages: false };
+        let mut scan = Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
+        assert_eq!(drain(&mut scan, &projection).await.unwrap().columns(), expected.columns());
+    }
+}
+
+#[tokio::test]
+async fn a_file_without_rows_has_an_empty_map() {
+    let (schema, batch) = random_table(&mut Rng::with_seed(1), 0);
+    let file = TestFile::write(&batch, WriterProperties::default()).await;
+    assert_eq!(file.check(&every_field(&schema), batch.columns()).await.rows(), 0);
+}
