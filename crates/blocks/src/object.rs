@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Error, Result};
@@ -18,7 +18,7 @@ pub const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_BYTES: usize = 4;
 
 /// The name of an immutable object. It is never reused, so nothing cached under it goes stale.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectId(pub [u8; 16]);
 
 impl ObjectId {
@@ -53,6 +53,22 @@ impl FromStr for ObjectId {
 
     fn from_str(hex: &str) -> std::result::Result<Self, Self::Err> {
         u128::from_str_radix(hex, 16).map(|id| Self(id.to_be_bytes()))
+    }
+}
+
+/// Hexadecimal in JSON, and 16 bytes in objects.
+impl Serialize for ObjectId {
+    fn serialize<S: Serializer>(&self, to: S) -> std::result::Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'a> Deserialize<'a> for ObjectId {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> std::result::Result<Self, D::Error> {
+        if !from.is_human_readable() {
+            return Deserialize::deserialize(from).map(Self);
+        }
+        String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
     }
 }
 

@@ -1,1 +1,18 @@
 //! Iceberg catalogs, storage, snapshots and deletes.
+//!
+//! A [`Catalog`] loads and commits to a [`Table`]. A table lists the [`LiveFile`]s of a snapshot and
+//! the rows that are deleted from each. Its [`Storage`] reaches the files.
+
+mod catalog;
+mod error;
+mod name;
+mod snapshot;
+mod storage;
+mod table;
+
+pub use catalog::{Backend, Catalog, CatalogConfig, Listed, Loaded};
+pub use error::{Error, Result};
+pub use name::TableName;
+pub use snapshot::{DeleteFile, DeleteKind, LiveFile};
+pub use storage::{Properties, Storage, StoredFile};
+pub use table::Table;

@@ -1,0 +1,84 @@
+//! The settings of a catalog, which are also its flags.
+
+use crate::Properties;
+
+/// How to reach a catalog.
+#[derive(Clone, Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct CatalogConfig {
+    /// The catalog: sqlite:///relative, sqlite:////absolute, postgres://… or http(s)://…
+    #[arg(
+        id = "catalog",
+        long,
+        env = "LAKEPIN_CATALOG",
+        value_name = "URI",
+        hide_env_values = true
+    )]
+    pub uri: String,
+    /// The catalog's name within a SQL database
+    #[arg(
+        id = "catalog-name",
+        long,
+        env = "LAKEPIN_CATALOG_NAME",
+        value_name = "NAME",
+        default_value = "default"
+    )]
+    pub name: String,
+    /// A REST catalog's bearer token
+    #[arg(
+        id = "catalog-token",
+        long,
+        env = "LAKEPIN_CATALOG_TOKEN",
+        value_name = "TOKEN",
+        hide_env_values = true
+    )]
+    pub token: Option<String>,
+    /// A REST catalog's OAuth2 client
+    #[arg(
+        id = "catalog-credential",
+        long,
+        env = "LAKEPIN_CATALOG_CREDENTIAL",
+        value_name = "ID:SECRET",
+        hide_env_values = true
+    )]
+    pub credential: Option<String>,
+    /// The warehouse to ask a REST catalog for, or where a SQL catalog puts new tables
+    #[arg(id = "warehouse", long, env = "LAKEPIN_WAREHOUSE", value_name = "NAME")]
+    pub warehouse: Option<String>,
+    /// More settings by PyIceberg's names, such as s3.endpoint, oauth2-server-uri, scope or header.NAME
+    #[arg(
+        id = "catalog-property",
+        long,
+        env = "LAKEPIN_CATALOG_PROPERTY",
+        value_name = "KEY=VALUE,…",
+        hide_env_values = true
+    )]
+    #[arg(value_delimiter = ',', value_parser = key_and_value)]
+    pub properties: Vec<(String, String)>,
+    /// Whether to create a SQL catalog that does not exist, as a writer would.
+    #[arg(skip)]
+    pub create: bool,
+}
+
+impl CatalogConfig {
+    /// The catalog at `uri`, with every other setting at its default.
+    pub fn new(uri: impl Into<String>) -> Self {
+        Self { uri: uri.into(), ..Self::default() }
+    }
+
+    pub(super) fn properties(&self) -> Properties {
+        self.properties.iter().cloned().collect()
+    }
+}
+
+fn key_and_value(setting: &str) -> std::result::Result<(String, String), &'static str> {
+    let (key, value) = setting.split_once('=').ok_or("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
+}
+
+/// Shows only what cannot hold a secret.
+impl std::fmt::Debug for CatalogConfig {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("CatalogConfig").field("name", &self.name).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,148 @@
+//! Writes a table's next metadata file, for catalogs that only point at one.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use bytes::Bytes;
+use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadata};
+use iceberg::{TableRequirement, TableUpdate};
+use serde::de::DeserializeOwned;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Map, Value};
+
+use super::Loaded;
+use crate::table::parse_metadata;
+use crate::{Error, Result, Storage};
+
+const DEFAULT_LOG_LENGTH: usize = 100;
+
+/// A metadata file that is stored, but that the catalog does not point at yet.
+pub(super) struct Staged {
+    pub loaded: Loaded,
+    /// The earlier files that the table wants deleted once this one is committed.
+    pub obsolete: Vec<String>,
+}
+
+/// Stores the state that `updates` make of `base`, if that meets `requirements`.
+pub(super) async fn stage(
+    base: &Loaded,
+    requirements: &[TableRequirement],
+    updates: &[TableUpdate],
+) -> Result<Staged> {
+    let metadata = parse_metadata(&base.location, &base.json)?;
+    for requirement in requirements {
+        requirement.check(Some(&metadata)).map_err(|unmet| Error::Conflict(unmet.to_string()))?;
+    }
+    let next = match annotated(base, &metadata, updates) {
+        Ok(Some(next)) => Ok(next),
+        Ok(None) => rebuilt(base, metadata.clone(), updates).map_err(|error| error.to_string()),
+        Err(cause) => Err(cause.to_string()),
+    };
+    let (json, mut obsolete) = next.map_err(Error::Conflict)?;
+    if !property_is(&metadata, "write.metadata.delete-after-commit.enabled", "true") {
+        obsolete.clear();
+    }
+    let name = base.location.rsplit('/').next().unwrap_or_default();
+    let number = name.split('-').next().and_then(|digits| digits.parse::<u32>().ok());
+    let number = number.map_or(0, |number| number.saturating_add(1));
+    Ok(Staged {
+        loaded: store(&base.storage, &metadata, number, json).await?,
+        obsolete: obsolete.into_iter().map(|entry| entry.metadata_file).collect(),
+    })
+}
+
+/// Stores `json` as file `number`, where and how `table`'s properties say.
+pub(super) async fn store(
+    storage: &Storage,
+    table: &TableMetadata,
+    number: u32,
+    json: Vec<u8>,
+) -> Result<Loaded> {
+    let default_folder = format!("{}/metadata", table.location());
+    let folder = table.properties().get("write.metadata.path").unwrap_or(&default_folder);
+    let stem = format!("{}/{number:05}-{}", folder.trim_end_matches('/'), uuid::Uuid::new_v4());
+    let json = Bytes::from(json);
+    let (location, stored) = if property_is(table, "write.metadata.compression-codec", "gzip") {
+        let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        let packed = packer.write_all(&json).and_then(|()| packer.finish());
+        (format!("{stem}.gz.metadata.json"), packed.expect("memory takes any write").into())
+    } else {
+        (format!("{stem}.metadata.json"), json.clone())
+    };
+    storage.put(&location, stored).await?;
+    Ok(Loaded { location, json, storage: storage.clone(), etag: None })
+}
+
+fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
+    table.properties().get(name).is_some_and(|found| found.eq_ignore_ascii_case(value))
+}
+
+/// The next file's contents, and the entries that fell off its metadata log.
+type Next = (Vec<u8>, Vec<MetadataLog>);
+
+/// Applies updates of properties and tags to the JSON itself, so that all that other engines wrote
+/// stays as it was, known to the `iceberg` crate or not. None if there are other updates.
+fn annotated(
+    base: &Loaded,
+    metadata: &TableMetadata,
+    updates: &[TableUpdate],
+) -> serde_json::Result<Option<Next>> {
+    let mut document: BTreeMap<String, Box<RawValue>> = serde_json::from_slice(&base.json)?;
+    let mut properties: Map<String, Value> = field(&document, "properties")?;
+    let mut refs: Map<String, Value> = field(&document, "refs")?;
+    for update in updates {
+        match update {
+            TableUpdate::SetProperties { updates } => {
+                properties.extend(updates.iter().map(|(k, v)| (k.clone(), v.as_str().into())));
+            }
+            TableUpdate::RemoveProperties { removals } => {
+                properties.retain(|key, _| !removals.contains(key));
+            }
+            TableUpdate::SetSnapshotRef { ref_name, reference }
+                if ref_name != MAIN_BRANCH
+                    && metadata.snapshot_by_id(reference.snapshot_id).is_some() =>
+            {
+                refs.insert(ref_name.clone(), serde_json::to_value(reference)?);
+            }
+            TableUpdate::RemoveSnapshotRef { ref_name } if ref_name != MAIN_BRANCH => {
+                refs.remove(ref_name);
+            }
+            _ => return Ok(None),
+        }
+    }
+    if let Some(head) = metadata.current_snapshot_id() {
+        // Old files leave `main` implicit, which Java accepts only while there is no other ref.
+        let main = serde_json::json!({"snapshot-id": head, "type": "branch"});
+        refs.entry(MAIN_BRANCH).or_insert(main);
+    }
+    let mut log = metadata.metadata_log().to_vec();
+    let timestamp_ms = metadata.last_updated_ms();
+    log.push(MetadataLog { metadata_file: base.location.clone(), timestamp_ms });
+    let length = metadata.properties().get("write.metadata.previous-versions-max");
+    let length = length.and_then(|length| length.parse().ok()).unwrap_or(DEFAULT_LOG_LENGTH);
+    let dropped = log.drain(..log.len().saturating_sub(length.max(1))).collect();
+    document.insert("properties".into(), to_raw_value(&properties)?);
+    document.insert("refs".into(), to_raw_value(&refs)?);
+    document.insert("metadata-log".into(), to_raw_value(&log)?);
+    // Engines refuse a table whose times run backwards by a minute, so our clock stays out of it.
+    document.insert("last-updated-ms".into(), to_raw_value(&timestamp_ms.saturating_add(1))?);
+    Ok(Some((serde_json::to_vec(&document)?, dropped)))
+}
+
+fn field<T: DeserializeOwned + Default>(
+    document: &BTreeMap<String, Box<RawValue>>,
+    name: &str,
+) -> serde_json::Result<T> {
+    let json = document.get(name).map_or("null", |raw| raw.get());
+    serde_json::from_str::<Option<T>>(json).map(Option::unwrap_or_default)
+}
+
+fn rebuilt(
+    base: &Loaded,
+    metadata: TableMetadata,
+    updates: &[TableUpdate],
+) -> iceberg::Result<Next> {
+    let builder = metadata.into_builder(Some(base.location.clone()));
+    let built = updates.iter().try_fold(builder, |b, update| update.clone().apply(b))?.build()?;
+    Ok((serde_json::to_vec(&built.metadata)?, built.expired_metadata_logs))
+}

@@ -1,0 +1,176 @@
+//! Finds, loads and commits to tables, whatever kind of catalog holds them.
+
+mod config;
+mod discovery;
+mod metadata_file;
+mod rest;
+mod rest_session;
+mod sql;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use parking_lot::Mutex;
+
+pub use self::config::CatalogConfig;
+use self::discovery::Discovery;
+use crate::snapshot::ParsedFiles;
+use crate::{Error, Result, Storage, Table, TableName};
+
+/// The longest that any call takes. Its single steps have shorter limits.
+const CALL_LIMIT: Duration = Duration::from_secs(30);
+
+/// A table in a listing.
+pub struct Listed {
+    /// Its name.
+    pub name: TableName,
+    /// Its metadata file, if the listing says.
+    pub location: Option<String>,
+}
+
+/// A table's state as a catalog gives it.
+#[derive(Clone)]
+pub struct Loaded {
+    /// The metadata file.
+    pub location: String,
+    /// What it holds.
+    pub json: Bytes,
+    /// Reaches the table's files.
+    pub storage: Storage,
+    /// The catalog's token for this state.
+    pub etag: Option<String>,
+}
+
+/// One kind of catalog.
+#[async_trait]
+pub trait Backend: Send + Sync {
+    /// Every table, in every namespace.
+    async fn list(&self) -> Result<Vec<Listed>>;
+
+    /// The table's present state. An earlier one, if `known`, only saves work.
+    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded>;
+
+    /// Applies `updates` to the table's present state if that meets `requirements`, atomically.
+    async fn commit(
+        &self,
+        name: &TableName,
+        known: Option<Loaded>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Loaded>;
+
+    /// Creates a table, and its namespace if need be.
+    async fn create(&self, name: &TableName, creation: TableCreation) -> Result<Loaded>;
+
+    /// Forgets a table and leaves its files.
+    async fn drop_table(&self, name: &TableName) -> Result<()>;
+}
+
+/// A connection to a catalog. It is cheap to clone, and every call has a time limit.
+#[derive(Clone)]
+pub struct Catalog {
+    backend: Arc<dyn Backend>,
+    known: Arc<Mutex<HashMap<TableName, (Loaded, Table)>>>,
+    parsed: Arc<ParsedFiles>,
+    discovery: Arc<Discovery>,
+}
+
+impl Catalog {
+    /// Checks the settings. A server is first contacted by the first call, so that a process can
+    /// start while its catalog is down.
+    pub async fn connect(config: &CatalogConfig) -> Result<Self> {
+        let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
+        match scheme {
+            "sqlite" | "postgres" | "postgresql" => Ok(Self::over(sql::Sql::open(config).await?)),
+            "http" | "https" => Ok(Self::over(rest::Rest::new(config)?)),
+            _ => Err(Error::Config(
+                "a catalog's URI starts with sqlite:///, postgres://, http:// or https://".into(),
+            )),
+        }
+    }
+
+    /// A catalog of another kind.
+    pub fn over(backend: impl Backend + 'static) -> Self {
+        Self {
+            backend: Arc::new(backend),
+            known: Arc::default(),
+            parsed: Arc::default(),
+            discovery: Arc::default(),
+        }
+    }
+
+    /// Every table, sorted by name.
+    pub async fn list_tables(&self) -> Result<Vec<TableName>> {
+        let listed = limited(self.backend.list(), Error::Catalog).await?;
+        let mut names: Vec<_> = listed.into_iter().map(|table| table.name).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// The tables that have `property`, sorted by name. It is meant to be called every second or
+    /// so. A table that cannot be read keeps its last verdict, and holds up no other.
+    pub async fn tables_with_property(&self, property: &str) -> Result<Vec<TableName>> {
+        let listed = limited(self.backend.list(), Error::Catalog).await?;
+        let tables = self.discovery.refresh(self, listed, property).await;
+        self.known.lock().retain(|name, _| tables.binary_search(name).is_ok());
+        Ok(tables)
+    }
+
+    /// The table as it is now. If it has not changed, this costs one small catalog request.
+    pub async fn load(&self, name: &TableName) -> Result<Table> {
+        let loaded = limited(self.backend.load(name, self.known(name)), Error::Catalog).await?;
+        self.remember(name, loaded)
+    }
+
+    /// Applies `updates` to the table as it is now, provided that it is still the same table and
+    /// meets `requirements`. Fails with [`Error::Conflict`] if not, and with
+    /// [`Error::CommitUnknown`] if there is no telling.
+    pub async fn commit(
+        &self,
+        table: &Table,
+        mut requirements: Vec<TableRequirement>,
+        updates: Vec<TableUpdate>,
+    ) -> Result<Table> {
+        requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
+        let name = &table.name;
+        let commit = self.backend.commit(name, self.known(name), &requirements, &updates);
+        self.remember(name, limited(commit, Error::CommitUnknown).await?)
+    }
+
+    /// Creates a table, and its namespace if need be. The name in `creation` is ignored.
+    pub async fn create_table(&self, name: &TableName, creation: TableCreation) -> Result<Table> {
+        let loaded = limited(self.backend.create(name, creation), Error::CommitUnknown).await?;
+        self.remember(name, loaded)
+    }
+
+    /// Forgets a table and leaves its files.
+    pub async fn drop_table(&self, name: &TableName) -> Result<()> {
+        limited(self.backend.drop_table(name), Error::CommitUnknown).await
+    }
+
+    fn known(&self, name: &TableName) -> Option<Loaded> {
+        self.known.lock().get(name).map(|(loaded, _)| loaded.clone())
+    }
+
+    fn remember(&self, name: &TableName, loaded: Loaded) -> Result<Table> {
+        if let Some((known, table)) = self.known.lock().get_mut(name)
+            && known.location == loaded.location
+            && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)
+        {
+            *known = loaded;
+            return Ok(table.clone());
+        }
+        let table = Table::parse(name.clone(), loaded.clone(), self.parsed.clone())?;
+        self.known.lock().insert(name.clone(), (loaded, table.clone()));
+        Ok(table)
+    }
+}
+
+async fn limited<T>(call: impl Future<Output = Result<T>>, late: fn(String) -> Error) -> Result<T> {
+    let outcome = tokio::time::timeout(CALL_LIMIT, call).await;
+    outcome.unwrap_or_else(|_| Err(late(format!("no answer within {CALL_LIMIT:?}"))))
+}

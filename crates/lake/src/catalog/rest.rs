@@ -1,0 +1,250 @@
+//! The Iceberg REST catalog.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use parking_lot::Mutex;
+use reqwest::header::IF_NONE_MATCH;
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+
+use super::rest_session::Session;
+use super::{Backend, CatalogConfig, Listed, Loaded};
+use crate::storage::{Grants, Renew, is_credential};
+use crate::{Error, Properties, Result, Storage, TableName};
+
+const PARALLEL_LISTINGS: usize = 16;
+const DEFAULT_NAMESPACE_SEPARATOR: &str = "\u{1f}";
+
+pub(super) struct Rest {
+    session: Arc<Session>,
+    plain: Storage,
+    /// Each table's storage outlives its states, with its clients and its renewed credentials. It
+    /// is kept with all of the catalog's answer that is not a key.
+    storages: Mutex<HashMap<TableName, (Access, Storage)>>,
+}
+
+/// A table's storage settings, and the prefixes that it has credentials for.
+type Access = (Properties, Vec<String>);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct TableReply {
+    metadata_location: Option<String>,
+    metadata: Box<RawValue>,
+    config: Option<Properties>,
+    storage_credentials: Option<Vec<StorageCredential>>,
+}
+
+#[derive(Deserialize)]
+struct StorageCredential {
+    prefix: String,
+    config: Properties,
+}
+
+#[derive(Deserialize, Default)]
+#[serde(default, rename_all = "kebab-case")]
+struct Page {
+    namespaces: Vec<Vec<String>>,
+    identifiers: Vec<TableName>,
+    next_page_token: Option<String>,
+}
+
+impl TableReply {
+    fn grants(&self) -> Grants {
+        let scoped = self.storage_credentials.iter().flatten();
+        let scoped = scoped.filter(|credential| credential.prefix.starts_with("s3"));
+        let scoped =
+            scoped.map(|credential| (credential.prefix.clone(), credential.config.clone()));
+        scoped.chain(self.config.clone().map(|config| (String::new(), config))).collect()
+    }
+
+    fn into_loaded(self, storage: Storage, etag: Option<String>) -> Loaded {
+        let json = Bytes::from(String::from(Box::<str>::from(self.metadata)));
+        let by_content = || format!("metadata {:032x}", xxhash_rust::xxh3::xxh3_128(&json));
+        Loaded { location: self.metadata_location.unwrap_or_else(by_content), json, storage, etag }
+    }
+}
+
+impl Rest {
+    pub fn new(config: &CatalogConfig) -> Result<Self> {
+        let session = Arc::new(Session::new(config)?);
+        Ok(Self { session, plain: Storage::default(), storages: Mutex::default() })
+    }
+
+    async fn storage(&self, name: &TableName, reply: &TableReply) -> Result<Storage> {
+        let grants = reply.grants();
+        let mut settings = self.session.server().await?.properties.clone();
+        let given = grants.iter().flat_map(|(_, grant)| grant.clone());
+        settings.extend(given.filter(|(key, _)| !is_credential(key) && key != "expiration-time"));
+        let access = (settings, grants.iter().map(|(prefix, _)| prefix.clone()).collect());
+        let mut storages = self.storages.lock();
+        if let Some((_, storage)) = storages.get(name).filter(|(known, _)| *known == access) {
+            return Ok(storage.clone());
+        }
+        let (session, table) = (self.session.clone(), name.clone());
+        let renew: Renew = Arc::new(move || new_grants(session.clone(), table.clone()).boxed());
+        let storage = self.plain.with_properties(&access.0).with_grants(&grants, &renew);
+        storages.insert(name.clone(), (access, storage.clone()));
+        Ok(storage)
+    }
+
+    /// All pages of a listing. A namespace that is gone or closed to us holds nothing.
+    async fn pages(&self, segments: &[&str], parent: Option<&str>) -> Result<Page> {
+        let mut all = Page::default();
+        let mut token = String::new();
+        loop {
+            let request = self.session.request(Method::GET, segments).await?;
+            let request = request.query(&[("pageToken", Some(&*token)), ("parent", parent)]);
+            let reply = self.session.send(request).await?;
+            let is_top = segments.len() == 1 && parent.is_none();
+            if !is_top && matches!(reply.status.as_u16(), 400 | 403 | 404 | 406) {
+                tracing::debug!(?segments, parent, reply.complaint, "skipping a namespace");
+                return Ok(all);
+            }
+            let page: Page = reply.parse()?;
+            all.namespaces.extend(page.namespaces);
+            all.identifiers.extend(page.identifiers);
+            match page.next_page_token {
+                Some(next) if !next.is_empty() && next != token => token = next,
+                _ => return Ok(all),
+            }
+        }
+    }
+
+    /// The tables and namespaces directly in `namespace`.
+    async fn contents(&self, namespace: Vec<String>) -> Result<Page> {
+        let joined = joined(&self.session, &namespace).await?;
+        let tables = ["namespaces", &joined, "tables"];
+        let (tables, children) = tokio::try_join!(
+            self.pages(&tables, None),
+            self.pages(&["namespaces"], Some(&joined))
+        )?;
+        Ok(Page { identifiers: tables.identifiers, ..children })
+    }
+}
+
+#[async_trait]
+impl Backend for Rest {
+    async fn list(&self) -> Result<Vec<Listed>> {
+        let mut level = self.pages(&["namespaces"], None).await?.namespaces;
+        let mut namespaces: BTreeSet<_> = level.iter().cloned().collect();
+        let mut tables = BTreeSet::new();
+        while !level.is_empty() {
+            let listings = stream::iter(std::mem::take(&mut level)).map(|ns| self.contents(ns));
+            let mut listings = listings.buffer_unordered(PARALLEL_LISTINGS);
+            while let Some(page) = listings.try_next().await? {
+                tables.extend(page.identifiers);
+                level
+                    .extend(page.namespaces.into_iter().filter(|ns| namespaces.insert(ns.clone())));
+            }
+        }
+        self.storages.lock().retain(|name, _| tables.contains(name));
+        Ok(tables.into_iter().map(|name| Listed { name, location: None }).collect())
+    }
+
+    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
+        let mut request = about(&self.session, Method::GET, name).await?;
+        if let Some(etag) = known.as_ref().and_then(|known| known.etag.as_ref()) {
+            request = request.header(IF_NONE_MATCH, etag);
+        }
+        let reply = self.session.send(request).await?;
+        match (reply.status, known) {
+            (StatusCode::NOT_MODIFIED, Some(known)) => Ok(known),
+            (StatusCode::NOT_FOUND, _) => Err(Error::NoSuchTable(name.clone())),
+            _ => {
+                let etag = reply.etag.clone();
+                let table: TableReply = reply.parse()?;
+                let storage = self.storage(name, &table).await?;
+                Ok(table.into_loaded(storage, etag))
+            }
+        }
+    }
+
+    async fn commit(
+        &self,
+        name: &TableName,
+        known: Option<Loaded>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Loaded> {
+        // The reply to a commit says nothing of storage.
+        let storage = match known {
+            Some(known) => known.storage,
+            None => self.load(name, None).await?.storage,
+        };
+        let body = json!({"identifier": name, "requirements": requirements, "updates": updates});
+        let request = about(&self.session, Method::POST, name).await?.json(&body);
+        let unknown = |cause: Error| Error::CommitUnknown(cause.to_string());
+        let reply = self.session.send(request).await.map_err(unknown)?;
+        match reply.status {
+            StatusCode::CONFLICT => Err(Error::Conflict(reply.complaint)),
+            StatusCode::NOT_FOUND => Err(Error::NoSuchTable(name.clone())),
+            status if status.is_client_error() => Err(Error::Catalog(reply.complaint)),
+            _ => Ok(reply.parse::<TableReply>().map_err(unknown)?.into_loaded(storage, None)),
+        }
+    }
+
+    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {
+        for depth in 1..=name.namespace.len() {
+            let request = self.session.request(Method::POST, &["namespaces"]).await?;
+            let body = json!({"namespace": name.namespace[..depth]});
+            let reply = self.session.send(request.json(&body)).await?;
+            if reply.status != StatusCode::CONFLICT {
+                reply.successful()?;
+            }
+        }
+        let version = (creation.format_version as u8).to_string();
+        creation.properties.insert("format-version".to_owned(), version);
+        let body = json!({
+            "name": name.name,
+            "location": creation.location,
+            "schema": creation.schema,
+            "partition-spec": creation.partition_spec,
+            "write-order": creation.sort_order,
+            "properties": creation.properties,
+        });
+        let namespace = joined(&self.session, &name.namespace).await?;
+        let request =
+            self.session.request(Method::POST, &["namespaces", &namespace, "tables"]).await?;
+        let reply = self.session.send(request.json(&body)).await?;
+        if reply.status == StatusCode::CONFLICT {
+            return Err(Error::TableExists(name.clone()));
+        }
+        reply.successful()?;
+        self.load(name, None).await
+    }
+
+    async fn drop_table(&self, name: &TableName) -> Result<()> {
+        let reply = self.session.send(about(&self.session, Method::DELETE, name).await?).await?;
+        if reply.status == StatusCode::NOT_FOUND {
+            return Err(Error::NoSuchTable(name.clone()));
+        }
+        reply.successful().map(drop)
+    }
+}
+
+/// A namespace as one part of a URL.
+async fn joined(session: &Session, namespace: &[String]) -> Result<String> {
+    let separator = session.server().await?.properties.get("namespace-separator");
+    let separator = separator.map(|escaped| percent_encoding::percent_decode_str(escaped));
+    let separator = separator.map(|decoded| decoded.decode_utf8_lossy());
+    Ok(namespace.join(separator.as_deref().unwrap_or(DEFAULT_NAMESPACE_SEPARATOR)))
+}
+
+async fn about(session: &Session, method: Method, table: &TableName) -> Result<RequestBuilder> {
+    let namespace = joined(session, &table.namespace).await?;
+    session.request(method, &["namespaces", &namespace, "tables", &table.name]).await
+}
+
+/// Loads the table again, which every catalog that vends credentials supports.
+async fn new_grants(session: Arc<Session>, table: TableName) -> Result<Grants> {
+    let request = about(&session, Method::GET, &table).await?.query(&[("snapshots", "refs")]);
+    Ok(session.send(request).await?.parse::<TableReply>()?.grants())
+}

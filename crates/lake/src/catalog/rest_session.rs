@@ -1,0 +1,219 @@
+//! Authenticated requests to a REST catalog.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::{ETAG, HeaderMap, HeaderName, HeaderValue};
+use reqwest::{Client, Method, RequestBuilder, StatusCode, Url};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::Instant;
+
+use super::CatalogConfig;
+use crate::error::with_causes;
+use crate::{Error, Properties, Result};
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const REQUEST_LIMIT: Duration = Duration::from_secs(10);
+const MAX_MESSAGE_CHARS: usize = 500;
+
+pub(super) struct Session {
+    config: CatalogConfig,
+    uri: Url,
+    http: Client,
+    token: Mutex<Option<Token>>,
+    server: OnceCell<Server>,
+}
+
+struct Token {
+    secret: String,
+    renew_at: Option<Instant>,
+}
+
+/// What the catalog says of itself.
+pub(super) struct Server {
+    /// Up to and including the prefix.
+    base: Url,
+    /// Ours, between its defaults and its overrides.
+    pub properties: Properties,
+}
+
+pub(super) struct Reply {
+    pub status: StatusCode,
+    pub etag: Option<String>,
+    pub body: Bytes,
+    /// The status and the server's own words, without our secrets.
+    pub complaint: String,
+}
+
+impl Reply {
+    pub fn successful(self) -> Result<Self> {
+        if self.status.is_success() { Ok(self) } else { Err(Error::Catalog(self.complaint)) }
+    }
+
+    /// The body of a successful reply. An error does not quote it, since it may hold credentials.
+    pub fn parse<T: DeserializeOwned>(self) -> Result<T> {
+        serde_json::from_slice(&self.successful()?.body).map_err(|cause| {
+            Error::Catalog(format!("its reply is malformed at column {}", cause.column()))
+        })
+    }
+}
+
+impl Session {
+    pub fn new(config: &CatalogConfig) -> Result<Self> {
+        let mut headers = HeaderMap::new();
+        headers
+            .insert("x-iceberg-access-delegation", HeaderValue::from_static("vended-credentials"));
+        for (key, value) in &config.properties {
+            let Some(name) = key.strip_prefix("header.") else { continue };
+            let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
+            let (name, value) = header.ok_or_else(|| Error::Config(format!("bad {key}")))?;
+            headers.insert(name, value);
+        }
+        let http = Client::builder()
+            .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
+            .default_headers(headers)
+            .connect_timeout(CONNECT_LIMIT)
+            .timeout(REQUEST_LIMIT)
+            .build()
+            .map_err(|cause| Error::Config(with_causes(&cause)))?;
+        let token = config.token.clone().map(|secret| Token { secret, renew_at: None });
+        Ok(Self {
+            config: config.clone(),
+            uri: parse_url(&config.uri)?,
+            http,
+            token: Mutex::new(token),
+            server: OnceCell::new(),
+        })
+    }
+
+    /// Asks the catalog for its configuration, once.
+    pub async fn server(&self) -> Result<&Server> {
+        #[derive(Deserialize, Default)]
+        #[serde(default)]
+        struct Config {
+            defaults: Properties,
+            overrides: Properties,
+        }
+        let ask = async || {
+            let warehouse: Vec<_> =
+                self.config.warehouse.iter().map(|w| ("warehouse", w)).collect();
+            let request = self.http.get(below(&self.uri, ["v1", "config"])).query(&warehouse);
+            let Config { defaults: mut properties, overrides } =
+                self.send(request).await?.parse()?;
+            properties.extend(self.config.properties());
+            properties.extend(overrides.clone());
+            let uri = overrides.get("uri").map_or(Ok(self.uri.clone()), |uri| parse_url(uri))?;
+            // The prefix comes escaped already, and may have several parts.
+            let prefix = properties.get("prefix").map_or("", |prefix| prefix.trim_matches('/'));
+            let base = parse_url(&format!("{}/{prefix}", below(&uri, ["v1"])))?;
+            Ok(Server { base, properties })
+        };
+        self.server.get_or_try_init(ask).await
+    }
+
+    /// A request for the route with these `segments` below the catalog's prefix.
+    pub async fn request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
+        Ok(self.http.request(method, below(&self.server().await?.base, segments.iter().copied())))
+    }
+
+    /// Sends `request`, and once more with a new token if ours is refused.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Reply> {
+        let again = request.try_clone().filter(|_| self.config.credential.is_some());
+        let token = self.token(None).await?;
+        let reply = self.exchange(request, token.as_deref()).await?;
+        match again {
+            Some(request) if matches!(reply.status.as_u16(), 401 | 419) => {
+                self.exchange(request, self.token(token.as_deref()).await?.as_deref()).await
+            }
+            _ => Ok(reply),
+        }
+    }
+
+    /// A token other than the `refused` one, if one can be had.
+    async fn token(&self, refused: Option<&str>) -> Result<Option<String>> {
+        let mut token = self.token.lock().await;
+        let is_good = |token: &Token| {
+            Some(&*token.secret) != refused && token.renew_at.is_none_or(|at| Instant::now() < at)
+        };
+        if let Some(credential) = &self.config.credential
+            && !token.as_ref().is_some_and(is_good)
+        {
+            *token = Some(self.sign_in(credential).await?);
+        }
+        Ok(token.as_ref().map(|token| token.secret.clone()))
+    }
+
+    /// OAuth2's client credentials flow.
+    async fn sign_in(&self, credential: &str) -> Result<Token> {
+        #[derive(Deserialize)]
+        struct Issued {
+            access_token: String,
+            expires_in: Option<u32>,
+        }
+        let properties = self.config.properties();
+        let property = |name| properties.get(name).map(String::as_str);
+        let (id, secret) = credential.split_once(':').unzip();
+        let form = [
+            ("grant_type", Some("client_credentials")),
+            ("client_id", id),
+            ("client_secret", secret.or(Some(credential))),
+            ("scope", property("scope").or(Some("catalog"))),
+            ("audience", property("audience")),
+            ("resource", property("resource")),
+        ];
+        let form: Vec<_> =
+            form.iter().filter_map(|(name, value)| Some((name, (*value)?))).collect();
+        let url = match property("oauth2-server-uri") {
+            Some(url) => parse_url(url)?,
+            None => below(&self.uri, ["v1", "oauth", "tokens"]),
+        };
+        let asked_at = Instant::now();
+        let issued: Issued = self.exchange(self.http.post(url).form(&form), None).await?.parse()?;
+        let renew_in = issued.expires_in.map(|life_s| Duration::from_secs(life_s.into()) * 4 / 5);
+        Ok(Token { secret: issued.access_token, renew_at: renew_in.map(|wait| asked_at + wait) })
+    }
+
+    async fn exchange(&self, mut request: RequestBuilder, token: Option<&str>) -> Result<Reply> {
+        let failed = |cause: reqwest::Error| Error::Catalog(with_causes(&cause.without_url()));
+        if let Some(token) = token {
+            request = request.bearer_auth(token);
+        }
+        let response = request.send().await.map_err(failed)?;
+        let status = response.status();
+        let etag = response.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
+        let etag = etag.map(str::to_owned);
+        let body = response.bytes().await.map_err(failed)?;
+        let mut words = if status.is_success() { String::new() } else { message_in(&body) };
+        let client_secret =
+            self.config.credential.as_deref().map(|credential| {
+                credential.split_once(':').map_or(credential, |(_, secret)| secret)
+            });
+        for secret in token.into_iter().chain(client_secret).filter(|secret| !secret.is_empty()) {
+            words = words.replace(secret, "[secret]");
+        }
+        let words: String = words.chars().take(MAX_MESSAGE_CHARS).collect();
+        Ok(Reply { status, etag, body, complaint: format!("{status}: {words}") })
+    }
+}
+
+/// The words of an Iceberg or an OAuth2 error.
+fn message_in(body: &[u8]) -> String {
+    let error: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+    let places = ["/error/message", "/error_description", "/error"];
+    let words = places.iter().find_map(|place| error.pointer(place)?.as_str());
+    words.unwrap_or("no reason given").to_owned()
+}
+
+fn parse_url(url: &str) -> Result<Url> {
+    Url::parse(url).map_err(|cause| Error::Config(format!("bad catalog URI: {cause}")))
+}
+
+fn below<'a>(base: &Url, segments: impl IntoIterator<Item = &'a str>) -> Url {
+    let mut url = base.clone();
+    if let Ok(mut path) = url.path_segments_mut() {
+        path.pop_if_empty().extend(segments);
+    }
+    url
+}

@@ -1,0 +1,205 @@
+//! The SQL catalog of PyIceberg and of Java's `JdbcCatalog`, on SQLite or PostgreSQL.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use iceberg::spec::TableMetadataBuilder;
+use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
+use sqlx::query::Query;
+use sqlx::{Any, AnyPool, Row};
+
+use super::{Backend, CatalogConfig, Listed, Loaded, metadata_file};
+use crate::{Error, Result, Storage, TableName};
+
+/// Longer than the 5 s for which SQLite waits for another process's lock.
+const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
+const MAX_CONNECTIONS: u32 = 4;
+/// How often a commit starts over because another got in between its read and its swap.
+const COMMIT_TRIES: usize = 8;
+
+const CREATE_TABLES: [&str; 2] = [
+    "CREATE TABLE IF NOT EXISTS iceberg_tables (
+        catalog_name VARCHAR(255) NOT NULL, table_namespace VARCHAR(255) NOT NULL,
+        table_name VARCHAR(255) NOT NULL, metadata_location VARCHAR(1000),
+        previous_metadata_location VARCHAR(1000), iceberg_type VARCHAR(5),
+        PRIMARY KEY (catalog_name, table_namespace, table_name))",
+    "CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (
+        catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
+        property_key VARCHAR(255) NOT NULL, property_value VARCHAR(1000) NOT NULL,
+        PRIMARY KEY (catalog_name, namespace, property_key))",
+];
+// `*`, because only the later of the two schemas has `iceberg_type`.
+const SELECT_ALL: &str = "SELECT * FROM iceberg_tables WHERE catalog_name = $1";
+const SELECT_ONE: &str = "SELECT * FROM iceberg_tables
+    WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3";
+const SWAP: &str = "UPDATE iceberg_tables
+    SET metadata_location = $4, previous_metadata_location = $5
+    WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3 AND metadata_location = $5";
+const INSERT: &str = "INSERT INTO iceberg_tables
+    (catalog_name, table_namespace, table_name, metadata_location) VALUES ($1, $2, $3, $4)
+    ON CONFLICT DO NOTHING";
+const INSERT_NAMESPACE: &str = "INSERT INTO iceberg_namespace_properties
+    (catalog_name, namespace, property_key, property_value) VALUES ($1, $2, 'exists', 'true')
+    ON CONFLICT DO NOTHING";
+const DELETE: &str = "DELETE FROM iceberg_tables
+    WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3";
+
+type Statement = Query<'static, Any, AnyArguments>;
+
+pub(super) struct Sql {
+    pool: AnyPool,
+    name: String,
+    warehouse: Option<String>,
+    storage: Storage,
+}
+
+impl Sql {
+    pub async fn open(config: &CatalogConfig) -> Result<Self> {
+        sqlx::any::install_default_drivers();
+        let pool = AnyPoolOptions::new()
+            .max_connections(MAX_CONNECTIONS)
+            .acquire_timeout(STATEMENT_LIMIT)
+            .connect_lazy(&driver_url(&config.uri, config.create)?)
+            .map_err(|cause| Error::Config(format!("bad catalog URI: {cause}")))?;
+        let catalog = Self {
+            pool,
+            name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
+            warehouse: config.warehouse.clone(),
+            storage: Storage::default().with_properties(&config.properties()),
+        };
+        for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
+            catalog.change(sqlx::query(statement)).await?;
+        }
+        Ok(catalog)
+    }
+
+    fn about(&self, statement: &'static str, table: &TableName) -> Statement {
+        sqlx::query(statement)
+            .bind(self.name.clone())
+            .bind(table.namespace.join("."))
+            .bind(table.name.clone())
+    }
+
+    async fn tables(&self, select: Statement) -> Result<Vec<Listed>> {
+        let rows = answered(select.fetch_all(&self.pool)).await.map_err(Error::Catalog)?;
+        Ok(rows.iter().filter_map(table_in).collect())
+    }
+
+    /// Runs a statement, and says whether it changed a row.
+    async fn change(&self, statement: Statement) -> Result<bool> {
+        let done = answered(statement.execute(&self.pool)).await.map_err(Error::CommitUnknown)?;
+        Ok(done.rows_affected() > 0)
+    }
+}
+
+#[async_trait]
+impl Backend for Sql {
+    async fn list(&self) -> Result<Vec<Listed>> {
+        self.tables(sqlx::query(SELECT_ALL).bind(self.name.clone())).await
+    }
+
+    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
+        let found = self.tables(self.about(SELECT_ONE, name)).await?.pop();
+        let location = found.and_then(|table| table.location);
+        let location = location.ok_or_else(|| Error::NoSuchTable(name.clone()))?;
+        if let Some(known) = known.filter(|known| known.location == location) {
+            return Ok(known);
+        }
+        let json = self.storage.get_json(&location).await?;
+        Ok(Loaded { location, json, storage: self.storage.clone(), etag: None })
+    }
+
+    async fn commit(
+        &self,
+        name: &TableName,
+        known: Option<Loaded>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Loaded> {
+        for _ in 0..COMMIT_TRIES {
+            let base = self.load(name, known.clone()).await?;
+            let staged = metadata_file::stage(&base, requirements, updates).await?;
+            let swap = self.about(SWAP, name).bind(staged.loaded.location.clone());
+            let swapped = self.change(swap.bind(base.location)).await?;
+            let unused =
+                if swapped { staged.obsolete } else { vec![staged.loaded.location.clone()] };
+            for location in unused {
+                if let Err(error) = self.storage.delete(&location).await {
+                    tracing::warn!(%error, "cannot remove an unused metadata file");
+                }
+            }
+            if swapped {
+                return Ok(staged.loaded);
+            }
+        }
+        Err(Error::Conflict(format!("other commits got in first {COMMIT_TRIES} times")))
+    }
+
+    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {
+        let namespace = name.namespace.join(".");
+        let under =
+            |root: &str| format!("{}/{namespace}/{}", root.trim_end_matches('/'), name.name);
+        creation.location = creation.location.or(self.warehouse.as_deref().map(under));
+        let invalid =
+            |cause: iceberg::Error| Error::Config(format!("cannot create {name}: {cause}"));
+        let built = TableMetadataBuilder::from_table_creation(creation).and_then(|b| b.build());
+        let metadata = built.map_err(invalid)?.metadata;
+        let json = serde_json::to_vec(&metadata).map_err(|cause| invalid(cause.into()))?;
+        let loaded = metadata_file::store(&self.storage, &metadata, 0, json).await?;
+        self.change(sqlx::query(INSERT_NAMESPACE).bind(self.name.clone()).bind(namespace)).await?;
+        if !self.change(self.about(INSERT, name).bind(loaded.location.clone())).await? {
+            self.storage.delete(&loaded.location).await?;
+            return Err(Error::TableExists(name.clone()));
+        }
+        Ok(loaded)
+    }
+
+    async fn drop_table(&self, name: &TableName) -> Result<()> {
+        let dropped = self.change(self.about(DELETE, name)).await?;
+        dropped.then_some(()).ok_or_else(|| Error::NoSuchTable(name.clone()))
+    }
+}
+
+async fn answered<T>(
+    statement: impl Future<Output = sqlx::Result<T>>,
+) -> std::result::Result<T, String> {
+    match tokio::time::timeout(STATEMENT_LIMIT, statement).await {
+        Ok(Err(sqlx::Error::PoolTimedOut)) | Err(_) => {
+            Err(format!("the database did not answer within {STATEMENT_LIMIT:?}"))
+        }
+        Ok(answer) => answer.map_err(|cause| cause.to_string()),
+    }
+}
+
+/// None if the row is a view's.
+fn table_in(row: &AnyRow) -> Option<Listed> {
+    let text = |column| row.try_get::<Option<String>, _>(column).ok().flatten();
+    if text("iceberg_type").is_some_and(|kind| kind != "TABLE") {
+        return None;
+    }
+    let namespace = text("table_namespace")?.split('.').map(str::to_owned).collect();
+    let name = TableName { namespace, name: text("table_name")? };
+    Some(Listed { name, location: text("metadata_location") })
+}
+
+/// Turns a URI as SQLAlchemy spells it into one for `sqlx`.
+fn driver_url(uri: &str, create: bool) -> Result<String> {
+    let rest = uri.split_once("://").map(|(_, rest)| rest);
+    if !uri.starts_with("sqlite") {
+        return Ok(format!("postgres://{}", rest.unwrap_or_default()));
+    }
+    let Some(path) = rest.and_then(|rest| rest.strip_prefix('/')) else {
+        return Err(Error::Config("write sqlite:///relative/path or sqlite:////absolute".into()));
+    };
+    let path = std::path::absolute(path.split('?').next().unwrap_or(path))
+        .map_err(|cause| Error::Config(format!("bad catalog URI: {cause}")))?;
+    if !create && !path.is_file() {
+        return Err(Error::Config(format!(
+            "there is no SQLite catalog at {} (an absolute path takes four slashes: sqlite:////…)",
+            path.display()
+        )));
+    }
+    let escaped = path.to_string_lossy().replace('%', "%25").replace('#', "%23");
+    Ok(format!("sqlite://{escaped}?mode={}", if create { "rwc" } else { "rw" }))
+}

@@ -1,0 +1,37 @@
+//! The name of a table in a catalog.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// `namespace.table`, where the namespace may have several levels.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableName {
+    /// The levels of the namespace, outermost first.
+    pub namespace: Vec<String>,
+    /// The name within the namespace.
+    pub name: String,
+}
+
+impl FromStr for TableName {
+    type Err = Error;
+
+    fn from_str(dotted: &str) -> Result<Self, Error> {
+        match dotted.rsplit_once('.') {
+            Some((namespace, name)) if !dotted.split('.').any(str::is_empty) => Ok(Self {
+                namespace: namespace.split('.').map(str::to_owned).collect(),
+                name: name.to_owned(),
+            }),
+            _ => Err(Error::Config(format!("a table is named namespace.table, not {dotted:?}"))),
+        }
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.namespace.join("."), self.name)
+    }
+}

@@ -1,0 +1,108 @@
+//! Deletes that name rows by their values.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::row::{RowConverter, SortField};
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::{NestedField, NestedFieldRef, Schema, StructType, Type};
+use lakepin_pages::{FileFacts, Projection, Scan, ScanOptions};
+use roaring::RoaringTreemap;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{DeleteFile, DeleteKind, LiveFile, PARALLEL_READS};
+use crate::{Error, Result, Table};
+
+/// Rows' keys as 128-bit hashes.
+type Keys = HashSet<u128, foldhash::fast::RandomState>;
+
+impl Table {
+    /// The positions that the equality deletes among `data.deletes` remove.
+    pub(super) async fn deleted_by_value(&self, data: &LiveFile) -> Result<RoaringTreemap> {
+        let mut by_fields = BTreeMap::<_, Vec<_>>::new();
+        for delete in &data.deletes {
+            if let DeleteKind::Equality(fields) = &delete.kind {
+                by_fields.entry(fields).or_default().push(delete);
+            }
+        }
+        let mut deleted = RoaringTreemap::new();
+        for (fields, deletes) in by_fields {
+            let schema = self.every_column_ever()?;
+            let projection = Projection::new(&schema, fields, self.name_mapping()?.as_ref())?;
+            let reads: Vec<_> =
+                deletes.iter().map(|file| self.deleted_keys(file, &projection)).collect();
+            let sets: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
+            let source = self.storage.source(&data.location, data.size)?;
+            let mut scan =
+                Scan::open(&source, &projection, &data.facts, ScanOptions::default()).await?;
+            let mut start = 0;
+            while let Some(batch) = scan.next().await? {
+                let keys = keys_of(batch.columns(), &data.location)?;
+                // An intersection walks the smaller set, so many small deletes stay cheap.
+                let present: Keys = keys.iter().copied().collect();
+                let gone: Keys =
+                    sets.iter().flat_map(|set| set.intersection(&present)).copied().collect();
+                let rows = (start..).zip(&keys).filter(|(_, key)| gone.contains(key));
+                deleted.extend(rows.map(|(position, _)| position));
+                start += keys.len() as u64;
+            }
+        }
+        Ok(deleted)
+    }
+
+    async fn deleted_keys(
+        &self,
+        delete: &DeleteFile,
+        projection: &Projection,
+    ) -> Result<Arc<Keys>> {
+        let read = async {
+            let source = self.storage.source(&delete.location, delete.size)?;
+            let mut scan =
+                Scan::open(&source, projection, &FileFacts::default(), ScanOptions::default())
+                    .await?;
+            let mut keys = Keys::default();
+            while let Some(batch) = scan.next().await? {
+                keys.extend(keys_of(batch.columns(), &delete.location)?);
+            }
+            let bytes = keys.capacity() * size_of::<u128>();
+            Ok((keys, bytes))
+        };
+        // A promotion changes the keys' bytes.
+        let types: Vec<_> = projection.schema().fields().iter().map(|f| f.data_type()).collect();
+        self.parsed.get((delete, types), read).await
+    }
+
+    /// The current schema with the dropped columns put back, since their deletes still apply.
+    fn every_column_ever(&self) -> Result<Schema> {
+        let mut schemas: Vec<_> = self.metadata.schemas_iter().collect();
+        schemas.sort_by_key(|schema| std::cmp::Reverse(schema.schema_id()));
+        let current = self.metadata.current_schema().as_struct().fields().to_vec();
+        let fields = schemas.iter().fold(current, |all, older| united(all, older.as_struct()));
+        let schema = Schema::builder().with_fields(fields).build();
+        schema.map_err(|cause| Error::unreadable(&self.metadata_location, cause))
+    }
+}
+
+fn united(mut fields: Vec<NestedFieldRef>, older: &StructType) -> Vec<NestedFieldRef> {
+    for old in older.fields() {
+        let Some(field) = fields.iter_mut().find(|field| field.id == old.id) else {
+            let name = format!("{} (dropped field {})", old.name, old.id);
+            fields.push(NestedField { name, required: false, ..NestedField::clone(old) }.into());
+            continue;
+        };
+        if let (Type::Struct(inner), Type::Struct(old)) = (&*field.field_type, &*old.field_type) {
+            let inner = StructType::new(united(inner.fields().to_vec(), old));
+            *Arc::make_mut(field).field_type = Type::Struct(inner);
+        }
+    }
+    fields
+}
+
+/// Arrow's row format gives equal bytes to equal values, and null equals null in it.
+fn keys_of(columns: &[ArrayRef], location: &str) -> Result<Vec<u128>> {
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
+    let rows = RowConverter::new(fields).and_then(|converter| converter.convert_columns(columns));
+    let rows = rows.map_err(|cause| Error::unreadable(location, cause))?;
+    Ok(rows.iter().map(|row| xxh3_128(row.as_ref())).collect())
+}

@@ -1,0 +1,151 @@
+//! What a snapshot holds: its data files, and the rows that are deleted from them.
+
+mod bounds;
+mod equality;
+mod manifests;
+mod positions;
+mod scope;
+
+use std::any::Any;
+use std::hash::Hash;
+use std::sync::{Arc, OnceLock};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_pages::FileFacts;
+use moka::future::Cache;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use self::manifests::Content;
+use self::scope::DeleteIndex;
+use crate::{Error, Result, Table};
+
+const PARALLEL_READS: usize = 64;
+const CACHE_BYTES: u64 = 512 << 20;
+
+/// A data file of a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveFile {
+    /// Where it lies, as its manifest spells it.
+    pub location: Arc<str>,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Its rows, deleted ones included.
+    pub rows: u64,
+    /// Its data sequence number, its first row id and its partition's values.
+    pub facts: FileFacts,
+    /// The delete files that may remove rows from it, in the order of [`DeleteFile`].
+    pub deletes: Vec<Arc<DeleteFile>>,
+}
+
+/// A file of deletes. They sort by sequence number first, so later commits add to the end.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DeleteFile {
+    /// Its data sequence number.
+    pub sequence_number: i64,
+    /// Where it lies.
+    pub location: Arc<str>,
+    /// How it names rows.
+    pub kind: DeleteKind,
+    /// Its length in bytes.
+    pub size: u64,
+}
+
+/// How a delete file names rows.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum DeleteKind {
+    /// By data file and position, in Parquet.
+    Positions,
+    /// By a bitmap of one data file's positions, in a Puffin file.
+    Vector {
+        /// Where the blob starts.
+        offset: u64,
+        /// The blob's length.
+        len: u64,
+    },
+    /// By their values of these fields.
+    Equality(Vec<i32>),
+}
+
+impl Table {
+    /// The data files of a retained snapshot, oldest first. Manifests that were read before are not
+    /// read again.
+    pub async fn live_files(&self, snapshot_id: i64) -> Result<Vec<LiveFile>> {
+        let list = self.manifest_list(snapshot_id).await?;
+        let reads: Vec<_> = list.entries().iter().map(|file| self.manifest(file)).collect();
+        let manifests: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
+        let entries = || manifests.iter().flat_map(|entries| entries.iter());
+        let deletes = DeleteIndex::of(entries());
+        let mut files = Vec::new();
+        for entry in entries() {
+            if let Content::Data(file) = &entry.content {
+                files.push(LiveFile { deletes: deletes.applying_to(entry, file)?, ..file.clone() });
+            }
+        }
+        files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
+        if let Some([twice, _]) = files.windows(2).find(|pair| pair[0].location == pair[1].location)
+        {
+            return Err(Error::Unreadable(format!(
+                "snapshot {snapshot_id} lists {} twice, so its rows have no single address",
+                twice.location
+            )));
+        }
+        files.sort_by_key(|file| file.facts.sequence_number);
+        Ok(files)
+    }
+
+    /// The positions that `file.deletes` remove. With only some of a file's deletes there, such as
+    /// the new ones, it gives what those remove.
+    pub async fn deleted_positions(&self, file: &LiveFile) -> Result<RoaringTreemap> {
+        let reads: Vec<_> = file.deletes.iter().map(|delete| self.named_by(delete, file)).collect();
+        let by_position = stream::iter(reads)
+            .buffer_unordered(PARALLEL_READS)
+            .try_fold(RoaringTreemap::new(), |all, some| std::future::ready(Ok(all | some)));
+        let (by_position, by_value) = tokio::try_join!(by_position, self.deleted_by_value(file))?;
+        let mut deleted = by_position | by_value;
+        deleted.remove_range(file.rows..);
+        Ok(deleted)
+    }
+}
+
+/// Manifests and delete files as they were parsed. They never change, so none goes stale.
+#[derive(Default)]
+pub(crate) struct ParsedFiles(OnceLock<Cache<u128, (Arc<dyn Any + Send + Sync>, u32)>>);
+
+impl ParsedFiles {
+    /// What `parse` makes of `inputs`, with concurrent calls merged. It also gives the bytes of
+    /// memory that its result takes.
+    async fn get<T: Any + Send + Sync>(
+        &self,
+        inputs: impl Hash,
+        parse: impl Future<Output = Result<(T, usize)>>,
+    ) -> Result<Arc<T>> {
+        let cache = self.0.get_or_init(|| {
+            Cache::builder().max_capacity(CACHE_BYTES).weigher(|_, &(_, bytes)| bytes).build()
+        });
+        let key = digest((std::any::TypeId::of::<T>(), inputs));
+        let erased = async {
+            let (value, bytes) = parse.await?;
+            Ok((Arc::new(value) as _, u32::try_from(bytes).unwrap_or(u32::MAX)))
+        };
+        let (value, _) =
+            cache.try_get_with(key, erased).await.map_err(Arc::<Error>::unwrap_or_clone)?;
+        Ok(value.downcast().expect("the key names the type"))
+    }
+}
+
+fn digest(inputs: impl Hash) -> u128 {
+    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    inputs.hash(&mut hasher);
+    hasher.digest128()
+}
+
+impl From<lakepin_pages::Error> for Error {
+    fn from(error: lakepin_pages::Error) -> Self {
+        match error {
+            lakepin_pages::Error::NotFound { file } => Self::Missing(file.to_string()),
+            lakepin_pages::Error::Unavailable { .. } => Self::Store(error.to_string()),
+            _ => Self::Unreadable(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! How requests reach S3: with patience that fits each kind, and without echoed credentials.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::TryStreamExt;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+use tokio::time::timeout;
+
+/// A read with no reply after this long is sent again, and the first reply wins.
+const RESEND_READ_AFTER: Duration = Duration::from_secs(1);
+/// A read fails after this long without a byte, and is then retried from where it stopped.
+const READ_SILENCE: Duration = Duration::from_secs(3);
+const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+/// A write or a listing gets this long, plus the time for its body at the slowest rate.
+const WRITE_LIMIT: Duration = Duration::from_secs(10);
+const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 500e3;
+const TOTAL_WRITE_LIMIT: Duration = Duration::from_secs(120);
+/// S3 closes idle connections after about 20 s.
+const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
+
+/// The connections of a process to its stores. A pool has no bound, since every read of a wave
+/// needs a connection of its own.
+#[derive(Debug, Clone)]
+pub(super) struct Transport {
+    reads: reqwest::Client,
+    writes: reqwest::Client,
+}
+
+impl Transport {
+    pub fn new() -> reqwest::Result<Self> {
+        let client = || {
+            reqwest::Client::builder()
+                .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
+                .http1_only()
+                .no_gzip()
+                .connect_timeout(CONNECT_LIMIT)
+                .pool_idle_timeout(IDLE_CONNECTION_LIMIT)
+        };
+        Ok(Self {
+            reads: client().read_timeout(READ_SILENCE).build()?,
+            writes: client().timeout(TOTAL_WRITE_LIMIT).build()?,
+        })
+    }
+
+    async fn read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut first = pin!(HttpService::call(&self.reads, request.clone()));
+        if let Ok(reply) = timeout(RESEND_READ_AFTER, &mut first).await {
+            return reply;
+        }
+        tokio::select! {
+            Ok(reply) = first => Ok(reply),
+            reply = HttpService::call(&self.reads, request) => reply,
+        }
+    }
+
+    async fn write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let upload_s = request.body().content_length() as f64 / SLOWEST_UPLOAD_BYTES_PER_S;
+        let limit = WRITE_LIMIT + Duration::from_secs_f64(upload_s);
+        timeout(limit, HttpService::call(&self.writes, request))
+            .await
+            .map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+    }
+}
+
+impl HttpConnector for Transport {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let reads_an_object = request.method().is_safe() && request.uri().query().is_none();
+        let reply =
+            if reads_an_object { self.read(request).await? } else { self.write(request).await? };
+        if !reply.status().is_client_error() {
+            return Ok(reply);
+        }
+        let (head, body) = reply.into_parts();
+        let start = body.bytes_stream().try_next().await?.unwrap_or_default();
+        Ok(HttpResponse::from_parts(head, reason(&String::from_utf8_lossy(&start)).into()))
+    }
+}
+
+/// The code and message of an S3 error. The rest may repeat the request, session token included.
+fn reason(xml: &str) -> String {
+    let element = |name| {
+        let (_, rest) = xml.split_once(&format!("<{name}>"))?;
+        rest.split_once('<').map(|(text, _)| text)
+    };
+    ["Code", "Message"].into_iter().filter_map(element).collect::<Vec<_>>().join(": ")
+}

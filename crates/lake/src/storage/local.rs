@@ -1,0 +1,36 @@
+//! Local writes that survive a loss of power, which `object_store`'s do not.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+/// Makes `path` appear whole or not at all. Returns false if it exists and `replace` is not set.
+pub(super) fn write(path: &Path, bytes: &[u8], replace: bool) -> io::Result<bool> {
+    let folder = path.parent().ok_or(ErrorKind::InvalidFilename)?;
+    create_folder(folder)?;
+    let create = |name: &Path| File::create_new(name);
+    let mut staged = tempfile::Builder::new().make_in(folder, create)?;
+    staged.write_all(bytes)?;
+    staged.as_file().sync_all()?;
+    let named = if replace { staged.persist(path) } else { staged.persist_noclobber(path) };
+    match named {
+        Ok(_) => File::open(folder)?.sync_all().map(|()| true),
+        Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        Err(failed) => Err(failed.error),
+    }
+}
+
+fn create_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    fs::create_dir_all(folder)?;
+    File::open(parent)?.sync_all()
+}
+
+/// Removes `folder` with all that it holds, if it exists.
+pub(super) fn remove_folder(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}

@@ -1,0 +1,294 @@
+//! Reaches the files that Iceberg locations name, on S3 or the local file system.
+
+mod file_io;
+mod http;
+mod local;
+mod location;
+mod s3;
+mod vended;
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::Read;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_pages::FileSource;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+
+use self::http::Transport;
+use self::location::Location;
+pub(crate) use self::location::is_within;
+pub(crate) use self::s3::is_credential;
+use self::vended::Vended;
+pub(crate) use self::vended::{Grants, Renew};
+use crate::error::with_causes;
+use crate::{Error, Result};
+
+const PARALLEL_PARTS: usize = 8;
+const MAX_JSON_BYTES: u64 = 1 << 30;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
+
+/// Settings by their Iceberg names, such as `s3.endpoint`.
+pub type Properties = BTreeMap<String, String>;
+
+/// A file that a listing found.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StoredFile {
+    /// Its name below the folder that was listed.
+    pub name: String,
+    /// Its length in bytes.
+    pub size: u64,
+    /// When it was last written, by the store's clock.
+    pub modified_ms: i64,
+}
+
+/// Settings, credentials and open connections. It is cheap to clone. The default has only what the
+/// `AWS_*` variables say.
+#[derive(Clone, Default)]
+pub struct Storage {
+    properties: Arc<Properties>,
+    /// Longest prefix first.
+    vended: Arc<[Vended]>,
+    transport: Arc<Mutex<Option<Transport>>>,
+    /// By bucket, and by the place in `vended` of the credentials that each uses.
+    clients: Arc<Mutex<HashMap<(String, Option<usize>), Arc<dyn ObjectStore>>>>,
+}
+
+impl Storage {
+    /// Larger files are uploaded in parts of this size.
+    pub const PART_BYTES: usize = 16 << 20;
+
+    /// This storage with those of `properties` that concern S3 on top of its own.
+    pub fn with_properties<'a>(
+        &self,
+        properties: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Self {
+        let mut merged = Properties::clone(&self.properties);
+        let settings = properties.into_iter().filter(|(key, _)| s3::is_setting(key));
+        merged.extend(settings.map(|(key, value)| (key.clone(), value.clone())));
+        if merged == *self.properties {
+            return self.clone();
+        }
+        Self { properties: Arc::new(merged), clients: Arc::default(), ..self.clone() }
+    }
+
+    /// A storage in which `store` stands for the S3 bucket named `bucket`.
+    pub fn with_bucket(bucket: &str, store: Arc<dyn ObjectStore>) -> Self {
+        let storage = Self::default();
+        storage.clients.lock().insert((bucket.to_owned(), None), store);
+        storage
+    }
+
+    pub(crate) fn with_grants(&self, grants: &Grants, renew: &Renew) -> Self {
+        let vend = |(prefix, grant): &(String, _)| Vended::new(prefix, grant, renew.clone());
+        let mut vended: Vec<_> = grants.iter().filter_map(vend).collect();
+        vended.sort_by_key(|vended| std::cmp::Reverse(vended.prefix.len()));
+        Self { vended: vended.into(), clients: Arc::default(), ..self.clone() }
+    }
+
+    /// Gives up vended credentials that are not expressly for `location`, if there are others.
+    pub(crate) fn preferring_own_credentials(&self, location: &str) -> Self {
+        let is_for_location =
+            |vended: &Vended| vended.prefix.contains("://") && vended.covers(location);
+        if self.vended.iter().any(is_for_location) || !s3::has_own_credentials(&self.properties) {
+            return self.clone();
+        }
+        // The clients for no vended credentials are the same in both, so they stay shared.
+        Self { vended: Arc::default(), ..self.clone() }
+    }
+
+    /// The store that holds `location`, and the key in it. Local writes through that store are not
+    /// durable, unlike [`Storage::put`].
+    pub fn resolve(&self, location: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
+        let Location { bucket, path } = Location::parse(location)?;
+        let Some(bucket) = bucket else { return Ok((Arc::new(LocalFileSystem::new()), path)) };
+        let grant = self.vended.iter().position(|vended| vended.covers(location));
+        let key = (bucket.to_owned(), grant);
+        let mut clients = self.clients.lock();
+        if let Some(client) = clients.get(&key) {
+            return Ok((client.clone(), path));
+        }
+        let vended = grant.map(|grant| Arc::new(self.vended[grant].clone()) as _);
+        let client = s3::connect(bucket, &self.properties, vended, self.transport()?)
+            .map_err(|cause| Error::Config(format!("cannot reach bucket {bucket}: {cause}")))?;
+        Ok((clients.entry(key).or_insert(Arc::new(client)).clone(), path))
+    }
+
+    fn transport(&self) -> Result<Transport> {
+        let mut shared = self.transport.lock();
+        if let Some(transport) = &*shared {
+            return Ok(transport.clone());
+        }
+        let transport = Transport::new().map_err(|error| Error::Config(with_causes(&error)))?;
+        Ok(shared.insert(transport).clone())
+    }
+
+    /// A Parquet file of `size` bytes, ready to scan or fetch from.
+    pub fn source(&self, location: &Arc<str>, size: u64) -> Result<FileSource> {
+        let (store, path) = self.resolve(location)?;
+        Ok(FileSource { store, path, location: location.clone(), size })
+    }
+
+    /// A whole file.
+    pub async fn get(&self, location: &str) -> Result<Bytes> {
+        let (store, path) = self.resolve(location)?;
+        let read = async { store.get(&path).await?.bytes().await };
+        read.await.map_err(|error| Error::of_store(location, error))
+    }
+
+    /// A range of a file, which is shorter than asked if the file ends within it.
+    pub async fn get_range(&self, location: &str, range: Range<u64>) -> Result<Bytes> {
+        let (store, path) = self.resolve(location)?;
+        store.get_range(&path, range).await.map_err(|error| Error::of_store(location, error))
+    }
+
+    /// A whole JSON file, unpacked if it is gzip.
+    pub(crate) async fn get_json(&self, location: &str) -> Result<Bytes> {
+        let stored = self.get(location).await?;
+        if !stored.starts_with(&GZIP_MAGIC) {
+            return Ok(stored);
+        }
+        let mut json = Vec::new();
+        let mut unpacked = flate2::read::MultiGzDecoder::new(&*stored).take(MAX_JSON_BYTES);
+        unpacked.read_to_end(&mut json).map_err(|cause| Error::unreadable(location, cause))?;
+        Ok(json.into())
+    }
+
+    /// A file's length in bytes, or none if it does not exist.
+    pub async fn size(&self, location: &str) -> Result<Option<u64>> {
+        let (store, path) = self.resolve(location)?;
+        match store.head(&path).await {
+            Ok(found) => Ok(Some(found.size)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(Error::of_store(location, error)),
+        }
+    }
+
+    /// Writes a file durably. It appears whole or not at all.
+    pub async fn put(&self, location: &str, bytes: Bytes) -> Result<()> {
+        if let Some(file) = Location::parse(location)?.local() {
+            return blocking(location, move || local::write(&file, &bytes, true).map(drop)).await;
+        }
+        let (store, path) = self.resolve(location)?;
+        let written = if bytes.len() <= Storage::PART_BYTES {
+            store.put(&path, bytes.into()).await.map(drop)
+        } else {
+            put_in_parts(&*store, &path, bytes).await
+        };
+        written.map_err(|error| Error::of_store(location, error))
+    }
+
+    /// Writes a small file unless one with other contents is there, and says whether it now holds
+    /// `bytes`. Some S3 servers ignore the condition, so this may only save work.
+    pub async fn put_if_absent(&self, location: &str, bytes: Bytes) -> Result<bool> {
+        let ours = bytes.clone();
+        let created = if let Some(file) = Location::parse(location)?.local() {
+            blocking(location, move || local::write(&file, &bytes, false)).await?
+        } else {
+            let (store, path) = self.resolve(location)?;
+            match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Ok(_) => true,
+                Err(object_store::Error::AlreadyExists { .. }) => false,
+                Err(error) => return Err(Error::of_store(location, error)),
+            }
+        };
+        if created {
+            return Ok(true);
+        }
+        // The file in the way is our own if the reply to an earlier try was lost.
+        match self.get(location).await {
+            Err(Error::Missing(_)) => Ok(false),
+            found => Ok(found? == ours),
+        }
+    }
+
+    /// The files under `folder`, at any depth and in no order.
+    pub async fn list(&self, folder: &str) -> Result<Vec<StoredFile>> {
+        let (store, path) = self.resolve(folder)?;
+        let below = |found: object_store::ObjectMeta| StoredFile {
+            name: found.location.as_ref()[path.as_ref().len()..].trim_start_matches('/').to_owned(),
+            size: found.size,
+            modified_ms: found.last_modified.timestamp_millis(),
+        };
+        let listing = store.list(Some(&path)).map_ok(below).try_collect().await;
+        listing.map_err(|error| Error::of_store(folder, error))
+    }
+
+    /// Removes a file, if it exists.
+    pub async fn delete(&self, location: &str) -> Result<()> {
+        let (folder, name) = location.rsplit_once('/').unwrap_or((".", location));
+        self.delete_in(folder, [name.to_owned()]).await
+    }
+
+    /// Removes those of the files with these `names` below `folder` that exist.
+    pub async fn delete_in(
+        &self,
+        folder: &str,
+        names: impl IntoIterator<Item = String>,
+    ) -> Result<()> {
+        let (store, folder_path) = self.resolve(folder)?;
+        let path_of = |name| Ok(Path::parse(format!("{folder_path}/{name}"))?);
+        let paths: Vec<_> = names.into_iter().map(path_of).collect();
+        let mut outcomes = store.delete_stream(stream::iter(paths).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(Error::of_store(folder, error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes `folder` with all that it holds.
+    pub async fn delete_folder(&self, folder: &str) -> Result<()> {
+        if let Some(local) = Location::parse(folder)?.local() {
+            return blocking(folder, move || local::remove_folder(&local)).await;
+        }
+        let files = self.list(folder).await?;
+        self.delete_in(folder, files.into_iter().map(|file| file.name)).await
+    }
+
+    /// Removes a local `folder` if it is empty. On S3 an empty folder does not exist.
+    pub fn delete_empty_folder(&self, folder: &str) {
+        if let Some(local) = Location::parse(folder).ok().and_then(|folder| folder.local()) {
+            let _stays_if_in_use = std::fs::remove_dir(local);
+        }
+    }
+}
+
+impl std::fmt::Debug for Storage {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Storage").finish_non_exhaustive()
+    }
+}
+
+async fn put_in_parts(
+    store: &dyn ObjectStore,
+    path: &Path,
+    bytes: Bytes,
+) -> object_store::Result<()> {
+    let mut upload = store.put_multipart(path).await?;
+    let parts: Vec<_> = bytes
+        .chunks(Storage::PART_BYTES)
+        .map(|part| upload.put_part(bytes.slice_ref(part).into()))
+        .collect();
+    let sent = stream::iter(parts).buffer_unordered(PARALLEL_PARTS).try_collect::<()>().await;
+    if let Err(error) = sent {
+        let _left_to_the_buckets_lifecycle_rule = upload.abort().await;
+        return Err(error);
+    }
+    upload.complete().await.map(drop)
+}
+
+async fn blocking<T: Send + 'static>(
+    location: &str,
+    work: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let done = tokio::task::spawn_blocking(work).await.unwrap_or_else(|lost| Err(lost.into()));
+    done.map_err(|cause| Error::Store(format!("{location}: {cause}")))
+}

@@ -1,0 +1,93 @@
+//! An S3 client from Iceberg's properties and the standard `AWS_*` variables.
+
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::aws::{AwsCredential, AwsCredentialProvider};
+use object_store::{BackoffConfig, RetryConfig, StaticCredentialProvider};
+
+use super::Properties;
+use super::http::Transport;
+
+/// A store that refuses connections or answers 503 fails a call after about a second. One that is
+/// silent gets one or two more tries.
+const RETRIES: RetryConfig = RetryConfig {
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(20),
+        max_backoff: Duration::from_millis(500),
+        base: 3.0,
+    },
+    max_retries: 7,
+    retry_timeout: Duration::from_secs(15),
+};
+
+/// Variables that give the process credentials of its own.
+const CREDENTIAL_VARIABLES: [&str; 4] = [
+    "AWS_ACCESS_KEY_ID",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+];
+
+/// Whether a property says how to reach S3.
+pub(super) fn is_setting(key: &str) -> bool {
+    key.starts_with("s3.") || key.starts_with("client.")
+}
+
+fn setting<'a>(properties: &'a Properties, name: &str) -> Option<&'a String> {
+    properties.get(&format!("s3.{name}")).or_else(|| properties.get(&format!("client.{name}")))
+}
+
+/// Whether a property is part of a set of keys.
+pub(crate) fn is_credential(key: &str) -> bool {
+    ["access-key-id", "secret-access-key", "session-token"].iter().any(|name| key.contains(name))
+}
+
+/// The keys in `properties`. They come as a whole: a token never joins keys from elsewhere.
+pub(super) fn keys(properties: &Properties) -> Option<AwsCredential> {
+    Some(AwsCredential {
+        key_id: setting(properties, "access-key-id")?.clone(),
+        secret_key: setting(properties, "secret-access-key")?.clone(),
+        token: setting(properties, "session-token").cloned(),
+    })
+}
+
+pub(super) fn has_own_credentials(properties: &Properties) -> bool {
+    keys(properties).is_some()
+        || CREDENTIAL_VARIABLES.iter().any(|name| std::env::var_os(name).is_some())
+}
+
+/// A client for `bucket`. `vended` credentials go before `properties`, and those before variables.
+pub(super) fn connect(
+    bucket: &str,
+    properties: &Properties,
+    vended: Option<AwsCredentialProvider>,
+    transport: Transport,
+) -> Result<AmazonS3, String> {
+    let is_true = |value: &String| value.eq_ignore_ascii_case("true");
+    let mut builder = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_allow_http(true)
+        .with_retry(RETRIES)
+        .with_http_connector(transport);
+    if let Some(endpoint) = properties.get("s3.endpoint") {
+        builder = builder.with_endpoint(endpoint).with_config(Key::S3Endpoint, endpoint);
+    }
+    if let Some(region) = setting(properties, "region") {
+        builder = builder.with_region(region);
+    }
+    if let Some(credentials) = vended {
+        builder = builder.with_credentials(credentials);
+    } else if let Some(keys) = keys(properties) {
+        builder =
+            builder.with_credentials(std::sync::Arc::new(StaticCredentialProvider::new(keys)));
+    } else if properties.get("s3.anonymous").is_some_and(is_true) {
+        builder = builder.with_skip_signature(true);
+    } else if !has_own_credentials(properties)
+        && std::env::var("AWS_EC2_METADATA_DISABLED").is_ok_and(|value| is_true(&value))
+    {
+        // `object_store` does not know this variable, and would ask the instance all the same.
+        return Err("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".to_owned());
+    }
+    builder.build().map_err(|error| error.to_string())
+}

@@ -1,0 +1,83 @@
+//! A table as one read of the catalog showed it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
+use serde::Deserialize;
+
+use crate::snapshot::ParsedFiles;
+use crate::storage::is_within;
+use crate::{Error, Loaded, Result, Storage, TableName};
+
+const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
+
+/// One state of a table. It never changes, and is cheap to clone.
+#[derive(Clone)]
+pub struct Table {
+    /// Its name in the catalog.
+    pub name: TableName,
+    /// Its metadata. Two loads of an unchanged table share this allocation.
+    pub metadata: Arc<TableMetadata>,
+    /// Its branches and tags by name, which `metadata` cannot list.
+    pub refs: Arc<BTreeMap<String, SnapshotReference>>,
+    /// The metadata file, whose name differs for every state of the table.
+    pub metadata_location: Arc<str>,
+    /// Reaches its files.
+    pub storage: Storage,
+    pub(crate) parsed: Arc<ParsedFiles>,
+}
+
+impl Table {
+    pub(crate) fn parse(name: TableName, loaded: Loaded, parsed: Arc<ParsedFiles>) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Refs {
+            refs: Option<BTreeMap<String, SnapshotReference>>,
+        }
+        let unreadable = |cause| Error::unreadable(&loaded.location, cause);
+        let metadata = parse_metadata(&loaded.location, &loaded.json)?;
+        let Refs { refs } = serde_json::from_slice(&loaded.json).map_err(unreadable)?;
+        Ok(Self {
+            name,
+            storage: loaded.storage.with_properties(metadata.properties()),
+            metadata: Arc::new(metadata),
+            refs: Arc::new(refs.unwrap_or_default()),
+            metadata_location: loaded.location.into(),
+            parsed,
+        })
+    }
+
+    /// The field ids of the columns in imported files that carry none.
+    pub fn name_mapping(&self) -> Result<Option<NameMapping>> {
+        let json = self.metadata.properties().get(NAME_MAPPING_PROPERTY);
+        json.map(|json| serde_json::from_str(json))
+            .transpose()
+            .map_err(|cause| Error::unreadable(NAME_MAPPING_PROPERTY, cause))
+    }
+
+    /// The storage for files at `location` that are not the table's. Credentials that a catalog
+    /// vends seldom reach past the table's folder, so the process's own are used if it has any.
+    pub fn storage_for(&self, location: &str) -> Storage {
+        if is_within(location, self.metadata.location()) {
+            return self.storage.clone();
+        }
+        self.storage.preferring_own_credentials(location)
+    }
+
+    /// An earlier state of this table, from a file that its metadata log names.
+    pub async fn earlier_metadata(&self, location: &str) -> Result<TableMetadata> {
+        parse_metadata(location, &self.storage.get_json(location).await?)
+    }
+}
+
+pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadata> {
+    serde_json::from_slice(json).map_err(|cause| Error::unreadable(location, cause))
+}
+
+/// Leaves out the metadata, whose properties may hold credentials.
+impl fmt::Debug for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} at {}", self.name, self.metadata_location)
+    }
+}

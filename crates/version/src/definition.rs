@@ -1,0 +1,211 @@
+//! What a user asked to have indexed.
+
+use std::collections::BTreeMap;
+
+use iceberg::spec::{PrimitiveType, Schema, Snapshot, Type};
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::Table;
+use lakepin_segment::text::Analyzer;
+use lakepin_segment::vector::Metric;
+use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// An index as a user asks for it, with column names as they were typed.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct IndexSpec {
+    /// Lists of floats, searched by distance.
+    pub vectors: Vec<(String, Metric)>,
+    /// Strings, searched by words.
+    pub texts: Vec<(String, Analyzer)>,
+    /// Columns that filters may name.
+    pub filters: Vec<String>,
+    /// The most rows that a segment may have.
+    pub max_segment_rows: Option<u32>,
+    /// The folder under which the index gets one of its own. The default is `_lakepin`, beside the
+    /// table's folder. It cannot be altered.
+    pub location: Option<String>,
+}
+
+/// An index as the table records it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// Differs after every `create` and `alter`.
+    pub id: ObjectId,
+    /// The indexed columns.
+    pub columns: Columns,
+    /// Their names when they were declared, for speaking of those that were dropped since.
+    pub names: BTreeMap<i32, String>,
+    /// The most rows that a segment may have.
+    pub max_segment_rows: Option<u32>,
+    /// The folder of the index's files. It differs after every `create`, and stays on `alter`.
+    pub location: String,
+    since: Since,
+}
+
+/// The table when the index was created.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Since {
+    head: Option<i64>,
+    last_sequence_number: i64,
+    last_commit_ms: i64,
+}
+
+impl Definition {
+    pub(crate) fn new(table: &Table, spec: &IndexSpec) -> Result<Self> {
+        let metadata = &table.metadata;
+        let id = ObjectId::random();
+        let since = Since {
+            head: metadata.current_snapshot_id(),
+            last_sequence_number: metadata.last_sequence_number(),
+            last_commit_ms: metadata.snapshots().map(|s| s.timestamp_ms()).max().unwrap_or(0),
+        };
+        let plain = |c: char| if c.is_ascii_alphanumeric() { c } else { '_' };
+        let name: String = table.name.name.chars().map(plain).take(100).collect();
+        let location = format!("{}/{name}-{}/{id}", parent_folder(table, spec)?, metadata.uuid());
+        Self::of(metadata.current_schema(), spec, id, location, since)
+    }
+
+    pub(crate) fn altered(&self, table: &Table, spec: &IndexSpec) -> Result<Self> {
+        let schema = table.metadata.current_schema();
+        Self::of(schema, spec, ObjectId::random(), self.location.clone(), self.since)
+    }
+
+    fn of(
+        schema: &Schema,
+        spec: &IndexSpec,
+        id: ObjectId,
+        location: String,
+        since: Since,
+    ) -> Result<Self> {
+        let max_segment_rows = spec.max_segment_rows;
+        if max_segment_rows.is_some_and(|rows| !(1..=MAX_SEGMENT_ROWS).contains(&rows)) {
+            return Err(Error::Invalid(format!("a segment holds 1 to {MAX_SEGMENT_ROWS} rows")));
+        }
+        let columns = spec.columns(schema)?;
+        let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
+        let names = columns.fields().into_iter().filter_map(named).collect();
+        Ok(Self { id, columns, names, max_segment_rows, location, since })
+    }
+
+    /// Whether both ask for the same index.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
+    }
+
+    /// Whether `snapshot` gets a version: it was the head when the index was created, or came later.
+    pub fn covers(&self, snapshot: &Snapshot) -> bool {
+        let is_later = match snapshot.sequence_number() {
+            0 => {
+                self.since.last_sequence_number == 0
+                    && snapshot.timestamp_ms() > self.since.last_commit_ms
+            }
+            number => number > self.since.last_sequence_number,
+        };
+        is_later || self.since.head == Some(snapshot.snapshot_id())
+    }
+
+    /// The request that gives this definition again, without the columns that `schema` has lost.
+    pub fn spec(&self, schema: &Schema) -> IndexSpec {
+        let name = |field| typed_name(schema.as_struct().fields(), field);
+        let Columns { vectors, texts, filters } = &self.columns;
+        IndexSpec {
+            vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
+            texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),
+            filters: filters.iter().filter_map(|&field| name(field)).collect(),
+            max_segment_rows: self.max_segment_rows,
+            location: None,
+        }
+    }
+}
+
+/// Whether `location` is the folder of an index of `table`. It is not if the table's properties were
+/// copied from another, whose files must be left alone.
+pub(crate) fn is_folder_of(table: &Table, location: &str) -> bool {
+    location.rsplit_once('/').is_some_and(|(parent, id)| {
+        parent.ends_with(&table.metadata.uuid().to_string()) && id.parse::<ObjectId>().is_ok()
+    })
+}
+
+/// Beside the table and not in it, because engines remove unknown files in a table's folder.
+fn parent_folder(table: &Table, spec: &IndexSpec) -> Result<String> {
+    if let Some(folder) = spec.location.as_deref() {
+        let is_relative = !folder.contains(":/") && !folder.starts_with('/');
+        if is_relative {
+            let remedy = "write s3://bucket/folder or an absolute path";
+            return Err(Error::Invalid(format!("index location {folder:?} is relative: {remedy}")));
+        }
+        return Ok(folder.trim_end_matches('/').to_owned());
+    }
+    match table.metadata.location().rsplit_once('/') {
+        Some((parent, _)) if !parent.ends_with(":/") => Ok(format!("{parent}/_lakepin")),
+        _ => Err(Error::Invalid(format!(
+            "there is no room beside {}: give --index-location",
+            table.metadata.location()
+        ))),
+    }
+}
+
+fn typed_name(fields: &[iceberg::spec::NestedFieldRef], id: i32) -> Option<String> {
+    fields.iter().find_map(|field| {
+        let quoted = format!("\"{}\"", field.name.replace('"', "\"\""));
+        match &*field.field_type {
+            _ if field.id == id => Some(quoted),
+            Type::Struct(inner) => Some(format!("{quoted}.{}", typed_name(inner.fields(), id)?)),
+            _ => None,
+        }
+    })
+}
+
+impl IndexSpec {
+    fn columns(&self, schema: &Schema) -> Result<Columns> {
+        let invalid = |error: filter::FilterError| Error::Invalid(error.to_string());
+        let field = |name: &str, fits: fn(&Type) -> bool, needed: &str| {
+            let id = filter::resolve_column(name, schema).map_err(invalid)?;
+            match schema.field_by_id(id).map(|field| &*field.field_type) {
+                Some(found) if !fits(found) => {
+                    Err(Error::Invalid(format!("column {name} is {found}, but {needed}")))
+                }
+                _ => Ok(id),
+            }
+        };
+        let mut columns = Columns::default();
+        for &(ref name, metric) in &self.vectors {
+            let field = field(name, is_vector, "a vector column is a list of floats or doubles")?;
+            columns.vectors.push(VectorColumn { field, metric });
+        }
+        for &(ref name, analyzer) in &self.texts {
+            let field = field(name, is_text, "a text column is a string")?;
+            columns.texts.push(TextColumn { field, analyzer });
+        }
+        for name in &self.filters {
+            let named = filter::resolve_column(name, schema).map_err(invalid)?;
+            for field in filter::leaves(schema, named) {
+                filter::check_indexable(schema, field).map_err(invalid)?;
+                columns.filters.push(field);
+            }
+        }
+        columns.filters = columns.filters.into_iter().unique().collect();
+        let vectors = columns.vectors.iter().map(|column| column.field).duplicates();
+        let texts = columns.texts.iter().map(|column| column.field).duplicates();
+        if let Some(twice) = vectors.chain(texts).next() {
+            let name = schema.name_by_field_id(twice).unwrap_or_default();
+            return Err(Error::Invalid(format!("column {name} is named twice")));
+        }
+        if columns.fields().is_empty() {
+            return Err(Error::Invalid("an index needs a vector, text or filter column".into()));
+        }
+        Ok(columns)
+    }
+}
+
+fn is_vector(found: &Type) -> bool {
+    use PrimitiveType::{Double, Float};
+    matches!(found, Type::List(list) if matches!(*list.element_field.field_type, Type::Primitive(Float | Double)))
+}
+
+fn is_text(found: &Type) -> bool {
+    *found == Type::Primitive(PrimitiveType::String)
+}

@@ -1,0 +1,104 @@
+//! Which snapshot descends from which, also after they have expired.
+
+use std::collections::{HashMap, HashSet};
+
+use futures::{StreamExt, stream};
+use iceberg::spec::{Snapshot, TableMetadata};
+use lakepin_lake::Table;
+use serde::{Deserialize, Serialize};
+
+use crate::Versions;
+
+const PARALLEL_METADATA_READS: usize = 8;
+
+/// A snapshot that `main` has held.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Link {
+    pub id: i64,
+    pub parent: Option<i64>,
+    pub sequence_number: i64,
+}
+
+impl Link {
+    fn of(snapshot: &Snapshot) -> Self {
+        let (id, parent) = (snapshot.snapshot_id(), snapshot.parent_snapshot_id());
+        Self { id, parent, sequence_number: snapshot.sequence_number() }
+    }
+}
+
+/// What the table and the log together know of ancestry.
+#[derive(Clone, Copy)]
+pub(crate) struct Lineage<'a> {
+    pub table: &'a TableMetadata,
+    pub log: &'a Versions,
+}
+
+impl Lineage<'_> {
+    pub fn link(&self, id: i64) -> Option<Link> {
+        self.table
+            .snapshot_by_id(id)
+            .map(|snapshot| Link::of(snapshot))
+            .or_else(|| self.log.link(id))
+    }
+
+    /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.
+    pub fn chain(&self, id: Option<i64>) -> Vec<i64> {
+        // Corrupt metadata may hold a cycle.
+        let mut seen = HashSet::new();
+        let ids = std::iter::successors(id, |&id| self.link(id)?.parent);
+        ids.take_while(|&id| seen.insert(id)).collect()
+    }
+
+    /// The head of `main` and its ancestors.
+    pub fn main(&self) -> Vec<i64> {
+        self.chain(self.table.current_snapshot_id())
+    }
+}
+
+/// The snapshots that `main` has held and that `log` lacks, oldest first. Those that expired
+/// unseen are looked for in the table's earlier metadata files.
+pub(crate) async fn new_links(table: &Table, log: &Versions) -> Vec<Link> {
+    let mut search = Search { log, found: HashMap::new(), wanted: Vec::new() };
+    search.add(&table.metadata);
+    let files = table.metadata.metadata_log().iter().rev();
+    let reads: Vec<_> = files.map(|file| table.earlier_metadata(&file.metadata_file)).collect();
+    let mut earlier = stream::iter(reads).buffered(PARALLEL_METADATA_READS);
+    while !search.wanted.is_empty() {
+        match earlier.next().await {
+            Some(Ok(metadata)) => search.add(&metadata),
+            Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
+            None => break,
+        }
+    }
+    let mut found: Vec<_> = search.found.into_values().collect();
+    found.sort_unstable_by_key(|(at_ms, link)| (link.sequence_number, *at_ms, link.id));
+    found.into_iter().map(|(_, link)| link).collect()
+}
+
+struct Search<'a> {
+    log: &'a Versions,
+    found: HashMap<i64, (i64, Link)>,
+    /// Parents that are not known yet.
+    wanted: Vec<i64>,
+}
+
+impl Search<'_> {
+    fn add(&mut self, metadata: &TableMetadata) {
+        let heads = metadata.history().iter().map(|entry| entry.snapshot_id);
+        let heads = heads.chain(metadata.current_snapshot_id());
+        let mut open = std::mem::take(&mut self.wanted);
+        open.extend(heads.filter(|&id| metadata.snapshot_by_id(id).is_some()));
+        while let Some(id) = open.pop() {
+            if self.found.contains_key(&id) || self.log.link(id).is_some() {
+                continue;
+            }
+            match metadata.snapshot_by_id(id) {
+                Some(snapshot) => {
+                    self.found.insert(id, (snapshot.timestamp_ms(), Link::of(snapshot)));
+                    open.extend(snapshot.parent_snapshot_id());
+                }
+                None => self.wanted.push(id),
+            }
+        }
+    }
+}

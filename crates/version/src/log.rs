@@ -1,0 +1,150 @@
+//! The versions and ancestry that no longer fit in the table's properties.
+//!
+//! The log is a few stored chunks. A new chunk swallows those before it that are not much larger, so
+//! there are logarithmically many, and a commit seldom writes more than what it adds.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use lakepin_blocks::{ObjectRef, ObjectWriter};
+use lakepin_lake::Table;
+
+use crate::error::unless_lost;
+use crate::lineage::Link;
+use crate::store::in_parallel;
+use crate::{Definition, Entry, IndexState, IndexStore, Result};
+
+const MAX_RECENT_ENTRIES: usize = 8;
+const MAX_RECENT_LINKS: usize = 32;
+/// A chunk's share of ancestry: over two days of commits 2 s apart.
+const MAX_LINKS: usize = 100_000;
+
+/// A chunk's header, which is all of it. Links are oldest first.
+type Stored = (Vec<Entry>, Vec<Link>);
+
+#[derive(Debug)]
+pub(crate) struct Chunk {
+    entries: BTreeMap<i64, Entry>,
+    links: Vec<Link>,
+    link_of: HashMap<i64, Link>,
+}
+
+impl Chunk {
+    fn new((entries, links): Stored) -> Arc<Self> {
+        let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
+        Arc::new(Self {
+            entries: entries.into_iter().filter_map(by_snapshot).collect(),
+            link_of: links.iter().map(|link| (link.id, *link)).collect(),
+            links,
+        })
+    }
+
+    fn len(&self) -> usize {
+        self.entries.len() + self.links.len()
+    }
+}
+
+/// Every published version of an index, as of one state of the table.
+pub struct Versions {
+    /// Oldest first. The last is what the properties hold.
+    chunks: Vec<Arc<Chunk>>,
+}
+
+impl Versions {
+    /// Reads the log, in one wave. `store` remembers it.
+    pub async fn load(state: &IndexState, store: &IndexStore) -> Result<Self> {
+        let chunks =
+            in_parallel(state.log.iter().map(|&chunk| read(store, chunk)).collect()).await?;
+        Ok(Self::of(state, store, chunks))
+    }
+
+    /// Reads the log, and takes the chunks that are lost out of `state`. The snapshots whose versions
+    /// they held then lack one, until the indexer builds it again.
+    pub async fn load_what_is_left(state: &mut IndexState, store: &IndexStore) -> Result<Self> {
+        let attempt = |&chunk: &ObjectRef| async move { unless_lost(read(store, chunk).await) };
+        let chunks = in_parallel(state.log.iter().map(attempt).collect()).await?;
+        let mut is_left = chunks.iter().map(Option::is_some);
+        state.log.retain(|_| is_left.next() == Some(true));
+        Ok(Self::of(state, store, chunks.into_iter().flatten().collect()))
+    }
+
+    /// Only what the properties hold.
+    pub(crate) fn recent(state: &IndexState) -> Self {
+        let recent = (state.recent.values().copied().collect(), state.links.clone());
+        Self { chunks: vec![Chunk::new(recent)] }
+    }
+
+    fn of(state: &IndexState, store: &IndexStore, mut chunks: Vec<Arc<Chunk>>) -> Self {
+        let ids = state.log.iter().map(|chunk| chunk.id);
+        *store.log_chunks.lock() = ids.zip(chunks.iter().cloned()).collect();
+        chunks.extend(Self::recent(state).chunks);
+        Self { chunks }
+    }
+
+    /// The version of a snapshot. Its files are kept only while the table retains the snapshot.
+    pub fn entry(&self, snapshot_id: i64) -> Option<Entry> {
+        self.chunks.iter().rev().find_map(|chunk| chunk.entries.get(&snapshot_id)).copied()
+    }
+
+    /// The versions of the snapshots that `table` retains, oldest first.
+    pub fn retained(&self, table: &Table) -> Vec<Entry> {
+        oldest_first(table).into_iter().filter_map(|id| self.entry(id)).collect()
+    }
+
+    /// The snapshots that `table` retains and that should have a version but lack one, oldest first.
+    pub fn missing(&self, table: &Table, definition: &Definition) -> Vec<i64> {
+        let is_due = |id| table.metadata.snapshot_by_id(id).is_some_and(|s| definition.covers(s));
+        oldest_first(table)
+            .into_iter()
+            .filter(|&id| is_due(id) && self.entry(id).is_none())
+            .collect()
+    }
+
+    pub(crate) fn link(&self, snapshot_id: i64) -> Option<Link> {
+        self.chunks.iter().find_map(|chunk| chunk.link_of.get(&snapshot_id)).copied()
+    }
+
+    /// Moves what `state` holds in properties to the log, if it has grown too much. `state` must have
+    /// the log that this value was loaded from.
+    pub(crate) async fn spill(
+        &self,
+        state: &mut IndexState,
+        table: &Table,
+        store: &IndexStore,
+    ) -> Result<()> {
+        if state.recent.len() <= MAX_RECENT_ENTRIES && state.links.len() <= MAX_RECENT_LINKS {
+            return Ok(());
+        }
+        let mut entries = std::mem::take(&mut state.recent);
+        let mut links = std::mem::take(&mut state.links);
+        while let Some(last) = state.log.len().checked_sub(1).map(|last| &self.chunks[last])
+            && last.len() <= 2 * (entries.len() + links.len())
+        {
+            entries = last.entries.clone().into_iter().chain(entries).collect();
+            links = [&last.links[..], &links].concat();
+            state.log.pop();
+        }
+        entries.retain(|&id, _| table.metadata.snapshot_by_id(id).is_some());
+        links.drain(..links.len().saturating_sub(MAX_LINKS));
+        let stored: Stored = (entries.into_values().collect(), links);
+        let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
+        store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
+        state.log.push(chunk);
+        state.recent.extend(state.current.and_then(|entry| Some((entry.snapshot_id?, entry))));
+        Ok(())
+    }
+}
+
+async fn read(store: &IndexStore, chunk: ObjectRef) -> Result<Arc<Chunk>> {
+    let cached = store.log_chunks.lock().get(&chunk.id).cloned();
+    match cached {
+        Some(cached) => Ok(cached),
+        None => store.header(chunk).await.map(Chunk::new),
+    }
+}
+
+pub(crate) fn oldest_first(table: &Table) -> Vec<i64> {
+    let mut snapshots: Vec<_> = table.metadata.snapshots().collect();
+    snapshots.sort_unstable_by_key(|s| (s.sequence_number(), s.timestamp_ms(), s.snapshot_id()));
+    snapshots.iter().map(|snapshot| snapshot.snapshot_id()).collect()
+}

@@ -1,0 +1,196 @@
+//! A version's root, and the lists of data files that it names.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use iceberg::spec::{NameMapping, SchemaRef};
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads};
+use lakepin_lake::Table;
+use lakepin_pages::FileFacts;
+use lakepin_segment::Columns;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Definition, Entry, Error, Result};
+
+const MAX_ANCESTORS: usize = 128;
+
+/// All that a query needs to know of one version of an index.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Root {
+    /// The table.
+    pub table_uuid: Uuid,
+    /// The id of the definition that it was built for.
+    pub definition: ObjectId,
+    /// The snapshot that it covers, or none if the table had none.
+    pub snapshot: Option<SnapshotInfo>,
+    /// That snapshot's latest ancestors, its parent first.
+    pub ancestors: Vec<i64>,
+    /// The table's current schema when the version was made.
+    #[serde(with = "as_json")]
+    pub schema: SchemaRef,
+    /// The schema that the snapshot was written with, which `exact` and `ref` use.
+    #[serde(with = "as_json")]
+    pub snapshot_schema: SchemaRef,
+    /// The highest field id that the table had given out.
+    pub last_column_id: i32,
+    /// Field ids for data files that carry none.
+    #[serde(with = "as_json")]
+    pub name_mapping: Option<NameMapping>,
+    /// The indexed columns.
+    pub columns: Columns,
+    /// The length of each vector column's vectors, once one has been seen.
+    pub dimensions: BTreeMap<i32, usize>,
+    /// Oldest first.
+    pub segments: Vec<SegmentEntry>,
+    /// [`FileList`]s that together hold each data file once. Versions share the unchanged ones.
+    pub file_lists: Vec<ObjectRef>,
+    /// The size of all objects that the version names.
+    pub index_bytes: u64,
+}
+
+/// A snapshot, as an answer names it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    /// Its id.
+    pub id: i64,
+    /// Its sequence number, which is 0 in a v1 table.
+    pub sequence_number: i64,
+    /// When it was committed, by its writer's clock.
+    pub committed_at_ms: i64,
+}
+
+/// A segment, with what one version knows of its rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentEntry {
+    /// The segment.
+    pub segment: ObjectRef,
+    /// Where its rows lie.
+    pub row_map: ObjectRef,
+    /// Which of its rows are dead, if any is.
+    pub mask: Option<ObjectRef>,
+    /// What the indexer recognises its rows by after a compaction.
+    pub fingerprints: ObjectRef,
+    /// Its rows, dead ones included.
+    pub rows: u32,
+    /// Its live rows.
+    pub live: u32,
+}
+
+/// A data file of a version's snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileEntry {
+    /// Where it lies, as its manifest spells it.
+    pub location: Arc<str>,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Its rows, deleted ones included.
+    pub rows: u64,
+    /// Its rows that are not deleted.
+    pub live: u64,
+    /// Where its rows' pages lie.
+    pub page_map: ObjectRef,
+    /// What its manifest says of its rows.
+    pub facts: FileFacts,
+    /// How many delete files the masks reflect.
+    pub deletes_applied: u32,
+    /// A hash of those delete files.
+    pub deletes_digest: u64,
+}
+
+impl Root {
+    /// A root for `snapshot_id` of `table` that has no segments or files yet.
+    pub fn new(table: &Table, definition: &Definition, snapshot_id: Option<i64>) -> Result<Self> {
+        let metadata = &table.metadata;
+        let retained =
+            |id| metadata.snapshot_by_id(id).ok_or(Error::Outdated("its snapshot expired"));
+        let snapshot = snapshot_id.map(retained).transpose()?;
+        let parent_of = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
+        let written_with =
+            snapshot.and_then(|snapshot| metadata.schema_by_id(snapshot.schema_id()?));
+        Ok(Self {
+            table_uuid: metadata.uuid(),
+            definition: definition.id,
+            snapshot: snapshot.map(|snapshot| SnapshotInfo {
+                id: snapshot.snapshot_id(),
+                sequence_number: snapshot.sequence_number(),
+                committed_at_ms: snapshot.timestamp_ms(),
+            }),
+            ancestors: std::iter::successors(snapshot_id, parent_of)
+                .skip(1)
+                .take(MAX_ANCESTORS)
+                .collect(),
+            schema: metadata.current_schema().clone(),
+            snapshot_schema: written_with.unwrap_or(metadata.current_schema()).clone(),
+            last_column_id: metadata.last_column_id(),
+            name_mapping: table.name_mapping()?,
+            columns: definition.columns.clone(),
+            dimensions: BTreeMap::new(),
+            segments: Vec::new(),
+            file_lists: Vec::new(),
+            index_bytes: 0,
+        })
+    }
+
+    /// The root as a new object.
+    pub fn write(&self) -> (ObjectRef, Bytes) {
+        ObjectWriter::default().finish(self)
+    }
+
+    /// Reads a root, in one wave.
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
+        reads.header(object)
+    }
+
+    /// The id of the snapshot that it covers.
+    pub fn snapshot_id(&self) -> Option<i64> {
+        self.snapshot.map(|snapshot| snapshot.id)
+    }
+
+    /// The entry for this root, once it is stored as `root`.
+    pub fn entry(&self, root: ObjectRef) -> Entry {
+        let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());
+        Entry { snapshot_id, schema_id, definition: self.definition, root }
+    }
+}
+
+impl SegmentEntry {
+    /// Every object that it names. Clean-up keeps only these.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
+        let Self { segment, row_map, mask, fingerprints, rows: _, live: _ } = *self;
+        [segment, row_map, fingerprints].into_iter().chain(mask)
+    }
+}
+
+/// Reads and writes an object that lists data files.
+pub enum FileList {}
+
+impl FileList {
+    /// `files` as a new object.
+    pub fn write(files: &[FileEntry]) -> (ObjectRef, Bytes) {
+        ObjectWriter::default().finish(&files)
+    }
+
+    /// Reads a list, in one wave.
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Vec<FileEntry>> {
+        reads.header(object)
+    }
+}
+
+/// Stores Iceberg's types in Iceberg's own encoding, which outlasts the `iceberg` crate's structs.
+mod as_json {
+    use serde::de::{DeserializeOwned, Error as _};
+    use serde::ser::Error as _;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(value).map_err(S::Error::custom)?.serialize(to)
+    }
+
+    pub fn deserialize<'a, T: DeserializeOwned, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(D::Error::custom)
+    }
+}

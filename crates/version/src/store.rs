@@ -1,0 +1,157 @@
+//! The folder of an index's objects.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_blocks::{NoCache, ObjectId, ObjectRef, Reads};
+use lakepin_lake::{Storage, Table};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::log::Chunk;
+use crate::{Definition, Error, Result};
+
+pub(crate) const PARALLEL_READS: usize = 64;
+/// A write that took longer does not count, since it might have been repeated after clean-up had
+/// deleted its first copy. That takes twice the hold. Uploads in parts are never repeated whole.
+const PUT_LIMIT: Duration = Duration::from_secs(120);
+const SMALLEST_UPLOAD_IN_PARTS: usize = Storage::PART_BYTES + 1;
+
+/// Reads and writes an index's objects. It is cheap to clone, and worth keeping.
+#[derive(Debug, Clone)]
+pub struct IndexStore {
+    storage: Storage,
+    location: Arc<str>,
+    pub(crate) log_chunks: Arc<Mutex<HashMap<ObjectId, Arc<Chunk>>>>,
+}
+
+impl IndexStore {
+    /// The store of `table`'s index.
+    pub fn new(table: &Table, definition: &Definition) -> Self {
+        Self::at(table.storage_for(&definition.location), &definition.location)
+    }
+
+    /// The store in the folder `location`.
+    pub fn at(storage: Storage, location: &str) -> Self {
+        Self { storage, location: location.into(), log_chunks: Arc::default() }
+    }
+
+    /// What reaches the index's folder.
+    pub fn storage(&self) -> &Storage {
+        &self.storage
+    }
+
+    /// The index's folder. Clean-up looks only in its `objects`, and a drop removes all of it.
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
+    /// Where an object lies.
+    pub fn location_of(&self, object: ObjectId) -> String {
+        format!("{}/objects/{object}", self.location)
+    }
+
+    /// Stores a new object durably. A name is written once: after a failure, take another.
+    pub async fn put(&self, object: ObjectId, bytes: Bytes) -> Result<()> {
+        let (location, started) = (self.location_of(object), Instant::now());
+        let in_one_request = bytes.len() < SMALLEST_UPLOAD_IN_PARTS;
+        self.storage.put(&location, bytes).await?;
+        if in_one_request && started.elapsed() > PUT_LIMIT {
+            return Err(lakepin_lake::Error::Store(format!("{location}: the write stalled")).into());
+        }
+        Ok(())
+    }
+
+    /// Stores what a `write` function returned.
+    pub async fn keep(&self, (object, bytes): (ObjectRef, Bytes)) -> Result<ObjectRef> {
+        self.put(object.id, bytes).await.map(|()| object)
+    }
+
+    /// A range of an object, in one request. The caller verifies it.
+    pub async fn get(&self, object: ObjectId, range: Range<u64>) -> Result<Bytes> {
+        let bytes = self.storage.get_range(&self.location_of(object), range.clone()).await?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(lakepin_blocks::Error::Corrupt(format!("{object} is cut short")).into());
+        }
+        Ok(bytes)
+    }
+
+    /// A whole object. The caller verifies it.
+    pub async fn get_whole(&self, object: ObjectId) -> Result<Bytes> {
+        Ok(self.storage.get(&self.location_of(object)).await?)
+    }
+
+    /// An object's header, verified. That is all of a root or a file list.
+    pub async fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
+        // Whole, since a range past the end of a truncated object looks like a failing store.
+        let mut stored = self.get_whole(object.id).await?;
+        let start = usize::try_from(object.header.offset).unwrap_or(usize::MAX).min(stored.len());
+        Ok(object.parse_header(stored.split_off(start))?)
+    }
+
+    /// Runs `compute` with nothing cached, and fetches what it misses until it finishes.
+    pub async fn run<T>(
+        &self,
+        mut compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
+        let reads = Reads::new(Arc::new(NoCache));
+        loop {
+            match compute(&reads) {
+                Err(lakepin_blocks::Error::Pending) => {}
+                done => return Ok(done?),
+            }
+            let fetch = |(object, range): (ObjectId, Range<u64>)| {
+                let reads = &reads;
+                async move {
+                    reads.supply(object, range.start, self.get(object, range).await?);
+                    Ok::<_, Error>(())
+                }
+            };
+            let fetches = reads.take_wave().into_iter().map(fetch).collect();
+            in_parallel(fetches).await?;
+        }
+    }
+
+    pub(crate) async fn exists(&self, object: ObjectId) -> Result<bool> {
+        Ok(self.storage.size(&self.location_of(object)).await?.is_some())
+    }
+
+    /// Every stored object, with its size.
+    pub async fn list(&self) -> Result<Vec<(ObjectId, u64)>> {
+        let files = self.storage.list(&format!("{}/objects", self.location)).await?;
+        Ok(files.iter().filter_map(|file| Some((file.name.parse().ok()?, file.size))).collect())
+    }
+
+    pub(crate) async fn delete(&self, objects: &[ObjectId]) -> Result<()> {
+        let names: Vec<_> = objects.iter().map(ObjectId::to_string).collect();
+        Ok(self.storage.delete_in(&format!("{}/objects", self.location), names).await?)
+    }
+
+    /// Removes the whole folder. Only for an index that was dropped: its indexers call this once
+    /// they have stopped, to remove what they wrote after the drop.
+    pub async fn delete_all(&self) -> Result<()> {
+        self.storage.delete_folder(&self.location).await?;
+        let mut folder = &*self.location;
+        while let Some((parent, _)) = folder.rsplit_once('/') {
+            let is_ours = folder == &*self.location || parent.ends_with("/_lakepin");
+            if !is_ours {
+                break;
+            }
+            self.storage.delete_empty_folder(parent);
+            folder = parent;
+        }
+        Ok(())
+    }
+}
+
+/// The results of `requests`, in their order.
+pub(crate) async fn in_parallel<T>(
+    requests: Vec<impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    stream::iter(requests).buffered(PARALLEL_READS).try_collect().await
+}

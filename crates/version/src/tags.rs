@@ -1,0 +1,127 @@
+//! Our tags: the guard that orders our commits, and the pins that keep superseded snapshots.
+
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::{TableRequirement, TableUpdate};
+use lakepin_lake::Table;
+use tokio::time::Instant;
+
+use crate::log::oldest_first;
+
+const GUARD_PREFIX: &str = "lakepin-head-";
+const PIN_PREFIX: &str = "lakepin-pin-";
+/// How long an engine's expiry honours a tag that no indexer is left to remove.
+const GUARD_LEASE_MS: i64 = 24 * 3_600_000;
+const PIN_LEASE_MS: i64 = 600_000;
+
+/// A tag of ours on a table.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Tag {
+    /// Its name, which is never used again.
+    pub name: String,
+    /// The snapshot that it keeps from expiry.
+    pub snapshot_id: i64,
+    /// Whether it is a guard rather than a pin.
+    pub is_guard: bool,
+    /// When its maximum age runs out. A running indexer removes or renews it long before.
+    pub expires_at_ms: Option<i64>,
+}
+
+impl Tag {
+    /// Whether it has outlived its maximum age, by this machine's clock.
+    pub fn is_stale(&self) -> bool {
+        self.expires_at_ms.is_some_and(|at_ms| at_ms < wall_clock_ms())
+    }
+
+    pub(crate) fn needs_renewal(&self) -> bool {
+        self.expires_at_ms.is_some_and(|at_ms| at_ms - GUARD_LEASE_MS / 2 < wall_clock_ms())
+    }
+
+    pub(crate) fn assertion(&self) -> TableRequirement {
+        let (r#ref, snapshot_id) = (self.name.clone(), Some(self.snapshot_id));
+        TableRequirement::RefSnapshotIdMatch { r#ref, snapshot_id }
+    }
+
+    pub(crate) fn removal(&self) -> TableUpdate {
+        TableUpdate::RemoveSnapshotRef { ref_name: self.name.clone() }
+    }
+}
+
+/// Our tags on `table`.
+pub fn tags(table: &Table) -> Vec<Tag> {
+    let ours = |(name, found): (&String, &SnapshotReference)| {
+        let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
+        let is_guard = name.starts_with(GUARD_PREFIX);
+        let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
+        (is_guard || name.starts_with(PIN_PREFIX)).then(|| Tag {
+            name: name.clone(),
+            snapshot_id: found.snapshot_id,
+            is_guard,
+            expires_at_ms: max_ref_age_ms.map(|age_ms| committed_at_ms.saturating_add(age_ms)),
+        })
+    };
+    table.refs.iter().filter_map(ours).collect()
+}
+
+/// The snapshot for the guard: the one that the table keeps longest anyway.
+pub(crate) fn guard_post(table: &Table) -> Option<i64> {
+    table.metadata.current_snapshot_id().or_else(|| oldest_first(table).pop())
+}
+
+/// Sets a guard on `snapshot_id`. The random part keeps a name from coming back, even if the
+/// generation does because the index was dropped or a guard had to be set afresh.
+pub(crate) fn new_guard(table: &Table, generation: u64, snapshot_id: i64) -> TableUpdate {
+    let (nonce, _) = uuid::Uuid::new_v4().as_u64_pair();
+    new_tag(table, format!("{GUARD_PREFIX}{generation}-{nonce:016x}"), snapshot_id, GUARD_LEASE_MS)
+}
+
+pub(crate) fn new_pin(
+    table: &Table,
+    generation: u64,
+    snapshot_id: i64,
+    hold: Duration,
+) -> TableUpdate {
+    let lease_ms = PIN_LEASE_MS.saturating_add(hold.as_millis() as i64);
+    new_tag(table, format!("{PIN_PREFIX}{generation}-{snapshot_id}"), snapshot_id, lease_ms)
+}
+
+fn new_tag(table: &Table, ref_name: String, snapshot_id: i64, lease_ms: i64) -> TableUpdate {
+    // A tag's age counts from its snapshot's commit, not from its own.
+    let now_ms = wall_clock_ms().max(table.metadata.last_updated_ms());
+    let committed_at_ms = table.metadata.snapshot_by_id(snapshot_id).map(|s| s.timestamp_ms());
+    let age_ms = now_ms.saturating_sub(committed_at_ms.unwrap_or(now_ms)).max(0);
+    let retention =
+        SnapshotRetention::Tag { max_ref_age_ms: Some(age_ms.saturating_add(lease_ms)) };
+    TableUpdate::SetSnapshotRef {
+        ref_name,
+        reference: SnapshotReference { snapshot_id, retention },
+    }
+}
+
+fn wall_clock_ms() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
+}
+
+/// How long this process has seen each tag hold a snapshot back. A tag is at least that old,
+/// whatever any wall clock says.
+#[derive(Default)]
+pub(crate) struct TagAges(HashMap<String, Instant>);
+
+impl TagAges {
+    pub fn observe(&mut self, table: &Table) {
+        let post = guard_post(table);
+        let holding =
+            tags(table).into_iter().filter(|t| !t.is_guard || Some(t.snapshot_id) != post);
+        let since = |tag: Tag| {
+            let since = self.0.get(&tag.name).copied().unwrap_or_else(Instant::now);
+            (tag.name, since)
+        };
+        self.0 = holding.map(since).collect();
+    }
+
+    pub fn has_held_for(&self, tag: &Tag, hold: Duration) -> bool {
+        self.0.get(&tag.name).is_some_and(|since| since.elapsed() >= hold)
+    }
+}
