@@ -2,8 +2,9 @@
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
-use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
+
+use super::simd::vectorised;
 
 /// How two vectors are compared. Under each, a smaller score is better.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,11 +30,15 @@ impl Metric {
 
     /// Whether `vector` has a score: it is not empty, it is finite, and under cosine it is not zero.
     pub fn can_rank(self, vector: &[f32]) -> bool {
-        self.accepts_norm(norm(vector)) && !vector.is_empty()
+        self.scale_of(vector).is_some()
     }
 
-    pub(super) fn accepts_norm(self, norm: f64) -> bool {
-        norm.is_finite() && (norm > 0.0 || self != Self::Cosine)
+    /// What a rankable vector is multiplied by to be indexed. Under cosine it gets length 1, and
+    /// then ranks as under L2.
+    pub(super) fn scale_of(self, vector: &[f32]) -> Option<f64> {
+        let norm = norm(vector);
+        let scale = if self == Self::Cosine { 1.0 / norm } else { 1.0 };
+        (!vector.is_empty() && norm.is_finite() && scale.is_finite()).then_some(scale)
     }
 }
 
@@ -115,14 +120,16 @@ pub(super) fn norm(vector: &[f32]) -> f64 {
     dot(vector, vector).sqrt()
 }
 
-#[multiversion(targets = "simd")]
-pub(super) fn dot(a: &[f32], b: &[f32]) -> f64 {
-    sum_of(a, b, |a, b| a * b)
+vectorised! {
+    pub(super) fn dot(a: &[f32], b: &[f32]) -> f64 {
+        sum_of(a, b, |a, b| a * b)
+    }
 }
 
-#[multiversion(targets = "simd")]
-fn squared_distance(a: &[f32], b: &[f32]) -> f64 {
-    sum_of(a, b, |a, b| (a - b) * (a - b))
+vectorised! {
+    fn squared_distance(a: &[f32], b: &[f32]) -> f64 {
+        sum_of(a, b, |a, b| (a - b) * (a - b))
+    }
 }
 
 #[inline(always)]
@@ -135,6 +142,10 @@ fn sum_of(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f64 {
             sums[lane] += term(a[lane].into(), b[lane].into());
         }
     }
-    let rest = a_rest.iter().zip(b_rest).map(|(&a, &b)| term(a.into(), b.into()));
-    sums.into_iter().chain(rest).sum()
+    for half in [8, 4, 2, 1] {
+        for lane in 0..half {
+            sums[lane] += sums[lane + half];
+        }
+    }
+    a_rest.iter().zip(b_rest).fold(sums[0], |sum, (&a, &b)| sum + term(a.into(), b.into()))
 }

@@ -1,0 +1,136 @@
+//! The data sets: generated ones, and embeddings from a NumPy file.
+
+use fastrand::Rng;
+use rayon::prelude::*;
+
+const TRAJECTORY_TERMS: usize = 24;
+
+/// Rows in order of arrival, and queries from the same source that are not among them.
+pub struct Data {
+    pub dimensions: usize,
+    pub values: Vec<f32>,
+    /// Each row's episode. Rows of one episode share their labels.
+    pub episodes: Vec<u32>,
+    pub held_out: Vec<Vec<f32>>,
+}
+
+pub fn bell(rng: &mut Rng) -> f32 {
+    (-2.0 * (1.0 - rng.f32()).ln()).sqrt() * (std::f32::consts::TAU * rng.f32()).cos()
+}
+
+impl Data {
+    pub fn rows(&self) -> usize {
+        self.episodes.len()
+    }
+
+    pub fn row(&self, row: usize) -> &[f32] {
+        &self.values[row * self.dimensions..][..self.dimensions]
+    }
+
+    /// Holds out one row from each of the last `queries` groups, and drops the rest of those.
+    fn from_groups(dimensions: usize, mut groups: Vec<Vec<f32>>, queries: usize) -> Self {
+        let middle = |group: Vec<f32>| {
+            group[group.len() / dimensions / 2 * dimensions..][..dimensions].to_vec()
+        };
+        let held_out = groups.split_off(groups.len() - queries).into_iter().map(middle).collect();
+        let sizes = groups.iter().map(|group| group.len() / dimensions);
+        let episodes = (0..)
+            .zip(sizes)
+            .flat_map(|(episode, rows)| std::iter::repeat_n(episode, rows))
+            .collect();
+        let mut values = Vec::with_capacity(groups.iter().map(Vec::len).sum());
+        groups.into_iter().for_each(|group| values.extend(group));
+        Self { dimensions, values, episodes, held_out }
+    }
+
+    /// Episodes of about 200 frames that wander about a point near their scene, with three episodes
+    /// a scene. Value `i` has a variance in proportion to `(i + 1)^-decay`. Median distances are
+    /// about 0.12 to the next frame, 0.35 to 30 frames on, 0.57 within a scene and 0.75 at random.
+    pub fn episodes(rows: usize, dimensions: usize, decay: f32, queries: usize) -> Self {
+        let sizes: Vec<f32> =
+            (1..=dimensions).map(|rank| (rank as f32).powf(-decay / 2.0)).collect();
+        let total = sizes.iter().map(|size| size * size).sum::<f32>().sqrt();
+        let draw = |rng: &mut Rng, length: f32| -> Vec<f32> {
+            sizes.iter().map(|size| bell(rng) * size / total * length).collect()
+        };
+        let (count, offset) = (rows.div_ceil(200), 0.85 / (dimensions as f32).sqrt());
+        let episode = |index: usize| {
+            let mut rng = Rng::with_seed(index as u64);
+            let scene = draw(&mut Rng::with_seed(!rng.u64(..count.div_ceil(3) as u64)), 0.335);
+            let (place, frames) = (draw(&mut rng, 0.27), rng.usize(80..=320));
+            let terms: Vec<_> = (1..=TRAJECTORY_TERMS)
+                .map(|term| draw(&mut rng, 0.25 / (term as f32).powf(0.8)))
+                .collect();
+            let mut values = Vec::with_capacity(frames * dimensions);
+            for frame in 0..frames {
+                let mut row: Vec<f32> = (0..dimensions)
+                    .map(|i| {
+                        offset + scene[i] + place[i] + (rng.f32() - 0.5) * 0.27 * sizes[i] / total
+                    })
+                    .collect();
+                for (term, direction) in (1..).zip(&terms) {
+                    let weight =
+                        (std::f32::consts::PI * (term * frame) as f32 / frames as f32).cos();
+                    row.iter_mut().zip(direction).for_each(|(value, step)| *value += weight * step);
+                }
+                values.extend(row);
+            }
+            values
+        };
+        Self::from_groups(
+            dimensions,
+            (0..count + queries).into_par_iter().map(episode).collect(),
+            queries,
+        )
+    }
+
+    /// Rows with no structure at all.
+    pub fn gaussian(rows: usize, dimensions: usize, queries: usize) -> Self {
+        let group = |index: usize| {
+            let mut rng = Rng::with_seed(index as u64);
+            (0..100 * dimensions).map(|_| bell(&mut rng)).collect()
+        };
+        Self::from_groups(
+            dimensions,
+            (0..rows / 100 + queries).into_par_iter().map(group).collect(),
+            queries,
+        )
+    }
+
+    /// A two-dimensional array of little-endian `float32`. Runs of 25 rows count as episodes.
+    pub fn npy(path: &str, queries: usize) -> Self {
+        let bytes = std::fs::read(path).expect("the file can be read");
+        let start = 10 + usize::from(u16::from_le_bytes([bytes[8], bytes[9]]));
+        let header = String::from_utf8_lossy(&bytes[10..start]);
+        let last_of_shape = header.split(')').next().and_then(|shape| shape.rsplit(' ').next());
+        let dimensions: usize = last_of_shape.and_then(|n| n.parse().ok()).expect("it has a shape");
+        let values: Vec<f32> = bytemuck::pod_collect_to_vec(&bytes[start..]);
+        let mut groups: Vec<Vec<f32>> =
+            values.chunks(25 * dimensions).map(<[f32]>::to_vec).collect();
+        let mut rng = Rng::with_seed(0);
+        for held_out in (groups.len() - queries..groups.len()).rev() {
+            groups.swap(held_out, rng.usize(..=held_out));
+        }
+        Self::from_groups(dimensions, groups, queries)
+    }
+
+    pub fn shuffle(&mut self) {
+        let mut rng = Rng::with_seed(1);
+        for row in 1..self.rows() {
+            let (other, width) = (rng.usize(..row), self.dimensions);
+            let (before, from) = self.values.split_at_mut(row * width);
+            before[other * width..][..width].swap_with_slice(&mut from[..width]);
+            self.episodes.swap(row, other);
+        }
+    }
+
+    /// Gives the rows lengths that differ by a factor of two or so.
+    pub fn vary_lengths(&mut self) {
+        let mut rng = Rng::with_seed(2);
+        for (row, &episode) in self.values.chunks_mut(self.dimensions).zip(&self.episodes) {
+            let length =
+                (0.25 * bell(&mut Rng::with_seed(episode.into())) + 0.1 * bell(&mut rng)).exp();
+            row.iter_mut().for_each(|value| *value *= length);
+        }
+    }
+}

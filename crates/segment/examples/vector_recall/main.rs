@@ -1,0 +1,260 @@
+//! Measures the vector index alone, against exact search: recall and cost for each kind of query.
+
+mod data;
+mod kinds;
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use arrow::array::{FixedSizeListArray, Float32Array};
+use arrow::datatypes::{DataType, Field};
+use bytes::Bytes;
+use clap::Parser;
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::{Cache, CacheKey, Error, NoCache, ObjectId, ObjectWriter, Reads};
+use lakepin_segment::vector::{self, Metric, Scope, Search, VectorBuilder, VectorPart};
+use lakepin_segment::{Numbering, RowBits, RowSet};
+use parking_lot::RwLock;
+use rayon::prelude::*;
+
+use data::Data;
+use kinds::{Case, KINDS};
+
+#[derive(Parser)]
+struct Options {
+    /// `episodes`, `gaussian`, or the path of a `.npy` file.
+    data: String,
+    #[arg(long, default_value_t = 1_000_000)]
+    rows: usize,
+    #[arg(long, default_value_t = 256)]
+    dimensions: usize,
+    /// How fast the variance of episodes falls from one dimension to the next. 0 is hardest.
+    #[arg(long, default_value_t = 0.8)]
+    decay: f32,
+    #[arg(long, default_value_t = 1_000_000)]
+    segment_rows: usize,
+    #[arg(long, default_value = "cosine")]
+    metric: Metric,
+    #[arg(long)]
+    shuffle: bool,
+    #[arg(long, default_value_t = 10)]
+    limit: usize,
+    #[arg(long, default_value_t = 100)]
+    queries: usize,
+    /// Only the kinds of query whose names hold this.
+    #[arg(long, default_value = "")]
+    only: String,
+}
+
+struct Built {
+    object: ObjectId,
+    bytes: Bytes,
+    part: VectorPart,
+    numbering: Numbering,
+    rows: Range<usize>,
+    seconds: f64,
+}
+
+fn build(data: &Data, rows: Range<usize>, metric: Metric) -> Built {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
+    pool.install(|| {
+        let (mut builder, mut seconds) = (VectorBuilder::new(metric), 0.0);
+        let values = &data.values[rows.start * data.dimensions..rows.end * data.dimensions];
+        for batch in values.chunks(1024 * data.dimensions) {
+            let field = Arc::new(Field::new("element", DataType::Float32, false));
+            let batch = Arc::new(Float32Array::from(batch.to_vec()));
+            let batch = FixedSizeListArray::new(field, data.dimensions as i32, batch, None);
+            let start = Instant::now();
+            builder.push(&batch).expect("the rows are of one length");
+            seconds += start.elapsed().as_secs_f64();
+        }
+        let (start, mut out) = (Instant::now(), ObjectWriter::default());
+        let (part, numbering) = builder.finish_first(&mut out).expect("the disk has room");
+        seconds += start.elapsed().as_secs_f64();
+        let (object, bytes) = out.finish(&part);
+        Built { object: object.id, bytes, part, numbering, rows, seconds }
+    })
+}
+
+/// A cache that holds everything. Its disk is a copy from memory.
+struct Warm {
+    values: RwLock<HashMap<CacheKey, Arc<dyn Any + Send + Sync>>>,
+    objects: HashMap<ObjectId, Bytes>,
+}
+
+impl Cache for Warm {
+    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
+        self.values.read().get(&key).cloned()
+    }
+
+    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, _: usize) {
+        self.values.write().insert(key, value);
+    }
+
+    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        Some(Bytes::copy_from_slice(
+            &self.objects[&object][range.start as usize..range.end as usize],
+        ))
+    }
+
+    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
+
+    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
+}
+
+struct Index {
+    data: Data,
+    segments: Vec<Built>,
+    cache: Arc<Warm>,
+    metric: Metric,
+    limit: usize,
+}
+
+/// A case that is ready to run.
+struct Prepared {
+    case: Case,
+    rows: Vec<RowSet>,
+    /// What is searched for, and its distance from the case's query.
+    query: (Vec<f32>, f32),
+}
+
+impl Index {
+    fn prepare(&self, case: Case) -> Prepared {
+        let matches = |segment: &Built| {
+            let mut rows = RowBits::new(segment.rows.len() as u32);
+            let numbers = segment.rows.clone().zip(&segment.numbering.number_of);
+            numbers
+                .filter(|(row, _)| case.matches.contains(*row as u32))
+                .for_each(|(_, &number)| rows.insert(number));
+            rows.finish()
+        };
+        let query = case.like.map_or((case.query.clone(), 0.0), |row| {
+            let segment = self.segments.iter().find(|segment| segment.rows.contains(&row)).unwrap();
+            let number = segment.numbering.number_of[row - segment.rows.start];
+            let decoded =
+                segment.part.approximate(&Reads::new(self.cache.clone()), segment.object, number);
+            decoded.unwrap().map(|decoded| (decoded.values, decoded.error)).unwrap()
+        });
+        Prepared { rows: self.segments.iter().map(matches).collect(), query, case }
+    }
+
+    fn arrival(&self, scope: usize, number: u32) -> usize {
+        let segment = &self.segments[scope];
+        segment.rows.start + segment.numbering.arrival_of[number as usize] as usize
+    }
+
+    fn search(&self, reads: &Reads, prepared: &Prepared) -> lakepin_blocks::Result<vector::Found> {
+        let scopes = self.segments.iter().zip(&prepared.rows);
+        let scopes =
+            scopes.map(|(built, rows)| Scope { object: built.object, part: &built.part, rows });
+        let group_of = |scope, number| prepared.case.group(&self.data, self.arrival(scope, number));
+        let search = Search {
+            query: &prepared.query.0,
+            query_error: prepared.query.1,
+            metric: self.metric,
+            limit: self.limit,
+            exhaustive: false,
+            group_of: prepared.case.groups.map(|_| &group_of as _),
+            will_need: &|_, _| {},
+        };
+        vector::search(reads, &search, &scopes.collect_vec())
+    }
+
+    /// Recall, candidates, cells, and then a cold search's further waves, requests and megabytes.
+    fn measure(&self, prepared: &Prepared) -> [f64; 6] {
+        let (reads, mut cold) = (Reads::new(Arc::new(NoCache)), [0.0; 3]);
+        while self.search(&reads, prepared) == Err(Error::Pending) {
+            cold[0] += 1.0;
+            for (object, range) in reads.take_wave() {
+                let bytes =
+                    self.cache.objects[&object].slice(range.start as usize..range.end as usize);
+                (cold[1], cold[2]) = (cold[1] + 1.0, cold[2] + bytes.len() as f64 / 1e6);
+                reads.supply(object, range.start, bytes);
+            }
+        }
+        let found = self.search(&Reads::new(self.cache.clone()), prepared).unwrap();
+        let rows = found.candidates.iter().map(|row| self.arrival(row.scope, row.row));
+        let scored =
+            rows.map(|row| (self.metric.distance(&prepared.case.query, self.data.row(row)), row));
+        let (hits, best) =
+            (prepared.case.best_of(&self.data, scored, self.limit), &prepared.case.best);
+        assert_eq!(hits.len(), best.len());
+        // A hit is right if it is the best of its group and at least ties with the last right one.
+        let is_right = |hit: &&(f64, u64)| {
+            hit.0 <= best[best.len() - 1].0
+                && (prepared.case.groups.is_none()
+                    || !best.iter().any(|right| right.1 == hit.1 && right.0 < hit.0))
+        };
+        let recall = if best.is_empty() {
+            1.0
+        } else {
+            hits.iter().filter(is_right).count() as f64 / best.len() as f64
+        };
+        [
+            recall,
+            found.candidates.len() as f64,
+            found.cells.into(),
+            (cold[0] > 1.0).into(),
+            cold[1],
+            cold[2],
+        ]
+    }
+}
+
+fn main() {
+    let options = Options::parse();
+    let mut data = match options.data.as_str() {
+        "episodes" => {
+            Data::episodes(options.rows, options.dimensions, options.decay, options.queries)
+        }
+        "gaussian" => Data::gaussian(options.rows, options.dimensions, options.queries),
+        path => Data::npy(path, options.queries),
+    };
+    if options.shuffle {
+        data.shuffle();
+    }
+    if options.metric == Metric::Dot {
+        data.vary_lengths();
+    }
+    let (rows, count) =
+        (data.rows(), (data.rows() as f64 / options.segment_rows as f64).round().max(1.0) as usize);
+    let range = |index: usize| index * rows / count..(index + 1) * rows / count;
+    let segments: Vec<_> = (0..count)
+        .into_par_iter()
+        .map(|index| build(&data, range(index), options.metric))
+        .collect();
+    let a_row = |of: fn(&Built) -> f64| segments.iter().map(of).sum::<f64>() / rows as f64;
+    println!(
+        "{rows} rows in {count} segments: {:.2} us and {:.0} bytes a row, {:.0} rows a cell\n",
+        a_row(|built| built.seconds * 1e6),
+        a_row(|built| built.bytes.len() as f64),
+        1.0 / a_row(|built| built.part.cells() as f64),
+    );
+    let objects = segments.iter().map(|built| (built.object, built.bytes.clone())).collect();
+    let cache = Arc::new(Warm { values: RwLock::default(), objects });
+    let index = Index { data, segments, cache, metric: options.metric, limit: options.limit };
+
+    println!("{:24} recall candidates   cells warm ms | second wave requests      MB", "kind");
+    let kinds = KINDS.iter().filter(|kind| kind.name.contains(&options.only)).collect_vec();
+    for (kind, cases) in
+        kinds.iter().zip(kinds::cases(&index.data, index.metric, index.limit, &kinds))
+    {
+        let prepared: Vec<_> = cases.into_par_iter().map(|case| index.prepare(case)).collect();
+        let measured: Vec<_> = prepared.par_iter().map(|case| index.measure(case)).collect();
+        let start = Instant::now();
+        for case in &prepared {
+            index.search(&Reads::new(index.cache.clone()), case).unwrap();
+        }
+        let warm_ms = start.elapsed().as_secs_f64() * 1e3 / prepared.len() as f64;
+        let mean =
+            |column| measured.iter().map(|row| row[column]).sum::<f64>() / measured.len() as f64;
+        let [recall, candidates, cells, second, requests, megabytes] = std::array::from_fn(mean);
+        let name = kind.name;
+        println!(
+            "{name:24} {recall:6.3} {candidates:10.1} {cells:7.0} {warm_ms:7.3} | {second:11.2} {requests:8.0} {megabytes:7.1}"
+        );
+    }
+}

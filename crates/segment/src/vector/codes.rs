@@ -1,0 +1,140 @@
+//! The two layers of a residual's code, after RaBitQ (Gao and Long, SIGMOD 2024).
+//!
+//! Each rotated value gets five bits. The first layer holds their signs, and the second the other
+//! four. Each layer has a scale, chosen so that what it decodes to differs from the residual only
+//! at right angles to it. An inner product with the decoded vector is then right on average, and
+//! its error shrinks with the root of the width.
+
+use super::floats::{ROUNDER, magnitude, sum_pairs};
+use super::simd::vectorised;
+
+/// The width of a level in standard deviations, which suits 32 even levels on a bell curve.
+const LEVEL_DEVIATIONS: f32 = 0.188;
+const MIDDLE_LEVEL: f32 = 15.5;
+const FACTOR_BYTES: usize = 8;
+
+/// The variance of a cosine that was estimated from signs, times the width: π/2 - 1.
+pub(super) const SIGN_NOISE: f64 = std::f64::consts::FRAC_PI_2 - 1.0;
+
+/// The bytes of a row in the first layer.
+pub(super) fn coarse_bytes(width: usize) -> usize {
+    width / 8 + FACTOR_BYTES
+}
+
+/// The bytes of a row in the second layer.
+pub(super) fn fine_bytes(width: usize) -> usize {
+    width / 2 + FACTOR_BYTES
+}
+
+/// The numbers that end a row of the first layer.
+#[derive(Clone, Copy)]
+pub(super) struct Coarse {
+    /// The length of the residual.
+    pub radius: f32,
+    /// The value that a set bit stands for. A clear bit stands for its negative.
+    pub scale: f32,
+}
+
+impl Coarse {
+    #[inline(always)]
+    pub fn of(row: &[u8]) -> Self {
+        let [radius, scale] = factors(row);
+        Self { radius, scale }
+    }
+}
+
+#[inline(always)]
+fn factors(row: &[u8]) -> [f32; 2] {
+    let bytes = row[row.len() - FACTOR_BYTES..].as_chunks().0;
+    [f32::from_le_bytes(bytes[0]), f32::from_le_bytes(bytes[1])]
+}
+
+fn put_factors(row: &mut [u8], factors: [f32; 2]) {
+    let start = row.len() - FACTOR_BYTES;
+    row[start..].copy_from_slice(factors.map(f32::to_le_bytes).as_flattened());
+}
+
+vectorised! {
+    /// Writes the first layer of `residual`, which is left divided by the number returned.
+    pub(super) fn encode_coarse(residual: &mut [f32], coarse: &mut [u8]) -> f32 {
+        let unit = magnitude(residual);
+        let per_unit = 1.0 / unit;
+        residual.iter_mut().for_each(|value| *value *= per_unit);
+        for (bits, values) in coarse.as_chunks_mut().0.iter_mut().zip(residual.as_chunks::<32>().0) {
+            let mut word = 0u32;
+            for (bit, value) in values.iter().enumerate() {
+                word |= (!value.to_bits() >> 31) << bit;
+            }
+            *std::hint::black_box(bits) = word.to_le_bytes();
+        }
+        let squares = sum_pairs(residual, residual, |a, b| a * b);
+        let sizes = sum_pairs(residual, residual, |a, _| a.abs());
+        put_factors(coarse, [squares.sqrt() * unit, squares / sizes.max(1e-30) * unit]);
+        unit
+    }
+}
+
+vectorised! {
+    /// Writes both layers of `residual`, which it spoils. `levels` is room for as many values.
+    pub(super) fn encode(residual: &mut [f32], levels: &mut [f32], coarse: &mut [u8], fine: &mut [u8]) {
+        let unit = encode_coarse(residual, coarse);
+        let squares = sum_pairs(residual, residual, |a, b| a * b);
+        let per_level = (residual.len() as f32 / squares.max(1e-30)).sqrt() / LEVEL_DEVIATIONS;
+        for (level, &value) in levels.iter_mut().zip(&*residual) {
+            *level = ((value.abs() * per_level).min(15.0).floor() + 0.5).copysign(value);
+        }
+        let scale = squares / sum_pairs(residual, levels, |a, b| a * b).max(1e-30);
+        let error = sum_pairs(residual, levels, |a, b| (a - scale * b) * (a - scale * b)).sqrt();
+        put_factors(fine, [scale * unit, error * unit]);
+
+        let nibble = |level: f32| (level + MIDDLE_LEVEL + ROUNDER).to_bits() & 15;
+        let (low, high) = levels.split_at(levels.len() / 2);
+        for ((byte, &low), &high) in fine.iter_mut().zip(low).zip(high) {
+            *byte = (nibble(low) | nibble(high) << 4) as u8;
+        }
+    }
+}
+
+vectorised! {
+    /// Writes the residual that both layers stand for, and returns how far the true one is from it.
+    pub(super) fn decode(coarse: &[u8], fine: &[u8], residual: &mut [f32]) -> f32 {
+        let [scale, error] = factors(fine);
+        let (half, chunks) = (residual.len() / 64, residual.as_chunks_mut::<32>().0);
+        for (index, (values, &bits)) in chunks.iter_mut().zip(coarse.as_chunks().0).enumerate() {
+            let (place, shift) = if index < half { (index, 0) } else { (index - half, 4) };
+            let (signs, nibbles) = (u32::from_le_bytes(bits), &fine.as_chunks::<32>().0[place]);
+            for lane in 0..32 {
+                let level = (signs >> lane & 1) << 4 | u32::from(nibbles[lane]) >> shift & 15;
+                values[lane] = (level as i32 as f32 - MIDDLE_LEVEL) * scale;
+            }
+        }
+        error
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::vector::Metric;
+    use crate::vector::metric::{dot, norm};
+
+    #[test]
+    fn a_code_states_its_own_error() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (width, size) in [(64, 1.0), (192, 1e30), (256, 1e-30), (768, 1.0), (64, 0.0)] {
+            let mut bell = || (0..12).map(|_| rng.f32() - 0.5).sum::<f32>() * size;
+            let residual: Vec<f32> = (0..width).map(|_| bell()).collect();
+            let (mut coarse, mut fine) = (vec![0; coarse_bytes(width)], vec![0; fine_bytes(width)]);
+            let mut decoded = vec![0.0; width];
+            encode(&mut residual.clone(), &mut decoded, &mut coarse, &mut fine);
+            let error = f64::from(decode(&coarse, &fine, &mut decoded));
+            let radius = norm(&residual);
+            assert!((f64::from(Coarse::of(&coarse).radius) - radius).abs() <= 1e-6 * radius);
+            assert!(
+                (Metric::L2.distance(&decoded, &residual).sqrt() - error).abs() <= 1e-6 * radius
+            );
+            assert!((dot(&decoded, &residual) - radius * radius).abs() <= 1e-5 * radius * radius);
+            assert!(error <= 0.08 * radius);
+        }
+    }
+}

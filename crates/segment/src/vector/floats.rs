@@ -1,0 +1,102 @@
+//! Arithmetic on vectors whose length is a multiple of [`WIDTH_STEP`](super::simd::WIDTH_STEP).
+//!
+//! Each loop names its lanes, so its result does not depend on the instructions it runs on. None
+//! squares a raw value in single precision, which would overflow or vanish for some tables.
+
+use super::simd::vectorised;
+
+pub(super) const LANES: usize = 16;
+
+/// Adding this to a small number leaves it, rounded, in the low bits.
+pub(super) const ROUNDER: f32 = 12_582_912.0;
+
+/// A number that `values` can be divided by to bring them between -1 and 1.
+#[inline(always)]
+pub(super) fn magnitude(values: &[f32]) -> f32 {
+    let largest = values.iter().map(|value| value.to_bits() & (u32::MAX >> 1)).fold(0, u32::max);
+    f32::from_bits(largest).max(1e-35)
+}
+
+#[inline(always)]
+pub(super) fn add_lanes(mut lanes: [f32; LANES]) -> f32 {
+    for half in [8, 4, 2, 1] {
+        for lane in 0..half {
+            lanes[lane] += lanes[lane + half];
+        }
+    }
+    lanes[0]
+}
+
+/// The sum of `term` over the pairs of `a` and `b`.
+#[inline(always)]
+pub(super) fn sum_pairs<A: Copy, B: Copy>(a: &[A], b: &[B], term: impl Fn(A, B) -> f32) -> f32 {
+    let mut sums = [0.0; LANES];
+    for (a, b) in a.as_chunks::<LANES>().0.iter().zip(b.as_chunks::<LANES>().0) {
+        for lane in 0..LANES {
+            sums[lane] += term(a[lane], b[lane]);
+        }
+    }
+    add_lanes(sums)
+}
+
+/// What [`quantise`] knows of the bytes that it wrote.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Quantised {
+    /// The value that a byte of 1 stands for.
+    pub step: f32,
+    pub sum: i32,
+    pub sum_of_squares: i32,
+}
+
+vectorised! {
+    /// Rounds `values` to `bytes` from -127 to 127.
+    pub(super) fn quantise(values: &[f32], bytes: &mut [i8]) -> Quantised {
+        let largest = magnitude(values);
+        let (per_step, mut sum, mut sum_of_squares) = (127.0 / largest, 0, 0);
+        for (byte, value) in bytes.iter_mut().zip(values) {
+            let rounded = (value * per_step + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i32;
+            *byte = rounded as i8;
+            sum = rounded.wrapping_add(sum);
+            sum_of_squares = rounded.wrapping_mul(rounded).wrapping_add(sum_of_squares);
+        }
+        Quantised { step: largest / 127.0, sum, sum_of_squares }
+    }
+}
+
+vectorised! {
+    /// Adds `step` times `bytes` to `values`.
+    pub(super) fn add_bytes(values: &mut [f32], bytes: &[i8], step: f32) {
+        for (value, &byte) in values.iter_mut().zip(bytes) {
+            *value += step * f32::from(byte);
+        }
+    }
+}
+
+vectorised! {
+    pub(super) fn subtract(values: &mut [f32], other: &[f32]) {
+        for (value, other) in values.iter_mut().zip(other) {
+            *value -= other;
+        }
+    }
+}
+
+vectorised! {
+    /// The distance from `values` to `step` times `bytes`. Neither is much longer than `unit`.
+    pub(super) fn distance_to_bytes(values: &[f32], bytes: &[i8], step: f32, unit: f32) -> f64 {
+        let per_unit = 1.0 / unit;
+        let squares = sum_pairs(values, bytes, |value, byte| {
+            let gap = (value - step * f32::from(byte)) * per_unit;
+            gap * gap
+        });
+        f64::from(squares.sqrt()) * f64::from(unit)
+    }
+}
+
+vectorised! {
+    /// The inner product of `values` and `bytes`. `values` is not much longer than `unit`.
+    pub(super) fn product_with_bytes(values: &[f32], bytes: &[i8], unit: f32) -> f64 {
+        let per_unit = 1.0 / unit;
+        let product = sum_pairs(values, bytes, |value, byte| value * per_unit * f32::from(byte));
+        f64::from(product) * f64::from(unit)
+    }
+}

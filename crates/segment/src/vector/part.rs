@@ -1,0 +1,289 @@
+//! The vector part's header, and where it says that each cell's blocks lie.
+//!
+//! A cell is one range of the object: a block with the first layer of all its rows, then the second
+//! layer in small blocks, of which a warm search reads only a few.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{Block, Error, ObjectId, Reads, Result};
+use serde::{Deserialize, Serialize};
+
+use super::clustering::MAX_CELL_ROWS;
+use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
+use super::floats::add_bytes;
+use super::metric::norm;
+use super::order::Order;
+use super::query::ROUNDING;
+use super::rotation::{Rotation, SHRINK, width_for};
+use super::simd::{Rows, prefetch};
+use crate::RowSet;
+
+/// With more, a sum of products of bytes could overflow.
+pub(super) const MAX_DIMENSIONS: usize = 1 << 16;
+pub(super) const FINE_BLOCK_ROWS: u32 = 16;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Header {
+    /// Zero if no row is rankable.
+    pub dimensions: usize,
+    /// Centroids are stored relative to this. Like them, it is rotated.
+    pub centre: Vec<f32>,
+    pub cells: Vec<Cell>,
+    /// Each cell's centroid, in its `step`s. Residuals are taken against exactly this.
+    pub centroids: Vec<i8>,
+    /// The signs of a sample of residuals, which show how they spread in a query's direction.
+    pub probes: Vec<u8>,
+    /// Where the first cell starts.
+    pub offset: u64,
+    /// The permutation, if the segment's rows are not numbered in the order of these cells.
+    pub order: Option<Block>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Cell {
+    pub rows: u16,
+    pub step: f32,
+    /// The least, median and greatest distance of its rows from its centroid.
+    pub inner: f32,
+    pub typical: f32,
+    pub outer: f32,
+}
+
+impl Cell {
+    pub fn new(step: f32, mut radii: Vec<f32>) -> Self {
+        let (rows, inner) = (radii.len(), radii.iter().copied().fold(f32::MAX, f32::min));
+        let outer = radii.iter().copied().fold(0.0, f32::max);
+        let typical = *radii.select_nth_unstable_by(rows / 2, f32::total_cmp).1;
+        Self { rows: rows as u16, step, inner, typical, outer }
+    }
+
+    fn is_valid(&self) -> bool {
+        (1..=MAX_CELL_ROWS).contains(&self.rows.into())
+            && [0.0, self.inner, self.typical, self.outer, f32::MAX].is_sorted()
+            && self.step.is_finite()
+    }
+}
+
+/// The centroids at one bit a value, which is little enough to scan for every query.
+#[derive(Debug, Default)]
+pub(super) struct Sketch {
+    pub signs: Vec<u8>,
+    /// Each centroid's distance from the centre.
+    pub lengths: Vec<f32>,
+    /// What a set bit of each stands for.
+    pub scales: Vec<f32>,
+    pub outer_radii: Vec<f32>,
+}
+
+/// The vector part of a segment, as far as it lives in the segment's header.
+#[derive(Debug, Deserialize)]
+#[serde(try_from = "Header")]
+pub struct VectorPart {
+    pub(super) header: Header,
+    pub(super) width: usize,
+    pub(super) centre_length: f64,
+    /// The place of each cell's first row, and then the number of rankable rows.
+    pub(super) bounds: Vec<u32>,
+    /// Where each cell starts in the object, and then where the last ends.
+    offsets: Vec<u64>,
+    pub(super) sketch: Sketch,
+}
+
+impl Serialize for VectorPart {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> std::result::Result<S::Ok, S::Error> {
+        self.header.serialize(to)
+    }
+}
+
+impl TryFrom<Header> for VectorPart {
+    type Error = &'static str;
+
+    fn try_from(header: Header) -> std::result::Result<Self, Self::Error> {
+        let width = width_for(header.dimensions.min(MAX_DIMENSIONS));
+        let is_valid = header.dimensions <= MAX_DIMENSIONS
+            && (width == 0) == header.cells.is_empty()
+            && header.centre.len() == width
+            && header.centroids.len() == width * header.cells.len()
+            && header.cells.len() < u32::MAX as usize / MAX_CELL_ROWS
+            && header.cells.iter().all(Cell::is_valid)
+            && header.offset < u64::MAX / 2;
+        is_valid.then(|| Self::new(header)).ok_or("a vector part's header contradicts itself")
+    }
+}
+
+/// A vector that was decoded from the index.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Approximate {
+    /// Its values. Under cosine they stand for the vector scaled to length 1.
+    pub values: Vec<f32>,
+    /// Its greatest distance from the true vector.
+    pub error: f32,
+}
+
+impl VectorPart {
+    pub(super) fn new(mut header: Header) -> Self {
+        header.cells.shrink_to_fit();
+        header.centroids.shrink_to_fit();
+        let (width, cells) = (width_for(header.dimensions), &header.cells);
+        let (mut bounds, mut offsets) =
+            (vec![0; cells.len() + 1], vec![header.offset; cells.len() + 1]);
+        let mut sketch =
+            Sketch { signs: Vec::with_capacity(cells.len() * width / 8), ..Sketch::default() };
+        let (mut centroid, mut code) = (vec![0.0; width], vec![0; coarse_bytes(width)]);
+        for (index, cell) in cells.iter().enumerate() {
+            let rows = u32::from(cell.rows);
+            let checksums = (1 + rows.div_ceil(FINE_BLOCK_ROWS)) * Block::OVERHEAD;
+            let bytes = rows * (coarse_bytes(width) + fine_bytes(width)) as u32 + checksums;
+            bounds[index + 1] = bounds[index] + rows;
+            offsets[index + 1] = offsets[index] + u64::from(bytes);
+
+            centroid.fill(0.0);
+            add_bytes(&mut centroid, &header.centroids[index * width..][..width], cell.step);
+            codes::encode_coarse(&mut centroid, &mut code);
+            sketch.signs.extend(&code[..width / 8]);
+            sketch.lengths.push(Coarse::of(&code).radius);
+            sketch.scales.push(Coarse::of(&code).scale);
+            sketch.outer_radii.push(cell.outer);
+        }
+        Self { centre_length: norm(&header.centre), header, width, bounds, offsets, sketch }
+    }
+
+    /// The length of its vectors, unless no row is rankable.
+    pub fn dimensions(&self) -> Option<usize> {
+        Some(self.header.dimensions).filter(|&dimensions| dimensions > 0)
+    }
+
+    /// The number of its cells.
+    pub fn cells(&self) -> usize {
+        self.header.cells.len()
+    }
+
+    /// Adds to the next wave, should there be one, what a search needs before it can choose cells.
+    pub fn hint(&self, reads: &Reads, object: ObjectId) {
+        // A miss puts the block in the wave, and any other error comes again when it is needed.
+        let _ = self.order(reads, object);
+    }
+
+    /// The rows that have a score.
+    pub fn rankable(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
+        Ok(self.order(reads, object)?.numbers_at(&RowSet::all(self.rankable_rows())))
+    }
+
+    /// A row's vector as its code gives it, unless it has no score.
+    pub fn approximate(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        row: u32,
+    ) -> Result<Option<Approximate>> {
+        let place = self.order(reads, object)?.place_of(row);
+        let Some(place) = place.filter(|&place| place < self.rankable_rows()) else {
+            return Ok(None);
+        };
+        let cell = self.bounds.partition_point(|&bound| bound <= place) as u32 - 1;
+        let index = place - self.places(cell).start;
+        let coarse = self.coarse_layer(reads, object, cell);
+        let fine = self.fine_block(reads, object, cell, index / FINE_BLOCK_ROWS)?;
+        let (coarse, mut rotated) = (coarse?, vec![0.0; self.width]);
+        let coarse = self.coarse_rows(&coarse).get(index);
+        let fine = self.fine_rows(&fine).get(index % FINE_BLOCK_ROWS);
+        let error = f64::from(codes::decode(coarse, fine, &mut rotated));
+        let (centroid, step) = self.centroid(cell);
+        add_bytes(&mut rotated, centroid, step);
+        let rounding = ROUNDING * (self.reach(cell) + norm(&rotated)) + 1e-40;
+        rotated.iter_mut().zip(&self.header.centre).for_each(|(value, centre)| *value += centre);
+        let dimensions = self.header.dimensions;
+        Ok(Some(Approximate {
+            values: Rotation::new(dimensions).invert(rotated, dimensions),
+            error: (((error + rounding) / SHRINK) as f32).min(f32::MAX),
+        }))
+    }
+
+    pub(super) fn order(&self, reads: &Reads, object: ObjectId) -> Result<Order> {
+        Order::read(reads, object, self.header.order, self.rankable_rows())
+    }
+
+    pub(super) fn rankable_rows(&self) -> u32 {
+        self.bounds[self.cells()]
+    }
+
+    pub(super) fn places(&self, cell: u32) -> Range<u32> {
+        self.bounds[cell as usize]..self.bounds[cell as usize + 1]
+    }
+
+    /// A cell's centroid less the centre, as bytes and what each counts.
+    pub(super) fn centroid(&self, cell: u32) -> (&[i8], f32) {
+        let bytes = &self.header.centroids[cell as usize * self.width..][..self.width];
+        (bytes, self.header.cells[cell as usize].step)
+    }
+
+    /// Starts to bring what the header holds of `cell` into the processor's cache.
+    pub(super) fn prefetch(&self, cell: u32) {
+        prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
+        prefetch(&self.header.cells[cell as usize..][..1]);
+        prefetch(&self.bounds[cell as usize..][..1]);
+    }
+
+    /// No vector on the way to a residual of `cell` is longer than this.
+    pub(super) fn reach(&self, cell: u32) -> f64 {
+        let (sketch, cell) = (&self.sketch, cell as usize);
+        self.centre_length + f64::from(sketch.lengths[cell]) + f64::from(sketch.outer_radii[cell])
+    }
+
+    pub(super) fn whole_cell(&self, cell: u32) -> Block {
+        let offset = self.offsets[cell as usize];
+        Block { offset, len: (self.offsets[cell as usize + 1] - offset) as u32 }
+    }
+
+    pub(super) fn coarse_block(&self, cell: u32) -> Block {
+        let bytes = self.places(cell).len() * coarse_bytes(self.width);
+        Block { offset: self.offsets[cell as usize], len: bytes as u32 + Block::OVERHEAD }
+    }
+
+    pub(super) fn coarse_layer(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        cell: u32,
+    ) -> Result<Arc<Vec<u8>>> {
+        let block = self.coarse_block(cell);
+        let layer = reads.decoded(object, block, |bytes| Ok(bytes.to_vec()))?;
+        check_length(block, &layer)?;
+        Ok(layer)
+    }
+
+    /// The second layer of a cell's rows from `block` times [`FINE_BLOCK_ROWS`] on.
+    pub(super) fn fine_block(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        cell: u32,
+        block: u32,
+    ) -> Result<Bytes> {
+        let stored_bytes = |rows: u32| rows * fine_bytes(self.width) as u32 + Block::OVERHEAD;
+        let rows = FINE_BLOCK_ROWS.min(self.places(cell).len() as u32 - block * FINE_BLOCK_ROWS);
+        let offset =
+            self.coarse_block(cell).range().end + u64::from(block * stored_bytes(FINE_BLOCK_ROWS));
+        let block = Block { offset, len: stored_bytes(rows) };
+        let bytes = reads.bytes(object, block)?;
+        check_length(block, &bytes)?;
+        Ok(bytes)
+    }
+
+    pub(super) fn coarse_rows<'a>(&self, bytes: &'a [u8]) -> Rows<'a> {
+        Rows { bytes, stride: coarse_bytes(self.width) }
+    }
+
+    pub(super) fn fine_rows<'a>(&self, bytes: &'a [u8]) -> Rows<'a> {
+        Rows { bytes, stride: fine_bytes(self.width) }
+    }
+}
+
+fn check_length(block: Block, payload: &[u8]) -> Result<()> {
+    if payload.len() + Block::OVERHEAD as usize == block.len as usize {
+        return Ok(());
+    }
+    Err(Error::corrupt(format!("the cell at byte {} has the wrong length", block.offset)))
+}

@@ -1,0 +1,203 @@
+//! A query as the cells see it.
+//!
+//! A row is a centroid `c` plus a residual `r`. Every metric's score then has one form: a *base*
+//! that the cell fixes, less the inner product of `r` with an *arm*.
+//!
+//! | Metric | Arm | Score |
+//! |---|---|---|
+//! | L2, and cosine on unit vectors | `q - c` | `|q - c|² + |r|² - 2 arm·r` |
+//! | Dot | `q` | `-q·c - arm·r` |
+//!
+//! Scores here are those of rotated vectors. [`Query::published`] gives them as the API does.
+
+use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
+
+use super::floats::{add_bytes, distance_to_bytes, product_with_bytes, subtract};
+use super::metric::{Metric, dot, norm};
+use super::order::Order;
+use super::part::VectorPart;
+use super::rotation::{Rotation, SHRINK, width_for};
+use super::search::{Scope, Search};
+use crate::RowSet;
+
+/// The most that rounding moves a vector on its way into a code, as a share of its length.
+pub(super) const ROUNDING: f64 = 5e-6;
+/// Rounding is seldom more than this share of its most.
+const USUAL_ROUNDING: f64 = 0.1;
+/// Rounding moves a tiny vector by less than this.
+const UNDERFLOW: f64 = 1e-42;
+
+pub(super) struct Query<'a> {
+    pub search: &'a Search<'a>,
+    pub width: usize,
+    pub is_dot: bool,
+    pub targets: Vec<Target<'a>>,
+    rotated: Vec<f32>,
+    length: f64,
+    /// How far the true query may lie from `rotated`.
+    error: f64,
+}
+
+/// A scope that has a rankable row.
+pub(super) struct Target<'a> {
+    pub scope: usize,
+    pub object: ObjectId,
+    pub part: &'a VectorPart,
+    pub order: Order,
+    /// The places of the scope's rows.
+    pub places: RowSet,
+    /// The arm and base of a cell at the part's centre.
+    pub arm: Vec<f32>,
+    pub arm_length: f64,
+    pub base: f64,
+}
+
+/// What a cell fixes of its rows' scores.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Pivot {
+    pub base: f64,
+    pub arm_length: f64,
+}
+
+impl<'a> Query<'a> {
+    pub fn new(reads: &Reads, search: &'a Search<'a>, scopes: &'a [Scope<'a>]) -> Result<Self> {
+        let (dimensions, is_dot) = (search.query.len(), search.metric == Metric::Dot);
+        let scale = search.metric.scale_of(search.query);
+        let scale = scale.ok_or_else(|| Error::corrupt("the query vector has no score"))?;
+        let mut rotated = vec![0.0; width_for(dimensions)];
+        Rotation::new(dimensions).apply(search.query, scale, &mut rotated);
+        let mut query = Self {
+            search,
+            width: rotated.len(),
+            is_dot,
+            targets: Vec::new(),
+            length: norm(&rotated),
+            error: f64::from(search.query_error) * scale * SHRINK,
+            rotated,
+        };
+        let useful =
+            |(_, scope): &(usize, &Scope)| !scope.rows.is_empty() && scope.part.cells() > 0;
+        let scopes = scopes.iter().enumerate().filter(useful);
+        query.targets = all(scopes.map(|(index, scope)| query.target(reads, index, scope)))?;
+        Ok(query)
+    }
+
+    fn target(&self, reads: &Reads, index: usize, scope: &Scope<'a>) -> Result<Target<'a>> {
+        let &Scope { object, part, rows } = scope;
+        let (expected, found) = (part.header.dimensions, self.search.query.len());
+        if found != expected {
+            let cause = format!("{object} has vectors of {expected} dimensions, not {found}");
+            return Err(Error::Corrupt(cause));
+        }
+        let order = part.order(reads, object)?;
+        let mut arm = self.rotated.clone();
+        let (arm_length, base) = if self.is_dot {
+            (self.length, -dot(&arm, &part.header.centre))
+        } else {
+            subtract(&mut arm, &part.header.centre);
+            let squared = dot(&arm, &arm);
+            (squared.sqrt(), squared)
+        };
+        let places = order.places_of(rows);
+        Ok(Target { scope: index, object, part, order, places, arm, arm_length, base })
+    }
+
+    /// A cell's pivot, in single precision.
+    pub fn pivot(&self, target: &Target, cell: u32) -> Pivot {
+        let (centroid, step) = target.part.centroid(cell);
+        if self.is_dot {
+            let product =
+                product_with_bytes(&target.arm, centroid, (self.length as f32).max(1e-35));
+            return Pivot {
+                base: target.base - product * f64::from(step),
+                arm_length: self.length,
+            };
+        }
+        let unit = (target.arm_length as f32).max(step).max(1e-35);
+        let arm_length = distance_to_bytes(&target.arm, centroid, step, unit);
+        Pivot { base: arm_length * arm_length, arm_length }
+    }
+
+    /// Writes a cell's arm.
+    pub fn arm(&self, target: &Target, cell: u32, arm: &mut [f32]) {
+        arm.copy_from_slice(&target.arm);
+        if !self.is_dot {
+            let (centroid, step) = target.part.centroid(cell);
+            add_bytes(arm, centroid, -step);
+        }
+    }
+
+    /// Writes a cell's arm, and returns its pivot in double precision.
+    pub fn exact_pivot(&self, target: &Target, cell: u32, arm: &mut [f32]) -> Pivot {
+        let mut product = 0.0;
+        if self.is_dot {
+            let (centroid, step) = target.part.centroid(cell);
+            arm.fill(0.0);
+            add_bytes(arm, centroid, step);
+            product = dot(arm, &target.arm);
+        }
+        self.arm(target, cell, arm);
+        let squared = dot(arm, arm);
+        let base = if self.is_dot { target.base - product } else { squared };
+        Pivot { base, arm_length: squared.sqrt() }
+    }
+
+    /// The group of the row at `place`, if the search has groups.
+    pub fn group_at(&self, target: &Target, place: u32) -> Option<u64> {
+        self.search.group_of.map(|group_of| group_of(target.scope, target.order.number_at(place)))
+    }
+
+    /// The factor of `arm·r` in a score.
+    pub fn leverage(&self) -> f64 {
+        if self.is_dot { 1.0 } else { 2.0 }
+    }
+
+    /// The score of a row whose residual has `radius` and the inner `product` with the arm.
+    #[inline]
+    pub fn score(&self, pivot: Pivot, radius: f64, product: f64) -> f64 {
+        if self.is_dot {
+            pivot.base - product
+        } else {
+            pivot.base + radius * radius - 2.0 * product
+        }
+    }
+
+    /// The length of the part of the arm that a code's error can act on, if the row has `score`.
+    /// That error is at right angles to the residual, so only `q - c - r` counts.
+    pub fn exposed_length(&self, pivot: Pivot, score: f64) -> f64 {
+        if self.is_dot { pivot.arm_length } else { pivot.arm_length.min(score.max(0.0).sqrt()) }
+    }
+
+    /// What the query's own error and rounding do to a `score` in `cell`: the most that they move
+    /// it through an inner product, and the most beyond that.
+    pub fn drift(&self, target: &Target, cell: u32, score: f64) -> (f64, f64) {
+        let rounding = if self.search.exhaustive { ROUNDING } else { ROUNDING * USUAL_ROUNDING };
+        let reach = target.part.reach(cell) + UNDERFLOW;
+        if self.is_dot {
+            let rounded = 2.0 * rounding * self.length * reach + UNDERFLOW * (self.length + reach);
+            return (self.error * reach + rounded, 0.0);
+        }
+        let blur = self.error + rounding * (self.length + reach) + UNDERFLOW;
+        (2.0 * blur * score.max(0.0).sqrt(), 3.0 * blur * blur)
+    }
+
+    /// The score that the single-precision steps must let through so that an exhaustive search
+    /// loses no row of `cell` whose true score is within `cut`.
+    pub fn widened(&self, target: &Target, cell: u32, pivot: Pivot, cut: f64) -> f64 {
+        let outer = f64::from(target.part.header.cells[cell as usize].outer);
+        let (through_product, beyond) = self.drift(target, cell, cut);
+        let size = match self.is_dot {
+            true => self.length * (target.part.reach(cell) - target.part.centre_length),
+            false => (pivot.arm_length + outer).powi(2),
+        };
+        // A sum's rounding grows with the terms in each of its lanes.
+        let summing = ROUNDING + self.width as f64 * 1e-8;
+        cut + through_product + beyond + summing * size
+    }
+
+    /// A score in the API's units.
+    pub fn published(&self, score: f64) -> f64 {
+        let halved = if self.search.metric == Metric::Cosine { 0.5 } else { 1.0 };
+        score * halved / (SHRINK * SHRINK)
+    }
+}

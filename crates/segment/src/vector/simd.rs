@@ -1,0 +1,297 @@
+//! The integer inner loops, on the vector instructions that the processor has.
+//!
+//! Every version of a loop gives exactly the same sums, so nodes of different kinds agree.
+
+/// Codes are padded to a multiple of this many dimensions, which is one register of bytes.
+pub(super) const WIDTH_STEP: usize = 64;
+
+/// Compiles a plain function once for each kind of processor, and picks one at run time.
+macro_rules! vectorised {
+    ($function:item) => {
+        #[multiversion::multiversion(targets(
+            "x86_64+avx512f+avx512bw+avx512dq+avx512vl",
+            "x86_64+avx2+fma"
+        ))]
+        $function
+    };
+}
+pub(super) use vectorised;
+
+/// Rows of equal length that lie one after another.
+#[derive(Clone, Copy)]
+pub(super) struct Rows<'a> {
+    pub bytes: &'a [u8],
+    pub stride: usize,
+}
+
+impl<'a> Rows<'a> {
+    #[inline(always)]
+    pub fn get(self, row: u32) -> &'a [u8] {
+        &self.bytes[row as usize * self.stride..][..self.stride]
+    }
+}
+
+/// For each of `picks`, the sum of the `query` values whose bits are set at the start of that row.
+pub(super) fn masked_sums(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+    #[cfg(target_arch = "x86_64")]
+    if x86::has_avx512() {
+        // SAFETY: the processor has the features that the function is compiled for.
+        return unsafe { x86::masked_sums_avx512(query, rows, picks, sums) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
+        return unsafe { x86::masked_sums_avx2(query, rows, picks, sums) };
+    }
+    #[cfg(target_arch = "aarch64")]
+    if std::arch::is_aarch64_feature_detected!("neon") {
+        // SAFETY: the processor has the feature that the function is compiled for.
+        return unsafe { arm::masked_sums(query, rows, picks, sums) };
+    }
+    masked_sums_plain(query, rows, picks, sums);
+}
+
+fn masked_sums_plain(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+    for (sum, &pick) in sums.iter_mut().zip(picks) {
+        let bytes = query.as_chunks::<8>().0.iter().zip(rows.get(pick));
+        let masked = bytes.flat_map(|(values, &bits)| {
+            (0..8).map(move |bit| i32::from(values[bit]) * i32::from(bits >> bit & 1))
+        });
+        *sum = masked.sum();
+    }
+}
+
+/// For each of `picks`, the inner product of `query` with that row, which holds signed bytes.
+pub(super) fn byte_products(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+    #[cfg(target_arch = "x86_64")]
+    if x86::has_avx512() {
+        // SAFETY: the processor has the features that the function is compiled for.
+        return unsafe { x86::byte_products_avx512(query, rows, picks, products) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
+        return unsafe { x86::byte_products_avx2(query, rows, picks, products) };
+    }
+    byte_products_plain(query, rows, picks, products);
+}
+
+fn byte_products_plain(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+    for (product, &pick) in products.iter_mut().zip(picks) {
+        let pairs = query.iter().zip(rows.get(pick));
+        *product = pairs.map(|(&a, &b)| i32::from(a) * i32::from(b as i8)).sum();
+    }
+}
+
+/// Starts to bring `values` into the processor's cache.
+#[inline(always)]
+pub(super) fn prefetch<T>(values: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(values)).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().cast::<i8>().wrapping_add(offset)) };
+    }
+    let _ = values;
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    use super::Rows;
+
+    /// Rows go through the AVX-512 loops together, so that they share the sums across lanes.
+    const TOGETHER: usize = 8;
+
+    pub fn has_avx512() -> bool {
+        is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni")
+    }
+
+    #[target_feature(enable = "avx512bw,avx512vnni")]
+    pub fn masked_sums_avx512(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+        let query = query.as_chunks::<64>().0;
+        for (picks, sums) in picks.chunks(TOGETHER).zip(sums.chunks_mut(TOGETHER)) {
+            let words = group::<8>(rows, picks, query.len());
+            let mut totals = [_mm512_setzero_si512(); TOGETHER];
+            for (step, &values) in query.iter().enumerate() {
+                for (total, words) in totals.iter_mut().zip(words) {
+                    let ones =
+                        _mm512_maskz_mov_epi8(u64::from_le_bytes(words[step]), _mm512_set1_epi8(1));
+                    *total = _mm512_dpbusd_epi32(*total, ones, cast(values));
+                }
+            }
+            store(add_lanes(totals), sums);
+        }
+    }
+
+    #[target_feature(enable = "avx512bw,avx512vnni")]
+    pub fn byte_products_avx512(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+        // One side of the instruction is unsigned, so rows are raised by 128 and the sums lowered.
+        let (query, raise) = (query.as_chunks::<64>().0, _mm512_set1_epi8(i8::MIN));
+        let add_excess = |excess, &values| _mm512_dpbusd_epi32(excess, raise, cast(values));
+        let excess = query.iter().fold(_mm512_setzero_si512(), add_excess);
+        let start = _mm512_sub_epi32(_mm512_setzero_si512(), excess);
+        for (picks, products) in picks.chunks(TOGETHER).zip(products.chunks_mut(TOGETHER)) {
+            let rows = group::<64>(rows, picks, query.len());
+            let mut totals = [start; TOGETHER];
+            for (step, &values) in query.iter().enumerate() {
+                for (total, row) in totals.iter_mut().zip(rows) {
+                    let raised = _mm512_xor_si512(cast(row[step]), raise);
+                    *total = _mm512_dpbusd_epi32(*total, raised, cast(values));
+                }
+            }
+            store(add_lanes(totals), products);
+        }
+    }
+
+    /// The first `steps` chunks of each picked row. A short group repeats its first row.
+    #[inline(always)]
+    fn group<'a, const BYTES: usize>(
+        rows: Rows<'a>,
+        picks: &[u32],
+        steps: usize,
+    ) -> [&'a [[u8; BYTES]]; TOGETHER] {
+        let mut group = [&rows.get(picks[0]).as_chunks().0[..steps]; TOGETHER];
+        for index in 1..TOGETHER {
+            if let Some(&pick) = picks.get(index) {
+                group[index] = &rows.get(pick).as_chunks().0[..steps];
+            }
+        }
+        group
+    }
+
+    #[inline(always)]
+    fn store(sums: [i32; TOGETHER], out: &mut [i32]) {
+        match out.first_chunk_mut() {
+            Some(out) => *out = sums,
+            None => out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum),
+        }
+    }
+
+    /// The sum of each register's lanes.
+    #[inline]
+    #[target_feature(enable = "avx512bw")]
+    fn add_lanes([a, b, c, d, e, f, g, h]: [__m512i; TOGETHER]) -> [i32; TOGETHER] {
+        let two = |a, b| _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+        let four =
+            |a, b| _mm512_add_epi32(_mm512_unpacklo_epi64(a, b), _mm512_unpackhi_epi64(a, b));
+        let (low, high) = (four(two(a, b), two(c, d)), four(two(e, f), two(g, h)));
+        let halves = _mm512_add_epi32(
+            _mm512_shuffle_i32x4::<0b01_00_01_00>(low, high),
+            _mm512_shuffle_i32x4::<0b11_10_11_10>(low, high),
+        );
+        let sums = _mm256_add_epi32(
+            _mm512_castsi512_si256(_mm512_shuffle_i32x4::<0b10_00>(halves, halves)),
+            _mm512_castsi512_si256(_mm512_shuffle_i32x4::<0b11_01>(halves, halves)),
+        );
+        cast(sums)
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub fn masked_sums_avx2(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+        let byte_of_lane: __m256i = cast(std::array::from_fn::<u8, 32, _>(|lane| lane as u8 / 8));
+        let bit_of_lane: __m256i = cast(std::array::from_fn::<u8, 32, _>(|lane| 1 << (lane % 8)));
+        for (sum, &pick) in sums.iter_mut().zip(picks) {
+            let mut total = _mm256_setzero_si256();
+            for (&values, &bits) in
+                query.as_chunks::<32>().0.iter().zip(rows.get(pick).as_chunks().0)
+            {
+                let bytes = _mm256_set1_epi32(i32::from_le_bytes(bits));
+                let bits = _mm256_and_si256(_mm256_shuffle_epi8(bytes, byte_of_lane), bit_of_lane);
+                let ones = _mm256_min_epu8(bits, _mm256_set1_epi8(1));
+                total = add_products(total, ones, cast(values));
+            }
+            *sum = cast::<_, [i32; 8]>(total).iter().sum();
+        }
+    }
+
+    /// No value may be -128, whose negation wraps.
+    #[target_feature(enable = "avx2")]
+    pub fn byte_products_avx2(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+        for (product, &pick) in products.iter_mut().zip(picks) {
+            let mut total = _mm256_setzero_si256();
+            for (&a, &b) in query.as_chunks::<32>().0.iter().zip(rows.get(pick).as_chunks::<32>().0)
+            {
+                let signed = _mm256_sign_epi8(cast(b), cast(a));
+                total = add_products(total, _mm256_abs_epi8(cast(a)), signed);
+            }
+            *product = cast::<_, [i32; 8]>(total).iter().sum();
+        }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn add_products(total: __m256i, unsigned: __m256i, signed: __m256i) -> __m256i {
+        let pairs = _mm256_maddubs_epi16(unsigned, signed);
+        _mm256_add_epi32(total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
+    }
+}
+
+#[cfg(target_arch = "aarch64")]
+mod arm {
+    use std::arch::aarch64::*;
+
+    use bytemuck::cast;
+
+    use super::Rows;
+
+    #[target_feature(enable = "neon")]
+    pub fn masked_sums(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+        let bit_of_lane: uint8x16_t = cast([[1u8, 2, 4, 8, 16, 32, 64, 128]; 2]);
+        for (sum, &pick) in sums.iter_mut().zip(picks) {
+            let mut total = vdupq_n_s32(0);
+            for (&values, &[low, high]) in
+                query.as_chunks::<16>().0.iter().zip(rows.get(pick).as_chunks().0)
+            {
+                let mask = vtstq_u8(vcombine_u8(vdup_n_u8(low), vdup_n_u8(high)), bit_of_lane);
+                let masked = vandq_s8(cast(values), vreinterpretq_s8_u8(mask));
+                total = vpadalq_s16(total, vpaddlq_s8(masked));
+            }
+            *sum = vaddvq_s32(total);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Kernel = fn(&[i8], Rows, &[u32], &mut [i32]);
+
+    /// Each vector version that this processor can run, with the plain one.
+    fn versions() -> Vec<(Kernel, Kernel)> {
+        let mut versions: Vec<(Kernel, Kernel)> =
+            vec![(masked_sums, masked_sums_plain), (byte_products, byte_products_plain)];
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has AVX2.
+            let masked: Kernel = |a, b, c, d| unsafe { x86::masked_sums_avx2(a, b, c, d) };
+            // SAFETY: as above.
+            let bytes: Kernel = |a, b, c, d| unsafe { x86::byte_products_avx2(a, b, c, d) };
+            versions.push((masked, masked_sums_plain));
+            versions.push((bytes, byte_products_plain));
+        }
+        versions
+    }
+
+    #[test]
+    fn every_version_equals_the_plain_one() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for round in 0..300 {
+            let width = WIDTH_STEP * rng.choice([1, 2, 3, 12, 65]).unwrap();
+            let stride = width + rng.usize(0..9);
+            let picks: Vec<u32> = (0..rng.usize(0..30)).map(|_| rng.u32(0..20)).collect();
+            let mut value = || match round % 3 {
+                0 => rng.choice([-127, 127, 127, 127]).unwrap(),
+                _ => rng.i8(-127..=127),
+            };
+            let query: Vec<i8> = (0..width).map(|_| value()).collect();
+            let bytes: Vec<u8> = (0..20 * stride).map(|_| value() as u8).collect();
+            for (fast, plain) in versions() {
+                let (mut found, mut expected) = (vec![1; picks.len()], vec![2; picks.len()]);
+                fast(&query, Rows { bytes: &bytes, stride }, &picks, &mut found);
+                plain(&query, Rows { bytes: &bytes, stride }, &picks, &mut expected);
+                assert_eq!(found, expected);
+            }
+        }
+    }
+}
