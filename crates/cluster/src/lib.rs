@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 
 pub use cache::{CacheStats, NodeCache};
-pub use calls::{CallError, Handler, MAX_MESSAGE_BYTES};
+pub use calls::{CallError, Handler, MAX_MESSAGE_BYTES, crypto_provider};
 pub use members::{Members, NodeId};
 
 use calls::{Callee, Caller, Credentials};

@@ -120,11 +120,16 @@ async fn write(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.flush().await
 }
 
+/// The cryptography of TLS between nodes, for the HTTPS server to share.
+#[allow(deprecated, reason = "the HTTP clients use ring already, and it builds without CMake")]
+pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
 fn connector() -> TlsConnector {
-    #[allow(deprecated, reason = "the HTTP clients use ring already, and it builds without CMake")]
-    let provider = ring::default_provider();
+    let provider = crypto_provider();
     let verifier = AnyOwnedCertificate(provider.signature_verification_algorithms);
-    let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
+    let mut config = rustls::ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("ring supports TLS 1.3")
         .dangerous()

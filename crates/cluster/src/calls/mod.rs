@@ -12,6 +12,7 @@ use bytes::Bytes;
 pub(crate) use callee::Callee;
 pub(crate) use caller::Caller;
 pub(crate) use handshake::Credentials;
+pub use handshake::crypto_provider;
 pub use wire::MAX_MESSAGE_BYTES;
 
 use crate::NodeId;

@@ -110,38 +110,44 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         std::mem::take(&mut self.heard)
     }
 
+    /// Writes one frame of a large message a turn, so that reading and other tasks get theirs.
     fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        loop {
-            if self.outgoing.len() < FRAME_BYTES
-                && let Some(message) = self.large_outgoing.front()
-            {
-                message.put_frame(self.large_sent_bytes, &mut self.outgoing);
-                self.large_sent_bytes += FRAME_BYTES;
-                if self.large_sent_bytes >= message.body.len() {
-                    self.large_outgoing.pop_front();
-                    self.large_sent_bytes = 0;
-                }
+        if self.outgoing.len() < FRAME_BYTES
+            && let Some(message) = self.large_outgoing.front()
+        {
+            message.put_frame(self.large_sent_bytes, &mut self.outgoing);
+            self.large_sent_bytes += FRAME_BYTES;
+            if self.large_sent_bytes >= message.body.len() {
+                self.large_outgoing.pop_front();
+                self.large_sent_bytes = 0;
             }
-            if self.outgoing.is_empty() {
-                return Pin::new(&mut self.stream).poll_flush(cx);
-            }
+        }
+        while !self.outgoing.is_empty() {
             if ready!(poll_write_buf(Pin::new(&mut self.stream), cx, &mut self.outgoing))? == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
         }
+        if !self.large_outgoing.is_empty() {
+            cx.waker().wake_by_ref();
+        }
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
+    /// Reads once a turn, for the same reason.
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Message>> {
-        loop {
-            if let Some(message) = self.parse()? {
-                return Poll::Ready(Ok(message));
-            }
-            self.incoming.reserve(MIN_READ_BYTES);
-            if ready!(poll_read_buf(Pin::new(&mut self.stream), cx, &mut self.incoming))? == 0 {
-                return Poll::Ready(Err(io::Error::other("the connection was closed")));
-            }
-            self.heard = true;
+        if let Some(message) = self.parse()? {
+            return Poll::Ready(Ok(message));
         }
+        self.incoming.reserve(MIN_READ_BYTES);
+        if ready!(poll_read_buf(Pin::new(&mut self.stream), cx, &mut self.incoming))? == 0 {
+            return Poll::Ready(Err(io::Error::other("the connection was closed")));
+        }
+        self.heard = true;
+        if let Some(message) = self.parse()? {
+            return Poll::Ready(Ok(message));
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
     }
 
     fn parse(&mut self) -> io::Result<Option<Message>> {

@@ -6,6 +6,8 @@
 mod address;
 mod packet;
 mod protocol;
+#[cfg(test)]
+mod simulation;
 
 use std::io;
 use std::net::SocketAddr;
@@ -40,7 +42,12 @@ impl Membership {
         })?;
         let seeds = address::resolve(&config.join, config.listen).await?;
         let me = NodeId(address::advertised(config, &seeds).await?);
-        let expects_peers = !config.join.is_empty() && seeds != [me.0];
+        let is_me = |seed: &SocketAddr| {
+            let is_local = config.listen.ip().is_unspecified() && seed.ip().is_loopback();
+            *seed == me.0 || (is_local && seed.port() == config.listen.port())
+        };
+        let names_only_me = !seeds.is_empty() && seeds.iter().all(is_me);
+        let expects_peers = !config.join.is_empty() && !names_only_me;
 
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let protocol =

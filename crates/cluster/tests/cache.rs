@@ -1,0 +1,170 @@
+//! The node cache against a model in which every byte is a function of its object and offset.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{Cache, ObjectId};
+use lakepin_cluster::NodeCache;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+fn id(object: u64) -> ObjectId {
+    ObjectId::derived(object)
+}
+
+fn truth(object: u64, range: Range<u64>) -> Bytes {
+    range.map(|at| ((at ^ object << 32).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8).collect()
+}
+
+async fn warm(cache: &NodeCache, object: u64, range: Range<u64>) {
+    cache.warm(id(object), range.start, truth(object, range)).await;
+}
+
+fn random_range(rng: &mut fastrand::Rng, object_bytes: u64) -> Range<u64> {
+    let (start, scale) = (rng.u64(..object_bytes), rng.u32(4..20));
+    start..object_bytes.min(start + rng.u64(1..1 << scale))
+}
+
+fn bytes_in(dir: &Path) -> u64 {
+    std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum()
+}
+
+#[tokio::test]
+async fn with_room_to_spare_it_holds_exactly_what_was_kept() {
+    let cache = NodeCache::open(None, 0, 64 * MIB);
+    let mut kept = vec![vec![false; MIB as usize]; 20];
+    let mut rng = fastrand::Rng::with_seed(1);
+    for step in 0..4000 {
+        let (object, range) = (rng.u64(..20), random_range(&mut rng, MIB));
+        let model = &mut kept[object as usize];
+        let span = range.start as usize..range.end as usize;
+        if step % 200 == 0 {
+            cache.forget_objects([id(object)]);
+            model.fill(false);
+        } else if step % 4 == 0 {
+            warm(&cache, object, range).await;
+            model[span].fill(true);
+        } else {
+            let expected = (!model[span].contains(&false)).then(|| truth(object, range.clone()));
+            assert_eq!(cache.holds(id(object), range.clone()), expected.is_some());
+            assert!(cache.stored(id(object), range) == expected);
+        }
+    }
+    let held = kept.iter().flatten().filter(|is_kept| **is_kept).count() as u64;
+    assert_eq!(cache.stats().disk_bytes, held);
+    assert_eq!(cache.free_disk_bytes(), cache.disk_capacity() - held);
+}
+
+#[test]
+fn readers_that_race_eviction_never_get_a_wrong_byte() {
+    let dir = tempfile::tempdir().unwrap();
+    let cache = NodeCache::open(Some(dir.path()), 0, MIB);
+    let objects: Vec<Bytes> = (0..8).map(|object| truth(object, 0..512 * KIB)).collect();
+    let work = |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        for step in 0..20_000 {
+            let (object, range) = (rng.u64(..8), random_range(&mut rng, 512 * KIB));
+            let expected = objects[object as usize].slice(range.start as usize..range.end as usize);
+            match cache.stored(id(object), range.clone()) {
+                Some(_) if step % 10 == 0 => cache.forget_stored(id(object), range),
+                Some(bytes) => assert!(bytes == expected),
+                None => cache.keep_stored(id(object), range.start, expected),
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|seed| drop(scope.spawn(move || work(seed)))));
+    assert!(cache.stats().disk_hits > 0);
+    assert!(bytes_in(dir.path()) <= MIB);
+}
+
+#[tokio::test]
+async fn what_is_read_survives_a_scan_and_retired_space_is_used_first() {
+    let cache = NodeCache::open(None, 0, 8 * MIB);
+    warm(&cache, 0, 0..MIB).await;
+    for object in 1..100 {
+        warm(&cache, object, 0..MIB).await;
+        assert!(cache.stored(id(0), 0..MIB).is_some());
+    }
+    let held = || (1..99).filter(|object| cache.holds(id(*object), 0..MIB)).collect::<Vec<_>>();
+    let before = held();
+    cache.forget_objects([id(99)]);
+    warm(&cache, 100, 0..MIB).await;
+    assert!(before.len() >= 4 && held() == before && cache.holds(id(100), 0..MIB));
+}
+
+#[tokio::test]
+async fn only_a_closed_and_intact_cache_is_reopened() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("notes.txt"), "mine").unwrap();
+    let reopen = async |old: NodeCache, bytes| {
+        drop(old);
+        // The old writer thread keeps the file locked until it has seen the end of its queue.
+        std::fs::File::open(dir.path().join("lakepin.cache")).unwrap().lock().unwrap();
+        NodeCache::open(Some(dir.path()), 0, bytes)
+    };
+    let cache = NodeCache::open(Some(dir.path()), 0, 8 * MIB);
+    warm(&cache, 1, 0..6 * MIB).await;
+    cache.close().await;
+
+    let cache = reopen(cache, 8 * MIB).await;
+    assert!(cache.stored(id(1), 5..6 * MIB) == Some(truth(1, 5..6 * MIB)));
+    cache.close().await;
+
+    let cache = reopen(cache, 2 * MIB).await;
+    assert!(cache.stored(id(1), 0..MIB) == Some(truth(1, 0..MIB)));
+    assert!(bytes_in(dir.path()) <= 2 * MIB + 4);
+
+    let cache = reopen(cache, 2 * MIB).await;
+    assert_eq!(cache.stats().disk_bytes, 0);
+    warm(&cache, 2, 0..MIB).await;
+    cache.close().await;
+
+    let file = std::fs::File::options().write(true).open(dir.path().join("lakepin.cache")).unwrap();
+    file.write_all_at(&[0x55; 4], 20).unwrap();
+    assert_eq!(reopen(cache, 2 * MIB).await.stats().disk_bytes, 0);
+    assert_eq!(std::fs::read(dir.path().join("notes.txt")).unwrap(), b"mine");
+}
+
+#[tokio::test]
+async fn a_shared_truncated_or_unusable_disk_only_misses() {
+    let dir = tempfile::tempdir().unwrap();
+    let [first, second] = [(); 2].map(|()| NodeCache::open(Some(dir.path()), 0, 2 * MIB));
+    warm(&first, 1, 0..MIB).await;
+    warm(&second, 2, 0..MIB).await;
+    assert!(first.stored(id(1), 0..MIB) == Some(truth(1, 0..MIB)));
+    assert!(second.stored(id(2), 0..MIB) == Some(truth(2, 0..MIB)));
+
+    let file = dir.path().join("lakepin.cache");
+    std::fs::write(&file, "").unwrap();
+    assert!(first.stored(id(1), 0..MIB).is_none() && !first.holds(id(1), 0..MIB));
+
+    for cache in [
+        NodeCache::open(Some(&file), 0, MIB),
+        NodeCache::open(None, 0, 0),
+        NodeCache::open(None, 0, 1),
+    ] {
+        warm(&cache, 1, 0..KIB).await;
+        assert!(cache.stored(id(1), 0..KIB).is_none() && cache.disk_capacity() == 0);
+    }
+}
+
+#[test]
+fn memory_fits_large_values_and_keeps_hot_ones_within_its_limit() {
+    let cache = NodeCache::open(None, 256 * MIB, 0);
+    cache.keep_value((id(0), 0), Arc::new(7_u8), 16 << 20);
+    for offset in 0..5000 {
+        assert!(cache.value((id(0), 0)).is_some());
+        cache.keep_value((id(1), offset), Arc::new(()), 1 << 20);
+        assert!(cache.stats().memory_bytes <= 256 * MIB);
+    }
+    cache.forget_objects([id(0), id(1)]);
+    assert_eq!(cache.stats().memory_bytes, 0);
+
+    let off = NodeCache::open(None, 0, 0);
+    off.keep_value((id(0), 0), Arc::new(()), 0);
+    assert!(off.value((id(0), 0)).is_none());
+}
