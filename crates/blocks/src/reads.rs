@@ -4,7 +4,7 @@ use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -26,12 +26,13 @@ pub struct Reads {
     cache: Arc<dyn Cache>,
     fetched: RwLock<BTreeMap<CacheKey, Bytes>>,
     wanted: Mutex<Vec<(ObjectId, Block)>>,
+    damaged: OnceLock<ObjectId>,
 }
 
 impl Reads {
     /// Starts with only what `cache` holds.
     pub fn new(cache: Arc<dyn Cache>) -> Self {
-        Self { cache, fetched: RwLock::default(), wanted: Mutex::default() }
+        Self { cache, fetched: RwLock::default(), wanted: Mutex::default(), damaged: OnceLock::new() }
     }
 
     /// Starts with whole `objects` at hand, and no cache.
@@ -47,7 +48,7 @@ impl Reads {
     /// particular alignment.
     pub fn bytes(&self, object: ObjectId, block: Block) -> Result<Bytes> {
         if let Some(stored) = self.fetched(object, block.range()) {
-            return block.verify(object, stored);
+            return block.verify(object, stored).inspect_err(|_| _ = self.damaged.set(object));
         }
         if let Some(stored) = self.cache.stored(object, block.range()) {
             match block.verify(object, stored) {
@@ -125,6 +126,11 @@ impl Reads {
         let covered = |(_, start): &CacheKey, old: &mut Bytes| start + old.len() as u64 <= end;
         fetched.extract_if((object, offset)..(object, end), covered).for_each(drop);
         fetched.insert((object, offset), bytes);
+    }
+
+    /// An object whose fetched bytes failed their checksum.
+    pub fn damaged(&self) -> Option<ObjectId> {
+        self.damaged.get().copied()
     }
 
     fn fetched(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {

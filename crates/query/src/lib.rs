@@ -1,6 +1,24 @@
 //! Answers a query from one index version, across the cluster.
+//!
+//! Every [`Node`] plays three parts:
+//!
+//! - It *follows* each indexed table, to learn of new versions and to prove them fresh, and *mounts*
+//!   its share of each version.
+//! - As the *coordinator* of the queries that it receives, it pins a version and asks the owners.
+//! - As a *leaf*, it searches the segments and fetches the rows that a coordinator asks it about.
+//!
+//! A node holds only caches of immutable objects, so any node can stand in for any other.
 
+mod admission;
 pub mod api;
+mod coordinator;
+mod failure;
+mod follow;
+mod leaf;
+pub mod limits;
+mod mount;
 mod node;
+mod protocol;
+mod shortlist;
 
 pub use node::Node;

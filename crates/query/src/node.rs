@@ -1,34 +1,133 @@
-//! A query node.
+//! A query node, and the calls between nodes.
 
+use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::available_parallelism;
 
-use crate::api::{Answer, QueryError, SearchRequest, TableStatus};
+use async_trait::async_trait;
+use bytes::Bytes;
+use lakepin_blocks::to_bytes;
+use lakepin_cluster::{Cluster, Handler, NodeCache, NodeId};
+use lakepin_lake::Catalog;
+use lakepin_pages::Fetcher;
+use parking_lot::RwLock;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
-/// A query node. `Node::start(Catalog, Arc<Cluster>, Arc<NodeCache>) -> Arc<Node>` makes one.
-pub struct Node {}
+use crate::admission::Admission;
+use crate::api::{ErrorCode, QueryError, TableStatus};
+use crate::failure::Result;
+use crate::follow::Table;
+use crate::leaf::Sessions;
+use crate::protocol::Call;
+
+/// One stateless query node.
+pub struct Node {
+    pub(crate) catalog: Catalog,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) cache: Arc<NodeCache>,
+    pub(crate) fetcher: Fetcher,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) sessions: Arc<Sessions>,
+    /// One for each core, for the tasks that are not light.
+    pub(crate) heavy_turns: Semaphore,
+    /// The indexed tables, by name.
+    pub(crate) tables: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
+    /// Whether `tables` has been filled from a listing of the catalog.
+    pub(crate) listed: AtomicBool,
+}
 
 impl Node {
-    /// Answers one query on the table named `namespace.table`.
-    pub async fn search(
-        self: &Arc<Self>,
-        _table: &str,
-        _request: SearchRequest,
-    ) -> Result<Answer, QueryError> {
-        todo!()
+    /// Starts to follow the catalog's indexed tables and to answer peers. It needs a multi-threaded
+    /// runtime, and lasts as long as that does.
+    pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
+        let node = Arc::new(Self {
+            catalog,
+            cluster,
+            fetcher: Fetcher::new(cache.clone()),
+            cache,
+            admission: Admission::start(),
+            sessions: Sessions::start(),
+            heavy_turns: Semaphore::new(available_parallelism().map_or(1, NonZero::get)),
+            tables: RwLock::default(),
+            listed: AtomicBool::new(false),
+        });
+        node.cluster.serve(Arc::new(Peers(node.clone())));
+        tokio::spawn(node.clone().discover_tables());
+        node
     }
 
     /// The indexed tables.
     pub fn tables(&self) -> Vec<TableStatus> {
-        todo!()
+        self.tables.read().values().map(|table| table.status(self)).collect()
     }
 
     /// One indexed table.
-    pub async fn table(self: &Arc<Self>, _table: &str) -> Result<TableStatus, QueryError> {
-        todo!()
+    pub async fn table(
+        self: &Arc<Self>,
+        name: &str,
+    ) -> std::result::Result<TableStatus, QueryError> {
+        Ok(self.table_named(name).await?.status(self))
     }
 
     /// Whether every indexed table is mounted.
     pub fn ready(&self) -> bool {
-        todo!()
+        self.listed.load(Relaxed) && self.tables.read().values().all(|table| table.is_ready())
     }
+
+    /// Asks `peer`, which may be this node, for the reply that `call` names.
+    pub(crate) async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
+        let reply = self.cluster.call(peer, to_bytes(call).into()).await;
+        decode(&reply.map_err(|cause| ErrorCode::Overloaded.because(cause))?)?
+    }
+
+    async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
+        match call {
+            Call::Tables => Ok(reply(self.listed_tables()?)),
+            Call::News { table, known } => {
+                Ok(reply(self.table_named(&table).await?.report_news(known).await))
+            }
+            Call::Resolve { table, wanted } => {
+                Ok(reply(self.table_named(&table).await?.resolve_here(self, &wanted).await?))
+            }
+            Call::Relay { table, object } => {
+                Ok(reply(self.table_named(&table).await?.objects().whole(object).await?))
+            }
+            Call::Prepare(version) => {
+                self.version_named(&version).await?.prepare(self).await;
+                Ok(reply(()))
+            }
+            Call::Search { version, segments, step } => {
+                self.search_segments(&*self.version_named(&version).await?, segments, &step).await
+            }
+            Call::Rows { version, columns, files } => {
+                self.fetch_rows(&*self.version_named(&version).await?, &columns, &files).await
+            }
+        }
+    }
+}
+
+struct Peers(Arc<Node>);
+
+#[async_trait]
+impl Handler for Peers {
+    async fn handle(&self, call: Bytes) -> Bytes {
+        let answer = async { self.0.answer(decode(&call)?).await };
+        answer.await.unwrap_or_else(|failure| to_bytes(&Result::<()>::Err(failure)).into())
+    }
+}
+
+/// The bytes of a call's success.
+pub(crate) fn reply(value: impl Serialize) -> Bytes {
+    to_bytes(&Result::Ok(value)).into()
+}
+
+fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
+    let foreign =
+        |_| ErrorCode::Overloaded.because("a peer runs a release whose calls this one cannot read");
+    Ok(lakepin_blocks::from_bytes(message).map_err(foreign)?)
 }

@@ -8,6 +8,7 @@
 mod admin;
 mod collect;
 mod commit;
+mod damage;
 mod definition;
 mod error;
 mod graph;
@@ -23,6 +24,7 @@ mod tags;
 pub use admin::{alter, create, drop_index, indexed_tables};
 pub use collect::{Collected, Collector};
 pub use commit::Timing;
+pub use damage::report_damage;
 pub use definition::{Definition, IndexSpec};
 pub use error::{Error, Result};
 pub use log::Versions;

@@ -6,6 +6,7 @@ mod json;
 mod request;
 mod status;
 
+pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
 pub use error::{ErrorCode, QueryError};
 pub use request::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch};

@@ -1,0 +1,121 @@
+//! Admits the queries that a node can finish, and sheds the rest.
+//!
+//! Most of a query's time is spent waiting for the store, so the number in flight says little about
+//! load. The signal is how late the runtime wakes a sleeping task: work that is always queued means
+//! that the cores are full. The bound on queries in flight then shrinks, and otherwise it grows.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::api::{ErrorCode, QueryError};
+
+const FEWEST_IN_FLIGHT: usize = 16;
+const MOST_IN_FLIGHT: usize = 2048;
+const PROBE_EVERY: Duration = Duration::from_millis(10);
+/// A queue must stand through this many probes, so that one pause sheds nothing.
+const PROBES_PER_VERDICT: usize = 4;
+const TOLERATED_DELAY: Duration = Duration::from_millis(5);
+
+/// A node's bound on the queries that it coordinates at once.
+pub struct Admission {
+    in_flight: AtomicUsize,
+    bound: AtomicUsize,
+    congested: AtomicBool,
+    peer_congested: AtomicBool,
+    busy: Notify,
+}
+
+/// One admitted query.
+pub struct Ticket<'a>(&'a Admission);
+
+impl Admission {
+    pub fn start() -> Arc<Self> {
+        let admission = Arc::new(Self {
+            in_flight: AtomicUsize::new(0),
+            bound: AtomicUsize::new(MOST_IN_FLIGHT),
+            congested: AtomicBool::new(false),
+            peer_congested: AtomicBool::new(false),
+            busy: Notify::new(),
+        });
+        tokio::spawn(admission.clone().steer());
+        admission
+    }
+
+    pub fn admit(&self) -> Result<Ticket<'_>, QueryError> {
+        let ticket = Ticket(self);
+        if self.in_flight.fetch_add(1, Relaxed) >= self.bound.load(Relaxed) {
+            return Err(
+                ErrorCode::Overloaded.because("this node has all the queries that it can finish")
+            );
+        }
+        Ok(ticket)
+    }
+
+    /// Whether this node's cores are full. Asking keeps the measurement going.
+    pub fn is_congested(&self) -> bool {
+        self.busy.notify_one();
+        self.congested.load(Relaxed)
+    }
+
+    /// Peers never shed a query that is under way, so their congestion counts as this node's.
+    pub fn note_congested_peer(&self) {
+        self.peer_congested.store(true, Relaxed);
+    }
+
+    async fn steer(self: Arc<Self>) {
+        loop {
+            let mut least_delay = Duration::MAX;
+            for _ in 0..PROBES_PER_VERDICT {
+                let due = Instant::now() + PROBE_EVERY;
+                sleep(PROBE_EVERY).await;
+                least_delay = least_delay.min(due.elapsed());
+            }
+            let congested = least_delay > TOLERATED_DELAY;
+            self.congested.store(congested, Relaxed);
+            let full = self.peer_congested.swap(false, Relaxed) || congested;
+            let bound = next_bound(self.bound.load(Relaxed), self.in_flight.load(Relaxed), full);
+            self.bound.store(bound, Relaxed);
+            if bound == MOST_IN_FLIGHT && !congested {
+                self.busy.notified().await;
+            }
+        }
+    }
+}
+
+fn next_bound(bound: usize, in_flight: usize, full: bool) -> usize {
+    let next = if full { bound.min(in_flight) * 7 / 8 } else { bound + bound / 16 + 1 };
+    next.clamp(FEWEST_IN_FLIGHT, MOST_IN_FLIGHT)
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.0.in_flight.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn sheds_past_its_bound_and_admits_again() {
+        let admission = Admission::start();
+        let mut tickets: Vec<_> = (0..MOST_IN_FLIGHT).map(|_| admission.admit().unwrap()).collect();
+        assert_eq!(admission.admit().err().unwrap().code, ErrorCode::Overloaded);
+        tickets.pop();
+        assert!(admission.admit().is_ok());
+    }
+
+    #[test]
+    fn the_bound_falls_below_the_load_that_filled_the_cores_and_recovers() {
+        let cut = next_bound(MOST_IN_FLIGHT, 400, true);
+        assert!(cut < 400);
+        assert_eq!((0..100).fold(cut, |bound, _| next_bound(bound, 400, true)), FEWEST_IN_FLIGHT);
+        assert_eq!((0..100).fold(cut, |bound, _| next_bound(bound, 0, false)), MOST_IN_FLIGHT);
+    }
+}

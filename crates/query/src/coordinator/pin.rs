@@ -1,0 +1,155 @@
+//! Chooses the index version that answers a query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakepin_version::{Resolution, Wanted};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::api::{ErrorCode, SnapshotChoice};
+use crate::failure::{Failure, Result};
+use crate::follow::{State, Table};
+use crate::mount::Version;
+use crate::node::Node;
+
+/// How long a node that has just met a table waits for news of a fresh version.
+const STARTING_WAIT: Duration = Duration::from_secs(1);
+const RESOLVE_EVERY: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub(super) async fn pin(
+        &self,
+        table: &Arc<Table>,
+        choice: Option<&SnapshotChoice>,
+        deadline: Instant,
+    ) -> Result<Arc<Version>> {
+        let wanted = match choice {
+            None => return fresh(table, 0, deadline).await,
+            Some(SnapshotChoice::AtLeast(id)) => return self.at_least(table, id.0, deadline).await,
+            Some(SnapshotChoice::Exact(id)) => Wanted::Exact(id.0),
+            Some(SnapshotChoice::Ref(name)) => Wanted::Ref(name.clone()),
+        };
+        if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh(0))
+            && version.snapshot_id() == Some(*id)
+        {
+            return Ok(version.clone());
+        }
+        let named = async {
+            match table.resolve(self, &wanted).await? {
+                (Resolution::Root(entry), _) => table.version(self, entry.root).await,
+                (resolution, _) => Err(refusal(table, &wanted, resolution)),
+            }
+        };
+        let late = |_| {
+            ErrorCode::DeadlineExceeded.because("the snapshot was not found within the deadline")
+        };
+        timeout_at(deadline, named).await.map_err(late)?
+    }
+
+    /// Waits for a fresh version of snapshot `id` or a descendant.
+    async fn at_least(
+        &self,
+        table: &Arc<Table>,
+        id: i64,
+        deadline: Instant,
+    ) -> Result<Arc<Version>> {
+        let wanted = Wanted::AtLeast(id);
+        let mut state = table.subscribe();
+        let descendant = |state: &State| {
+            state
+                .fresh(0)
+                .filter(|version| version.descends_from(id) && state.is_on_main(version))
+                .cloned()
+        };
+        let served = async {
+            state
+                .wait_for(|state| descendant(state).is_some())
+                .await
+                .ok()
+                .and_then(|state| descendant(&state))
+        };
+        let mut cause = None;
+        // A root names only its recent ancestors, and cannot tell of a rollback.
+        let resolved = async {
+            loop {
+                match table.resolve(self, &wanted).await {
+                    Ok((Resolution::Root(entry), generation)) => {
+                        let version = table.version(self, entry.root).await?;
+                        version.note_ancestor(id);
+                        if fresh(table, generation, deadline).await?.name.root == entry.root {
+                            return Ok(version);
+                        }
+                        continue;
+                    }
+                    Ok((resolution @ (Resolution::Unknown | Resolution::NotIndexedYet), _)) => {
+                        cause = Some(refusal(table, &wanted, resolution));
+                    }
+                    Ok((resolution, _)) => return Err(refusal(table, &wanted, resolution)),
+                    Err(failure) => cause = Some(failure),
+                }
+                sleep(RESOLVE_EVERY).await;
+            }
+        };
+        let pinned = async {
+            tokio::select! {
+                biased;
+                Some(version) = served => Ok(version),
+                resolved = Box::pin(resolved) => resolved,
+            }
+        };
+        let pinned = timeout_at(deadline, pinned).await;
+        pinned.unwrap_or_else(|_| {
+            Err(cause.unwrap_or_else(|| refusal(table, &wanted, Resolution::NotIndexedYet)))
+        })
+    }
+}
+
+/// The served version, once it is at least of `generation` and proved fresh. This waits only while
+/// that is about to happen.
+async fn fresh(table: &Table, generation: u64, deadline: Instant) -> Result<Arc<Version>> {
+    let mut state = table.subscribe();
+    let asked_at = Instant::now();
+    loop {
+        let until = match &*state.borrow_and_update() {
+            state if let Some(version) = state.fresh(generation) => return Ok(version.clone()),
+            state if state.has_fresh_news() => deadline,
+            state if state.is_starting() => deadline.min(asked_at + STARTING_WAIT),
+            state => return Err(state.staleness().into()),
+        };
+        if timeout_at(until, state.changed()).await.is_err() {
+            return Err(state.borrow().staleness().into());
+        }
+    }
+}
+
+/// Why `resolution`, which names no root, gives no answer.
+fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
+    let behind = |what| table.subscribe().borrow().behind(what);
+    let name = match wanted {
+        Wanted::AtLeast(id) | Wanted::Exact(id) => format!("snapshot {id}"),
+        Wanted::Ref(tag) => format!("the snapshot of ref `{tag}`"),
+    };
+    Failure::from(match (resolution, wanted) {
+        (Resolution::Unknown, Wanted::AtLeast(_)) => {
+            behind(format!("the catalog does not have {name} yet"))
+        }
+        (Resolution::Unknown, Wanted::Exact(_)) => {
+            ErrorCode::NotFound.because(format!("the table has no {name}"))
+        }
+        (Resolution::Unknown, Wanted::Ref(tag)) => {
+            ErrorCode::NotFound.because(format!("the table has no tag or branch `{tag}`"))
+        }
+        (Resolution::Root(_) | Resolution::NotIndexedYet, _) => {
+            behind(format!("{name} is not indexed yet"))
+        }
+        (Resolution::Abandoned, _) => {
+            ErrorCode::SnapshotAbandoned.because(format!("a rollback abandoned {name}"))
+        }
+        (Resolution::Expired, _) => {
+            ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
+        }
+        (Resolution::BeforeIndex, _) => {
+            ErrorCode::NotFound.because(format!("{name} is older than the index"))
+        }
+    })
+}

@@ -1,0 +1,246 @@
+//! Checks a request against an index version, and binds its names to fields.
+
+use iceberg::spec::Schema;
+use itertools::Itertools;
+use lakepin_segment::VectorColumn;
+use lakepin_segment::filter::{Predicate, check_single_valued, resolve_column, resolve_indexed};
+use lakepin_segment::text::TextQuery;
+use lakepin_version::Root;
+
+use crate::api::{ErrorCode, QueryError, SearchRequest, TextSearch, VectorSearch};
+use crate::limits;
+use crate::mount::Version;
+use crate::protocol::{Matching, Order};
+
+const DEFAULT_LIMIT: usize = 10;
+
+type Result<T> = std::result::Result<T, QueryError>;
+
+/// A request that can run on one index version.
+#[derive(Debug)]
+pub struct Plan {
+    /// The rows that `count` counts, but for the example row.
+    pub matching: Matching,
+    pub ranking: Ranking,
+    pub limit: usize,
+    pub select: Vec<i32>,
+    pub distinct_by: Option<i32>,
+    pub facets: Vec<i32>,
+}
+
+#[derive(Debug)]
+pub enum Ranking {
+    Nearest(VectorPlan),
+    Fusion(VectorPlan),
+    Bm25,
+    Sorted(Order),
+}
+
+#[derive(Debug)]
+pub struct VectorPlan {
+    pub column: VectorColumn,
+    pub target: Target,
+}
+
+#[derive(Debug)]
+pub enum Target {
+    Values(Vec<f32>),
+    Like(Predicate),
+}
+
+impl Plan {
+    pub fn new(request: &SearchRequest, version: &Version, as_written: bool) -> Result<Self> {
+        let names = Names { root: &version.root, schema: version.schema(as_written) };
+        let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
+        let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
+        let matching = Matching {
+            filter: filter.map(|filter| names.predicate("filter", filter)).transpose()?,
+            text: request.text.as_ref().map(|text| names.text(text)).transpose()?,
+            vector: vector.as_ref().map(|vector| vector.column.field),
+            either: request.rank.is_some(),
+            except: None,
+        };
+        let ranking = match (vector, &request.text, &request.order_by, request.rank) {
+            (Some(_), _, Some(_), _) => {
+                return Err(bad("order_by", "the vector already ranks the hits"));
+            }
+            (Some(vector), Some(_), _, Some(_)) => Ranking::Fusion(vector),
+            (_, _, _, Some(_)) => return Err(bad("rank", "fusion needs both `vector` and `text`")),
+            (Some(vector), ..) => Ranking::Nearest(vector),
+            (_, _, Some(order_by), _) => Ranking::Sorted(names.order(order_by)?),
+            (_, Some(_), ..) => Ranking::Bm25,
+            _ => Ranking::Sorted(Order::Address),
+        };
+        let limit = request.limit.map_or(DEFAULT_LIMIT, |limit| limit as usize);
+        if limit > limits::HITS {
+            return Err(bad(
+                "limit",
+                format!("at most {}, not {limit}: page with `cursor`", limits::HITS),
+            ));
+        }
+        let facets = request.facets.as_deref().unwrap_or_default();
+        if facets.len() > limits::FACETS {
+            return Err(bad("facets", format!("at most {} columns", limits::FACETS)));
+        }
+        Ok(Self {
+            matching,
+            ranking,
+            limit,
+            select: match &request.select {
+                Some(select) => names.select(select)?,
+                None => version.default_fields(as_written),
+            },
+            distinct_by: request
+                .distinct_by
+                .as_ref()
+                .map(|name| names.scalar("distinct_by", name))
+                .transpose()?,
+            facets: facets.iter().map(|name| names.filter_column("facets", name)).try_collect()?,
+        })
+    }
+
+    /// The plan in words, for `explain`.
+    pub fn describe(&self) -> String {
+        let matching = match (&self.matching.filter, &self.matching.text) {
+            (Some(_), Some(_)) => "intersect the filter's and the words' postings",
+            (Some(_), None) => "read the filter's postings",
+            (None, Some(_)) => "read the words' postings",
+            (None, None) => "take all live rows",
+        };
+        let ranking = match &self.ranking {
+            Ranking::Nearest(_) => "scan the nearest matching cells, rerank by the table's vectors",
+            Ranking::Fusion(_) => "rank by vector and by BM25, fuse the ranks",
+            Ranking::Bm25 => "rank by BM25 with live statistics",
+            Ranking::Sorted(Order::Address) => "order by file and position",
+            Ranking::Sorted(_) => "order by the column's index",
+        };
+        format!("{matching}, {ranking}, fetch {} columns of {} rows", self.select.len(), self.limit)
+    }
+}
+
+/// The columns that a request may name.
+struct Names<'a> {
+    root: &'a Root,
+    schema: &'a Schema,
+}
+
+impl Names<'_> {
+    fn vector(&self, search: &VectorSearch) -> Result<VectorPlan> {
+        let columns = &self.root.columns.vectors;
+        let column =
+            self.one_of("vector", search.column.as_deref(), columns, |column| column.field)?;
+        let target = match (&search.values, &search.like) {
+            (Some(values), None) => Target::Values(self.checked(values, column)?),
+            (None, Some(like)) => Target::Like(self.predicate("vector.like", like)?),
+            _ => return Err(bad("vector", "give either `values` or `like`")),
+        };
+        Ok(VectorPlan { column, target })
+    }
+
+    fn checked(&self, values: &[f32], column: VectorColumn) -> Result<Vec<f32>> {
+        if let Some(&dimensions) = self.root.dimensions.get(&column.field)
+            && dimensions != values.len()
+        {
+            let name = self.name(column.field);
+            let cause = format!(
+                "{} values were given, but `{name}` has {dimensions} dimensions",
+                values.len()
+            );
+            return Err(bad("vector.values", cause));
+        }
+        if !column.metric.can_rank(values) {
+            return Err(bad(
+                "vector.values",
+                "they must be finite and, under cosine, not all zero",
+            ));
+        }
+        Ok(values.to_vec())
+    }
+
+    fn text(&self, search: &TextSearch) -> Result<(i32, TextQuery)> {
+        let column =
+            self.one_of("text", search.column.as_deref(), &self.root.columns.texts, |column| {
+                column.field
+            })?;
+        let query = TextQuery::parse(&search.query, column.analyzer)
+            .map_err(|cause| bad("text.query", cause))?;
+        Ok((column.field, query))
+    }
+
+    fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {
+        Predicate::parse(sql, self.schema, &self.root.columns.filters)
+            .map_err(|cause| bad(part, cause))
+    }
+
+    fn order(&self, order_by: &str) -> Result<Order> {
+        let (name, descending) = match order_by.trim().rsplit_once(char::is_whitespace) {
+            Some((name, direction)) if direction.eq_ignore_ascii_case("desc") => (name, true),
+            Some((name, direction)) if direction.eq_ignore_ascii_case("asc") => (name, false),
+            _ => (order_by, false),
+        };
+        Ok(Order::Column { field: self.scalar("order_by", name.trim())?, descending })
+    }
+
+    fn select(&self, names: &[String]) -> Result<Vec<i32>> {
+        let columns = self.schema.as_struct().fields();
+        let mut fields = Vec::new();
+        for name in names {
+            match name.trim() {
+                "*" => fields.extend(columns.iter().map(|column| column.id)),
+                _ => fields.push(self.field("select", name)?),
+            }
+            fields = fields.into_iter().unique().collect();
+        }
+        Ok(fields)
+    }
+
+    /// A filter column with one value a row.
+    fn scalar(&self, part: &str, name: &str) -> Result<i32> {
+        let field = self.filter_column(part, name)?;
+        check_single_valued(self.schema, field).map_err(|cause| bad(part, cause))?;
+        Ok(field)
+    }
+
+    fn filter_column(&self, part: &str, name: &str) -> Result<i32> {
+        resolve_indexed(name, self.schema, &self.root.columns.filters)
+            .map_err(|cause| bad(part, cause))
+    }
+
+    /// The one of the index's `kind` columns that `name` means, or the only one.
+    fn one_of<C: Copy>(
+        &self,
+        kind: &str,
+        name: Option<&str>,
+        columns: &[C],
+        field_of: fn(&C) -> i32,
+    ) -> Result<C> {
+        let wanted = name.map(|name| self.field(&format!("{kind}.column"), name)).transpose()?;
+        let present =
+            columns.iter().filter(|column| self.schema.field_by_id(field_of(column)).is_some());
+        let named =
+            present.clone().filter(|column| wanted.is_none_or(|field| field == field_of(column)));
+        named.exactly_one().copied().map_err(|_| {
+            let known =
+                present.map(|column| format!("`{}`", self.name(field_of(column)))).join(", ");
+            match name {
+                _ if known.is_empty() => bad(kind, format!("the index has no {kind} column")),
+                Some(name) => {
+                    bad(kind, format!("`{name}` is not one of the index's {kind} columns: {known}"))
+                }
+                None => bad(kind, format!("give `column`, one of {known}")),
+            }
+        })
+    }
+
+    fn field(&self, part: &str, name: &str) -> Result<i32> {
+        resolve_column(name, self.schema).map_err(|cause| bad(part, cause))
+    }
+
+    fn name(&self, field: i32) -> &str {
+        self.schema.name_by_field_id(field).unwrap_or_default()
+    }
+}
+
+pub fn bad(part: &str, cause: impl std::fmt::Display) -> QueryError {
+    ErrorCode::BadRequest.because(format!("{part}: {cause}"))
+}

@@ -1,0 +1,182 @@
+//! One query on one index version: its rounds of calls, and the answer that they add up to.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use iceberg::spec::Schema;
+use lakepin_segment::Address;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+
+use super::cursor::{Cursor, Progress};
+use super::plan::{Plan, Ranking};
+use super::scatter::{Outcome, Scatter};
+use super::trace::Trace;
+use crate::api::{Answer, AnswerBody, Hit, QueryError, SearchRequest, Skipped};
+use crate::failure::{Failure, Result};
+use crate::mount::Version;
+use crate::node::Node;
+use crate::protocol::{Call, Matching, Step, Task};
+
+/// What a partial answer keeps back from its deadline to fetch the rows that it did find.
+const ROW_FETCH_RESERVE: Duration = Duration::from_millis(300);
+
+pub struct Query<'a> {
+    pub node: &'a Node,
+    pub version: &'a Version,
+    pub request: &'a SearchRequest,
+    pub schema: &'a Schema,
+    pub as_written: bool,
+    pub plan: Plan,
+    pub progress: &'a Progress,
+    pub deadline: Instant,
+    trace: Mutex<Trace>,
+    skipped: Mutex<Vec<Skipped>>,
+}
+
+/// The hits of one page, best first, with their selected columns.
+pub struct Page {
+    pub hits: Vec<Hit>,
+    pub rows: RecordBatch,
+    /// Present if more hits remain.
+    pub next: Option<Progress>,
+}
+
+impl<'a> Query<'a> {
+    pub fn new(
+        node: &'a Node,
+        version: &'a Version,
+        request: &'a SearchRequest,
+        as_written: bool,
+        progress: &'a Progress,
+        time: Range<Instant>,
+    ) -> std::result::Result<Self, QueryError> {
+        let schema = version.schema(as_written);
+        let plan = Plan::new(request, version, as_written)?;
+        let (trace, skipped) = (Mutex::new(Trace::new(time.start)), Mutex::default());
+        Ok(Self {
+            node,
+            version,
+            request,
+            schema,
+            as_written,
+            plan,
+            progress,
+            deadline: time.end,
+            trace,
+            skipped,
+        })
+    }
+
+    pub async fn answer(self) -> Result<Answer> {
+        let aim = match &self.plan.ranking {
+            Ranking::Nearest(vector) | Ranking::Fusion(vector) => Some(self.aim(vector).await?),
+            _ => None,
+        };
+        let except = aim.as_ref().and_then(|aim| aim.example_row());
+        let page = async {
+            match (&self.plan.ranking, &aim) {
+                (Ranking::Fusion(_), Some(aim)) => self.fused_page(aim).await,
+                (_, Some(aim)) => self.nearest_page(aim).await,
+                (Ranking::Sorted(order), _) => self.exact_page(Some(order)).await,
+                _ => self.exact_page(None).await,
+            }
+        };
+        let (Page { hits, rows, next }, (count, facets)) =
+            tokio::try_join!(page, self.count_and_facets(except))?;
+        let Self { version, request, as_written, .. } = self;
+        let cursor = |progress| Cursor { root: version.name.root, as_written, progress };
+        let body = AnswerBody {
+            snapshot: version.snapshot_name(as_written),
+            hits,
+            skipped: self.skipped.into_inner(),
+            count,
+            facets,
+            next_cursor: next.map(|progress| cursor(progress).encode(&version.name.table, request)),
+            explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
+        };
+        Ok(Answer { body, rows })
+    }
+
+    /// Runs a step on every segment, and returns what each of their owners found.
+    pub async fn on_segments<T: DeserializeOwned + Send>(
+        &self,
+        session: u64,
+        matching: Matching,
+        task: Task,
+    ) -> Result<Vec<T>> {
+        let partial =
+            self.request.allow_partial && matches!(task, Task::Nearest { .. } | Task::First { .. });
+        let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
+        let step = Arc::new(Step { session, matching, task });
+        let scatter = Scatter {
+            node: self.node,
+            owners: &self.version.segment_owners(&self.node.cluster.members()),
+            call: &|segments| Call::Search {
+                version: self.version.name.clone(),
+                segments: segments.to_vec(),
+                step: step.clone(),
+            },
+            light: step.task.is_light(),
+            isolate: partial,
+            until: if partial { self.deadline - reserve } else { self.deadline },
+        };
+        let name =
+            |segment: u32| self.version.root.segments[segment as usize].segment.id.to_string();
+        let skip = |segment, reason| Skipped { segment: Some(name(segment)), file: None, reason };
+        let found = self.gather(step.task.name(), scatter, skip).await?;
+        Ok(found.into_iter().map(|(_, value)| value).collect())
+    }
+
+    /// Runs a round of calls. Where it isolates failures, they are listed by `skip` and the rest
+    /// goes on; otherwise one fails the query.
+    pub async fn gather<T: DeserializeOwned + Send>(
+        &self,
+        stage: &'static str,
+        scatter: Scatter<'_>,
+        skip: impl Fn(u32, String) -> Skipped,
+    ) -> Result<Vec<(Vec<u32>, T)>> {
+        let started = Instant::now();
+        let outcomes = scatter.run().await;
+        self.trace.lock().record(stage, started, &outcomes);
+        let mut found = Vec::new();
+        for Outcome { items, reply, .. } in outcomes {
+            match reply {
+                Ok(reply) => {
+                    if reply.congested {
+                        self.node.admission.note_congested_peer();
+                    }
+                    found.push((items, reply.value));
+                }
+                Err(failure) if scatter.isolate && is_skippable(&failure) => {
+                    self.skipped
+                        .lock()
+                        .extend(items.into_iter().map(|item| skip(item, failure.to_string())));
+                }
+                Err(failure) => return Err(failure),
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Whether the failure lies with some data, and not with the request.
+fn is_skippable(failure: &Failure) -> bool {
+    !matches!(failure, Failure::Query(error) if matches!(error.status(), 400 | 413))
+}
+
+/// A hit whose row is still to be written.
+pub fn hit(Address { file, position }: Address, score: Option<f64>) -> Hit {
+    Hit {
+        score,
+        row: RawValue::NULL.to_owned(),
+        file,
+        position,
+        vector_score: None,
+        text_score: None,
+    }
+}

@@ -1,0 +1,168 @@
+//! Fetches rows from the owners of their data files.
+
+use std::io::Cursor;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
+use arrow::compute::interleave;
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use lakepin_segment::Address;
+
+use super::cursor::Progress;
+use super::query::{Page, Query};
+use super::scatter::Scatter;
+use crate::api::{ErrorCode, Hit, QueryError, Skipped};
+use crate::failure::Result;
+use crate::limits::check_row_bytes;
+use crate::mount::file_owners;
+use crate::protocol::{Call, FileRows, Selection};
+
+/// These bound the size of a reply, and the store reads that one query has under way.
+const ROWS_PER_ROUND: usize = 1024;
+const ROUNDS_AT_ONCE: usize = 10;
+const LIGHT_ROWS: usize = 256;
+
+/// Fetched rows, by address. Only `allow_partial` leaves any out.
+pub struct Rows {
+    fields: Vec<i32>,
+    schema: SchemaRef,
+    batches: Vec<RecordBatch>,
+    places: HashMap<Address, (usize, usize)>,
+}
+
+impl Query<'_> {
+    pub async fn fetch<'a>(
+        &self,
+        addresses: impl IntoIterator<Item = &'a Address>,
+        fields: Vec<i32>,
+    ) -> Result<Rows> {
+        let addresses = addresses.into_iter().cloned().sorted_unstable().dedup().collect_vec();
+        let columns = Selection { fields, as_written: self.as_written };
+        let schema = self.version.projection(&columns)?.schema().clone();
+        let mut rows = Rows {
+            fields: columns.fields.clone(),
+            schema,
+            batches: Vec::new(),
+            places: HashMap::default(),
+        };
+        if columns.fields.is_empty() {
+            rows.places.extend(addresses.into_iter().map(|address| (address, (0, 0))));
+            return Ok(rows);
+        }
+        let rounds = addresses
+            .chunks(ROWS_PER_ROUND)
+            .map(|addresses| self.fetch_round(addresses, &columns))
+            .collect_vec();
+        let mut rounds = stream::iter(rounds).buffer_unordered(ROUNDS_AT_ONCE);
+        let mut bytes = 0;
+        while let Some(replies) = rounds.next().await {
+            for (addresses, stream) in replies? {
+                bytes += stream.len();
+                check_row_bytes(bytes)?;
+                rows.add(addresses, stream)?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Each owner's Arrow stream, with the addresses of its rows.
+    async fn fetch_round(
+        &self,
+        addresses: &[Address],
+        columns: &Selection,
+    ) -> Result<Vec<(Vec<Address>, Bytes)>> {
+        let files = addresses.chunk_by(|a, b| a.file == b.file).collect_vec();
+        let members = self.node.cluster.members();
+        let of_file = |file: &u32| files[*file as usize];
+        let rows_of = |rows: &[Address]| FileRows {
+            file: rows[0].file.clone(),
+            positions: rows.iter().map(|row| row.position).collect(),
+        };
+        let scatter = Scatter {
+            node: self.node,
+            owners: &files.iter().map(|rows| file_owners(&members, &rows[0].file)).collect_vec(),
+            call: &|files| Call::Rows {
+                version: self.version.name.clone(),
+                columns: columns.clone(),
+                files: files.iter().map(of_file).map(rows_of).collect(),
+            },
+            light: addresses.len() <= LIGHT_ROWS,
+            isolate: self.request.allow_partial,
+            until: self.deadline,
+        };
+        let skip = |file, reason| Skipped {
+            segment: None,
+            file: Some(of_file(&file)[0].file.to_string()),
+            reason,
+        };
+        let replies = self.gather("rows", scatter, skip).await?;
+        Ok(replies
+            .into_iter()
+            .map(|(files, stream)| (files.iter().flat_map(of_file).cloned().collect(), stream))
+            .collect())
+    }
+}
+
+impl Rows {
+    fn add(
+        &mut self,
+        addresses: Vec<Address>,
+        stream: Bytes,
+    ) -> std::result::Result<(), ArrowError> {
+        let batch = StreamReader::try_new(Cursor::new(stream), None)?.next().transpose()?;
+        let batch = batch.filter(|batch| batch.num_rows() == addresses.len());
+        let batch = batch.ok_or_else(|| {
+            ArrowError::IpcError("a node sent other rows than it was asked for".into())
+        })?;
+        self.places.extend(addresses.into_iter().zip((0..).map(|row| (self.batches.len(), row))));
+        self.batches.push(batch);
+        Ok(())
+    }
+
+    /// The array that holds a row's `field`, and its place there.
+    pub fn value(&self, address: &Address, field: i32) -> Option<(&dyn Array, usize)> {
+        let (batch, row) = *self.places.get(address)?;
+        let column = self.fields.iter().position(|fetched| *fetched == field)?;
+        Some((self.batches[batch].column(column), row))
+    }
+
+    /// The error of a query that cannot do without this row.
+    pub fn unread(&self, Address { file, position }: &Address) -> QueryError {
+        ErrorCode::StoreUnavailable
+            .because(format!("cannot read the example row, at {position} of {file}"))
+    }
+
+    /// Those of `hits` that were read, with their first fields, which are the `select`ed ones.
+    pub fn page(&self, mut hits: Vec<Hit>, select: &[i32], next: Option<Progress>) -> Result<Page> {
+        let mut places = Vec::new();
+        hits.retain(|hit| {
+            let place =
+                self.places.get(&Address { file: hit.file.clone(), position: hit.position });
+            places.extend(place);
+            place.is_some()
+        });
+        let schema = self.schema.project(&(0..select.len()).collect_vec())?;
+        let columns = schema.fields().iter().enumerate().map(|(column, field)| {
+            let arrays =
+                self.batches.iter().map(|batch| batch.column(column).as_ref()).collect_vec();
+            if places.is_empty() {
+                Ok(new_empty_array(field.data_type()))
+            } else {
+                interleave(&arrays, &places)
+            }
+        });
+        let columns: Vec<ArrayRef> = columns.try_collect()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(hits.len()));
+        Ok(Page {
+            hits,
+            rows: RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)?,
+            next,
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! Sends each item of a step to its owner, and to the next owner when that one fails or is slow.
+
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use itertools::Itertools;
+use lakepin_cluster::NodeId;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::api::ErrorCode;
+use crate::failure::Result;
+use crate::node::Node;
+use crate::protocol::{Call, Reply};
+
+/// Longer than the waves of a cold step, so that only a stalled owner is doubled.
+const HEDGE_AFTER: Duration = Duration::from_millis(500);
+
+/// One round of calls. Items are indexes into `owners`.
+pub struct Scatter<'a> {
+    pub node: &'a Node,
+    /// Each item's owners, in order of preference. Any node can stand in for them.
+    pub owners: &'a [Vec<NodeId>],
+    pub call: &'a (dyn Fn(&[u32]) -> Call + Sync),
+    /// Whether the work is small enough to do twice when a live owner is slow.
+    pub light: bool,
+    /// Whether to find out which items fail, where a call for several does.
+    pub isolate: bool,
+    pub until: Instant,
+}
+
+/// What became of some items.
+pub struct Outcome<T> {
+    pub items: Vec<u32>,
+    pub node: NodeId,
+    pub reply: Result<Reply<T>>,
+}
+
+impl Scatter<'_> {
+    /// Every item is in exactly one outcome.
+    pub async fn run<T: DeserializeOwned + Send>(&self) -> Vec<Outcome<T>> {
+        self.ask((0..self.owners.len() as u32).collect(), Vec::new()).await
+    }
+
+    fn ask<'s, T: DeserializeOwned + Send + 's>(
+        &'s self,
+        items: Vec<u32>,
+        tried: Vec<NodeId>,
+    ) -> BoxFuture<'s, Vec<Outcome<T>>> {
+        Box::pin(async move {
+            let me = self.node.cluster.me();
+            let shares = items
+                .into_iter()
+                .into_group_map_by(|item| self.next_owner(*item, &tried).unwrap_or(me));
+            // This node's own share computes as soon as it is polled, so the others leave first.
+            let shares = shares.into_iter().sorted_by_key(|(owner, _)| *owner == me);
+            let asked = shares.map(|(owner, items)| self.ask_owner(owner, items, &tried));
+            join_all(asked).await.into_iter().flatten().collect()
+        })
+    }
+
+    async fn ask_owner<T: DeserializeOwned + Send>(
+        &self,
+        owner: NodeId,
+        items: Vec<u32>,
+        tried: &[NodeId],
+    ) -> Vec<Outcome<T>> {
+        let tried = [tried, &[owner]].concat();
+        let has_backup = || items.iter().all(|item| self.next_owner(*item, &tried).is_some());
+        let mut first = pin!(self.attempt(owner, items.clone()));
+        let finished = tokio::select! {
+            biased;
+            outcome = &mut first => Some(outcome),
+            () = self.stalled(owner) => None,
+        };
+        let outcome = match finished {
+            Some(outcome) => outcome,
+            None if has_backup() => {
+                let mut backup = self.ask(items.clone(), tried.clone());
+                return tokio::select! {
+                    outcome = &mut first => if outcome.reply.is_ok() { vec![outcome] } else { backup.await },
+                    outcomes = &mut backup => outcomes,
+                };
+            }
+            None => first.await,
+        };
+        match &outcome.reply {
+            Err(failure) if failure.is_local() && has_backup() => self.ask(items, tried).await,
+            Err(_) if self.isolate && items.len() > 1 && Instant::now() < self.until => {
+                join_all(items.iter().map(|item| self.attempt(owner, vec![*item]))).await
+            }
+            _ => vec![outcome],
+        }
+    }
+
+    async fn attempt<T: DeserializeOwned>(&self, node: NodeId, items: Vec<u32>) -> Outcome<T> {
+        let late = || {
+            ErrorCode::DeadlineExceeded
+                .because(format!("node {node} did not answer within the deadline"))
+        };
+        let reply = timeout_at(self.until, self.node.call(node, &(self.call)(&items))).await;
+        Outcome { items, node, reply: reply.unwrap_or_else(|_| Err(late().into())) }
+    }
+
+    /// Resolves when `owner` has gone silent, or is slow while there are cores to spare.
+    async fn stalled(&self, owner: NodeId) {
+        let slow = async {
+            sleep(HEDGE_AFTER).await;
+            if !self.light || self.node.admission.is_congested() {
+                pending::<()>().await;
+            }
+        };
+        tokio::select! {
+            () = self.node.cluster.suspected(owner) => {}
+            () = slow => {}
+        }
+    }
+
+    fn next_owner(&self, item: u32, tried: &[NodeId]) -> Option<NodeId> {
+        let cluster = &self.node.cluster;
+        let owners = self.owners[item as usize].iter().copied().chain([cluster.me()]);
+        owners.filter(|owner| !tried.contains(owner)).find(|owner| !cluster.is_suspect(*owner))
+    }
+}

@@ -1,0 +1,84 @@
+//! Why a step of a query failed, as nodes tell each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{ErrorCode, QueryError};
+
+/// A failed step.
+#[derive(Debug, Clone, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// The client hears of it as it is.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// A file of the version is gone, so only a newer version can answer.
+    #[error("{0}")]
+    Vanished(String),
+}
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+impl Failure {
+    /// Whether the cause may lie with the node that was asked, so that another could succeed.
+    pub fn is_local(&self) -> bool {
+        use ErrorCode::{CatalogUnavailable, NotFound, Overloaded, StoreUnavailable};
+        matches!(
+            self,
+            Self::Query(QueryError {
+                code: CatalogUnavailable | NotFound | Overloaded | StoreUnavailable,
+                ..
+            })
+        )
+    }
+
+    /// What the client hears. If it `named` one snapshot, a retry cannot bring a lost file back.
+    pub fn for_client(self, named: bool) -> QueryError {
+        match self {
+            Self::Query(error) => error,
+            Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
+            Self::Vanished(cause) => ErrorCode::StoreUnavailable.because(cause),
+        }
+    }
+}
+
+impl From<lakepin_blocks::Error> for Failure {
+    fn from(error: lakepin_blocks::Error) -> Self {
+        ErrorCode::StoreUnavailable.because(error).into()
+    }
+}
+
+impl From<lakepin_pages::Error> for Failure {
+    fn from(error: lakepin_pages::Error) -> Self {
+        match error {
+            lakepin_pages::Error::NotFound { .. } => Self::Vanished(error.to_string()),
+            lakepin_pages::Error::Invalid(_) => ErrorCode::BadRequest.because(error).into(),
+            _ => ErrorCode::StoreUnavailable.because(error).into(),
+        }
+    }
+}
+
+impl From<lakepin_lake::Error> for Failure {
+    fn from(error: lakepin_lake::Error) -> Self {
+        match error {
+            lakepin_lake::Error::Missing(_) => Self::Vanished(error.to_string()),
+            lakepin_lake::Error::NoSuchTable(_) => ErrorCode::NotFound.because(error).into(),
+            lakepin_lake::Error::Catalog(_) => ErrorCode::CatalogUnavailable.because(error).into(),
+            _ => ErrorCode::StoreUnavailable.because(error).into(),
+        }
+    }
+}
+
+impl From<lakepin_version::Error> for Failure {
+    fn from(error: lakepin_version::Error) -> Self {
+        match error {
+            lakepin_version::Error::Lake(error) => error.into(),
+            lakepin_version::Error::NotIndexed(_) => ErrorCode::NotFound.because(error).into(),
+            _ => ErrorCode::StoreUnavailable.because(error).into(),
+        }
+    }
+}
+
+impl From<arrow::error::ArrowError> for Failure {
+    fn from(error: arrow::error::ArrowError) -> Self {
+        ErrorCode::TooLarge.because(format!("cannot assemble the rows: {error}")).into()
+    }
+}

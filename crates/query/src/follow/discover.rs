@@ -1,0 +1,85 @@
+//! Finds the indexed tables.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lakepin_lake::TableName;
+use tokio::time::sleep;
+
+use super::Table;
+use crate::api::{ErrorCode, QueryError};
+use crate::failure::Result;
+use crate::mount::Version;
+use crate::node::Node;
+use crate::protocol::{Call, VersionName};
+
+const LIST_EVERY: Duration = Duration::from_secs(2);
+/// What the watchers of the list of tables are chosen by. No table has this name.
+const LISTING: &str = "";
+
+impl Node {
+    pub(crate) async fn discover_tables(self: Arc<Self>) {
+        loop {
+            match self.list_tables().await {
+                Ok(names) => {
+                    let found = join_all(names.iter().map(|name| self.table_named(name))).await;
+                    for error in found.iter().filter_map(|table| table.as_ref().err()) {
+                        tracing::warn!(%error, "cannot follow a table");
+                    }
+                    self.listed.store(true, Relaxed);
+                }
+                Err(error) => tracing::warn!(%error, "cannot list the catalog's tables"),
+            }
+            sleep(LIST_EVERY).await;
+        }
+    }
+
+    async fn list_tables(&self) -> Result<Vec<Arc<str>>> {
+        for watcher in self.watchers_to_ask(LISTING) {
+            if let Ok(names) = self.call(watcher, &Call::Tables).await {
+                return Ok(names);
+            }
+        }
+        let names = lakepin_version::indexed_tables(&self.catalog).await?;
+        Ok(names.iter().map(|name| name.to_string().into()).collect())
+    }
+
+    pub(crate) fn listed_tables(&self) -> Result<Vec<Arc<str>>> {
+        if !self.listed.load(Relaxed) {
+            return Err(ErrorCode::CatalogUnavailable
+                .because("the catalog has not been listed yet")
+                .into());
+        }
+        Ok(self.tables.read().keys().cloned().collect())
+    }
+
+    /// The indexed table of this name. One that is new to this node is looked up in the catalog, so
+    /// neither a client nor a peer can tell a node where a table lies.
+    pub(crate) async fn table_named(
+        self: &Arc<Self>,
+        name: &str,
+    ) -> std::result::Result<Arc<Table>, QueryError> {
+        if let Some(table) = self.tables.read().get(name) {
+            return Ok(table.clone());
+        }
+        let parsed: TableName = name.parse().map_err(|cause| ErrorCode::NotFound.because(cause))?;
+        let table = Box::pin(Table::open(self, parsed))
+            .await
+            .map_err(|failure| failure.for_client(false))?;
+        let mut tables = self.tables.write();
+        let followed = tables.entry(table.name.clone()).or_insert_with(|| {
+            tokio::spawn(table.clone().follow(self.clone()));
+            table
+        });
+        Ok(followed.clone())
+    }
+
+    pub(crate) async fn version_named(
+        self: &Arc<Self>,
+        name: &VersionName,
+    ) -> Result<Arc<Version>> {
+        self.table_named(&name.table).await?.version(self, name.root).await
+    }
+}

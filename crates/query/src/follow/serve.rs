@@ -1,0 +1,120 @@
+//! Moves queries over to each new version, once its owners are warm or have had time to be.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::Table;
+use super::news::News;
+use super::table::Served;
+use crate::failure::Result;
+use crate::mount::Version;
+use crate::node::Node;
+use crate::protocol::Call;
+
+/// No owner, slow or dead, holds a version back for longer.
+const WARM_UP_WAIT: Duration = Duration::from_secs(2);
+/// Shares are taken up only once the members have been the same for this long, so that the first
+/// nodes of a starting cluster do not each fetch everything.
+const MEMBERS_SETTLE: Duration = Duration::from_millis(500);
+const LONGEST_SETTLING: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+impl Table {
+    pub(super) async fn serve_newest(&self, node: &Arc<Node>) {
+        tokio::join!(self.follow_versions(node), self.follow_members(node));
+    }
+
+    async fn follow_versions(&self, node: &Arc<Node>) {
+        let mut state = self.subscribe();
+        loop {
+            let unserved = state.wait_for(|state| {
+                state.news.facts.root
+                    != state.served.as_ref().map(|served| served.version.name.root)
+                    && state.news.facts.root.is_some()
+            });
+            let Ok(news) = unserved.await.map(|state| state.news.clone()) else { return };
+            if let Err(failure) = self.move_to(node, news).await {
+                tracing::warn!(table = %self.name, error = %failure, "cannot mount the newest version");
+                self.state.send_modify(|state| state.mount_error = Some(failure.for_client(false)));
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    async fn move_to(&self, node: &Arc<Node>, news: News) -> Result<()> {
+        let Some(root) = news.facts.root else { return Ok(()) };
+        let version = self.version(node, root).await?;
+        let previous = self.state.borrow().served.as_ref().map(|served| served.version.clone());
+        if let Some(previous) = previous.filter(|previous| previous.is_prepared()) {
+            drop(version.prepare(node));
+            _ = timeout(WARM_UP_WAIT, await_owners(node, &version, &previous)).await;
+        }
+        tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
+        self.state.send_modify(|state| {
+            let news = if state.news.facts.root == Some(root) { &state.news } else { &news };
+            state.served = Some(Served {
+                version,
+                generation: news.facts.generation,
+                proved_at: news.proved_at,
+            });
+            state.mount_error = None;
+        });
+        Ok(())
+    }
+
+    /// Takes up this node's share of the served version, and again whenever the members change.
+    async fn follow_members(&self, node: &Arc<Node>) {
+        let (mut members, mut state) = (node.cluster.watch(), self.subscribe());
+        loop {
+            let settled = async {
+                while timeout(MEMBERS_SETTLE, members.changed()).await.is_ok()
+                    || !node.cluster.joined()
+                {}
+            };
+            _ = timeout(LONGEST_SETTLING, settled).await;
+            let take_up = async {
+                // A version that was served before its predecessor was taken up has not been either.
+                let mut last = None;
+                loop {
+                    let root = |state: &super::State| {
+                        state.served.as_ref().map(|served| served.version.name.root)
+                    };
+                    let Ok(state) = state.wait_for(|state| root(state) != last).await else {
+                        break;
+                    };
+                    last = root(&state);
+                    state.served.iter().for_each(|served| _ = served.version.prepare(node));
+                }
+            };
+            let changed = async {
+                if members.changed().await.is_err() {
+                    pending::<()>().await;
+                }
+            };
+            tokio::select! {
+                () = take_up => return,
+                () = changed => {}
+            }
+        }
+    }
+}
+
+/// Waits for some of the owners of what `version` adds to `previous`. They all warm up at once, so a
+/// few stand for the rest, and the calls do not grow with the square of the cluster.
+async fn await_owners(node: &Node, version: &Version, previous: &Version) {
+    const OWNERS_ASKED: usize = 8;
+    let mut owners = version.owners_of_additions(previous, &node.cluster.members());
+    fastrand::shuffle(&mut owners);
+    let call = Call::Prepare(version.name.clone());
+    join_all(owners.into_iter().take(OWNERS_ASKED).map(async |owner| {
+        tokio::select! {
+            _ = node.call::<()>(owner, &call) => {}
+            () = node.cluster.suspected(owner) => {}
+        }
+    }))
+    .await;
+}

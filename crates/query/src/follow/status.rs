@@ -1,0 +1,94 @@
+//! What a node reports about a table that it follows.
+
+use iceberg::spec::Type;
+use itertools::Itertools;
+
+use super::Table;
+use crate::api::{ColumnStatus, IndexStatus, TableStatus, TextColumnStatus, VectorColumnStatus};
+use crate::mount::Version;
+use crate::node::Node;
+
+impl Table {
+    /// Whether queries will not wait for this node to mount its share. A table that cannot be served
+    /// at all does not count, since that would keep the node from serving the others.
+    pub fn is_ready(&self) -> bool {
+        let state = self.state.borrow();
+        let is_broken = state.mount_error.is_some() || state.news.facts.indexer_error.is_some();
+        is_broken || state.served.as_ref().is_some_and(|_| self.objects().has_mounted_a_share())
+    }
+
+    pub fn status(&self, node: &Node) -> TableStatus {
+        let state = self.state.borrow();
+        let facts = &state.news.facts;
+        let version = state.served.as_ref().map(|served| &*served.version);
+        let root = version.map(|version| &version.root);
+        let is_head = facts.up_to_date
+            && state.read_error.is_none()
+            && version.map(|version| version.name.root) == facts.root;
+        let lag = state.served.as_ref().and_then(|served| served.proved_at).map(|at| at.elapsed());
+        let columns = root.into_iter().flat_map(|root| root.schema.as_struct().fields());
+        let trouble = state.mount_error.as_ref().or(state.read_error.as_ref());
+        TableStatus {
+            name: self.name.to_string(),
+            schema: columns
+                .map(|field| ColumnStatus {
+                    name: field.name.clone(),
+                    r#type: type_name(&field.field_type),
+                })
+                .collect(),
+            index: version.map(index_status).unwrap_or_default(),
+            snapshot: version.and_then(|version| version.snapshot_name(false)),
+            snapshots: facts.snapshots.clone(),
+            lag_ms: lag.map(|lag| {
+                if is_head && state.fresh(0).is_some() { 0 } else { lag.as_millis() as u64 }
+            }),
+            rows: root
+                .iter()
+                .flat_map(|root| &root.segments)
+                .map(|entry| u64::from(entry.live))
+                .sum(),
+            segments: root.map_or(0, |root| root.segments.len()),
+            index_bytes: root.map_or(0, |root| root.index_bytes),
+            nodes: node.cluster.members().nodes().len(),
+            error: trouble.map(ToString::to_string).or_else(|| facts.indexer_error.clone()),
+        }
+    }
+}
+
+fn index_status(version: &Version) -> IndexStatus {
+    let root = &version.root;
+    let name = |field| root.schema.name_by_field_id(field).map(String::from);
+    let vector = root.columns.vectors.iter().filter_map(|column| {
+        let dimensions = root.dimensions.get(&column.field).copied();
+        Some(VectorColumnStatus {
+            column: name(column.field)?,
+            metric: column.metric.to_string(),
+            dimensions,
+        })
+    });
+    let text = (root.columns.texts.iter()).filter_map(|column| {
+        Some(TextColumnStatus { column: name(column.field)?, stem: column.analyzer.stem })
+    });
+    let filter = root.columns.filters.iter().copied().filter_map(name);
+    IndexStatus { vector: vector.collect(), text: text.collect(), filter: filter.collect() }
+}
+
+fn type_name(kind: &Type) -> String {
+    match kind {
+        Type::Primitive(primitive) => primitive.to_string(),
+        Type::List(list) => format!("list<{}>", type_name(&list.element_field.field_type)),
+        Type::Map(map) => format!(
+            "map<{}, {}>",
+            type_name(&map.key_field.field_type),
+            type_name(&map.value_field.field_type)
+        ),
+        Type::Struct(fields) => {
+            let mut fields = fields
+                .fields()
+                .iter()
+                .map(|field| format!("{}: {}", field.name, type_name(&field.field_type)));
+            format!("struct<{}>", fields.join(", "))
+        }
+        other => other.to_string(),
+    }
+}

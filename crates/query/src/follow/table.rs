@@ -1,0 +1,204 @@
+//! One indexed table on one node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_lake::TableName;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::{Instant, timeout_at};
+
+use super::news::{FRESH_FOR, News};
+use super::watch::Reader;
+use crate::api::{ErrorCode, QueryError};
+use crate::failure::Result;
+use crate::mount::{Objects, Version};
+use crate::node::Node;
+use crate::protocol::VersionName;
+
+/// A version that is not served stays mounted this long after its last use.
+const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
+const MOST_VERSIONS: usize = 32;
+/// News older than this blames the catalog for a stale version, and not the indexer.
+const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
+/// Time enough for the indexer to publish the snapshot that replaced a file.
+const NEWER_VERSION_WAIT: Duration = Duration::from_secs(3);
+
+pub struct Table {
+    pub name: Arc<str>,
+    pub(super) state: watch::Sender<State>,
+    pub(super) reader: tokio::sync::Mutex<Reader>,
+    objects: Arc<Objects>,
+    versions: Mutex<HashMap<ObjectRef, Mounting>>,
+}
+
+/// What a node knows of a table, and what it serves.
+pub struct State {
+    pub(super) news: News,
+    pub(super) served: Option<Served>,
+    /// Why the last catalog read failed.
+    pub(super) read_error: Option<QueryError>,
+    /// Why the newest version is not mounted.
+    pub(super) mount_error: Option<QueryError>,
+    /// Whether the table or its index was dropped, so that this value will never change again.
+    pub(super) gone: bool,
+}
+
+/// The version that queries get when they name no snapshot.
+pub(super) struct Served {
+    pub version: Arc<Version>,
+    pub generation: u64,
+    pub proved_at: Option<Instant>,
+}
+
+struct Mounting {
+    used_at: Instant,
+    version: Arc<OnceCell<Arc<Version>>>,
+}
+
+impl Table {
+    pub(super) async fn open(node: &Node, name: TableName) -> Result<Arc<Self>> {
+        let (reader, news) = Reader::open(node, &name).await?;
+        let name: Arc<str> = name.to_string().into();
+        let objects = Objects::new(
+            name.clone(),
+            reader.store.clone(),
+            reader.table.storage.clone(),
+            node.cache.clone(),
+        );
+        let state = State { news, served: None, read_error: None, mount_error: None, gone: false };
+        let (state, reader) = (watch::Sender::new(state), reader.into());
+        Ok(Arc::new(Self { name, state, reader, objects, versions: Mutex::default() }))
+    }
+
+    /// Keeps up with the table until it or its index is dropped.
+    pub(super) async fn follow(self: Arc<Self>, node: Arc<Node>) {
+        let mut state = self.state.subscribe();
+        let gone = async { state.wait_for(|state| state.gone).await.is_ok() };
+        tokio::select! {
+            _ = gone => {}
+            () = self.watch(&node) => {}
+            () = self.serve_newest(&node) => {}
+        }
+        tracing::info!(table = %self.name, "the table or its index was dropped");
+        self.objects.retire(&HashSet::default());
+    }
+
+    pub fn objects(&self) -> &Arc<Objects> {
+        &self.objects
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<State> {
+        self.state.subscribe()
+    }
+
+    /// The version with this root, mounted on first use.
+    pub async fn version(&self, node: &Node, root: ObjectRef) -> Result<Arc<Version>> {
+        let version = {
+            let mut versions = self.versions.lock();
+            let new = || Mounting { used_at: Instant::now(), version: Arc::default() };
+            let mounting = versions.entry(root).or_insert_with(new);
+            mounting.used_at = Instant::now();
+            mounting.version.clone()
+        };
+        let name = || VersionName { table: self.name.clone(), root };
+        version
+            .get_or_try_init(|| Box::pin(Version::open(node, &self.objects, name())))
+            .await
+            .cloned()
+    }
+
+    /// Unmounts the versions that nobody has used lately, and frees what only they needed.
+    pub(super) fn retire_versions(&self) {
+        let served = self.state.borrow().served.as_ref().map(|served| served.version.name.root);
+        let mut versions = self.versions.lock();
+        let mut uses: Vec<Instant> = versions.values().map(|mounting| mounting.used_at).collect();
+        uses.sort_unstable();
+        let oldest_kept = uses.get(uses.len().saturating_sub(MOST_VERSIONS)).copied();
+        versions.retain(|root, Mounting { used_at, .. }| {
+            Some(*root) == served
+                || (used_at.elapsed() < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
+        });
+        if versions.len() < uses.len() {
+            let mounted = versions.values().filter_map(|mounting| mounting.version.get());
+            let needed: HashSet<ObjectId> =
+                mounted.flat_map(|version| version.object_ids()).collect();
+            self.objects.retire(&needed);
+        }
+    }
+
+    /// Waits a little for this node to serve another version than `version`.
+    pub async fn moves_on_from(&self, version: &Version, deadline: Instant) -> bool {
+        let is_other = |state: &State| {
+            state
+                .served
+                .as_ref()
+                .is_some_and(|served| served.version.name.root != version.name.root)
+        };
+        let until = deadline.min(Instant::now() + NEWER_VERSION_WAIT);
+        timeout_at(until, self.subscribe().wait_for(is_other)).await.is_ok()
+    }
+}
+
+impl State {
+    /// The served version, if it is at least of `generation` and was the head recently enough.
+    pub fn fresh(&self, generation: u64) -> Option<&Arc<Version>> {
+        let served =
+            self.served.as_ref().filter(|served| served.generation >= generation && !self.gone)?;
+        is_fresh(served.proved_at).then_some(&served.version)
+    }
+
+    /// Whether the latest news shows that no rollback has abandoned `version`.
+    pub fn is_on_main(&self, version: &Version) -> bool {
+        self.news
+            .facts
+            .snapshots
+            .iter()
+            .any(|snapshot| Some(snapshot.id.0) == version.snapshot_id())
+    }
+
+    /// Whether the newest version, once mounted, can be served.
+    pub fn has_fresh_news(&self) -> bool {
+        is_fresh(self.news.proved_at) && self.mount_error.is_none() && !self.gone
+    }
+
+    /// Whether this node has yet to see the table's index up to date.
+    pub fn is_starting(&self) -> bool {
+        !self.gone && self.served.as_ref().is_none_or(|served| served.proved_at.is_none())
+    }
+
+    /// Why no version is fresh.
+    pub fn staleness(&self) -> QueryError {
+        let silent_for = self.news.read_at.elapsed();
+        if self.gone {
+            return ErrorCode::IndexBehind
+                .because("the table or its index was just dropped or replaced");
+        }
+        if silent_for > CATALOG_SILENT_AFTER {
+            let cause = self.read_error.as_ref().map_or("no answer", |error| &error.message);
+            let message =
+                format!("the catalog was last read {} s ago: {cause}", silent_for.as_secs());
+            return ErrorCode::CatalogUnavailable.because(message);
+        }
+        self.mount_error.clone().unwrap_or_else(|| match self.news.facts.root {
+            Some(_) => {
+                self.behind("no indexed snapshot is known to have been the head in the last 60 s")
+            }
+            None => self.behind("the index has no version yet"),
+        })
+    }
+
+    /// An `index_behind` that also gives the indexer's trouble, if it has any.
+    pub fn behind(&self, what: impl std::fmt::Display) -> QueryError {
+        ErrorCode::IndexBehind.because(match &self.news.facts.indexer_error {
+            Some(error) => format!("{what}; the indexer reports: {error}"),
+            None => format!("{what}; `lakepin index status` shows the indexers' progress"),
+        })
+    }
+}
+
+fn is_fresh(proved_at: Option<Instant>) -> bool {
+    proved_at.is_some_and(|at| at.elapsed() < FRESH_FOR)
+}

@@ -1,0 +1,99 @@
+//! The live rows that a query's text and filter allow. They are exact, and take one wave.
+
+use std::sync::Arc;
+
+use lakepin_blocks::{Reads, Result, all};
+use lakepin_segment::RowSet;
+
+use super::Scope;
+use crate::mount::MountedSegment;
+use crate::protocol::{RowId, Step, Task};
+
+/// The matching rows of each of `segments` that has any.
+pub(super) fn scopes(
+    reads: &Reads,
+    segments: &[(u32, Arc<MountedSegment>)],
+    step: &Step,
+) -> Result<Vec<Scope>> {
+    let mut scopes = all(segments.iter().map(|(index, mounted)| {
+        let rows = matching_rows(reads, mounted, step)?;
+        Ok(Scope { index: *index, mounted: mounted.clone(), rows })
+    }))?;
+    scopes.retain(|scope| !scope.rows.is_empty());
+    Ok(scopes)
+}
+
+/// Removes the example row, which is known only after the other matches are.
+pub(super) fn leave_out(scopes: &mut [Scope], example: Option<RowId>) {
+    let Some(RowId { segment, number }) = example else { return };
+    if let Some(scope) =
+        scopes.iter_mut().find(|scope| scope.index == segment && scope.rows.contains(number))
+    {
+        scope.rows = scope.rows.and_not(&RowSet::from_sorted([number]));
+    }
+}
+
+fn matching_rows(reads: &Reads, mounted: &MountedSegment, step: &Step) -> Result<RowSet> {
+    let (segment, matching) = (&mounted.segment, &step.matching);
+    let filtered = matching.filter.as_ref().map(|filter| mounted.filter(reads, filter));
+    if filtered.as_ref().is_some_and(|rows| rows.as_ref().is_ok_and(RowSet::is_empty)) {
+        return Ok(RowSet::empty());
+    }
+    let worded = matching.text.as_ref().map(|(field, query)| match segment.text(*field) {
+        Some(part) => part.matches(reads, segment.id(), query),
+        None => Ok(RowSet::empty()),
+    });
+    let rankable = matching.vector.map(|field| match segment.vector(field) {
+        Some(part) => part.rankable(reads, segment.id()),
+        None => Ok(RowSet::empty()),
+    });
+    let mut conditions = all([filtered, worded, rankable].into_iter().flatten())
+        .inspect_err(|_| hint_ranking(reads, mounted, step))?;
+    if matching.either
+        && let [.., worded, rankable] = conditions.as_mut_slice()
+    {
+        *worded = worded.or(rankable);
+        conditions.pop();
+    }
+    conditions.sort_unstable_by_key(RowSet::len);
+    let rows = conditions.into_iter().reduce(|rows, more| rows.and(&more));
+    Ok(mounted.live(rows.unwrap_or_else(|| RowSet::all(segment.rows()))))
+}
+
+/// Puts what the ranking will need at its start into the wave that fetches the postings.
+fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
+    let segment = &mounted.segment;
+    let part = match &step.task {
+        Task::Example { field, .. } => segment.vector(*field),
+        Task::Nearest { column, .. } => segment.vector(column.field),
+        _ => None,
+    };
+    if let Some(part) = part {
+        part.hint(reads, segment.id());
+    }
+    if let Task::Statistics | Task::First { order: crate::protocol::Order::Bm25(_), .. } = step.task
+        && let Some((field, query)) = &step.matching.text
+        && let Some(part) = segment.text(*field)
+    {
+        part.hint(reads, segment.id(), query);
+    }
+}
+
+/// The value of `distinct_by` in each row of some scopes.
+pub(super) struct Groups(Vec<Option<Arc<lakepin_segment::filter::Column>>>);
+
+impl Groups {
+    pub fn of(reads: &Reads, scopes: &[Scope], field: i32) -> Result<Self> {
+        let columns = scopes.iter().map(|Scope { mounted, .. }| {
+            mounted.segment.filter(field).map(|part| part.column(reads, mounted.id())).transpose()
+        });
+        all(columns).map(Self)
+    }
+
+    /// Equal for equal values, in every segment.
+    pub fn get(&self, scope: usize, row: u32) -> u64 {
+        self.0[scope]
+            .as_ref()
+            .map_or(lakepin_segment::filter::Column::NULL_GROUP, |column| column.group(row))
+    }
+}

@@ -1,0 +1,95 @@
+//! A version's data files.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_cluster::{Members, NodeId};
+use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap, Projection};
+use lakepin_version::{FileEntry, FileList};
+use tokio::sync::OnceCell;
+
+use super::Objects;
+use super::share::{ByMembers, OWNERS, Preparation};
+use crate::failure::Result;
+use crate::node::Node;
+
+/// The nodes that fetch a data file's rows, and cache its narrow columns.
+pub fn file_owners(members: &Members, location: &str) -> Vec<NodeId> {
+    members.ranked(location, OWNERS)
+}
+
+/// One of a root's file lists. Versions that share the list share this.
+pub struct Files {
+    by_location: HashMap<Arc<str>, File>,
+    pub(super) preparation: ByMembers<Preparation>,
+}
+
+pub struct File {
+    pub entry: FileEntry,
+    open: OnceCell<OpenFile>,
+    warmed: OnceCell<()>,
+}
+
+/// A data file whose page map is mounted.
+pub struct OpenFile {
+    source: FileSource,
+    map: Arc<PageMap>,
+    facts: FileFacts,
+}
+
+impl Files {
+    pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
+        let file = |entry: FileEntry| {
+            (entry.location.clone(), File { entry, open: OnceCell::new(), warmed: OnceCell::new() })
+        };
+        let by_location = FileList::open(reads, object)?.into_iter().map(file).collect();
+        Ok(Self { by_location, preparation: ByMembers::default() })
+    }
+
+    pub fn get(&self, location: &str) -> Option<&File> {
+        self.by_location.get(location)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &File> {
+        self.by_location.values()
+    }
+}
+
+impl File {
+    pub async fn open(&self, objects: &Arc<Objects>) -> Result<&OpenFile> {
+        let FileEntry { location, size, page_map, facts, .. } = &self.entry;
+        let open = async || {
+            let source = objects.data_files().source(location, *size)?;
+            Ok(OpenFile {
+                source,
+                map: objects.open(*page_map, PageMap::open).await?,
+                facts: facts.clone(),
+            })
+        };
+        self.open.get_or_try_init(|| Box::pin(open())).await
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open.initialized()
+    }
+
+    /// Loads its narrow columns into the cache, once.
+    pub async fn warm(
+        &self,
+        node: &Node,
+        objects: &Arc<Objects>,
+        projection: &Projection,
+    ) -> Result<()> {
+        let warm = async || {
+            Ok(node.fetcher.warm(self.open(objects).await?.mapped(), projection).await.map(drop)?)
+        };
+        self.warmed.get_or_try_init(warm).await.copied()
+    }
+}
+
+impl OpenFile {
+    pub fn mapped(&self) -> MappedFile<'_> {
+        MappedFile { source: &self.source, map: &self.map, facts: &self.facts }
+    }
+}

@@ -1,0 +1,254 @@
+//! What nodes ask of each other. Each [`Call`] names the type of its reply.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use lakepin_blocks::ObjectRef;
+use lakepin_segment::filter::{Key, Predicate};
+use lakepin_segment::text::{Statistics, TextQuery};
+use lakepin_segment::vector::Approximate;
+use lakepin_segment::{Address, VectorColumn};
+use lakepin_version::Wanted;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// The names of the indexed tables.
+    Tables,
+    /// A table's `Report`, once its newest root is not the `known` one or some time has passed.
+    News { table: Arc<str>, known: Option<ObjectRef> },
+    /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
+    Resolve { table: Arc<str>, wanted: Wanted },
+    /// The bytes of a small object that every node needs.
+    Relay { table: Arc<str>, object: ObjectRef },
+    /// Nothing, once the node has mounted and warmed its share of the version.
+    Prepare(VersionName),
+    /// A [`Reply`] with the outcome of `step` on some of the version's segments.
+    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step> },
+    /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
+    Rows { version: VersionName, columns: Selection, files: Vec<FileRows> },
+}
+
+/// Names an index version. A node reads its root only from that table's own index folder.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct VersionName {
+    pub table: Arc<str>,
+    pub root: ObjectRef,
+}
+
+/// Columns to fetch.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Selection {
+    pub fields: Vec<i32>,
+    /// Whether the snapshot's own schema types them, and not the table's current one.
+    pub as_written: bool,
+}
+
+/// Rows of one data file, by ascending position.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FileRows {
+    pub file: Arc<str>,
+    pub positions: Vec<u64>,
+}
+
+/// One round of a query on the segments.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// Steps with one session share what they read, and the matching rows.
+    pub session: u64,
+    pub matching: Matching,
+    pub task: Task,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Up to two [`Example`]s that `like` picks.
+    Example { like: Predicate, field: i32 },
+    /// The live [`Statistics`] of the matching text's terms.
+    Statistics,
+    /// The [`Candidate`]s for the `depth` nearest rows.
+    Nearest {
+        column: VectorColumn,
+        query: Approximate,
+        exhaustive: bool,
+        depth: usize,
+        distinct_by: Option<i32>,
+    },
+    /// The first `depth` [`Ranked`] rows beyond `after`.
+    First { order: Order, after: Option<Place>, depth: usize, distinct_by: Option<i32> },
+    /// A [`Tally`] of the matching rows.
+    Tally { facets: Vec<i32> },
+}
+
+impl Task {
+    /// Whether it takes about a millisecond. Other tasks must not hold up a node's other work.
+    pub fn is_light(&self) -> bool {
+        const LIGHT_DEPTH: usize = 128;
+        match self {
+            Self::Example { .. } | Self::Statistics => true,
+            Self::Nearest { exhaustive: true, .. } => false,
+            Self::Nearest { depth, distinct_by, .. } | Self::First { depth, distinct_by, .. } => {
+                *depth <= LIGHT_DEPTH && distinct_by.is_none()
+            }
+            Self::Tally { facets } => facets.is_empty(),
+        }
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Example { .. } => "example",
+            Self::Statistics => "statistics",
+            Self::Nearest { .. } | Self::First { .. } => "rank",
+            Self::Tally { .. } => "tally",
+        }
+    }
+}
+
+/// Which live rows match.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Matching {
+    pub filter: Option<Predicate>,
+    pub text: Option<(i32, TextQuery)>,
+    /// The rows must have a vector here that can be ranked.
+    pub vector: Option<i32>,
+    /// Whether it is enough that either `text` or `vector` holds, as under fusion.
+    pub either: bool,
+    /// The example row.
+    pub except: Option<RowId>,
+}
+
+/// A row of one index version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowId {
+    pub segment: u32,
+    pub number: u32,
+}
+
+impl From<RowId> for u64 {
+    fn from(row: RowId) -> Self {
+        u64::from(row.segment) << 32 | u64::from(row.number)
+    }
+}
+
+/// A row that `like` picked.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Example {
+    pub row: RowId,
+    pub address: Address,
+    pub vector: Option<Approximate>,
+}
+
+/// A row that may be among the nearest, with bounds on its score.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Candidate {
+    pub row: RowId,
+    pub address: Address,
+    pub group: Option<u64>,
+    pub estimate: f64,
+    pub lower: f64,
+    pub upper: f64,
+}
+
+/// An exact ranking. Ties go by file, then position.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Order {
+    /// Every row ties.
+    Address,
+    /// By the matching text, descending.
+    Bm25(Statistics),
+    /// By a filter column, nulls last.
+    Column { field: i32, descending: bool },
+}
+
+/// What an [`Order`] sorts a row by.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum SortKey {
+    None,
+    Score(f64),
+    Value(Key),
+}
+
+/// A place in an exact ranking.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub key: SortKey,
+    pub address: Address,
+}
+
+/// A row of an exact ranking.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ranked {
+    pub row: RowId,
+    pub place: Place,
+    pub group: Option<u64>,
+}
+
+impl Order {
+    pub fn compare_keys(&self, a: &SortKey, b: &SortKey) -> Ordering {
+        match (a, b, self) {
+            (SortKey::Score(a), SortKey::Score(b), _) => b.total_cmp(a),
+            (SortKey::Value(a), SortKey::Value(b), Self::Column { descending: true, .. }) => {
+                b.cmp(a)
+            }
+            (SortKey::Value(a), SortKey::Value(b), _) => a.cmp(b),
+            _ => (*a == SortKey::None).cmp(&(*b == SortKey::None)),
+        }
+    }
+
+    /// Sorts `rows`, and keeps the first `depth` that each lead their group.
+    pub fn keep_first(&self, rows: &mut Vec<Ranked>, depth: usize) {
+        rows.sort_unstable_by(|Ranked { place: a, .. }, Ranked { place: b, .. }| {
+            self.compare_keys(&a.key, &b.key).then_with(|| a.address.cmp(&b.address))
+        });
+        let mut groups = foldhash::HashSet::default();
+        rows.retain(|row| row.group.is_none_or(|group| groups.insert(group)));
+        rows.truncate(depth);
+    }
+}
+
+/// How many rows match, in all and by each value of each facet.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub rows: u64,
+    pub facets: Vec<BTreeMap<Option<Key>, u64>>,
+}
+
+/// An outcome, and what it took.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reply<T> {
+    pub value: T,
+    pub cost: Cost,
+    /// Whether the node's cores are full.
+    pub congested: bool,
+}
+
+/// What some work asked of the store and the cores.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Cost {
+    pub waves: u32,
+    pub requests: u64,
+    pub bytes: u64,
+    pub search_us: u64,
+}
+
+/// Adds work that ran side by side.
+impl AddAssign for Cost {
+    fn add_assign(&mut self, other: Self) {
+        self.waves = self.waves.max(other.waves);
+        self.requests += other.requests;
+        self.bytes += other.bytes;
+        self.search_us += other.search_us;
+    }
+}
+
+impl SortKey {
+    pub fn score(&self) -> Option<f64> {
+        if let Self::Score(score) = self { Some(*score) } else { None }
+    }
+
+    pub fn value(&self) -> Option<Key> {
+        if let Self::Value(value) = self { Some(value.clone()) } else { None }
+    }
+}
