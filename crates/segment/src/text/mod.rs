@@ -11,6 +11,7 @@ mod part;
 mod postings;
 mod query;
 mod ranking;
+mod region;
 mod term;
 #[cfg(test)]
 mod tests;

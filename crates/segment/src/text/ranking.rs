@@ -9,16 +9,12 @@
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
-use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
+use lakepin_blocks::{ObjectId, Reads, Result, all};
 
 use super::bm25::Bm25;
-use super::lengths::{Class, Lengths};
-use super::part::Reader;
-use super::query::required_terms;
-use super::term::Term;
+use super::region::{Plan, Region, Source};
 use super::{Statistics, TextPart, TextQuery};
 use crate::RowSet;
 
@@ -49,24 +45,14 @@ pub struct Tie {
 }
 
 /// The rows of several segments as [`Tie`]s, by descending score. The work grows with how far it is
-/// read. It never returns [`Error::Pending`].
+/// read. It never returns [`lakepin_blocks::Error::Pending`].
 pub struct Ranking<'a> {
     bm25: Bm25,
-    /// Indexes of the scored terms, in the order that regions are split by them.
-    split_order: Vec<usize>,
-    /// For each side of the query, the indexes of the terms that it requires.
-    sides: Vec<Vec<usize>>,
+    plan: Plan,
     ceiling: f64,
-    sources: Vec<Source<'a>>,
+    /// Each with the index of its scope.
+    sources: Vec<(usize, Source<'a>)>,
     queue: BinaryHeap<Queued>,
-}
-
-/// A segment that has rows to rank.
-struct Source<'a> {
-    scope: usize,
-    reader: Reader<'a>,
-    lengths: Arc<Lengths>,
-    terms: Vec<Term<'a>>,
 }
 
 struct Queued {
@@ -83,16 +69,6 @@ enum Rows {
     Scored(Vec<(f64, u32)>),
 }
 
-#[derive(Clone)]
-struct Region {
-    class: Class,
-    /// By scored term: exact for those up to `depth` in the split order, and a bound for the rest.
-    counts: Vec<u32>,
-    depth: usize,
-    /// Holds the region's rows. It was last narrowed at the nearest smaller depth with a count.
-    within: RowSet,
-}
-
 impl<'a> Ranking<'a> {
     /// Starts ranking `scopes` with a whole snapshot's `statistics`, leaving out scores above
     /// `ceiling`. Takes one wave, which [`TextPart::hint`] can join to an earlier one.
@@ -105,41 +81,35 @@ impl<'a> Ranking<'a> {
     ) -> Result<Self> {
         let terms = query.scored_terms();
         let occupied = scopes.iter().enumerate().filter(|(_, scope)| !scope.rows.is_empty());
-        let sources = all(occupied.map(|(index, scope)| Source::load(reads, terms, index, scope)))?;
+        let load = |(index, scope)| Ok((index, Source::load(reads, terms, scope)?));
         let bm25 = Bm25::new(statistics, terms.len());
-        let rarest_first = |&a: &usize, &b: &usize| bm25.idf[b].total_cmp(&bm25.idf[a]);
-        let index_of = |term: &String| terms.binary_search(term).ok();
-        let required = |side: &Vec<_>| required_terms(side).filter_map(index_of).collect();
         let mut ranking = Self {
-            split_order: (0..terms.len()).sorted_by(rarest_first).collect(),
-            sides: query.sides.iter().map(required).collect(),
-            ceiling: ceiling.unwrap_or(f64::INFINITY),
+            sources: all(occupied.map(load))?,
+            plan: Plan::new(query, &bm25),
             bm25,
-            sources,
+            ceiling: ceiling.unwrap_or(f64::INFINITY),
             queue: BinaryHeap::new(),
         };
         for source in 0..ranking.sources.len() {
-            ranking.push_source(source, scopes[ranking.sources[source].scope].rows);
+            ranking.push_source(source, scopes[ranking.sources[source].0].rows);
         }
         Ok(ranking)
     }
 
     fn push_source(&mut self, source: usize, rows: &RowSet) {
-        if self.split_order.is_empty() {
-            return self.push_tied(source, 0.0, rows.clone());
-        }
-        if rows.len() <= FEW_IN_SEGMENT {
-            return self.push_scored(source, rows);
-        }
-        for &class in self.sources[source].lengths.clone().classes() {
-            let counts = self.sources[source].terms.iter().map(|term| term.peak(class)).collect();
-            self.push_region(source, Region { class, counts, depth: 0, within: rows.clone() });
+        if self.plan.order.is_empty() {
+            self.push_tied(source, 0.0, rows.clone());
+        } else if rows.len() <= FEW_IN_SEGMENT {
+            self.push_scored(source, rows);
+        } else {
+            for region in self.sources[source].1.first_regions(rows).collect_vec() {
+                self.push_region(source, region);
+            }
         }
     }
 
     fn push_region(&mut self, source: usize, region: Region) {
-        let possible = |side: &Vec<usize>| side.iter().all(|&term| region.counts[term] > 0);
-        if self.sides.iter().any(possible) {
+        if self.plan.allows(&region.counts) {
             let best = self.bm25.score(region.counts.iter().copied(), region.class.shortest());
             let rows = Rows::Region(region);
             self.queue.push(Queued { score: best * BOUND_MARGIN, source, rows });
@@ -153,7 +123,7 @@ impl<'a> Ranking<'a> {
     }
 
     fn push_scored(&mut self, source: usize, rows: &RowSet) {
-        let mut scored = self.sources[source].scores(&self.bm25, rows);
+        let mut scored = self.sources[source].1.scores(&self.bm25, rows);
         scored.retain(|&(score, _)| score <= self.ceiling);
         scored.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         self.push_sorted(source, scored);
@@ -167,41 +137,23 @@ impl<'a> Ranking<'a> {
 
     /// Queues what `region` splits into, and the region with the next lower count.
     fn split(&mut self, source: usize, region: Region) -> Result<()> {
-        let Region { class, depth, .. } = region;
-        let Source { reader, lengths, terms, .. } = &self.sources[source];
-        let term = self.split_order[depth];
-        let is_last = depth + 1 == self.split_order.len();
-        let (mut rows, lower_count) = match region.counts[term] {
-            // Taking one term's rows from a whole segment costs much and leaves much, so it waits.
-            0 if !is_last => {
-                self.push_region(source, Region { depth: depth + 1, ..region });
-                return Ok(());
-            }
-            0 => {
-                let in_class = region.within.and(&reader.class_rows(lengths, class)?);
-                (in_class.and_not(&terms[term].rows), None)
-            }
-            count => {
-                let (level, lower_count) = terms[term].level(*reader, lengths, class, count)?;
-                (region.within.and(&level), Some(lower_count))
-            }
-        };
-        let earlier = self.split_order[..depth].iter().rev();
-        for &absent in earlier.take_while(|&&term| region.counts[term] == 0) {
-            rows = rows.and_not(&terms[absent].rows);
+        if let Some(next) = self.sources[source].1.next_region(&self.plan, &region)? {
+            self.push_region(source, next);
         }
-        if let Some(lower_count) = lower_count {
-            let mut lower = region.clone();
-            lower.counts[term] = lower_count;
-            self.push_region(source, lower);
+        if self.sources[source].1.should_wait(&self.plan, &region) {
+            self.push_region(source, region.first_part(None));
+            return Ok(());
         }
+        let rows = self.sources[source].1.rows(&self.plan, &region)?;
         if rows.is_empty() {
-        } else if is_last && class.is_exact() {
-            self.push_tied(source, self.bm25.score(region.counts, class.shortest()), rows);
-        } else if is_last || rows.len() <= FEW_IN_REGION {
+            return Ok(());
+        }
+        if region.is_final() && region.class.is_exact() {
+            self.push_tied(source, self.bm25.score(region.counts, region.class.shortest()), rows);
+        } else if region.is_final() || rows.len() <= FEW_IN_REGION {
             self.push_scored(source, &rows);
         } else {
-            self.push_region(source, Region { depth: depth + 1, within: rows, ..region });
+            self.push_region(source, region.first_part(Some(rows)));
         }
         Ok(())
     }
@@ -226,7 +178,7 @@ impl<'a> Ranking<'a> {
                 }
             };
             tied_at = Some(score);
-            found.push((self.sources[source].scope, rows));
+            found.push((self.sources[source].0, rows));
         }
         found.sort_unstable_by_key(|&(scope, _)| scope);
         let joined = |a: (usize, RowSet), b: (usize, RowSet)| {
@@ -241,35 +193,6 @@ impl Iterator for Ranking<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_tie().transpose()
-    }
-}
-
-impl<'a> Source<'a> {
-    fn load(
-        reads: &'a Reads,
-        terms: &'a [String],
-        index: usize,
-        scope: &Scope<'a>,
-    ) -> Result<Self> {
-        if scope.rows.end() > scope.part.rows {
-            return Err(Error::Corrupt(format!(
-                "{} lacks a row that is to be ranked",
-                scope.object
-            )));
-        }
-        let reader = Reader { reads, object: scope.object, part: scope.part };
-        let lengths = reader.lengths();
-        let terms = all(terms.iter().map(|term| Term::load(reader, term, &lengths)))?;
-        Ok(Self { scope: index, reader, lengths: lengths?, terms })
-    }
-
-    fn scores(&self, bm25: &Bm25, rows: &RowSet) -> Vec<(f64, u32)> {
-        let mut counters = self.terms.iter().map(Term::counter).collect_vec();
-        let scored = |row| {
-            let counts = counters.iter_mut().map(|count_in| count_in(row));
-            (bm25.score(counts, self.lengths.of(row).unwrap_or(0)), row)
-        };
-        rows.iter().map(scored).collect()
     }
 }
 

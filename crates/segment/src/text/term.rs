@@ -1,7 +1,9 @@
 //! One term's rows in one segment, split by length class and count.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{Result, Weight};
 
@@ -12,10 +14,12 @@ use crate::RowSet;
 
 /// What ranking needs of a term.
 pub struct Term<'a> {
+    reader: Reader<'a>,
     text: &'a str,
     pub rows: RowSet,
     pub repeats: Arc<Repeats>,
     peaks: Arc<Peaks>,
+    levels: HashMap<Class, Arc<Levels>>,
 }
 
 /// A term's highest count in each length class, where it repeats.
@@ -28,7 +32,21 @@ impl Weight for Peaks {
 }
 
 /// The rows of one length class in which a term repeats, by ascending count.
-struct Levels(Vec<(u32, RowSet)>);
+pub struct Levels(Vec<(u32, RowSet)>);
+
+impl Levels {
+    /// The rows that hold the term `count` times.
+    pub fn rows(&self, count: u32) -> RowSet {
+        let index = self.0.binary_search_by_key(&count, |level| level.0);
+        index.map_or_else(|_| RowSet::empty(), |index| self.0[index].1.clone())
+    }
+
+    /// The highest count below `count` that a row may have.
+    pub fn count_below(&self, count: u32) -> u32 {
+        let lower = &self.0[..self.0.partition_point(|level| level.0 < count)];
+        lower.last().map_or(1, |level| level.0)
+    }
+}
 
 impl Weight for Levels {
     fn weight(&self) -> usize {
@@ -38,7 +56,7 @@ impl Weight for Levels {
 
 impl<'a> Term<'a> {
     /// Asks for the term's blocks even while `lengths` is pending.
-    pub fn load(reader: Reader, text: &'a str, lengths: &Result<Arc<Lengths>>) -> Result<Self> {
+    pub fn load(reader: Reader<'a>, text: &'a str, lengths: &Result<Arc<Lengths>>) -> Result<Self> {
         let (rows, repeats) = (reader.rows(text), reader.repeats(text));
         let (rows, repeats, lengths) = (rows?, repeats?, lengths.as_ref().map_err(Clone::clone)?);
         let peaks = reader.memo(text, || {
@@ -50,7 +68,7 @@ impl<'a> Term<'a> {
             }
             Ok(Peaks(peaks))
         })?;
-        Ok(Self { text, rows, repeats, peaks })
+        Ok(Self { reader, text, rows, repeats, peaks, levels: HashMap::default() })
     }
 
     /// No row of `class` holds the term more often.
@@ -58,33 +76,22 @@ impl<'a> Term<'a> {
         self.peaks.0.get(class.index()).copied().unwrap_or(u32::from(!self.rows.is_empty()))
     }
 
-    /// The rows of `class` that hold the term `count` times, at least once, and the next lower
-    /// count that a row of the class may have.
-    pub fn level(
-        &self,
-        reader: Reader,
-        lengths: &Lengths,
-        class: Class,
-        count: u32,
-    ) -> Result<(RowSet, u32)> {
-        if count == 1 {
-            let once = reader.memo((self.text, class), || {
-                let in_class = self.rows.and(&reader.class_rows(lengths, class)?);
-                Ok(Levels(vec![(1, in_class.and_not(self.repeats.rows()))]))
-            })?;
-            return Ok((once.0[0].1.clone(), 0));
-        }
-        let levels = reader.memo((class, self.text, "repeats"), || {
-            let rows = self.repeats.rows().and(&reader.class_rows(lengths, class)?);
+    /// Its repeats in `class`.
+    pub fn levels(&mut self, lengths: &Lengths, class: Class) -> Result<&Levels> {
+        let slot = match self.levels.entry(class) {
+            Entry::Occupied(levels) => return Ok(levels.into_mut()),
+            Entry::Vacant(slot) => slot,
+        };
+        let levels = self.reader.memo((self.text, class), || {
+            let rows = self.repeats.rows().and(&self.reader.class_rows(lengths, class)?);
             let mut count_in = self.repeats.counter();
-            let by_count = rows.iter().map(|row| (count_in(row), row)).into_group_map();
-            let levels =
-                by_count.into_iter().map(|(count, rows)| (count, RowSet::from_sorted(rows)));
-            Ok(Levels(levels.sorted_by_key(|level| level.0).collect()))
+            let counted = rows.iter().map(|row| (count_in(row), row)).sorted_by_key(|row| row.0);
+            let level = |rows: &[(u32, u32)]| {
+                (rows[0].0, RowSet::from_sorted(rows.iter().map(|&(_, row)| row)))
+            };
+            Ok(Levels(counted.as_slice().chunk_by(|a, b| a.0 == b.0).map(level).collect()))
         })?;
-        let (lower, rest) = levels.0.split_at(levels.0.partition_point(|level| level.0 < count));
-        let rows = rest.first().map(|level| level.1.clone()).unwrap_or_default();
-        Ok((rows, lower.last().map_or(1, |level| level.0)))
+        Ok(slot.insert(levels))
     }
 
     /// A function from ascending rows to the term's count in them.

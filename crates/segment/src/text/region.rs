@@ -1,0 +1,170 @@
+//! Splits one segment's rows by length class and by the count of each term.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use lakepin_blocks::{Error, Reads, Result, all};
+
+use super::bm25::Bm25;
+use super::lengths::{Class, Lengths};
+use super::part::Reader;
+use super::query::required_terms;
+use super::term::Term;
+use super::{Scope, TextQuery};
+use crate::RowSet;
+
+/// A set of more rows is not narrowed by a condition that would leave most of them.
+const MANY_ROWS: u32 = if cfg!(test) { 128 } else { 1024 };
+/// Each optional term that waits multiplies the regions that may turn out to be empty.
+const MAX_WAITING_OPTIONAL: usize = 2;
+
+/// The order in which a query's terms split rows, and which of them a row must hold.
+pub struct Plan {
+    /// Indexes of the scored terms, rarest first.
+    pub order: Vec<usize>,
+    /// For each side of the query, the indexes of the terms that it requires.
+    sides: Vec<Vec<usize>>,
+    /// By scored term: whether some side does without it.
+    optional: Vec<bool>,
+}
+
+impl Plan {
+    pub fn new(query: &TextQuery, bm25: &Bm25) -> Self {
+        let terms = query.scored_terms();
+        let index_of = |term: &String| terms.binary_search(term).ok();
+        let required = |side: &Vec<_>| required_terms(side).filter_map(index_of).collect_vec();
+        let sides = query.sides.iter().map(required).collect_vec();
+        let optional = (0..terms.len()).map(|term| !sides.iter().all(|side| side.contains(&term)));
+        let order = (0..terms.len()).sorted_by(|&a, &b| bm25.idf[b].total_cmp(&bm25.idf[a]));
+        Self { order: order.collect(), optional: optional.collect(), sides }
+    }
+
+    /// Whether a row could match although it lacks the terms whose `counts` are zero.
+    pub fn allows(&self, counts: &[u32]) -> bool {
+        self.sides.iter().any(|side| side.iter().all(|&term| counts[term] > 0))
+    }
+}
+
+/// The rows of a length class that hold the first few terms of a [`Plan`] certain numbers of times.
+#[derive(Clone)]
+pub struct Region {
+    pub class: Class,
+    /// By scored term: exact for those up to `depth` in the plan, and a bound for the rest.
+    pub counts: Vec<u32>,
+    depth: usize,
+    /// Holds the region's rows. It is narrowed by the first `applied` terms, and with them by class.
+    within: RowSet,
+    applied: usize,
+}
+
+impl Region {
+    /// The term that was last split by.
+    fn term(&self, plan: &Plan) -> usize {
+        plan.order[self.depth]
+    }
+
+    /// Whether all of its counts are exact.
+    pub fn is_final(&self) -> bool {
+        self.depth + 1 == self.counts.len()
+    }
+
+    /// Its first part by the next term. Its own `rows` may not have been found yet.
+    pub fn first_part(self, rows: Option<RowSet>) -> Self {
+        let depth = self.depth + 1;
+        match rows {
+            Some(within) => Self { depth, within, applied: depth, ..self },
+            None => Self { depth, ..self },
+        }
+    }
+}
+
+/// A segment that has rows to rank.
+pub struct Source<'a> {
+    reader: Reader<'a>,
+    lengths: Arc<Lengths>,
+    terms: Vec<Term<'a>>,
+}
+
+impl<'a> Source<'a> {
+    /// Takes one wave.
+    pub fn load(reads: &'a Reads, terms: &'a [String], scope: &Scope<'a>) -> Result<Self> {
+        let Scope { object, part, rows } = *scope;
+        if rows.end() > part.rows {
+            return Err(Error::Corrupt(format!("{object} lacks a row that is to be ranked")));
+        }
+        let reader = Reader { reads, object, part };
+        let lengths = reader.lengths();
+        let terms = all(terms.iter().map(|term| Term::load(reader, term, &lengths)))?;
+        Ok(Self { reader, lengths: lengths?, terms })
+    }
+
+    /// For each length class, the region of `rows` with the highest count of the first term.
+    pub fn first_regions(&self, rows: &RowSet) -> impl Iterator<Item = Region> {
+        self.lengths.classes().iter().map(|&class| {
+            let counts = self.terms.iter().map(|term| term.peak(class)).collect();
+            Region { class, counts, depth: 0, within: rows.clone(), applied: 0 }
+        })
+    }
+
+    /// The region that differs from `region` by the next lower count of its last term.
+    pub fn next_region(&mut self, plan: &Plan, region: &Region) -> Result<Option<Region>> {
+        let term = region.term(plan);
+        let lower_count = match region.counts[term] {
+            0 => return Ok(None),
+            1 => 0,
+            count => self.terms[term].levels(&self.lengths, region.class)?.count_below(count),
+        };
+        let mut next = region.clone();
+        next.counts[term] = lower_count;
+        Ok(Some(next))
+    }
+
+    /// Whether to split `region` further before finding its rows. Few rows repeat a term, so it is
+    /// cheaper to start from those of a later term than from all that lack this one or hold it once.
+    pub fn should_wait(&self, plan: &Plan, region: &Region) -> bool {
+        let term = region.term(plan);
+        let waiting = &plan.order[region.applied..=region.depth];
+        let optional =
+            waiting.iter().filter(|&&term| plan.optional[term] && region.counts[term] > 0);
+        match region.counts[term] {
+            _ if region.is_final() => false,
+            0 if region.within.len() > MANY_ROWS => true,
+            1 if region.within.len().min(self.terms[term].rows.len()) > MANY_ROWS => {
+                optional.count() <= MAX_WAITING_OPTIONAL
+            }
+            _ => false,
+        }
+    }
+
+    /// The rows of `region`.
+    pub fn rows(&mut self, plan: &Plan, region: &Region) -> Result<RowSet> {
+        let Region { class, ref counts, depth, ref within, applied } = *region;
+        let last = region.term(plan);
+        let narrowest = if counts[last] > 1 {
+            Some(self.terms[last].levels(&self.lengths, class)?.rows(counts[last]))
+        } else if applied == 0 {
+            Some(self.reader.class_rows(&self.lengths, class)?)
+        } else {
+            None
+        };
+        let waiting = &plan.order[applied..=depth];
+        let held = waiting.iter().filter(|&&term| counts[term] == 1 && plan.optional[term]);
+        let held = held.map(|&term| &self.terms[term].rows);
+        let rows = RowSet::intersection(held.chain(&narrowest).chain([within]));
+        Ok(waiting.iter().fold(rows, |rows, &term| match counts[term] {
+            0 => rows.and_not(&self.terms[term].rows),
+            1 => rows.and_not(self.terms[term].repeats.rows()),
+            _ => rows,
+        }))
+    }
+
+    /// Each of `rows` after its score.
+    pub fn scores(&self, bm25: &Bm25, rows: &RowSet) -> Vec<(f64, u32)> {
+        let mut counters = self.terms.iter().map(Term::counter).collect_vec();
+        let scored = |row| {
+            let counts = counters.iter_mut().map(|count_in| count_in(row));
+            (bm25.score(counts, self.lengths.of(row).unwrap_or(0)), row)
+        };
+        rows.iter().map(scored).collect()
+    }
+}
