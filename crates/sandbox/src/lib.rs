@@ -4,6 +4,7 @@
 //! Nothing here shares search logic with the product, so the checks are independent of it.
 
 pub mod store;
+pub mod world;
 
 /// The `lakepin sandbox` commands.
 #[derive(Debug, clap::Subcommand)]
