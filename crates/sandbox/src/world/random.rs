@@ -14,6 +14,8 @@ pub enum Stream {
     Frame,
     Notes,
     Direction,
+    Relabelling,
+    Order,
     Query,
 }
 

@@ -1,0 +1,106 @@
+//! A generated table in a catalog, and reading it without the product's code for manifests,
+//! deletes and Parquet.
+
+mod contents;
+mod read;
+
+use std::collections::HashMap;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use iceberg::TableCreation;
+use iceberg::spec::ManifestEntry;
+use lakepin_lake::{Catalog, CatalogConfig, Table, TableName};
+use parking_lot::Mutex;
+use roaring::RoaringTreemap;
+
+pub use self::contents::LiveFile;
+pub use self::read::read_columns;
+use crate::world::{self, World};
+
+const SEED_PROPERTY: &str = "sandbox.seed";
+const DIMENSIONS_PROPERTY: &str = "sandbox.dimensions";
+/// The table holds the frame ids below this number.
+pub const FRAMES_PROPERTY: &str = "sandbox.frames";
+
+/// The flags that name a generated table.
+#[derive(Debug, clap::Args)]
+pub struct TableArgs {
+    /// The table, as namespace.table
+    pub table: TableName,
+    /// The catalog that holds it.
+    #[command(flatten)]
+    pub catalog: CatalogConfig,
+}
+
+/// A table whose rows come from a [`World`].
+pub struct GeneratedTable {
+    pub catalog: Catalog,
+    pub name: TableName,
+    pub world: World,
+    /// What is known of immutable files, by location.
+    manifests: Mutex<HashMap<String, Arc<[ManifestEntry]>>>,
+    delete_files: Mutex<HashMap<String, Arc<RoaringTreemap>>>,
+}
+
+impl GeneratedTable {
+    pub async fn open(args: &TableArgs) -> Result<Arc<Self>> {
+        let catalog = Catalog::connect(&args.catalog).await?;
+        Self::new(&catalog.load(&args.table).await?, catalog)
+    }
+
+    /// Opens the table. If it is missing, creates it, and a SQL catalog as well.
+    pub async fn open_or_create(
+        args: &TableArgs,
+        location: Option<String>,
+        seed: u64,
+        dimensions: usize,
+    ) -> Result<Arc<Self>> {
+        let catalog = Catalog::connect(&CatalogConfig { create: true, ..args.catalog.clone() }).await?;
+        let table = match catalog.load(&args.table).await {
+            Err(lakepin_lake::Error::NoSuchTable(_)) => {
+                let properties = [
+                    (SEED_PROPERTY, seed),
+                    (DIMENSIONS_PROPERTY, dimensions as u64),
+                    (FRAMES_PROPERTY, 0),
+                ];
+                let creation = TableCreation::builder()
+                    .name(args.table.name.clone())
+                    .location_opt(location)
+                    .schema(world::schema())
+                    .properties(properties.map(|(name, value)| (name.into(), value.to_string())))
+                    .build();
+                catalog.create_table(&args.table, creation).await?
+            }
+            loaded => loaded?,
+        };
+        Self::new(&table, catalog)
+    }
+
+    fn new(table: &Table, catalog: Catalog) -> Result<Arc<Self>> {
+        let dimensions: std::num::NonZeroUsize = property(table, DIMENSIONS_PROPERTY)?;
+        Ok(Arc::new(Self {
+            catalog,
+            name: table.name.clone(),
+            world: World::new(property(table, SEED_PROPERTY)?, dimensions.get()),
+            manifests: Mutex::default(),
+            delete_files: Mutex::default(),
+        }))
+    }
+
+    /// The table as it is now.
+    pub async fn load(&self) -> Result<Table> {
+        Ok(self.catalog.load(&self.name).await?)
+    }
+}
+
+/// How many frames have been appended.
+pub fn frames(table: &Table) -> Result<u64> {
+    property(table, FRAMES_PROPERTY)
+}
+
+fn property<T: FromStr>(table: &Table, name: &str) -> Result<T> {
+    let value = table.metadata.properties().get(name).and_then(|text| text.parse().ok());
+    value.with_context(|| format!("{} was not made by `sandbox write`: it lacks {name}", table.name))
+}

@@ -1,0 +1,233 @@
+//! The writers and the upkeep of a lake: appends, relabelling, compaction and expiry.
+//!
+//! Every commit prints a line of JSON with its time and its failed attempts.
+
+mod commit;
+mod expire;
+mod files;
+mod layout;
+mod rewrite;
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use humantime::parse_duration;
+use iceberg::spec::DataFile;
+use lakepin_lake::Table;
+use tokio::time::{Instant, sleep_until};
+
+use self::commit::{Change, Kind};
+pub use self::layout::Layout;
+use crate::table::{GeneratedTable, TableArgs, frames};
+use crate::world::Stream;
+
+const BATCH_ROWS: usize = 4096;
+/// PyIceberg starts a new file after this many bytes of Arrow data.
+const FILE_BYTES: u64 = 512 << 20;
+/// About what a row takes in memory, apart from its vector.
+const ROW_BYTES: u64 = 500;
+
+/// The flags of `sandbox write`. The steps run in the order of their flags.
+#[derive(Debug, clap::Args)]
+pub struct WriteArgs {
+    #[command(flatten)]
+    table: TableArgs,
+    /// Where a new table's files go, such as s3://lake/robots/frames
+    #[arg(long, env = "LAKEPIN_LOCATION")]
+    location: Option<String>,
+    /// The seed of a new table
+    #[arg(long, env = "LAKEPIN_SEED", default_value_t = 1)]
+    seed: u64,
+    /// The length of a new table's vectors
+    #[arg(long, env = "LAKEPIN_DIMENSIONS", default_value = "256")]
+    dimensions: NonZeroUsize,
+    /// Whose Parquet defaults to follow
+    #[arg(long, env = "LAKEPIN_LAYOUT", value_enum, default_value_t = Layout::Pyiceberg)]
+    layout: Layout,
+    /// The most rows in a file [default: 512 MiB of rows, as PyIceberg does]
+    #[arg(long, env = "LAKEPIN_FILE_ROWS")]
+    file_rows: Option<NonZeroU64>,
+    /// Scatter each commit's rows over its files, instead of keeping episodes together
+    #[arg(long, env = "LAKEPIN_SHUFFLE")]
+    shuffle: bool,
+    /// Files written at once. Each takes up to 1 GB of memory
+    #[arg(long, env = "LAKEPIN_THREADS", default_value = "8")]
+    threads: NonZeroUsize,
+
+    /// Append this many rows in one commit
+    #[arg(long, env = "LAKEPIN_ROWS", default_value_t = 0)]
+    rows: u64,
+    /// Relabel once
+    #[arg(long, env = "LAKEPIN_RELABEL")]
+    relabel: bool,
+    /// Rewrite every file once, in a new order
+    #[arg(long, env = "LAKEPIN_COMPACT")]
+    compact: bool,
+    /// Expire snapshots once
+    #[arg(long, env = "LAKEPIN_EXPIRE")]
+    expire: bool,
+
+    /// Keep appending this many rows a second
+    #[arg(long, env = "LAKEPIN_RATE")]
+    rate: Option<NonZeroU64>,
+    /// The time between those appends
+    #[arg(long, env = "LAKEPIN_COMMIT_EVERY", value_parser = parse_duration, default_value = "1s")]
+    commit_every: Duration,
+    /// Keep relabelling, by position deletes and new rows, with this pause
+    #[arg(long, env = "LAKEPIN_RELABEL_EVERY", value_parser = parse_duration)]
+    relabel_every: Option<Duration>,
+    /// Keep compacting small files and files with deletes, with this pause
+    #[arg(long, env = "LAKEPIN_COMPACT_EVERY", value_parser = parse_duration)]
+    compact_every: Option<Duration>,
+    /// Keep expiring snapshots and deleting their files, with this pause
+    #[arg(long, env = "LAKEPIN_EXPIRE_EVERY", value_parser = parse_duration)]
+    expire_every: Option<Duration>,
+    /// When to stop all that [default: never]
+    #[arg(long, env = "LAKEPIN_DURATION", value_parser = parse_duration)]
+    duration: Option<Duration>,
+
+    /// The rows that one relabelling changes
+    #[arg(long, env = "LAKEPIN_RELABEL_ROWS", default_value_t = 1000)]
+    relabel_rows: usize,
+    /// The age at which a snapshot without a tag expires
+    #[arg(long, env = "LAKEPIN_RETAIN", value_parser = parse_duration, default_value = "60s")]
+    retain: Duration,
+}
+
+/// Creates the table if it is missing, and changes it as the flags say.
+pub async fn run(args: WriteArgs) -> Result<()> {
+    let (location, dimensions) = (args.location.clone(), args.dimensions.get());
+    let generated = GeneratedTable::open_or_create(&args.table, location, args.seed, dimensions).await?;
+    let full_file_rows = FILE_BYTES.div_ceil(4 * generated.world.dimensions() as u64 + ROW_BYTES);
+    let file_rows = args.file_rows.map_or(full_file_rows, NonZeroU64::get);
+    let writer = Arc::new(Writer { generated, args, file_rows, turn: Default::default() });
+    writer.change_once().await?;
+    futures::try_join!(writer.keep_appending(), writer.keep_up())?;
+    Ok(())
+}
+
+struct Writer {
+    generated: Arc<GeneratedTable>,
+    args: WriteArgs,
+    file_rows: u64,
+    /// Held for a commit, so that any failed attempt is due to another process.
+    turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+enum Upkeep {
+    Relabel,
+    Compact,
+    Expire,
+}
+
+impl Writer {
+    async fn change_once(&self) -> Result<()> {
+        let args = &self.args;
+        if args.rows > 0 {
+            let table = self.generated.load().await?;
+            let first = frames(&table)?;
+            let added = self.write_range(&table, first..first + args.rows).await?;
+            self.commit(Change { kind: Kind::Append(first..first + args.rows), added }).await?;
+        }
+        if args.relabel {
+            self.relabel(args.relabel_rows).await?;
+        }
+        if args.compact {
+            self.compact(true).await?;
+        }
+        if args.expire {
+            self.expire(args.retain).await?;
+        }
+        Ok(())
+    }
+
+    /// Appends on a fixed schedule. Files are written while earlier ones are being committed, and
+    /// a commit that is late takes all that are ready.
+    async fn keep_appending(self: &Arc<Self>) -> Result<()> {
+        let Some(rate) = self.args.rate else { return Ok(()) };
+        let (period, table) = (self.args.commit_every, self.generated.load().await?);
+        let rows = (rate.get() as f64 * period.as_secs_f64()).ceil().max(1.0) as u64;
+        let (start, first) = (Instant::now(), frames(&table)?);
+        let is_in_time = |step: &u32| self.args.duration.is_none_or(|end| period * *step < end);
+        let write = |step: u32| {
+            let (writer, table) = (self.clone(), table.clone());
+            let new = first + u64::from(step) * rows..first + (u64::from(step) + 1) * rows;
+            tokio::spawn(async move {
+                sleep_until(start + period * step).await;
+                anyhow::Ok((writer.write_range(&table, new.clone()).await?, new))
+            })
+        };
+        let steps = stream::iter((0..).take_while(is_in_time)).map(write);
+        let mut written = steps.buffered(self.args.threads.get()).ready_chunks(self.args.threads.get());
+        let mut committed = first..first;
+        while let Some(ready) = written.next().await {
+            let mut added = Vec::new();
+            committed.start = committed.end;
+            for step in ready {
+                let (files, new) = step??;
+                added.extend(files);
+                committed.end = new.end;
+            }
+            self.commit(Change { kind: Kind::Append(committed.clone()), added }).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs one kind of upkeep at a time, since they would conflict.
+    async fn keep_up(&self) -> Result<()> {
+        let (args, start) = (&self.args, Instant::now());
+        let pauses = [
+            (Upkeep::Relabel, args.relabel_every),
+            (Upkeep::Compact, args.compact_every),
+            (Upkeep::Expire, args.expire_every),
+        ];
+        let mut plan: Vec<_> =
+            pauses.iter().filter_map(|&(kind, pause)| Some((start + pause?, pause?, kind))).collect();
+        while let Some((due, pause, kind)) = plan.iter_mut().min_by_key(|(due, ..)| *due) {
+            if args.duration.is_some_and(|duration| Instant::now().max(*due) > start + duration) {
+                break;
+            }
+            sleep_until(*due).await;
+            match kind {
+                Upkeep::Relabel => self.relabel(args.relabel_rows).await?,
+                Upkeep::Compact => self.compact(false).await?,
+                Upkeep::Expire => self.expire(args.retain).await?,
+            }
+            *due = Instant::now() + *pause;
+        }
+        Ok(())
+    }
+
+    /// Writes new frames into files of even size.
+    async fn write_range(&self, table: &Table, frames: Range<u64>) -> Result<Vec<DataFile>> {
+        let mut ids = Vec::from_iter(frames.clone());
+        if self.args.shuffle {
+            Stream::Order.rng(frames.start, []).shuffle(&mut ids);
+        }
+        let file_rows = ids.len().div_ceil(ids.len().div_ceil(self.file_rows as usize));
+        let write = |ids: &[u64]| {
+            let ids = ids.to_vec();
+            async move { self.write_frames(table, ids, 0).await }
+        };
+        let files: Vec<_> = ids.chunks(file_rows).map(write).collect();
+        stream::iter(files).buffer_unordered(self.args.threads.get()).try_collect().await
+    }
+
+    async fn write_frames(&self, table: &Table, ids: Vec<u64>, revision: u64) -> Result<DataFile> {
+        let generated = self.generated.clone();
+        let batches = (0..ids.len()).step_by(BATCH_ROWS).map(move |start| {
+            Ok(generated.world.rows(&ids[start..ids.len().min(start + BATCH_ROWS)], revision))
+        });
+        files::write_data(table, self.args.layout, batches).await
+    }
+
+    async fn commit(&self, change: Change) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        commit::commit(&self.generated, change).await
+    }
+}

@@ -1,0 +1,118 @@
+//! Changes to rows that are already in the table: relabelling and compaction.
+
+use anyhow::Result;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::interleave_record_batch;
+use arrow::datatypes::Int64Type;
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::DataFile;
+use lakepin_lake::Table;
+
+use super::commit::{Change, Kind};
+use super::files::{write_data, write_deletes};
+use super::{BATCH_ROWS, Writer};
+use crate::table::{LiveFile, read_columns};
+use crate::world::{FRAME_ID, Stream};
+
+impl Writer {
+    /// Gives a run of live rows in one file new labels and notes, by position deletes and new rows.
+    pub(super) async fn relabel(&self, rows: usize) -> Result<()> {
+        let table = self.generated.load().await?;
+        let revision = table.metadata.next_sequence_number() as u64;
+        let mut rng = Stream::Relabelling.rng(revision, []);
+        let files = self.generated.current_files(&table).await?;
+        let Some(file) = rng.choice(files.into_values()) else { return Ok(()) };
+        let deleted = self.generated.deleted(&table, &file).await?;
+        let mut ids: Vec<i64> = Vec::new();
+        for batch in read_columns(&table, &file.data, |column| column == FRAME_ID).await? {
+            ids.extend(batch?[FRAME_ID].as_primitive::<Int64Type>().values());
+        }
+        let live: Vec<_> = (0..ids.len() as u64).filter(|at| !deleted.contains(*at)).collect();
+        let start = rng.usize(..=live.len().saturating_sub(rows));
+        let positions = &live[start..live.len().min(start + rows)];
+        if positions.is_empty() {
+            return Ok(());
+        }
+        let ids = positions.iter().map(|position| ids[*position as usize] as u64).collect();
+        let (data, deletes) = futures::try_join!(
+            self.write_frames(&table, ids, revision),
+            write_deletes(&table, &file.data, positions),
+        )?;
+        self.commit(Change { kind: Kind::Relabel(file.into()), added: vec![data, deletes] }).await
+    }
+
+    /// Rewrites small files and files with deletes, or `all` files, into full ones in a new order.
+    pub(super) async fn compact(&self, all: bool) -> Result<()> {
+        let table = self.generated.load().await?;
+        let is_small = |file: &LiveFile| file.data.record_count() < self.file_rows / 2;
+        let mut files: Vec<_> = self.generated.current_files(&table).await?.into_values().collect();
+        files.retain(|file| all || is_small(file) || !file.deletes.is_empty());
+        let mut groups = pack(files, self.file_rows);
+        groups.retain(|group| all || group.len() > 1 || !group[0].deletes.is_empty());
+        if groups.is_empty() {
+            return Ok(());
+        }
+        let merges: Vec<_> = groups.iter().map(|group| self.merge(&table, group)).collect();
+        let merged: Vec<_> = stream::iter(merges).buffered(self.args.threads.get()).try_collect().await?;
+        let added = merged.into_iter().flatten().collect();
+        self.commit(Change { kind: Kind::Compact(groups.concat()), added }).await
+    }
+
+    /// Writes the live rows of some files as one, if there are any.
+    async fn merge(&self, table: &Table, files: &[LiveFile]) -> Result<Option<DataFile>> {
+        let (mut batches, mut rows) = (Vec::new(), Vec::new());
+        let read = |file| async move {
+            let deleted = self.generated.deleted(table, file).await?;
+            let batches = read_columns(table, &file.data, |_| true).await?;
+            let batches = tokio::task::spawn_blocking(|| batches.collect::<Result<Vec<_>, _>>());
+            anyhow::Ok((batches.await??, deleted))
+        };
+        for (file_batches, deleted) in futures::future::try_join_all(files.iter().map(read)).await? {
+            let mut positions = 0..;
+            for batch in file_batches {
+                let numbered = (0..batch.num_rows()).zip(&mut positions);
+                let live = numbered.filter(|(_, position)| !deleted.contains(*position));
+                rows.extend(live.map(|(row, _)| (batches.len(), row)));
+                batches.push(batch);
+            }
+        }
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        reorder(&batches, &mut rows, table.metadata.next_sequence_number() as u64);
+        let reordered = (0..rows.len()).step_by(BATCH_ROWS).map(move |start| {
+            let rows = &rows[start..rows.len().min(start + BATCH_ROWS)];
+            Ok(interleave_record_batch(&Vec::from_iter(&batches), rows)?)
+        });
+        write_data(table, self.args.layout, reordered).await.map(Some)
+    }
+}
+
+/// Keeps each episode's frames together, and puts the episodes in an order that `seed` gives.
+fn reorder(batches: &[RecordBatch], rows: &mut [(usize, usize)], seed: u64) {
+    let value = |column, (batch, row): (usize, usize)| {
+        batches[batch][column].as_primitive::<Int64Type>().value(row)
+    };
+    rows.sort_by_cached_key(|&row| {
+        let episode = value("episode_id", row) as u64;
+        (Stream::Order.rng(seed, [episode]).u64(..), value(FRAME_ID, row))
+    });
+}
+
+/// Groups files, largest first, so that no group of several has more than `max_rows`.
+fn pack(mut files: Vec<LiveFile>, max_rows: u64) -> Vec<Vec<LiveFile>> {
+    files.sort_by_key(|file| std::cmp::Reverse(file.data.record_count()));
+    let mut groups: Vec<(u64, Vec<LiveFile>)> = Vec::new();
+    for file in files {
+        let deleted: u64 = file.deletes.iter().map(DataFile::record_count).sum();
+        let rows = file.data.record_count().saturating_sub(deleted);
+        match groups.iter_mut().find(|(held, _)| held + rows <= max_rows) {
+            Some((held, group)) => {
+                *held += rows;
+                group.push(file);
+            }
+            None => groups.push((rows, vec![file])),
+        }
+    }
+    groups.into_iter().map(|(_, group)| group).collect()
+}
