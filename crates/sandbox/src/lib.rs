@@ -3,6 +3,10 @@
 //!
 //! Nothing here shares search logic with the product, so the checks are independent of it.
 
+mod check;
+mod load;
+mod mix;
+mod queries;
 pub mod store;
 mod table;
 mod world;
@@ -15,6 +19,10 @@ pub enum Command {
     Store(store::StoreArgs),
     /// Create a generated table of robot frames, fill it, and keep changing it
     Write(Box<write::WriteArgs>),
+    /// Send the reference queries to a generated table's nodes, time them and check the answers
+    Load(Box<load::LoadArgs>),
+    /// Print the reference queries as JSON Lines, with exact answers on request
+    Queries(Box<queries::QueriesArgs>),
 }
 
 /// Runs a command to its end.
@@ -22,5 +30,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Store(args) => store::run(args).await,
         Command::Write(args) => write::run(*args).await,
+        Command::Load(args) => load::run(*args).await,
+        Command::Queries(args) => queries::run(*args).await,
     }
 }

@@ -100,6 +100,12 @@ pub fn frames(table: &Table) -> Result<u64> {
     property(table, FRAMES_PROPERTY)
 }
 
+/// The current snapshot's id, and its number of frames.
+pub fn head(table: &Table) -> Result<(i64, u64)> {
+    let id = table.metadata.current_snapshot_id();
+    Ok((id.with_context(|| format!("{} has no rows", table.name))?, frames(table)?))
+}
+
 fn property<T: FromStr>(table: &Table, name: &str) -> Result<T> {
     let value = table.metadata.properties().get(name).and_then(|text| text.parse().ok());
     value.with_context(|| format!("{} was not made by `sandbox write`: it lacks {name}", table.name))

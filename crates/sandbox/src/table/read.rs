@@ -17,7 +17,7 @@ use parquet::arrow::{ParquetRecordBatchStreamBuilder, ProjectionMask};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
-const BATCH_ROWS: usize = 4096;
+const BATCH_ROWS: usize = 1024;
 const FOOTER_BYTES: usize = 64 << 10;
 /// The store caps the speed of each request, so a long column is read in several.
 const REQUEST_BYTES: u64 = 16 << 20;

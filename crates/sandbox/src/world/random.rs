@@ -17,6 +17,8 @@ pub enum Stream {
     Relabelling,
     Order,
     Query,
+    PopularQuery,
+    Arrival,
 }
 
 impl Stream {

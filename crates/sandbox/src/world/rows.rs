@@ -134,10 +134,10 @@ mod tests {
     }
 
     #[test]
-    fn about_one_frame_in_fifty_slipped() {
+    fn two_or_three_frames_in_a_hundred_slipped() {
         let ids: Vec<_> = (0..20_000).map(|n| n * 97).collect();
         let rows = World::new(1, 2).rows(&ids, 0);
         let notes = rows["notes"].as_string::<i32>().iter().flatten();
-        assert!((300..500).contains(&notes.filter(|text| text.contains("slipped")).count()));
+        assert!((400..600).contains(&notes.filter(|text| text.contains("slipped")).count()));
     }
 }

@@ -1,0 +1,125 @@
+//! The independent check: one pass over the Parquet files answers many queries on many snapshots.
+
+mod rows;
+#[cfg(test)]
+mod tests;
+mod truth;
+mod verdict;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use arrow::array::{AsArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::DataFile;
+use itertools::Itertools;
+use lakepin_lake::Table;
+use parking_lot::Mutex;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use roaring::RoaringTreemap;
+use serde::Deserialize;
+
+use self::rows::Rows;
+use self::truth::Address;
+pub use self::truth::Truth;
+pub use self::verdict::judge;
+use crate::mix::Query;
+use crate::table::{GeneratedTable, read_columns};
+
+/// Each is held in memory while it is scanned.
+const CONCURRENT_FILES: usize = 6;
+
+/// A query, and what the service answered.
+#[derive(Clone)]
+pub struct Case {
+    pub query: Query,
+    pub snapshot_id: i64,
+    pub hits: Vec<Hit>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Hit {
+    pub score: Option<f64>,
+    pub row: serde_json::Value,
+    pub file: String,
+    pub position: u64,
+}
+
+/// A data file, and what is deleted from it in each snapshot that holds it.
+struct ScannedFile {
+    data: DataFile,
+    deleted: HashMap<i64, RoaringTreemap>,
+}
+
+struct Scan {
+    cases: Vec<(Case, Mutex<Truth>)>,
+    words: HashSet<&'static str>,
+}
+
+/// Finds the truth for each case, in order. `table` must still have their snapshots.
+pub async fn scan(generated: &GeneratedTable, table: &Table, cases: &[Case]) -> Result<Vec<Truth>> {
+    let alternatives = cases.iter().flat_map(|case| &case.query.text);
+    let words = alternatives.flat_map(|words| words.required.iter().flatten().chain(&words.excluded));
+    let scan = Arc::new(Scan {
+        words: words.copied().collect(),
+        cases: cases.iter().map(|case| (case.clone(), Mutex::default())).collect(),
+    });
+    let scan_file = |file: ScannedFile| {
+        let scan = scan.clone();
+        async move {
+            let batches = read_columns(table, &file.data, |column| column != "thumbnail").await?;
+            let numbered = batches.scan(0, |position, batch| {
+                let start = *position;
+                *position += batch.as_ref().map_or(0, RecordBatch::num_rows) as u64;
+                Some(batch.map(|batch| (start, batch)))
+            });
+            let each = move |(start, batch)| scan.add_batch(&file, start, &batch);
+            let all = move || numbered.par_bridge().try_for_each(|batch| batch.map(&each));
+            anyhow::Ok(tokio::task::spawn_blocking(all).await??)
+        }
+    };
+    let snapshot_ids = cases.iter().map(|case| case.snapshot_id).unique().collect();
+    let files = stream::iter(files_of(generated, table, snapshot_ids).await?);
+    files.map(scan_file).buffer_unordered(CONCURRENT_FILES).try_collect::<()>().await?;
+    Ok(scan.cases.iter().map(|(_, truth)| std::mem::take(&mut *truth.lock())).collect())
+}
+
+async fn files_of(
+    generated: &GeneratedTable,
+    table: &Table,
+    snapshot_ids: Vec<i64>,
+) -> Result<Vec<ScannedFile>> {
+    let mut files = BTreeMap::new();
+    for id in snapshot_ids {
+        let snapshot = table.metadata.snapshot_by_id(id);
+        let snapshot = snapshot.with_context(|| format!("the table has no snapshot {id}"))?;
+        for (location, live) in generated.live_files(table, snapshot).await? {
+            let deleted = generated.deleted(table, &live).await?;
+            let unseen = ScannedFile { data: live.data, deleted: HashMap::new() };
+            files.entry(location).or_insert(unseen).deleted.insert(id, deleted);
+        }
+    }
+    Ok(files.into_values().collect())
+}
+
+impl Scan {
+    fn add_batch(&self, file: &ScannedFile, position: u64, batch: &RecordBatch) {
+        let notes = batch["notes"].as_string::<i32>().iter();
+        let notes: Vec<_> = notes.map(|text| text.unwrap_or_default().to_lowercase()).collect();
+        let tokens: Vec<_> = notes.iter().map(|text| rows::tokens(text)).collect();
+        let mut rows = Rows::new(batch, &tokens, &self.words);
+        let start: Address = (file.data.file_path().into(), position);
+        let mut live_in = HashMap::new();
+        for (case, truth) in &self.cases {
+            let Some(deleted) = file.deleted.get(&case.snapshot_id) else { continue };
+            let live = live_in.entry(case.snapshot_id).or_insert_with(|| {
+                let is_live = |row| !deleted.contains(position + row as u64);
+                BooleanBuffer::collect_bool(batch.num_rows(), is_live)
+            });
+            let found = Truth::of_batch(case, &mut rows, &start, live);
+            truth.lock().merge(found);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What a full scan finds for one query, gathered batch by batch.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::buffer::BooleanBuffer;
+use serde_json::Value;
+
+use super::Case;
+use super::rows::Rows;
+use crate::mix::{LIMIT, Query};
+
+/// A row's file and position. Ties are ranked in this order.
+pub type Address = (Arc<str>, u64);
+
+/// All that a row's score depends on, apart from the snapshot's statistics.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Basis {
+    /// The bits of a distance.
+    Distance(u64),
+    /// The length of the notes, and how often each scored word occurs in them.
+    Words { length: usize, frequencies: Vec<usize> },
+}
+
+#[derive(Clone)]
+pub struct Row {
+    pub address: Address,
+    pub frame_id: i64,
+    pub basis: Basis,
+}
+
+#[derive(Default)]
+pub struct Truth {
+    /// The rows that may be among the best.
+    contenders: Vec<Row>,
+    /// Those of the service's hits that are live and match, with their fields.
+    pub hits: HashMap<Address, (Basis, Value)>,
+    /// BM25's statistics.
+    live_rows: usize,
+    live_tokens: usize,
+    rows_with_word: HashMap<usize, usize>,
+}
+
+impl Truth {
+    /// Scans the rows that start at `start`.
+    pub fn of_batch(case: &Case, rows: &mut Rows, start: &Address, live: &BooleanBuffer) -> Self {
+        let mut truth = Self::default();
+        let matching = &rows.matching(&case.query) & live;
+        let words = case.query.scored_words();
+        if !words.is_empty() {
+            truth.live_rows = live.count_set_bits();
+            truth.live_tokens = live.set_indices().map(|row| rows.tokens[row].len()).sum();
+            let rows_with = |word| (&rows.holding(&[word]) & live).count_set_bits();
+            truth.rows_with_word = words.iter().copied().map(rows_with).enumerate().collect();
+        }
+        let distance = case.query.vector.as_ref().map(|target| rows.distance_to(&target.values));
+        let basis = |row: usize| match &distance {
+            Some(distance) => Basis::Distance(distance(row).to_bits()),
+            None => {
+                let tokens = &rows.tokens[row];
+                let frequency = |word| tokens.iter().filter(|token| *token == word).count();
+                let length = if words.is_empty() { 0 } else { tokens.len() };
+                Basis::Words { length, frequencies: words.iter().map(frequency).collect() }
+            }
+        };
+        let address = |row: usize| (start.0.clone(), start.1 + row as u64);
+        let mut found: Vec<_> = matching.set_indices().map(|row| (basis(row), row)).collect();
+        keep_contenders(&mut found, |(basis, _)| basis);
+        let describe = |(basis, row)| Row { address: address(row), frame_id: rows.frame_id(row), basis };
+        truth.contenders = found.into_iter().map(describe).collect();
+        for hit in case.hits.iter().filter(|hit| *hit.file == *start.0) {
+            let row = hit.position.wrapping_sub(start.1) as usize;
+            if row < matching.len() && matching.value(row) {
+                truth.hits.insert(address(row), (basis(row), rows.fields(row)));
+            }
+        }
+        truth
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.hits.extend(other.hits);
+        self.live_rows += other.live_rows;
+        self.live_tokens += other.live_tokens;
+        for (word, rows) in other.rows_with_word {
+            *self.rows_with_word.entry(word).or_default() += rows;
+        }
+        let held = self.contenders.len();
+        self.contenders.extend(other.contenders);
+        // Pruning at each doubling keeps the cost in proportion.
+        if self.contenders.len().checked_ilog2() > held.checked_ilog2() {
+            self.contenders.sort_by(|a, b| a.address.cmp(&b.address));
+            keep_contenders(&mut self.contenders, |row| &row.basis);
+        }
+    }
+
+    /// The distance, or BM25, which is 0 for a query without words.
+    pub fn score(&self, basis: &Basis) -> f64 {
+        let (length, frequencies) = match basis {
+            Basis::Distance(bits) => return f64::from_bits(*bits),
+            Basis::Words { length, frequencies } => (*length as f64, frequencies),
+        };
+        let rows = self.live_rows as f64;
+        let saturation = 1.2 * (0.25 + 0.75 * length / (self.live_tokens as f64 / rows));
+        let term = |(word, frequency): (usize, &usize)| {
+            let (rows_with, frequency) = (self.rows_with_word[&word] as f64, *frequency as f64);
+            let rarity = (1.0 + (rows - rows_with + 0.5) / (rows_with + 0.5)).ln();
+            rarity * frequency * 2.2 / (frequency + saturation)
+        };
+        frequencies.iter().enumerate().map(term).sum()
+    }
+
+    /// The right answer.
+    pub fn best(&self, query: &Query) -> Vec<&Row> {
+        let sign = if query.vector.is_some() { 1.0 } else { -1.0 };
+        let rank = |row: &Row| sign * self.score(&row.basis);
+        let mut best = Vec::from_iter(&self.contenders);
+        best.sort_by(|a, b| rank(a).total_cmp(&rank(b)).then_with(|| a.address.cmp(&b.address)));
+        best.truncate(LIMIT);
+        best
+    }
+}
+
+/// Of rows in address order, keeps the nearest. BM25 is not known before the scan ends, so
+/// without a vector it keeps the first rows of each basis.
+fn keep_contenders<T>(rows: &mut Vec<T>, basis: fn(&T) -> &Basis) {
+    let distance = |row: &T| match basis(row) {
+        Basis::Distance(bits) => Some(f64::from_bits(*bits)),
+        Basis::Words { .. } => None,
+    };
+    if rows.len() <= LIMIT {
+        return;
+    }
+    if distance(&rows[0]).is_some() {
+        rows.select_nth_unstable_by(LIMIT, |a, b| {
+            distance(a).partial_cmp(&distance(b)).expect("finite distances")
+        });
+        return rows.truncate(LIMIT);
+    }
+    let mut kept: HashMap<Basis, usize> = HashMap::new();
+    rows.retain(|row| {
+        let count = kept.entry(basis(row).clone()).or_default();
+        *count += 1;
+        *count <= LIMIT
+    });
+}

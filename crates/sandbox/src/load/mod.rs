@@ -1,0 +1,220 @@
+//! Open-loop load: queries leave at random times whether or not earlier ones were answered, and
+//! each is timed from when it was due.
+
+mod client;
+mod freshness;
+mod report;
+mod usage;
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use humantime::parse_duration;
+use reqwest::Url;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use self::client::{Answer, Client, Explain, Failure};
+use self::report::Report;
+use self::usage::UsageArgs;
+use crate::check::{self, Case};
+use crate::mix::{Kind, MixArgs};
+use crate::table::{GeneratedTable, TableArgs, head};
+use crate::world::Stream;
+
+/// Explaining costs a little, so only this share of the queries ask for it.
+const EXPLAINED_SHARE: f64 = 0.2;
+
+/// The flags of `sandbox load`.
+#[derive(Debug, clap::Args)]
+pub struct LoadArgs {
+    #[command(flatten)]
+    table: TableArgs,
+    /// The query nodes, which get equal shares. The table's index must use the cosine metric
+    #[arg(long = "node", env = "LAKEPIN_NODE", value_delimiter = ',', required = true)]
+    nodes: Vec<Url>,
+    /// The nodes' bearer token
+    #[arg(long = "token", env = "LAKEPIN_TOKEN", hide_env_values = true)]
+    node_token: Option<String>,
+    /// Queries a second
+    #[arg(long, env = "LAKEPIN_QUERY_RATE", default_value = "800")]
+    rate: NonZeroU32,
+    /// How long to send load before measuring
+    #[arg(long, env = "LAKEPIN_WARM_UP", value_parser = parse_duration, default_value = "0s")]
+    warm_up: Duration,
+    /// How long to measure
+    #[arg(long, env = "LAKEPIN_DURATION", value_parser = parse_duration, default_value = "30s")]
+    duration: Duration,
+    /// The deadline of each query
+    #[arg(long, env = "LAKEPIN_DEADLINE", value_parser = parse_duration, default_value = "5s")]
+    deadline: Duration,
+    /// About how many answers of each kind to check against a full scan
+    #[arg(long, env = "LAKEPIN_CHECK", default_value_t = 100)]
+    check: u32,
+    /// Also write the report to this file, as JSON
+    #[arg(long, env = "LAKEPIN_JSON")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    mix: MixArgs,
+    #[command(flatten)]
+    usage: UsageArgs,
+}
+
+struct Load {
+    args: LoadArgs,
+    generated: Arc<GeneratedTable>,
+    client: Client,
+    frames: u64,
+}
+
+/// What became of one measured query.
+struct Outcome {
+    number: u64,
+    kind: Kind,
+    node: usize,
+    second: u64,
+    send_delay_ms: f64,
+    latency_ms: f64,
+    failure: Option<Failure>,
+    explain: Option<Explain>,
+    /// The answer, if it is to be checked.
+    sample: Option<Box<Answer>>,
+    verdict: Option<Verdict>,
+}
+
+enum Verdict {
+    Right { recall: Option<f64> },
+    Wrong(String),
+    Expired,
+}
+
+/// Sends the load and prints the report. Fails if an answer was wrong.
+pub async fn run(args: LoadArgs) -> Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let generated = GeneratedTable::open(&args.table).await?;
+    let table = generated.load().await?;
+    let client = Client::new(&args.nodes, &table.name, args.node_token.clone())?;
+    let (snapshot_id, frames) = head(&table)?;
+    let load = Arc::new(Load { args, generated, client, frames });
+    let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
+    // Any frame may be an example, so every node must serve them all.
+    let waits = load.args.nodes.iter().enumerate().map(async |(node, url)| {
+        load.wait_for(node, snapshot).await.with_context(|| format!("{url} does not serve the table"))
+    });
+    futures::future::try_join_all(Vec::from_iter(waits)).await?;
+
+    let report = load.measure().await?;
+    print!("{report}");
+    if let Some(path) = &load.args.json {
+        std::fs::write(path, serde_json::to_vec_pretty(&report)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    ensure!(report.all.wrong == 0, "{} answers were wrong", report.all.wrong);
+    Ok(())
+}
+
+impl Load {
+    async fn measure(self: &Arc<Self>) -> Result<Report> {
+        let start = Instant::now() + self.args.warm_up;
+        let end = start + self.args.duration;
+        let sending = tokio::spawn(self.clone().send(start, end));
+        sleep_until(start).await;
+        eprintln!("measuring for {}", humantime::format_duration(self.args.duration));
+        let before = self.args.usage.read(&self.client.http).await?;
+        let after = async {
+            sleep_until(end).await;
+            self.args.usage.read(&self.client.http).await
+        };
+        let (after, commit_delays_ms) = futures::try_join!(after, self.watch_commits(end))?;
+        let mut outcomes = sending.await?;
+        self.check(&mut outcomes).await?;
+        let answered = outcomes.iter().filter(|outcome| outcome.failure.is_none()).count();
+        Ok(Report::new(&outcomes, after.cost_since(&before, answered), commit_delays_ms))
+    }
+
+    /// Sends Poisson arrivals until `end`, and returns the outcomes of those due from `start`.
+    async fn send(self: Arc<Self>, start: Instant, end: Instant) -> Vec<Outcome> {
+        let mut rng = Stream::Arrival.rng(self.args.mix.query_seed, []);
+        let (mut due, mut measured) = (start - self.args.warm_up, JoinSet::new());
+        for number in 0.. {
+            let gap_s = -(1.0 - rng.f64()).ln() / f64::from(self.args.rate.get());
+            due += Duration::from_secs_f64(gap_s);
+            if due >= end {
+                break;
+            }
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            let ask = self.clone().ask(number, due, due.saturating_duration_since(start).as_secs());
+            if due < start {
+                tokio::spawn(ask);
+            } else {
+                measured.spawn(ask);
+            }
+        }
+        measured.join_all().await
+    }
+
+    async fn ask(self: Arc<Self>, number: u64, due: Instant, second: u64) -> Outcome {
+        let LoadArgs { mix, rate, duration, check, deadline, .. } = &self.args;
+        let (kind, query) = mix.query(&self.generated.world, self.frames, number);
+        let mut rng = Stream::Arrival.rng(mix.query_seed, [number]);
+        let queries_of_kind = f64::from(rate.get()) * duration.as_secs_f64() * mix.share(kind);
+        let is_sampled = rng.f64() * queries_of_kind < f64::from(*check);
+        let mut request = query.request();
+        request["explain"] = (rng.f64() < EXPLAINED_SHARE).into();
+        let node = number as usize % self.client.nodes();
+        let since_due_ms = || due.elapsed().as_secs_f64() * 1e3;
+        let send_delay_ms = since_due_ms();
+        let (answer, failure) = match self.client.search(node, request, *deadline).await {
+            Ok(answer) => (Some(answer), None),
+            Err(failure) => (None, Some(failure)),
+        };
+        Outcome {
+            number,
+            kind,
+            node,
+            second,
+            send_delay_ms,
+            latency_ms: since_due_ms(),
+            failure,
+            explain: answer.as_ref().and_then(|answer| answer.explain),
+            sample: answer.filter(|_| is_sampled).map(Box::new),
+            verdict: None,
+        }
+    }
+
+    /// Gives each sampled outcome its verdict.
+    async fn check(&self, outcomes: &mut [Outcome]) -> Result<()> {
+        let table = self.generated.load().await?;
+        let (mut cases, mut verdicts) = (Vec::new(), Vec::new());
+        for Outcome { number, sample, verdict, .. } in outcomes {
+            let Some(answer) = sample.take() else { continue };
+            let named = &answer.snapshot;
+            let snapshot = named.id.parse().ok().and_then(|id| table.metadata.snapshot_by_id(id));
+            let is_taken = table.metadata.snapshots().any(|s| s.sequence_number() == named.sequence_number);
+            match snapshot {
+                Some(snapshot) if snapshot.sequence_number() == named.sequence_number => {
+                    let query = self.args.mix.query(&self.generated.world, self.frames, *number).1;
+                    cases.push(Case { query, snapshot_id: snapshot.snapshot_id(), hits: answer.hits });
+                    verdicts.push(verdict);
+                }
+                None if !is_taken && named.sequence_number < table.metadata.last_sequence_number() => {
+                    *verdict = Some(Verdict::Expired);
+                }
+                _ => *verdict = Some(Verdict::Wrong(format!("no such snapshot: {}", named.id))),
+            }
+        }
+        let truths = check::scan(&self.generated, &table, &cases).await?;
+        for (case, truth, verdict) in itertools::izip!(cases, truths, verdicts) {
+            *verdict = Some(match check::judge(&case, &truth) {
+                Ok(recall) => Verdict::Right { recall },
+                Err(reason) => Verdict::Wrong(format!("{reason:#}, in snapshot {}", case.snapshot_id)),
+            });
+        }
+        Ok(())
+    }
+}

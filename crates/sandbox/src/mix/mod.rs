@@ -1,0 +1,220 @@
+//! The reference queries. Each is a pure function of a seed and its number.
+
+mod query;
+
+use std::fmt;
+
+use clap::ValueEnum;
+use fastrand::Rng;
+
+pub use self::query::{Condition, LIMIT, Query, SELECTED, Target, Words};
+use crate::world::words::{VOCABULARY_WORDS, word};
+use crate::world::{self, ROBOTS, Stream, World, site_name, weighted, zipf};
+
+/// The share of queries that come from a fixed set of popular ones, by Zipf's law. The others have
+/// examples that are spread evenly over the table, and are all but certain never to repeat.
+const POPULAR_SHARE: f32 = 0.3;
+const POPULAR_QUERIES: usize = 10_000;
+/// No table reaches these frame ids, so their episodes are new to any index.
+const UNSEEN_FRAMES: std::ops::Range<u64> = 1 << 40..1 << 41;
+
+/// A kind of query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Kind {
+    /// Like an example row, with a word, a model and `reviewed`
+    TypicalLike,
+    /// The same with the raw vector of a frame from a new episode
+    TypicalValues,
+    /// Only the vector of a frame in the table
+    VectorOwn,
+    /// Only the vector of a frame from a new episode
+    VectorNew,
+    /// A vector, and a filter that 2 to 50% of the rows pass
+    BroadFilter,
+    /// A vector, and a filter that from 1% of the rows to none pass
+    NarrowFilter,
+    /// A vector, and its own site or object
+    Correlated,
+    /// A vector, and the site that looks least like it
+    AntiCorrelated,
+    /// The vector of a text prompt, far from every row
+    Prompt,
+    /// A vector, and a window of 0.01 to 10% of the table's time
+    TimeWindow,
+    /// Words, phrases, alternatives and exclusions, ranked by BM25
+    Bm25,
+    /// One row by its key
+    Key,
+}
+
+/// Each kind's share of the reference mix, in percent.
+const SHARES: [(Kind, u32); 12] = [
+    (Kind::TypicalLike, 25),
+    (Kind::TypicalValues, 25),
+    (Kind::VectorOwn, 5),
+    (Kind::VectorNew, 5),
+    (Kind::BroadFilter, 6),
+    (Kind::NarrowFilter, 6),
+    (Kind::Correlated, 4),
+    (Kind::AntiCorrelated, 4),
+    (Kind::Prompt, 4),
+    (Kind::TimeWindow, 5),
+    (Kind::Bm25, 8),
+    (Kind::Key, 3),
+];
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no kind is hidden").get_name())
+    }
+}
+
+/// The flags that choose queries.
+#[derive(Clone, Debug, clap::Args)]
+pub struct MixArgs {
+    /// Send only these kinds, in equal shares, instead of the reference mix
+    #[arg(long = "kind", env = "LAKEPIN_KIND", value_delimiter = ',')]
+    kinds: Vec<Kind>,
+    /// The seed of the queries. Change it between runs on the same nodes, or they will be cached
+    #[arg(long, env = "LAKEPIN_QUERY_SEED", default_value_t = 1)]
+    pub query_seed: u64,
+}
+
+impl MixArgs {
+    /// The share of the queries that are of this kind.
+    pub fn share(&self, kind: Kind) -> f64 {
+        match SHARES.iter().find(|share| share.0 == kind) {
+            Some((_, percent)) if self.kinds.is_empty() => f64::from(*percent) / 100.0,
+            _ => 1.0 / self.kinds.len() as f64,
+        }
+    }
+
+    /// One query for a table that holds the first `frames` frames, at least one.
+    pub fn query(&self, world: &World, frames: u64, number: u64) -> (Kind, Query) {
+        let mut rng = Stream::Query.rng(self.query_seed, [number]);
+        let kind = rng.choice(&self.kinds).copied().unwrap_or_else(|| weighted(&mut rng, &SHARES));
+        if rng.f32() < POPULAR_SHARE {
+            let rank = zipf(&mut rng, 0..POPULAR_QUERIES);
+            rng = Stream::PopularQuery.rng(kind as u64, [rank as u64]);
+        }
+        (kind, Draw { world, frames, rng }.query(kind))
+    }
+}
+
+struct Draw<'a> {
+    world: &'a World,
+    frames: u64,
+    rng: Rng,
+}
+
+impl Draw<'_> {
+    fn query(&mut self, kind: Kind) -> Query {
+        let (own, unseen) = (self.rng.u64(..self.frames), self.rng.u64(UNSEEN_FRAMES));
+        let is_own = matches!(kind, Kind::TypicalLike | Kind::VectorOwn);
+        let frame = if is_own { own } else { unseen };
+        let episode = self.world.episode_of(frame);
+        let mut query = Query::default();
+        let values = match kind {
+            Kind::Bm25 => return Query { text: self.ranked_text(), ..query },
+            Kind::Key => return Query { filter: vec![Condition::Equals("frame_id", own)], ..query },
+            Kind::Prompt => self.world.prompt_vector(&episode),
+            _ => self.world.vector(frame),
+        };
+        query.vector = Some(Target { values, example: (kind == Kind::TypicalLike).then_some(own) });
+        match kind {
+            Kind::TypicalLike | Kind::TypicalValues => {
+                let word = if self.rng.f32() < 0.25 { "slipped" } else { self.word() };
+                query.text = vec![Words::all([word])];
+                query.filter = vec![self.model(), Condition::Reviewed];
+            }
+            Kind::BroadFilter => query.filter = self.broad_filter(),
+            Kind::NarrowFilter => query.filter = self.narrow_filter(),
+            Kind::Correlated if self.rng.bool() => query.text = vec![Words::all([episode.object])],
+            Kind::Correlated => query.filter = vec![site(episode.site)],
+            Kind::AntiCorrelated => query.filter = vec![site(self.world.farthest_site(frame))],
+            Kind::TimeWindow => query.filter = vec![self.time_window()],
+            _ => {}
+        }
+        query
+    }
+
+    /// A word that is in 0.02 to 15% of the rows.
+    fn word(&mut self) -> &'static str {
+        word(zipf(&mut self.rng, 4..VOCABULARY_WORDS / 5))
+    }
+
+    fn model(&mut self) -> Condition {
+        Condition::Is("model", world::draw_model(&mut self.rng).into())
+    }
+
+    fn broad_filter(&mut self) -> Vec<Condition> {
+        match self.rng.u8(..4) {
+            0 => vec![outcome("success")],
+            1 => vec![Condition::Reviewed],
+            2 => vec![self.model()],
+            _ => vec![outcome("failure"), Condition::Reviewed],
+        }
+    }
+
+    fn narrow_filter(&mut self) -> Vec<Condition> {
+        let robot = Condition::Equals("robot_id", zipf(&mut self.rng, 0..ROBOTS as usize) as u64);
+        match self.rng.u8(..6) {
+            0 => vec![outcome("aborted")],
+            1 => vec![robot],
+            2 => vec![robot, Condition::Reviewed],
+            3 => vec![robot, self.model(), Condition::Reviewed],
+            4 => {
+                let episode = self.world.episode_of(self.rng.u64(..self.frames));
+                vec![Condition::Equals("episode_id", episode.number)]
+            }
+            _ => vec![robot, Condition::Is("model", "v0".into())],
+        }
+    }
+
+    fn time_window(&mut self) -> Condition {
+        let length = (self.frames as f64 * 10f64.powf(-1.0 - 3.0 * self.rng.f64())) as u64;
+        let first = self.rng.u64(..self.frames - length);
+        Condition::Captured(world::captured_at_micros(first), world::captured_at_micros(first + length))
+    }
+
+    fn ranked_text(&mut self) -> Vec<Words> {
+        let (a, b, c) = (self.word(), self.word(), self.word());
+        let object = self.world.episode_of(self.rng.u64(..self.frames)).object;
+        match self.rng.u8(..6) {
+            0 => vec![Words::all([a])],
+            1 => vec![Words::all([object, a])],
+            2 => vec![Words { required: vec![vec![object, "slipped"], vec![a]], excluded: vec![] }],
+            3 => vec![Words { excluded: vec![b], ..Words::all([a]) }],
+            _ => [a, b, c].map(|word| Words::all([word])).into(),
+        }
+    }
+}
+
+fn site(site: u64) -> Condition {
+    Condition::Is("site", site_name(site))
+}
+
+fn outcome(outcome: &str) -> Condition {
+    Condition::Is("outcome", outcome.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn half_are_typical_and_most_never_repeat() {
+        let (world, mix) = (World::new(1, 4), MixArgs { kinds: vec![], query_seed: 1 });
+        let queries = (0..50_000).map(|number| mix.query(&world, 10_000_000, number));
+        let (kinds, requests): (Vec<_>, Vec<_>) =
+            queries.map(|(kind, query)| (kind, query.request().to_string())).unzip();
+        let typical = kinds.iter().filter(|kind| **kind <= Kind::TypicalValues).count();
+        assert!((24_500..25_500).contains(&typical));
+        assert!(Kind::value_variants().iter().all(|kind| kinds.contains(kind)));
+        let repeats = requests.iter().counts();
+        assert!(repeats.values().filter(|times| **times == 1).count() >= 30_000);
+        assert!(repeats.values().any(|times| *times >= 100));
+    }
+}

@@ -1,0 +1,105 @@
+//! A query in a form that both the service and the checker can be given.
+
+use std::fmt;
+
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+/// The number of hits that every query asks for.
+pub const LIMIT: usize = 10;
+/// The columns that every query selects.
+pub const SELECTED: [&str; 3] = ["frame_id", "notes", "video_uri"];
+
+#[derive(Clone, Default)]
+pub struct Query {
+    pub vector: Option<Target>,
+    /// Alternatives, of which one must match. None means that there is no text.
+    pub text: Vec<Words>,
+    /// Conditions that must all hold.
+    pub filter: Vec<Condition>,
+}
+
+#[derive(Clone)]
+pub struct Target {
+    pub values: Vec<f32>,
+    /// The frame that has these values, if the query names it instead of sending them.
+    pub example: Option<u64>,
+}
+
+pub type Phrase = Vec<&'static str>;
+
+#[derive(Clone, Default)]
+pub struct Words {
+    pub required: Vec<Phrase>,
+    pub excluded: Vec<&'static str>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Condition {
+    Reviewed,
+    /// A string column has this value.
+    Is(&'static str, String),
+    /// An integer column has this value.
+    Equals(&'static str, u64),
+    /// `captured_at` lies between these microseconds, inclusive.
+    Captured(i64, i64),
+}
+
+impl Query {
+    /// The body of a search request.
+    pub fn request(&self) -> Value {
+        let mut request = json!({"select": SELECTED, "limit": LIMIT});
+        match &self.vector {
+            Some(Target { example: Some(frame), .. }) => {
+                request["vector"] = json!({"like": format!("frame_id = {frame}")});
+            }
+            Some(Target { values, .. }) => request["vector"] = json!({"values": values}),
+            None => {}
+        }
+        if !self.text.is_empty() {
+            request["text"] = json!({"query": self.text.iter().join(" OR ")});
+        }
+        if !self.filter.is_empty() {
+            request["filter"] = json!(self.filter.iter().join(" AND "));
+        }
+        request
+    }
+
+    /// The distinct words that BM25 sums over. There are none if a vector ranks.
+    pub fn scored_words(&self) -> Vec<&'static str> {
+        let alternatives = self.text.iter().filter(|_| self.vector.is_none());
+        alternatives.flat_map(|words| words.required.concat()).unique().collect()
+    }
+}
+
+impl Words {
+    pub fn all(words: impl IntoIterator<Item = &'static str>) -> Self {
+        Self { required: words.into_iter().map(|word| vec![word]).collect(), excluded: Vec::new() }
+    }
+}
+
+impl fmt::Display for Words {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let required = self.required.iter().map(|phrase| match phrase[..] {
+            [word] => word.to_owned(),
+            _ => format!("\"{}\"", phrase.join(" ")),
+        });
+        let excluded = self.excluded.iter().map(|word| format!("-{word}"));
+        write!(f, "{}", required.chain(excluded).format(" "))
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = |micros| chrono::DateTime::from_timestamp_micros(micros).ok_or(fmt::Error);
+        match self {
+            Self::Reviewed => write!(f, "reviewed"),
+            Self::Is(column, value) => write!(f, "{column} = '{value}'"),
+            Self::Equals(column, value) => write!(f, "{column} = {value}"),
+            Self::Captured(first, last) => {
+                let (first, last) = (time(*first)?.naive_utc(), time(*last)?.naive_utc());
+                write!(f, "captured_at BETWEEN TIMESTAMP '{first}' AND TIMESTAMP '{last}'")
+            }
+        }
+    }
+}
