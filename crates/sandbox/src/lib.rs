@@ -4,11 +4,14 @@
 //! Nothing here shares search logic with the product, so the checks are independent of it.
 
 mod check;
+mod describe;
 mod load;
 mod mix;
 mod queries;
 pub mod store;
 mod table;
+#[cfg(test)]
+mod testing;
 mod world;
 mod write;
 
@@ -19,6 +22,8 @@ pub enum Command {
     Store(store::StoreArgs),
     /// Create a generated table of robot frames, fill it, and keep changing it
     Write(Box<write::WriteArgs>),
+    /// Print the sizes of a generated table's columns, as JSON
+    Describe(Box<table::TableArgs>),
     /// Send the reference queries to a generated table's nodes, time them and check the answers
     Load(Box<load::LoadArgs>),
     /// Print the reference queries as JSON Lines, with exact answers on request
@@ -30,6 +35,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Store(args) => store::run(args).await,
         Command::Write(args) => write::run(*args).await,
+        Command::Describe(args) => describe::run(*args).await,
         Command::Load(args) => load::run(*args).await,
         Command::Queries(args) => queries::run(*args).await,
     }

@@ -61,7 +61,8 @@ struct Scan {
 /// Finds the truth for each case, in order. `table` must still have their snapshots.
 pub async fn scan(generated: &GeneratedTable, table: &Table, cases: &[Case]) -> Result<Vec<Truth>> {
     let alternatives = cases.iter().flat_map(|case| &case.query.text);
-    let words = alternatives.flat_map(|words| words.required.iter().flatten().chain(&words.excluded));
+    let words =
+        alternatives.flat_map(|words| words.required.iter().flatten().chain(&words.excluded));
     let scan = Arc::new(Scan {
         words: words.copied().collect(),
         cases: cases.iter().map(|case| (case.clone(), Mutex::default())).collect(),

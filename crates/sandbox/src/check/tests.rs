@@ -1,1 +1,111 @@
+//! The check must pass right answers and catch planted faults.
 
+use super::truth::Row;
+use super::*;
+use crate::mix::{Condition, Target, Words};
+use crate::table::head;
+use crate::testing::TestLake;
+
+struct Fixture {
+    lake: TestLake,
+    generated: Arc<GeneratedTable>,
+}
+
+impl Fixture {
+    async fn new() -> Self {
+        let lake = TestLake::new();
+        lake.write("--rows 6000 --dimensions 20 --file-rows 2500").await;
+        Self { generated: lake.open().await, lake }
+    }
+
+    async fn truth(&self, case: &Case) -> Truth {
+        let table = self.generated.load().await.unwrap();
+        scan(&self.generated, &table, std::slice::from_ref(case)).await.unwrap().remove(0)
+    }
+
+    /// What a flawless service would answer on the current snapshot.
+    async fn answered(&self, query: Query) -> Case {
+        let (snapshot_id, _) = head(&self.generated.load().await.unwrap()).unwrap();
+        let mut case = Case { query, snapshot_id, hits: Vec::new() };
+        let truth = self.truth(&case).await;
+        let hit = |row: &Row| Hit {
+            score: Some(truth.score(&row.basis)),
+            row: serde_json::Value::Null,
+            file: row.address.0.to_string(),
+            position: row.address.1,
+        };
+        case.hits = truth.best(&case.query).into_iter().map(hit).collect();
+        let truth = self.truth(&case).await;
+        for hit in &mut case.hits {
+            hit.row = truth.hits[&(hit.file[..].into(), hit.position)].1.clone();
+        }
+        case
+    }
+
+    async fn verdict(&self, case: &Case) -> Result<Option<f64>> {
+        judge(case, &self.truth(case).await)
+    }
+
+    fn like(&self, frame: u64, filter: Vec<Condition>) -> Query {
+        let target = Target { values: self.generated.world.vector(frame), example: Some(frame) };
+        Query { vector: Some(target), text: vec![], filter }
+    }
+}
+
+fn words(words: &[&'static str]) -> Query {
+    let text = words.iter().map(|word| Words::all([*word])).collect();
+    Query { text, ..Query::default() }
+}
+
+#[tokio::test]
+async fn planted_faults_are_caught() {
+    let fixture = Fixture::new().await;
+    type Fault = fn(&mut Vec<Hit>);
+    let faults: [(Fault, &str); 6] = [
+        (|hits| hits.truncate(9), "9 hits instead of 10"),
+        (|hits| hits[9] = hits[8].clone(), "twice"),
+        (|hits| hits[3].position = 9999, "not a live match"),
+        (|hits| hits[3].row["notes"] = "other".into(), "should have the fields"),
+        (|hits| hits[3].score = hits[3].score.map(|score| score + 1e-3), "should score"),
+        (|hits| hits.swap(0, 9), ""),
+    ];
+    for query in [fixture.like(700, vec![Condition::Reviewed]), words(&["steady", "lift"])] {
+        let right = fixture.answered(query).await;
+        let truth = fixture.truth(&right).await;
+        assert_eq!(judge(&right, &truth).unwrap(), right.query.vector.as_ref().map(|_| 1.0));
+        for (plant, reason) in faults {
+            let mut wrong = right.clone();
+            plant(&mut wrong.hits);
+            let found = judge(&wrong, &truth).unwrap_err().to_string();
+            assert!(found.contains(reason), "{found}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn worse_neighbours_lower_the_recall_and_the_example_is_no_hit() {
+    let fixture = Fixture::new().await;
+    let mut case = fixture.answered(fixture.like(700, vec![])).await;
+    let far = fixture.answered(fixture.like(700, vec![Condition::Equals("episode_id", 20)])).await;
+    case.hits[7..].clone_from_slice(&far.hits[..3]);
+    assert_eq!(fixture.verdict(&case).await.unwrap(), Some(0.7));
+
+    case.query.vector.as_mut().unwrap().example = None;
+    let mut case = fixture.answered(case.query).await;
+    assert_eq!(case.hits[0].row["frame_id"], 700);
+    case.query = fixture.like(700, vec![]);
+    assert!(fixture.verdict(&case).await.is_err());
+}
+
+#[tokio::test]
+async fn each_answer_is_held_to_the_snapshot_that_it_names() {
+    let fixture = Fixture::new().await;
+    let old = fixture.answered(words(&["gripper"])).await;
+    fixture.lake.write("--relabel --relabel-rows 1000").await;
+    let new = fixture.answered(words(&["gripper"])).await;
+    let mislabelled = Case { snapshot_id: new.snapshot_id, ..old.clone() };
+    let (table, cases) = (fixture.generated.load().await.unwrap(), [old, new, mislabelled]);
+    let truths = scan(&fixture.generated, &table, &cases).await.unwrap();
+    let passed = cases.iter().zip(&truths).map(|(case, truth)| judge(case, truth).is_ok());
+    assert_eq!(Vec::from_iter(passed), [true, true, false]);
+}

@@ -66,7 +66,8 @@ impl Truth {
         let address = |row: usize| (start.0.clone(), start.1 + row as u64);
         let mut found: Vec<_> = matching.set_indices().map(|row| (basis(row), row)).collect();
         keep_contenders(&mut found, |(basis, _)| basis);
-        let describe = |(basis, row)| Row { address: address(row), frame_id: rows.frame_id(row), basis };
+        let describe =
+            |(basis, row)| Row { address: address(row), frame_id: rows.frame_id(row), basis };
         truth.contenders = found.into_iter().map(describe).collect();
         for hit in case.hits.iter().filter(|hit| *hit.file == *start.0) {
             let row = hit.position.wrapping_sub(start.1) as usize;

@@ -16,7 +16,8 @@ const TIE_TOLERANCE: f64 = 1e-6;
 pub fn judge(case: &Case, truth: &Truth) -> Result<Option<f64>> {
     let (query, hits, best) = (&case.query, &case.hits, truth.best(&case.query));
     ensure!(hits.len() == best.len(), "{} hits instead of {}", hits.len(), best.len());
-    let addresses: Vec<Address> = hits.iter().map(|hit| (hit.file[..].into(), hit.position)).collect();
+    let addresses: Vec<Address> =
+        hits.iter().map(|hit| (hit.file[..].into(), hit.position)).collect();
     ensure!(addresses.iter().all_unique(), "a row comes twice");
     let is_scored = query.vector.is_some() || !query.text.is_empty();
     let mut scores = Vec::new();

@@ -17,7 +17,11 @@ const LONGEST_DEADLINE: Duration = Duration::from_secs(60);
 
 impl Load {
     /// Waits until a node answers from `snapshot` or a later one.
-    pub(super) async fn wait_for(&self, node: usize, snapshot: &SnapshotRef) -> Result<(), Failure> {
+    pub(super) async fn wait_for(
+        &self,
+        node: usize,
+        snapshot: &SnapshotRef,
+    ) -> Result<(), Failure> {
         let at_least = snapshot.snapshot_id().to_string();
         let request = json!({"filter": "frame_id < 0", "snapshot": {"at_least": at_least}});
         let answer = self.client.search(node, request, LONGEST_DEADLINE).await?;
@@ -46,9 +50,13 @@ impl Load {
 
     async fn probe(self: Arc<Self>, snapshot: SnapshotRef) -> f64 {
         let nodes = self.client.nodes();
-        for node in (0..nodes).cycle().skip(snapshot.sequence_number() as usize % nodes).take(nodes) {
+        for node in (0..nodes).cycle().skip(snapshot.sequence_number() as usize % nodes).take(nodes)
+        {
             match self.wait_for(node, &snapshot).await {
-                Ok(()) => return (chrono::Utc::now().timestamp_millis() - snapshot.timestamp_ms()) as f64,
+                Ok(()) => {
+                    return (chrono::Utc::now().timestamp_millis() - snapshot.timestamp_ms())
+                        as f64;
+                }
                 Err(failure) if failure.code == "connection" => continue,
                 Err(failure) => {
                     eprintln!("snapshot {} is not searchable: {failure}", snapshot.snapshot_id());

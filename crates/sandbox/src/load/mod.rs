@@ -102,7 +102,9 @@ pub async fn run(args: LoadArgs) -> Result<()> {
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
     // Any frame may be an example, so every node must serve them all.
     let waits = load.args.nodes.iter().enumerate().map(async |(node, url)| {
-        load.wait_for(node, snapshot).await.with_context(|| format!("{url} does not serve the table"))
+        load.wait_for(node, snapshot)
+            .await
+            .with_context(|| format!("{url} does not serve the table"))
     });
     futures::future::try_join_all(Vec::from_iter(waits)).await?;
 
@@ -195,14 +197,21 @@ impl Load {
             let Some(answer) = sample.take() else { continue };
             let named = &answer.snapshot;
             let snapshot = named.id.parse().ok().and_then(|id| table.metadata.snapshot_by_id(id));
-            let is_taken = table.metadata.snapshots().any(|s| s.sequence_number() == named.sequence_number);
+            let is_taken =
+                table.metadata.snapshots().any(|s| s.sequence_number() == named.sequence_number);
             match snapshot {
                 Some(snapshot) if snapshot.sequence_number() == named.sequence_number => {
                     let query = self.args.mix.query(&self.generated.world, self.frames, *number).1;
-                    cases.push(Case { query, snapshot_id: snapshot.snapshot_id(), hits: answer.hits });
+                    cases.push(Case {
+                        query,
+                        snapshot_id: snapshot.snapshot_id(),
+                        hits: answer.hits,
+                    });
                     verdicts.push(verdict);
                 }
-                None if !is_taken && named.sequence_number < table.metadata.last_sequence_number() => {
+                None if !is_taken
+                    && named.sequence_number < table.metadata.last_sequence_number() =>
+                {
                     *verdict = Some(Verdict::Expired);
                 }
                 _ => *verdict = Some(Verdict::Wrong(format!("no such snapshot: {}", named.id))),
@@ -212,7 +221,9 @@ impl Load {
         for (case, truth, verdict) in itertools::izip!(cases, truths, verdicts) {
             *verdict = Some(match check::judge(&case, &truth) {
                 Ok(recall) => Verdict::Right { recall },
-                Err(reason) => Verdict::Wrong(format!("{reason:#}, in snapshot {}", case.snapshot_id)),
+                Err(reason) => {
+                    Verdict::Wrong(format!("{reason:#}, in snapshot {}", case.snapshot_id))
+                }
             });
         }
         Ok(())

@@ -56,7 +56,8 @@ impl Times {
         let mut sorted = Vec::from_iter(times_ms);
         sorted.sort_by(f64::total_cmp);
         let count = sorted.len();
-        let percentile = |percent: usize| Some(sorted[(count * percent).div_ceil(100).checked_sub(1)?]);
+        let percentile =
+            |percent: usize| Some(sorted[(count * percent).div_ceil(100).checked_sub(1)?]);
         Self { count, p50_ms: percentile(50), p99_ms: percentile(99), max_ms: percentile(100) }
     }
 }
@@ -108,7 +109,8 @@ impl Report {
                 messages.insert(failure.code.clone(), failure.message.clone());
             }
             if let Some(Verdict::Wrong(reason)) = &outcome.verdict {
-                messages.insert(format!("wrong answer to query {}", outcome.number), reason.clone());
+                messages
+                    .insert(format!("wrong answer to query {}", outcome.number), reason.clone());
             }
         }
         let failed = outcomes.iter().filter(|outcome| outcome.failure.is_some());
@@ -166,7 +168,8 @@ impl fmt::Display for Report {
             writeln!(f, "{name:<16}{}", cells.map(|cell| format!("{cell:>9}")).concat())?;
         }
         let Cost { cpu_ms, store_requests, store_bytes } = self.per_query;
-        let (cpu, requests, bytes) = (show(cpu_ms, 2), show(store_requests, 1), kilobytes(store_bytes));
+        let (cpu, requests, bytes) =
+            (show(cpu_ms, 2), show(store_requests, 1), kilobytes(store_bytes));
         writeln!(f, "a query took {cpu} CPU ms, {requests} store requests and {bytes} kB")?;
         for (name, times) in [
             ("commit to searchable", &self.commit_to_searchable),

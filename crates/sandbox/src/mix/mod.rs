@@ -116,7 +116,9 @@ impl Draw<'_> {
         let mut query = Query::default();
         let values = match kind {
             Kind::Bm25 => return Query { text: self.ranked_text(), ..query },
-            Kind::Key => return Query { filter: vec![Condition::Equals("frame_id", own)], ..query },
+            Kind::Key => {
+                return Query { filter: vec![Condition::Equals("frame_id", own)], ..query };
+            }
             Kind::Prompt => self.world.prompt_vector(&episode),
             _ => self.world.vector(frame),
         };
@@ -174,7 +176,10 @@ impl Draw<'_> {
     fn time_window(&mut self) -> Condition {
         let length = (self.frames as f64 * 10f64.powf(-1.0 - 3.0 * self.rng.f64())) as u64;
         let first = self.rng.u64(..self.frames - length);
-        Condition::Captured(world::captured_at_micros(first), world::captured_at_micros(first + length))
+        Condition::Captured(
+            world::captured_at_micros(first),
+            world::captured_at_micros(first + length),
+        )
     }
 
     fn ranked_text(&mut self) -> Vec<Words> {

@@ -39,7 +39,11 @@ impl GeneratedTable {
             let entries = self.live_entries(table, &manifest).await?;
             Ok((manifest, entries))
         };
-        stream::iter(list.entries().to_vec()).map(read).buffered(CONCURRENT_READS).try_collect().await
+        stream::iter(list.entries().to_vec())
+            .map(read)
+            .buffered(CONCURRENT_READS)
+            .try_collect()
+            .await
     }
 
     async fn live_entries(&self, table: &Table, of: &ManifestFile) -> Result<Arc<[ManifestEntry]>> {
@@ -75,7 +79,8 @@ impl GeneratedTable {
             live.insert(file.file_path().into(), LiveFile { data: file.clone(), deletes: vec![] });
         }
         for file in deletes {
-            let (Some(target), DataFileFormat::Parquet) = (file.referenced_data_file(), file.file_format())
+            let (Some(target), DataFileFormat::Parquet) =
+                (file.referenced_data_file(), file.file_format())
             else {
                 bail!("{} is not a position delete file of one data file", file.file_path());
             };

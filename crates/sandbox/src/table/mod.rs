@@ -57,7 +57,8 @@ impl GeneratedTable {
         seed: u64,
         dimensions: usize,
     ) -> Result<Arc<Self>> {
-        let catalog = Catalog::connect(&CatalogConfig { create: true, ..args.catalog.clone() }).await?;
+        let catalog =
+            Catalog::connect(&CatalogConfig { create: true, ..args.catalog.clone() }).await?;
         let table = match catalog.load(&args.table).await {
             Err(lakepin_lake::Error::NoSuchTable(_)) => {
                 let properties = [
@@ -108,5 +109,6 @@ pub fn head(table: &Table) -> Result<(i64, u64)> {
 
 fn property<T: FromStr>(table: &Table, name: &str) -> Result<T> {
     let value = table.metadata.properties().get(name).and_then(|text| text.parse().ok());
-    value.with_context(|| format!("{} was not made by `sandbox write`: it lacks {name}", table.name))
+    value
+        .with_context(|| format!("{} was not made by `sandbox write`: it lacks {name}", table.name))
 }

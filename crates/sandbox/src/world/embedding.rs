@@ -46,7 +46,8 @@ pub struct Embedder {
 }
 
 fn spectrum(dimensions: usize, knee: f32) -> Vec<f32> {
-    let mut scale: Vec<_> = (0..dimensions).map(|axis| (axis as f32 + knee).recip().sqrt()).collect();
+    let mut scale: Vec<_> =
+        (0..dimensions).map(|axis| (axis as f32 + knee).recip().sqrt()).collect();
     normalize(&mut scale);
     scale
 }

@@ -13,7 +13,7 @@ pub const SITES: u64 = 20;
 /// The number of robots. Each works at one site.
 pub const ROBOTS: u64 = 500;
 /// Each model with its share of the episodes, in percent.
-pub const MODELS: [(&str, u32); 9] = [
+const MODELS: [(&str, u32); 9] = [
     ("v1", 2),
     ("v2", 3),
     ("v3", 4),
@@ -25,7 +25,7 @@ pub const MODELS: [(&str, u32); 9] = [
     ("v9", 10),
 ];
 /// Each outcome with its share of the episodes, in percent.
-pub const OUTCOMES: [(Option<&str>, u32); 5] = [
+const OUTCOMES: [(Option<&str>, u32); 5] = [
     (Some("success"), 50),
     (Some("failure"), 30),
     (Some("retry"), 14),

@@ -13,7 +13,7 @@ pub mod words;
 use std::ops::Range;
 
 use embedding::Embedder;
-pub use labels::{Episode, MODELS, OUTCOMES, ROBOTS, SITES, captured_at_micros, draw_model, site_name};
+pub use labels::{Episode, ROBOTS, captured_at_micros, draw_model, site_name};
 pub use random::{Stream, weighted, zipf};
 pub use rows::{FRAME_ID, schema};
 

@@ -35,8 +35,8 @@ impl Canvas {
 
 /// Overwrites `out` with a PNG.
 pub fn draw(episode: &Episode, frame_id: u64, out: &mut Vec<u8>) {
-    let progress =
-        (frame_id - episode.frames.start) as f32 / (episode.frames.end - episode.frames.start) as f32;
+    let progress = (frame_id - episode.frames.start) as f32
+        / (episode.frames.end - episode.frames.start) as f32;
     let resting_top = TABLE_TOP - OBJECT_SIZE;
     let grip_top = resting_top - ((progress - 0.5).abs() * 24.0) as usize;
     let object_left = 3 + (episode.number % 22) as usize;

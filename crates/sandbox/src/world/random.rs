@@ -5,7 +5,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a stream of random numbers is for.
 #[derive(Clone, Copy)]
-#[allow(missing_docs)]
 pub enum Stream {
     Pool,
     Start,

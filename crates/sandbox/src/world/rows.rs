@@ -34,8 +34,10 @@ pub fn schema() -> Schema {
     ];
     let element = NestedField::list_element(scalars.len() as i32 + 2, Float.into(), false);
     let embedding = ("embedding", Type::List(ListType::new(element.into())));
-    let columns = scalars.map(|(name, scalar)| (name, scalar.into())).into_iter().chain([embedding]);
-    let fields = columns.zip(1..).map(|((name, kind), id)| NestedField::optional(id, name, kind).into());
+    let columns =
+        scalars.map(|(name, scalar)| (name, scalar.into())).into_iter().chain([embedding]);
+    let fields =
+        columns.zip(1..).map(|((name, kind), id)| NestedField::optional(id, name, kind).into());
     Schema::builder().with_fields(fields).build().expect("a valid schema")
 }
 
@@ -79,11 +81,17 @@ impl World {
         for ((id, episode), out) in frames.iter().zip(values.chunks_exact_mut(self.dimensions())) {
             self.embedder.frame(episode, *id, out);
         }
-        let Some(DataType::List(element)) = ARROW_SCHEMA.fields().last().map(|f| f.data_type()) else {
+        let Some(DataType::List(element)) = ARROW_SCHEMA.fields().last().map(|f| f.data_type())
+        else {
             unreachable!("the embedding is the last column")
         };
         let offsets = OffsetBuffer::from_repeated_length(self.dimensions(), frames.len());
-        Arc::new(ListArray::new(element.clone(), offsets, Arc::new(Float32Array::from(values)), None))
+        Arc::new(ListArray::new(
+            element.clone(),
+            offsets,
+            Arc::new(Float32Array::from(values)),
+            None,
+        ))
     }
 }
 
@@ -127,7 +135,10 @@ mod tests {
         let all = World::new(1, 24).rows(&Vec::from_iter(0..700), 0);
         let some = World::new(1, 24).rows(&[650, 3, 4], 0);
         assert_eq!((some.slice(0, 1), some.slice(1, 2)), (all.slice(650, 1), all.slice(3, 2)));
-        assert_ne!(World::new(2, 24).rows(&[650, 3, 4], 0)["embedding"].as_ref(), &*some["embedding"]);
+        assert_ne!(
+            World::new(2, 24).rows(&[650, 3, 4], 0)["embedding"].as_ref(),
+            &*some["embedding"]
+        );
         let relabelled = World::new(1, 24).rows(&[650, 3, 4], 1);
         assert_eq!(&relabelled["embedding"], &some["embedding"]);
         assert_ne!(&relabelled["notes"], &some["notes"]);

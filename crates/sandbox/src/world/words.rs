@@ -43,7 +43,8 @@ static VOCABULARY: LazyLock<Vec<String>> = LazyLock::new(|| {
         // A multiplier without a common factor spreads the words over the alphabet.
         let code = number * 104_729 % SYLLABLES.pow(3);
         let syllables = (0..3).map(|place| code / SYLLABLES.pow(place) % SYLLABLES);
-        let letters = syllables.flat_map(|s| [CONSONANTS[s / VOWELS.len()], VOWELS[s % VOWELS.len()]]);
+        let letters =
+            syllables.flat_map(|s| [CONSONANTS[s / VOWELS.len()], VOWELS[s % VOWELS.len()]]);
         letters.map(char::from).collect()
     };
     let common = COMMON_WORDS.split(' ').map(String::from);

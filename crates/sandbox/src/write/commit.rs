@@ -76,7 +76,8 @@ pub async fn commit(generated: &GeneratedTable, change: Change) -> Result<()> {
             break;
         }
         change.check_basis(generated, &table).await?;
-        let updates = Draft { generated, table: &table, change: &change, snapshot_id }.updates().await?;
+        let updates =
+            Draft { generated, table: &table, change: &change, snapshot_id }.updates().await?;
         let head = TableRequirement::RefSnapshotIdMatch {
             r#ref: MAIN_BRANCH.into(),
             snapshot_id: table.metadata.current_snapshot_id(),
@@ -113,7 +114,8 @@ struct Draft<'a> {
 impl Draft<'_> {
     async fn updates(&self) -> Result<Vec<TableUpdate>> {
         let metadata = &self.table.metadata;
-        let (parent, sequence_number) = (metadata.current_snapshot_id(), metadata.next_sequence_number());
+        let (parent, sequence_number) =
+            (metadata.current_snapshot_id(), metadata.next_sequence_number());
         let (added, kept) = futures::try_join!(self.added_manifests(), self.kept_manifests())?;
         let list_location = self.new_location("snap");
         let output = self.table.storage.file_io().new_output(&list_location)?.writer().await?;
@@ -161,7 +163,8 @@ impl Draft<'_> {
             (ManifestContentType::Data, DataContentType::Data),
             (ManifestContentType::Deletes, DataContentType::PositionDeletes),
         ] {
-            let mut files = self.change.added.iter().filter(|f| f.content_type() == kind).peekable();
+            let mut files =
+                self.change.added.iter().filter(|f| f.content_type() == kind).peekable();
             if files.peek().is_some() {
                 let mut writer = self.manifest_writer(content)?;
                 files.try_for_each(|file| writer.add_file(file.clone(), INHERITED))?;
@@ -185,7 +188,8 @@ impl Draft<'_> {
             let unused = self.manifest_writer(manifest.content)?;
             let writer = rewritten.entry(manifest.content).or_insert(unused);
             for entry in entries.iter() {
-                let ManifestEntry { snapshot_id, sequence_number, file_sequence_number, .. } = *entry;
+                let ManifestEntry { snapshot_id, sequence_number, file_sequence_number, .. } =
+                    *entry;
                 let (id, number) = snapshot_id.zip(sequence_number).expect("inherited on reading");
                 let file = entry.data_file.clone();
                 if is_removed(entry) {

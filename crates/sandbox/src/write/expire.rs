@@ -26,7 +26,8 @@ impl Writer {
         }
         let commit_ms = start.elapsed().as_millis();
         let retained: Vec<_> = table.metadata.snapshots().cloned().collect();
-        let unused = &self.files_of(&table, &expired).await? - &self.files_of(&table, &retained).await?;
+        let unused =
+            &self.files_of(&table, &expired).await? - &self.files_of(&table, &retained).await?;
         let deletions: Vec<_> = unused.iter().map(|file| table.storage.delete(file)).collect();
         stream::iter(deletions).buffer_unordered(CONCURRENT_REQUESTS).try_collect::<()>().await?;
         let line = json!({
@@ -40,22 +41,27 @@ impl Writer {
         Ok(())
     }
 
-    async fn remove_snapshots(&self, retention: Duration) -> Result<(Table, Vec<SnapshotRef>, u32)> {
+    async fn remove_snapshots(
+        &self,
+        retention: Duration,
+    ) -> Result<(Table, Vec<SnapshotRef>, u32)> {
         let _turn = self.turn.lock().await;
         let oldest_ms = chrono::Utc::now().timestamp_millis() - retention.as_millis() as i64;
         let mut failed_attempts = 0;
         loop {
             let table = self.generated.load().await?;
             let is_named = |id| table.refs.values().any(|named| named.snapshot_id == id);
-            let old = table.metadata.snapshots().filter(|snapshot| snapshot.timestamp_ms() <= oldest_ms);
+            let old =
+                table.metadata.snapshots().filter(|snapshot| snapshot.timestamp_ms() <= oldest_ms);
             let expired: Vec<_> = old.filter(|old| !is_named(old.snapshot_id())).cloned().collect();
             if expired.is_empty() {
                 return Ok((table, expired, failed_attempts));
             }
-            let unmoved = table.refs.iter().map(|(name, named)| TableRequirement::RefSnapshotIdMatch {
-                r#ref: name.clone(),
-                snapshot_id: Some(named.snapshot_id),
-            });
+            let unmoved =
+                table.refs.iter().map(|(name, named)| TableRequirement::RefSnapshotIdMatch {
+                    r#ref: name.clone(),
+                    snapshot_id: Some(named.snapshot_id),
+                });
             let snapshot_ids = expired.iter().map(|snapshot| snapshot.snapshot_id()).collect();
             let updates = vec![TableUpdate::RemoveSnapshots { snapshot_ids }];
             match self.generated.catalog.commit(&table, unmoved.collect(), updates).await {
@@ -70,7 +76,8 @@ impl Writer {
 
     /// The manifest lists, manifests, data files and delete files that some snapshots need.
     async fn files_of(&self, table: &Table, snapshots: &[SnapshotRef]) -> Result<HashSet<String>> {
-        let mut files: HashSet<_> = snapshots.iter().map(|s| s.manifest_list().to_owned()).collect();
+        let mut files: HashSet<_> =
+            snapshots.iter().map(|s| s.manifest_list().to_owned()).collect();
         let reads: Vec<_> = snapshots.iter().map(|s| self.generated.manifests(table, s)).collect();
         let mut lists = stream::iter(reads).buffer_unordered(CONCURRENT_REQUESTS);
         while let Some(manifests) = lists.try_next().await? {

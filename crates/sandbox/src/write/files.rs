@@ -27,12 +27,17 @@ pub async fn write_data(
     layout: Layout,
     batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> Result<DataFile> {
-    let mut file = write(table, table.metadata.current_schema(), layout.properties(), batches).await?;
+    let mut file =
+        write(table, table.metadata.current_schema(), layout.properties(), batches).await?;
     Ok(file.content(DataContentType::Data).build()?)
 }
 
 /// Writes a file that deletes ascending `positions` from `target`.
-pub async fn write_deletes(table: &Table, target: &DataFile, positions: &[u64]) -> Result<DataFile> {
+pub async fn write_deletes(
+    table: &Table,
+    target: &DataFile,
+    positions: &[u64],
+) -> Result<DataFile> {
     let fields = [
         NestedField::required(FILE_PATH_FIELD, "file_path", PrimitiveType::String.into()),
         NestedField::required(POSITION_FIELD, "pos", PrimitiveType::Long.into()),
@@ -83,7 +88,8 @@ fn describe(schema: &Schema, footer: &ParquetMetaData) -> Result<DataFileBuilder
     for chunk in footer.row_groups().iter().flat_map(|group| group.columns()) {
         let id = chunk.column_descr().self_type().get_basic_info().id();
         *sizes.entry(id).or_default() += chunk.compressed_size() as u64;
-        let Some(kind) = schema.as_struct().field_by_id(id).and_then(|f| f.field_type.as_primitive_type())
+        let Some(kind) =
+            schema.as_struct().field_by_id(id).and_then(|f| f.field_type.as_primitive_type())
         else {
             continue;
         };
@@ -102,7 +108,8 @@ fn describe(schema: &Schema, footer: &ParquetMetaData) -> Result<DataFileBuilder
         }
     }
     let mut file = DataFileBuilder::default();
-    file.file_format(DataFileFormat::Parquet).record_count(footer.file_metadata().num_rows() as u64);
+    file.file_format(DataFileFormat::Parquet)
+        .record_count(footer.file_metadata().num_rows() as u64);
     file.column_sizes(sizes).value_counts(values).null_value_counts(nulls);
     file.lower_bounds(lower).upper_bounds(upper);
     Ok(file)

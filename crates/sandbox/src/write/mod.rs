@@ -7,6 +7,8 @@ mod expire;
 mod files;
 mod layout;
 mod rewrite;
+#[cfg(test)]
+mod tests;
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
@@ -101,7 +103,8 @@ pub struct WriteArgs {
 /// Creates the table if it is missing, and changes it as the flags say.
 pub async fn run(args: WriteArgs) -> Result<()> {
     let (location, dimensions) = (args.location.clone(), args.dimensions.get());
-    let generated = GeneratedTable::open_or_create(&args.table, location, args.seed, dimensions).await?;
+    let generated =
+        GeneratedTable::open_or_create(&args.table, location, args.seed, dimensions).await?;
     let full_file_rows = FILE_BYTES.div_ceil(4 * generated.world.dimensions() as u64 + ROW_BYTES);
     let file_rows = args.file_rows.map_or(full_file_rows, NonZeroU64::get);
     let writer = Arc::new(Writer { generated, args, file_rows, turn: Default::default() });
@@ -163,7 +166,8 @@ impl Writer {
             })
         };
         let steps = stream::iter((0..).take_while(is_in_time)).map(write);
-        let mut written = steps.buffered(self.args.threads.get()).ready_chunks(self.args.threads.get());
+        let mut written =
+            steps.buffered(self.args.threads.get()).ready_chunks(self.args.threads.get());
         let mut committed = first..first;
         while let Some(ready) = written.next().await {
             let mut added = Vec::new();
@@ -186,8 +190,10 @@ impl Writer {
             (Upkeep::Compact, args.compact_every),
             (Upkeep::Expire, args.expire_every),
         ];
-        let mut plan: Vec<_> =
-            pauses.iter().filter_map(|&(kind, pause)| Some((start + pause?, pause?, kind))).collect();
+        let mut plan: Vec<_> = pauses
+            .iter()
+            .filter_map(|&(kind, pause)| Some((start + pause?, pause?, kind)))
+            .collect();
         while let Some((due, pause, kind)) = plan.iter_mut().min_by_key(|(due, ..)| *due) {
             if args.duration.is_some_and(|duration| Instant::now().max(*due) > start + duration) {
                 break;

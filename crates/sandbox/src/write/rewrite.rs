@@ -53,7 +53,8 @@ impl Writer {
             return Ok(());
         }
         let merges: Vec<_> = groups.iter().map(|group| self.merge(&table, group)).collect();
-        let merged: Vec<_> = stream::iter(merges).buffered(self.args.threads.get()).try_collect().await?;
+        let merged: Vec<_> =
+            stream::iter(merges).buffered(self.args.threads.get()).try_collect().await?;
         let added = merged.into_iter().flatten().collect();
         self.commit(Change { kind: Kind::Compact(groups.concat()), added }).await
     }
@@ -67,7 +68,8 @@ impl Writer {
             let batches = tokio::task::spawn_blocking(|| batches.collect::<Result<Vec<_>, _>>());
             anyhow::Ok((batches.await??, deleted))
         };
-        for (file_batches, deleted) in futures::future::try_join_all(files.iter().map(read)).await? {
+        for (file_batches, deleted) in futures::future::try_join_all(files.iter().map(read)).await?
+        {
             let mut positions = 0..;
             for batch in file_batches {
                 let numbered = (0..batch.num_rows()).zip(&mut positions);
