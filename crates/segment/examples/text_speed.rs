@@ -1,8 +1,9 @@
 //! Times the text part and the row map on one core, warm.
 //!
-//! `cargo run --release -p lakepin-segment --example text_speed -- notes|distinct|long|FILE`
+//! `cargo run --release -p lakepin-segment --example text_speed -- notes|distinct|long|FILE [RUN]`
 //!
-//! It builds ten segments from generated texts, or from the lines of FILE drawn at random.
+//! It builds ten segments from generated texts, or from the lines of FILE drawn at random. Rows are
+//! numbered in shuffled runs of RUN (50), as an episode's frames are by their cells.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -19,8 +20,6 @@ use lakepin_segment::{Numbering, RowMap, RowSet};
 
 const SEGMENTS: usize = 10;
 const LIMIT: usize = 10;
-/// Rows that keep their order when they are numbered, as an episode's frames do within a cell.
-const RUN_ROWS: usize = 50;
 
 struct Built {
     object: ObjectId,
@@ -50,10 +49,10 @@ fn texts(rng: &mut Rng, kind: &str, lines: &[&str]) -> Vec<String> {
     }
 }
 
-fn build(reads: &Reads, rng: &mut Rng, texts: &[String]) -> anyhow::Result<Built> {
+fn build(reads: &Reads, rng: &mut Rng, texts: &[String], run_rows: usize) -> anyhow::Result<Built> {
     let rows = texts.len() as u32;
     let arrivals = (0..rows).collect_vec();
-    let mut runs = arrivals.chunks(RUN_ROWS).collect_vec();
+    let mut runs = arrivals.chunks(run_rows).collect_vec();
     rng.shuffle(&mut runs);
     let numbering = Numbering::new(runs.concat());
     let batches = texts.chunks(8_192).map(StringArray::from_iter_values).collect_vec();
@@ -110,8 +109,22 @@ fn search(
     Ok((among.iter().map(RowSet::len).sum(), [matched, ranked - matched, start.elapsed() - ranked]))
 }
 
+/// Fills each `_` of `pattern` from neighbouring words of `texts`, so common words are asked often.
+fn draw_query(rng: &mut Rng, texts: &[String], pattern: &str) -> anyhow::Result<TextQuery> {
+    let mut spelled = pattern.to_owned();
+    while spelled.contains('_') {
+        let tokens = Analyzer::default().tokens(&texts[rng.usize(..texts.len())]);
+        let spare = tokens.len().saturating_sub(spelled.matches('_').count());
+        for token in &tokens[rng.usize(..=spare)..] {
+            spelled = spelled.replacen('_', &token.term, 1);
+        }
+    }
+    Ok(TextQuery::parse(&spelled, Analyzer::default())?)
+}
+
 fn main() -> anyhow::Result<()> {
     let kind = std::env::args().nth(1).unwrap_or("notes".into());
+    let run_rows = std::env::args().nth(2).map_or(Ok(50), |rows| rows.parse())?;
     let is_generated = ["notes", "distinct", "long"].contains(&&*kind);
     let file = if is_generated { String::new() } else { std::fs::read_to_string(&kind)? };
     let (lines, rng) = (file.lines().collect_vec(), &mut Rng::with_seed(1));
@@ -120,38 +133,29 @@ fn main() -> anyhow::Result<()> {
     let (mut segments, mut sample) = (Vec::new(), Vec::new());
     for _ in 0..SEGMENTS {
         sample = texts(rng, &kind, &lines);
-        segments.push(build(&reads, rng, &sample)?);
+        segments.push(build(&reads, rng, &sample, run_rows)?);
     }
     println!("query: mean matches; mean us to match, rank, break ties; slowest; mean first time");
-    for shape in ["_", "_ _", "_ _ _", "_ OR _", "_ OR _ OR _ OR _", "\"_ _\"", "_ filtered"] {
-        const QUERIES: u32 = 200;
-        let (pattern, filtered) =
-            shape.strip_suffix("filtered").map_or((shape, false), |p| (p, true));
-        // Neighbouring words of a stored text: as common as words are in use.
-        let mut draw = || loop {
-            let tokens = Analyzer::default().tokens(&sample[rng.usize(..sample.len())]);
-            let rest = tokens.iter().skip(rng.usize(..=tokens.len()));
-            let spelled =
-                rest.fold(pattern.to_owned(), |it, token| it.replacen('_', &token.term, 1));
-            if !spelled.contains('_') {
-                break TextQuery::parse(&spelled, Analyzer::default());
-            }
-        };
-        let queries: Vec<TextQuery> = (0..QUERIES).map(|_| draw()).try_collect()?;
+    let any_of = |words| (format!("any of {words}"), vec!["_"; words].join(" OR "));
+    let shapes = ["_", "_ _", "_ _ _", "\"_ _\"", "_ filtered"].map(|it| (it.into(), it.into()));
+    for (name, pattern) in shapes.into_iter().chain([2, 4, 12, 100].map(any_of)) {
+        let filtered = pattern.ends_with("filtered");
+        let count = if pattern.len() > 30 { 10 } else { 200 };
+        let draw = |_| draw_query(rng, &sample, pattern.trim_end_matches("filtered"));
+        let queries: Vec<TextQuery> = (0..count).map(draw).try_collect()?;
         let run = || queries.iter().map(|query| search(&reads, &segments, query, filtered));
         let (first, again): (Vec<_>, Vec<_>) = (run().try_collect()?, run().try_collect()?);
         let total = |(_, times): &(u32, [Duration; 3])| times.iter().sum::<Duration>().as_micros();
-        let mean = |step: usize| {
-            (again.iter().map(|it| it.1[step]).sum::<Duration>() / QUERIES).as_micros()
-        };
+        let mean =
+            |step: usize| again.iter().map(|it| it.1[step].as_micros()).sum::<u128>() / count;
         println!(
-            "{shape:>16}: {:>8}; {:>4} {:>5} {:>4}; {:>6}; {:>6}",
-            again.iter().map(|it| u64::from(it.0)).sum::<u64>() / u64::from(QUERIES),
+            "{name:>10}: {:>8}; {:>4} {:>6} {:>4}; {:>6}; {:>6}",
+            again.iter().map(|it| u128::from(it.0)).sum::<u128>() / count,
             mean(0),
             mean(1),
             mean(2),
             again.iter().map(total).max().unwrap_or(0),
-            first.iter().map(total).sum::<u128>() / u128::from(QUERIES),
+            first.iter().map(total).sum::<u128>() / count,
         );
     }
     println!("{} MB were kept in memory", cache.weight() / 1_000_000);

@@ -54,11 +54,22 @@ impl Bm25 {
     /// score and bound comes from here, so equal rows tie to the last bit, whatever path finds them.
     #[inline]
     pub fn score(&self, counts: impl IntoIterator<Item = u32>, length: u32) -> f64 {
-        let norm = K1 * (1.0 - B + B * f64::from(length) / self.average_length);
-        let mut score = 0.0;
-        for (count, idf) in counts.into_iter().zip(&self.idf).filter(|&(count, _)| count > 0) {
-            score += idf * f64::from(count) * (K1 + 1.0) / (f64::from(count) + norm);
+        let (norm, mut score) = (self.norm(length), 0.0);
+        for (count, &idf) in counts.into_iter().zip(&self.idf).filter(|&(count, _)| count > 0) {
+            score += weight(idf, count, norm);
         }
         score
     }
+
+    /// What a row's `length` adds to the denominator of each [`weight`].
+    #[inline]
+    pub fn norm(&self, length: u32) -> f64 {
+        K1 * (1.0 - B + B * f64::from(length) / self.average_length)
+    }
+}
+
+/// One term's share of a score.
+#[inline]
+pub(super) fn weight(idf: f64, count: u32, norm: f64) -> f64 {
+    idf * f64::from(count) * (K1 + 1.0) / (f64::from(count) + norm)
 }

@@ -76,6 +76,11 @@ impl Lengths {
         Ok(Self { stored, class_by_row, classes })
     }
 
+    /// How many rows it covers.
+    pub fn rows(&self) -> u32 {
+        self.class_by_row.len() as u32
+    }
+
     /// The number of tokens of `row`, unless it is null.
     #[inline]
     pub fn of(&self, row: u32) -> Option<u32> {
@@ -100,7 +105,7 @@ impl Lengths {
 
     /// The rows that are not null.
     pub fn not_null(&self) -> RowSet {
-        RowSet::all(self.class_by_row.len() as u32).and_not(&self.rows_of(Class(NULL)))
+        RowSet::all(self.rows()).and_not(&self.rows_of(Class(NULL)))
     }
 }
 

@@ -12,6 +12,7 @@ mod postings;
 mod query;
 mod ranking;
 mod region;
+mod sweep;
 mod term;
 #[cfg(test)]
 mod tests;

@@ -6,6 +6,9 @@
 //! highest counts in that class. It is computed from the query's own statistics, so it holds however
 //! the snapshot differs from the segment. One queue holds the regions of all segments, and a region's
 //! rows are found only when it reaches the front. A fully split region is a whole set of tied rows.
+//!
+//! Splitting has a budget: once a segment's regions have cost what a sweep over all its rows would,
+//! it is swept instead. So no query costs much more than twice a sweep.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -15,13 +18,20 @@ use lakepin_blocks::{ObjectId, Reads, Result, all};
 
 use super::bm25::Bm25;
 use super::region::{Plan, Region, Source};
-use super::{Statistics, TextPart, TextQuery};
+use super::{Statistics, TextPart, TextQuery, sweep};
 use crate::RowSet;
 
 /// A segment with no more matching rows is scored row by row.
 const FEW_IN_SEGMENT: u32 = 64;
 /// A region with no more rows is not split further.
 const FEW_IN_REGION: u32 = 16;
+/// About how many of a sweep's steps one split costs, and one look-up of a term's count in a row.
+const SPLIT_STEPS: u64 = if cfg!(test) { 16 } else { 2_000 };
+const LOOK_UP_STEPS: u64 = if cfg!(test) { 0 } else { 10 };
+/// Even the smallest segment may split this often.
+const FREE_SPLITS: u64 = 32;
+/// The first sweep of a segment scores this many rows, and each further one this many times more.
+const SWEPT_ROWS: usize = if cfg!(test) { 4 } else { 64 };
 /// Lifts bounds clear of rounding, which could otherwise put a score just above its bound.
 const BOUND_MARGIN: f64 = 1.0 + 1e-12;
 
@@ -49,21 +59,31 @@ pub struct Tie {
 pub struct Ranking<'a> {
     bm25: Bm25,
     plan: Plan,
+    /// Scores above this are left out, or have been returned.
     ceiling: f64,
-    /// Each with the index of its scope.
-    sources: Vec<(usize, Source<'a>)>,
+    segments: Vec<Ranked<'a>>,
     queue: BinaryHeap<Queued>,
 }
 
+struct Ranked<'a> {
+    scope: usize,
+    rows: &'a RowSet,
+    source: Source<'a>,
+    /// What splitting may still cost, in a sweep's steps. Absent once the segment has been swept.
+    budget: Option<u64>,
+}
+
 struct Queued {
-    /// The exact score of the best of these rows, or for a region a bound on it.
+    /// The exact score of the best of these rows, or while they are unscored a bound on it.
     score: f64,
-    source: usize,
+    segment: usize,
     rows: Rows,
 }
 
 enum Rows {
     Region(Region),
+    /// What a sweep left over, and how many rows the next is to score.
+    Unswept(RowSet, usize),
     Tied(RowSet),
     /// By ascending score.
     Scored(Vec<(f64, u32)>),
@@ -81,79 +101,115 @@ impl<'a> Ranking<'a> {
     ) -> Result<Self> {
         let terms = query.scored_terms();
         let occupied = scopes.iter().enumerate().filter(|(_, scope)| !scope.rows.is_empty());
-        let load = |(index, scope)| Ok((index, Source::load(reads, terms, scope)?));
+        let load = |(index, scope): (usize, &Scope<'a>)| {
+            let source = Source::load(reads, terms, scope)?;
+            let budget = sweep::steps(&source, scope.rows) + FREE_SPLITS * SPLIT_STEPS;
+            Ok(Ranked { scope: index, rows: scope.rows, source, budget: Some(budget) })
+        };
         let bm25 = Bm25::new(statistics, terms.len());
         let mut ranking = Self {
-            sources: all(occupied.map(load))?,
+            segments: all(occupied.map(load))?,
             plan: Plan::new(query, &bm25),
             bm25,
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             queue: BinaryHeap::new(),
         };
-        for source in 0..ranking.sources.len() {
-            ranking.push_source(source, scopes[ranking.sources[source].0].rows);
-        }
+        (0..ranking.segments.len()).for_each(|segment| ranking.push_segment(segment));
         Ok(ranking)
     }
 
-    fn push_source(&mut self, source: usize, rows: &RowSet) {
+    fn push_segment(&mut self, segment: usize) {
+        let rows = self.segments[segment].rows;
         if self.plan.order.is_empty() {
-            self.push_tied(source, 0.0, rows.clone());
+            self.push_tied(segment, 0.0, rows.clone());
         } else if rows.len() <= FEW_IN_SEGMENT {
-            self.push_scored(source, rows);
+            self.push_scored(segment, rows);
         } else {
-            for region in self.sources[source].1.first_regions(rows).collect_vec() {
-                self.push_region(source, region);
+            for region in self.segments[segment].source.first_regions(rows).collect_vec() {
+                self.push_region(segment, region);
             }
         }
     }
 
-    fn push_region(&mut self, source: usize, region: Region) {
+    fn push_region(&mut self, segment: usize, region: Region) {
         if self.plan.allows(&region.counts) {
             let best = self.bm25.score(region.counts.iter().copied(), region.class.shortest());
             let rows = Rows::Region(region);
-            self.queue.push(Queued { score: best * BOUND_MARGIN, source, rows });
+            self.queue.push(Queued { score: best * BOUND_MARGIN, segment, rows });
         }
     }
 
-    fn push_tied(&mut self, source: usize, score: f64, rows: RowSet) {
+    fn push_tied(&mut self, segment: usize, score: f64, rows: RowSet) {
         if score <= self.ceiling {
-            self.queue.push(Queued { score, source, rows: Rows::Tied(rows) });
+            self.queue.push(Queued { score, segment, rows: Rows::Tied(rows) });
         }
     }
 
-    fn push_scored(&mut self, source: usize, rows: &RowSet) {
-        let mut scored = self.sources[source].1.scores(&self.bm25, rows);
+    fn push_scored(&mut self, segment: usize, rows: &RowSet) {
+        self.spend(segment, u64::from(rows.len()) * self.plan.order.len() as u64 * LOOK_UP_STEPS);
+        let mut scored = self.segments[segment].source.scores(&self.bm25, rows);
         scored.retain(|&(score, _)| score <= self.ceiling);
         scored.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        self.push_sorted(source, scored);
+        self.push_sorted(segment, scored);
     }
 
-    fn push_sorted(&mut self, source: usize, scored: Vec<(f64, u32)>) {
+    fn push_sorted(&mut self, segment: usize, scored: Vec<(f64, u32)>) {
         if let Some(&(score, _)) = scored.last() {
-            self.queue.push(Queued { score, source, rows: Rows::Scored(scored) });
+            self.queue.push(Queued { score, segment, rows: Rows::Scored(scored) });
+        }
+    }
+
+    fn spend(&mut self, segment: usize, steps: u64) {
+        let budget = &mut self.segments[segment].budget;
+        *budget = budget.map(|budget| budget.saturating_sub(steps));
+    }
+
+    /// Splits `region` while its segment's budget lasts. The sweep that then takes over may find
+    /// rows again that are already queued, but with the same scores, so they join the same ties.
+    fn refine(&mut self, segment: usize, region: Region) -> Result<()> {
+        match self.segments[segment].budget {
+            None => {}
+            Some(0) => {
+                self.segments[segment].budget = None;
+                self.sweep(segment, self.segments[segment].rows, SWEPT_ROWS);
+            }
+            Some(_) => {
+                self.spend(segment, SPLIT_STEPS);
+                self.split(segment, region)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn sweep(&mut self, segment: usize, rows: &RowSet, count: usize) {
+        let (best, score) =
+            sweep::most_promising(&self.segments[segment].source, &self.bm25, rows, count);
+        self.push_scored(segment, &best);
+        if best.len() < rows.len() {
+            let rows = Rows::Unswept(rows.and_not(&best), count.saturating_mul(SWEPT_ROWS));
+            self.queue.push(Queued { score, segment, rows });
         }
     }
 
     /// Queues what `region` splits into, and the region with the next lower count.
-    fn split(&mut self, source: usize, region: Region) -> Result<()> {
-        if let Some(next) = self.sources[source].1.next_region(&self.plan, &region)? {
-            self.push_region(source, next);
+    fn split(&mut self, segment: usize, region: Region) -> Result<()> {
+        if let Some(next) = self.segments[segment].source.next_region(&self.plan, &region)? {
+            self.push_region(segment, next);
         }
-        if self.sources[source].1.should_wait(&self.plan, &region) {
-            self.push_region(source, region.first_part(None));
+        if self.segments[segment].source.should_wait(&self.plan, &region) {
+            self.push_region(segment, region.first_part(None));
             return Ok(());
         }
-        let rows = self.sources[source].1.rows(&self.plan, &region)?;
+        let rows = self.segments[segment].source.rows(&self.plan, &region)?;
         if rows.is_empty() {
             return Ok(());
         }
         if region.is_final() && region.class.is_exact() {
-            self.push_tied(source, self.bm25.score(region.counts, region.class.shortest()), rows);
+            self.push_tied(segment, self.bm25.score(region.counts, region.class.shortest()), rows);
         } else if region.is_final() || rows.len() <= FEW_IN_REGION {
-            self.push_scored(source, &rows);
+            self.push_scored(segment, &rows);
         } else {
-            self.push_region(source, region.first_part(Some(rows)));
+            self.push_region(segment, region.first_part(Some(rows)));
         }
         Ok(())
     }
@@ -162,24 +218,29 @@ impl<'a> Ranking<'a> {
         let (mut tied_at, mut found) = (None, Vec::new());
         // The tie is whole once nothing in the queue can reach its score.
         while self.queue.peek().is_some_and(|next| tied_at.is_none_or(|tie| next.score >= tie))
-            && let Some(Queued { score, source, rows }) = self.queue.pop()
+            && let Some(Queued { score, segment, rows }) = self.queue.pop()
         {
             let rows = match rows {
                 Rows::Region(region) => {
-                    self.split(source, region)?;
+                    self.refine(segment, region)?;
+                    continue;
+                }
+                Rows::Unswept(rows, count) => {
+                    self.sweep(segment, &rows, count);
                     continue;
                 }
                 Rows::Tied(rows) => rows,
                 Rows::Scored(mut scored) => {
                     let best = scored.drain(scored.partition_point(|row| row.0 < score)..);
                     let rows = best.map(|(_, row)| row).collect();
-                    self.push_sorted(source, scored);
+                    self.push_sorted(segment, scored);
                     rows
                 }
             };
             tied_at = Some(score);
-            found.push((self.sources[source].0, rows));
+            found.push((self.segments[segment].scope, rows));
         }
+        self.ceiling = tied_at.map_or(self.ceiling, f64::next_down);
         found.sort_unstable_by_key(|&(scope, _)| scope);
         let joined = |a: (usize, RowSet), b: (usize, RowSet)| {
             if a.0 == b.0 { Ok((a.0, a.1.or(&b.1))) } else { Err((a, b)) }

@@ -81,8 +81,8 @@ impl Region {
 /// A segment that has rows to rank.
 pub struct Source<'a> {
     reader: Reader<'a>,
-    lengths: Arc<Lengths>,
-    terms: Vec<Term<'a>>,
+    pub lengths: Arc<Lengths>,
+    pub terms: Vec<Term<'a>>,
 }
 
 impl<'a> Source<'a> {
