@@ -1,1 +1,23 @@
 //! Follows the commits of indexed tables and publishes their index versions.
+//!
+//! Every indexer watches every indexed table (`watch`). For each table one of them is the planner
+//! (`planner`): it compares each new snapshot with the last version (`plan`), has the difference
+//! built by tasks (`jobs`) that any indexer may take (`work`), and publishes the result.
+
+mod config;
+mod error;
+mod fingerprint;
+mod jobs;
+mod machine;
+mod plan;
+mod planner;
+mod site;
+mod verify;
+mod watch;
+mod work;
+
+pub use config::IndexerConfig;
+pub use error::{Error, Result};
+pub use verify::{Report, verify};
+pub use watch::run;
+pub use work::Progress;

@@ -49,6 +49,13 @@ impl Segment {
         self.header.rows
     }
 
+    /// The field of each of its parts.
+    pub fn fields(&self) -> impl Iterator<Item = i32> {
+        let vectors = self.header.vectors.iter().map(|(field, _)| *field);
+        let texts = self.header.texts.iter().map(|(field, _)| *field);
+        vectors.chain(texts).chain(self.header.filters.iter().map(|(field, _)| *field))
+    }
+
     /// The vector part for a field, if it has one.
     pub fn vector(&self, field: i32) -> Option<&VectorPart> {
         part_of(&self.header.vectors, field)

@@ -179,15 +179,17 @@ impl FileList {
 }
 
 /// Stores Iceberg's types in Iceberg's own encoding, which outlasts the `iceberg` crate's structs.
-mod as_json {
+pub mod as_json {
     use serde::de::{DeserializeOwned, Error as _};
     use serde::ser::Error as _;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+    /// Writes `value` as a string of JSON.
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
         serde_json::to_string(value).map_err(S::Error::custom)?.serialize(to)
     }
 
+    /// Reads what [`serialize`] wrote.
     pub fn deserialize<'a, T: DeserializeOwned, D: Deserializer<'a>>(
         from: D,
     ) -> Result<T, D::Error> {

@@ -145,7 +145,8 @@ impl IndexState {
         self.current.is_some_and(|current| (current.snapshot_id, current.schema_id) == head)
     }
 
-    pub(crate) fn is_defined(&self, id: ObjectId) -> bool {
+    /// Whether `id` is that of the served or the pending definition.
+    pub fn is_defined(&self, id: ObjectId) -> bool {
         self.definition.id == id || self.pending.as_ref().is_some_and(|pending| pending.id == id)
     }
 

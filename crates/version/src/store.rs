@@ -51,6 +51,11 @@ impl IndexStore {
         &self.location
     }
 
+    /// The folder through which the indexers share work.
+    pub fn work_location(&self) -> String {
+        format!("{}/work", self.location)
+    }
+
     /// Where an object lies.
     pub fn location_of(&self, object: ObjectId) -> String {
         format!("{}/objects/{object}", self.location)
@@ -84,6 +89,13 @@ impl IndexStore {
     /// A whole object. The caller verifies it.
     pub async fn get_whole(&self, object: ObjectId) -> Result<Bytes> {
         Ok(self.storage.get(&self.location_of(object)).await?)
+    }
+
+    /// A whole object, with every byte checked.
+    pub async fn get_verified(&self, object: ObjectRef) -> Result<Bytes> {
+        let stored = self.get_whole(object.id).await?;
+        object.verify_whole(&stored)?;
+        Ok(stored)
     }
 
     /// An object's header, verified. That is all of a root or a file list.

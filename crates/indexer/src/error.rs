@@ -1,0 +1,76 @@
+//! Why indexing stops, sorted by what the planner does about it.
+
+use lakepin_blocks::Error as BlocksError;
+use lakepin_lake::Error as LakeError;
+use lakepin_pages::Error as PagesError;
+use lakepin_version::Error as VersionError;
+
+/// Why indexing cannot go on.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The table cannot be indexed correctly as it is.
+    #[error("{0}")]
+    Refused(String),
+    /// The store or the catalog failed, or a file is gone. It may pass by itself.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The table or its index changed under the plan, which must be made again.
+    #[error("{0}")]
+    Outdated(String),
+    /// A check of the indexer's own work failed, so the work is not published.
+    #[error("internal error: {0}")]
+    Bug(String),
+}
+
+/// The result of indexing.
+pub type Result<T> = std::result::Result<T, Error>;
+
+impl From<LakeError> for Error {
+    fn from(error: LakeError) -> Self {
+        match error {
+            LakeError::Unreadable(_) | LakeError::Config(_) => Self::Refused(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<PagesError> for Error {
+    fn from(error: PagesError) -> Self {
+        match error {
+            PagesError::Corrupt { .. } | PagesError::Invalid(_) => Self::Refused(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<BlocksError> for Error {
+    fn from(error: BlocksError) -> Self {
+        match error {
+            BlocksError::Format(_) => Self::Refused(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<VersionError> for Error {
+    fn from(error: VersionError) -> Self {
+        match error {
+            VersionError::Lake(error) => error.into(),
+            VersionError::Blocks(error) => error.into(),
+            VersionError::Invalid(message) => Self::Refused(message),
+            _ => Self::Outdated(error.to_string()),
+        }
+    }
+}
+
+impl From<lakepin_segment::BuildError> for Error {
+    fn from(error: lakepin_segment::BuildError) -> Self {
+        Self::Refused(error.0)
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Bug(error.to_string())
+    }
+}

@@ -1,0 +1,188 @@
+//! A 128-bit hash of each row's indexed values, by which a row is known again after it has moved.
+//!
+//! A row's fingerprint is the sum of one hash a column, seeded with the field id, and a null adds
+//! nothing. So it survives renames, type promotion and the addition of a column that is null.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type,
+    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
+};
+use bytes::Bytes;
+use lakepin_blocks::{Block, ObjectRef, ObjectWriter, Reads};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::{Error, Result};
+
+/// Equal for two rows that a segment could not tell apart.
+pub type Fingerprint = u128;
+
+const ROWS_PER_BLOCK: usize = 1 << 20;
+const NANOS_PER_DAY: i128 = 86_400_000_000_000;
+
+/// The fingerprints of `rows` rows, whose `columns` hold the values of `fields`.
+pub fn of_rows(fields: &[i32], columns: &[ArrayRef], rows: usize) -> Result<Vec<Fingerprint>> {
+    let mut sums = vec![0; rows];
+    for (field, column) in fields.iter().zip(columns) {
+        let hash = hasher(column, *field as u64)?;
+        for (row, sum) in sums.iter_mut().enumerate().filter(|(row, _)| column.is_valid(*row)) {
+            *sum = hash(row).wrapping_add(*sum);
+        }
+    }
+    Ok(sums)
+}
+
+/// Lays `fingerprints` out as an object.
+pub fn write(fingerprints: &[Fingerprint]) -> (ObjectRef, Bytes) {
+    let mut out = ObjectWriter::default();
+    let blocks: Vec<Block> = fingerprints
+        .chunks(ROWS_PER_BLOCK)
+        .map(|chunk| {
+            out.block(chunk.iter().map(|one| one.to_le_bytes()).collect::<Vec<_>>().as_flattened())
+        })
+        .collect();
+    out.finish(&blocks)
+}
+
+/// The inverse of [`write`].
+pub fn read(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Vec<Fingerprint>> {
+    let blocks: Vec<Block> = reads.header(object)?;
+    let blocks = lakepin_blocks::all(blocks.iter().map(|block| reads.bytes(object.id, *block)))?;
+    let stored = blocks.iter().flat_map(|block| block.as_chunks().0);
+    Ok(stored.map(|bytes| u128::from_le_bytes(*bytes)).collect())
+}
+
+/// Hashes the value in a row that is not null.
+type Hasher<'a> = Box<dyn Fn(usize) -> u128 + 'a>;
+
+fn hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
+    fn bytes<'a>(seed: u64, value: impl Fn(usize) -> &'a [u8] + 'a) -> Hasher<'a> {
+        Box::new(move |row| xxh3_128_with_seed(value(row), seed))
+    }
+    fn widened<'a, T: ArrowPrimitiveType>(
+        array: &'a dyn Array,
+        seed: u64,
+        widen: fn(T::Native) -> i128,
+    ) -> Hasher<'a> {
+        let array = array.as_primitive::<T>();
+        Box::new(move |row| xxh3_128_with_seed(&widen(array.value(row)).to_le_bytes(), seed))
+    }
+    Ok(match array.data_type() {
+        DataType::Boolean => {
+            Box::new(move |row| xxh3_128_with_seed(&[array.as_boolean().value(row).into()], seed))
+        }
+        DataType::Int32 => widened::<Int32Type>(array, seed, i128::from),
+        DataType::Int64 => widened::<Int64Type>(array, seed, i128::from),
+        DataType::Decimal128(..) => widened::<Decimal128Type>(array, seed, |unscaled| unscaled),
+        DataType::Float32 => widened::<Float32Type>(array, seed, |x| f64::from(x).to_bits().into()),
+        DataType::Float64 => widened::<Float64Type>(array, seed, |x| x.to_bits().into()),
+        DataType::Time64(TimeUnit::Microsecond) => {
+            widened::<Time64MicrosecondType>(array, seed, i128::from)
+        }
+        DataType::Date32 => {
+            widened::<Date32Type>(array, seed, |days| i128::from(days) * NANOS_PER_DAY)
+        }
+        DataType::Timestamp(TimeUnit::Microsecond, _) => {
+            widened::<TimestampMicrosecondType>(array, seed, |micros| i128::from(micros) * 1000)
+        }
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            widened::<TimestampNanosecondType>(array, seed, i128::from)
+        }
+        DataType::Utf8 => bytes(seed, |row| array.as_string::<i32>().value(row).as_bytes()),
+        DataType::LargeBinary => bytes(seed, |row| array.as_binary::<i64>().value(row)),
+        DataType::FixedSizeBinary(_) => bytes(seed, |row| array.as_fixed_size_binary().value(row)),
+        DataType::List(_) => list_hasher(array, seed)?,
+        other => return Err(Error::Refused(format!("a column of type {other} cannot be indexed"))),
+    })
+}
+
+fn list_hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
+    let list = array.as_list::<i32>();
+    let elements = list.values();
+    let hash_element = hasher(elements, seed)?;
+    Ok(Box::new(move |row| {
+        let span = list.offsets()[row] as usize..list.offsets()[row + 1] as usize;
+        hash_floats(elements, span.clone(), !seed).unwrap_or_else(|| {
+            let hashes = span.map(|at| if elements.is_valid(at) { hash_element(at) } else { 0 });
+            let hashes: Vec<[u8; 16]> = hashes.map(u128::to_le_bytes).collect();
+            xxh3_128_with_seed(hashes.as_flattened(), seed)
+        })
+    }))
+}
+
+/// Hashes a vector in one pass, if its values are all present and all fit 32 bits.
+fn hash_floats(elements: &dyn Array, span: Range<usize>, seed: u64) -> Option<u128> {
+    if elements.null_count() > 0 && span.clone().any(|at| elements.is_null(at)) {
+        return None;
+    }
+    if let Some(floats) = elements.as_primitive_opt::<Float32Type>() {
+        return Some(xxh3_128_with_seed(bytemuck::cast_slice(&floats.values()[span]), seed));
+    }
+    let doubles = &elements.as_primitive_opt::<Float64Type>()?.values()[span];
+    let narrow = |x: &f64| (f64::from(*x as f32).to_bits() == x.to_bits()).then_some(*x as f32);
+    let floats: Vec<f32> = doubles.iter().map(narrow).collect::<Option<_>>()?;
+    Some(xxh3_128_with_seed(bytemuck::cast_slice(&floats), seed))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{
+        Date32Array, Float32Array, Int32Array, ListArray, StringArray, new_null_array,
+    };
+    use arrow::compute::cast;
+    use itertools::Itertools;
+
+    use super::*;
+
+    fn of_column(column: ArrayRef) -> Vec<Fingerprint> {
+        let rows = column.len();
+        of_rows(&[1], &[column], rows).unwrap()
+    }
+
+    fn vectors() -> ArrayRef {
+        Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>([
+            Some(vec![Some(0.1), Some(2.0)]),
+            Some(vec![Some(2.0), Some(0.1)]),
+            Some(vec![Some(0.1), None]),
+            Some(vec![Some(0.1), Some(0.0)]),
+            Some(vec![]),
+            None,
+        ]))
+    }
+
+    #[test]
+    fn promotion_keeps_fingerprints_and_different_values_differ() {
+        let cases: [(ArrayRef, DataType); 4] = [
+            (Arc::new(Int32Array::from(vec![Some(-1), Some(0), None])), DataType::Int64),
+            (Arc::new(Float32Array::from(vec![0.1, 0.0, -0.0])), DataType::Float64),
+            (
+                Arc::new(Date32Array::from(vec![-3, 5])),
+                DataType::Timestamp(TimeUnit::Microsecond, None),
+            ),
+            (vectors(), DataType::new_list(DataType::Float64, true)),
+        ];
+        for (column, promoted) in cases {
+            let before = of_column(column.clone());
+            assert!(before.iter().all_unique(), "{promoted}");
+            assert_eq!(before, of_column(cast(&column, &promoted).unwrap()), "{promoted}");
+        }
+    }
+
+    #[test]
+    fn a_row_hashes_alike_in_any_batch() {
+        assert_eq!(of_column(vectors())[1..3], of_column(vectors().slice(1, 2)));
+    }
+
+    #[test]
+    fn values_are_tied_to_their_fields_and_null_columns_add_nothing() {
+        let text = |value| Arc::new(StringArray::from(vec![value])) as ArrayRef;
+        let of = |fields: &[i32], columns: &[ArrayRef]| of_rows(fields, columns, 1).unwrap();
+        assert_ne!(of(&[1, 2], &[text("a"), text("b")]), of(&[1, 2], &[text("b"), text("a")]));
+        let null = new_null_array(&DataType::Utf8, 1);
+        assert_eq!(of(&[1], &[text("a")]), of(&[1, 2], &[text("a"), null]));
+    }
+}

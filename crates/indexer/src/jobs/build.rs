@@ -1,0 +1,155 @@
+//! Builds segments from rows of data files. New rows and merges take this same path.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use futures::TryStreamExt;
+use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_lake::LiveFile;
+use lakepin_segment::{RowMap, Segment, SegmentBuilder};
+use lakepin_version::SegmentEntry;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use super::remap::Layout;
+use super::scan::{Piece, open_all};
+use crate::fingerprint::{self, Fingerprint};
+use crate::plan::contents::Dimensions;
+use crate::plan::matching::Place;
+use crate::{Error, Result};
+
+/// Indexes some rows of some files.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Build {
+    /// The rows.
+    pub pieces: Vec<Piece>,
+    /// A new segment starts after this many.
+    pub segment_rows: u32,
+}
+
+/// What a build made.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Built {
+    /// The new segments.
+    pub segments: Vec<SegmentEntry>,
+    /// The lengths of their vectors.
+    pub dimensions: Dimensions,
+    /// For each piece, its file, how many of its rows are live, and any page map that it asked for.
+    pub pieces: Vec<(Arc<str>, u64, Option<ObjectRef>)>,
+}
+
+impl Build {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Built> {
+        let files: Vec<Arc<str>> = self.pieces.iter().map(|p| p.file.location.clone()).collect();
+        let mut readers = std::pin::pin!(open_all(context, &self.pieces));
+        let mut built = Built::default();
+        let mut draft = Draft::new(context)?;
+        while let Some(mut reader) = readers.try_next().await? {
+            let file = built.pieces.len();
+            let in_file = |error| Error::Refused(format!("data file {}: {error}", files[file]));
+            while let Some((positions, columns)) = reader.next().await? {
+                let mut taken = 0;
+                while taken < positions.len() {
+                    let room = self.segment_rows as usize - draft.places.len();
+                    let rows = room.min(positions.len() - taken);
+                    let columns: Vec<_> = columns.iter().map(|c| c.slice(taken, rows)).collect();
+                    draft
+                        .push(file as u32, &positions[taken..][..rows], &columns)
+                        .map_err(in_file)?;
+                    taken += rows;
+                    if rows == room {
+                        let full = std::mem::replace(&mut draft, Draft::new(context)?);
+                        full.finish(context, &files, &mut built).await?;
+                    }
+                }
+            }
+            let live = reader.live.len();
+            built.pieces.push((files[file].clone(), live, reader.finish(context).await?));
+        }
+        if !draft.places.is_empty() {
+            draft.finish(context, &files, &mut built).await?;
+        }
+        Ok(built)
+    }
+}
+
+/// A segment that still takes rows.
+struct Draft {
+    fields: Vec<i32>,
+    builder: SegmentBuilder,
+    /// In order of arrival, as are the fingerprints.
+    places: Vec<Place>,
+    fingerprints: Vec<Fingerprint>,
+}
+
+impl Draft {
+    fn new(context: &Context<'_>) -> Result<Self> {
+        let columns = &context.shape.columns;
+        let builder = SegmentBuilder::new(columns, &context.shape.schema)?;
+        Ok(Self { fields: columns.fields(), builder, places: Vec::new(), fingerprints: Vec::new() })
+    }
+
+    fn push(&mut self, file: u32, positions: &[u64], columns: &[ArrayRef]) -> Result<()> {
+        self.builder.push(columns)?;
+        self.places.extend(positions.iter().map(|position| (file, *position)));
+        self.fingerprints.extend(fingerprint::of_rows(&self.fields, columns, positions.len())?);
+        Ok(())
+    }
+
+    async fn finish(
+        self,
+        context: &Context<'_>,
+        files: &[Arc<str>],
+        built: &mut Built,
+    ) -> Result<()> {
+        let segment = context.pool.install(|| self.builder.finish())?;
+        let reads = Reads::of_objects([(segment.object.id, segment.bytes.clone())]);
+        let opened = Segment::open(&reads, segment.object)?;
+        built.dimensions.add(&Dimensions::of(&opened, &context.shape.columns), context.shape)?;
+        let object = context.put((segment.object, segment.bytes)).await?;
+
+        let arrivals = || segment.numbering.arrival_of.iter().map(|arrival| *arrival as usize);
+        let places: Vec<_> = arrivals().map(|arrival| Some(self.places[arrival])).collect();
+        let fingerprints: Vec<_> = arrivals().map(|arrival| self.fingerprints[arrival]).collect();
+        built.segments.push(SegmentEntry {
+            segment: object,
+            row_map: context.put(RowMap::write(files, &places)).await?,
+            mask: None,
+            fingerprints: context.put(fingerprint::write(&fingerprints)).await?,
+            rows: places.len() as u32,
+            live: places.len() as u32,
+        });
+        Ok(())
+    }
+}
+
+/// Builds one segment from the live rows of several.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Merge {
+    /// The segments.
+    pub inputs: Vec<SegmentEntry>,
+    /// The files that hold their live rows, oldest first, without delete files.
+    pub files: Vec<LiveFile>,
+}
+
+impl Merge {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Built> {
+        let mut positions: BTreeMap<Arc<str>, RoaringTreemap> = BTreeMap::new();
+        let reads = context.get(self.inputs.iter().flat_map(Layout::objects)).await?;
+        for input in &self.inputs {
+            let layout = Layout::read(&reads, input)?;
+            for (file, live) in layout.files.iter().zip(layout.positions_by_file()) {
+                *positions.entry(file.clone()).or_default() |= live;
+            }
+        }
+        drop(reads);
+        let piece = |file: LiveFile| {
+            let positions = positions.remove(&file.location).filter(|live| !live.is_empty())?;
+            Some(Piece { file, positions, map_pages: false })
+        };
+        let pieces = self.files.into_iter().filter_map(piece).collect();
+        Build { pieces, segment_rows: u32::MAX }.run(context).await
+    }
+}

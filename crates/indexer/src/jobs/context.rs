@@ -1,0 +1,71 @@
+//! What a running task reads and writes through.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_lake::Table;
+use lakepin_pages::Projection;
+use rayon::ThreadPool;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::plan::shape::Shape;
+use crate::site::Site;
+use crate::{Error, Result};
+
+/// A task waits once this many of its objects are on their way to the store.
+const PARALLEL_UPLOADS: usize = 24;
+
+/// The surroundings of one task, on its own thread.
+pub struct Context<'a> {
+    pub table: Table,
+    pub shape: &'a Shape,
+    pub projection: Projection,
+    /// For the parts of a build that can use several cores.
+    pub pool: &'a ThreadPool,
+    site: &'a Site,
+    written: RefCell<Vec<ObjectRef>>,
+    uploads: RefCell<VecDeque<AbortOnDropHandle<Result<()>>>>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(site: &'a Site, shape: &'a Shape, pool: &'a ThreadPool) -> Result<Self> {
+        let (table, projection) = (site.table(), shape.projection()?);
+        let (written, uploads) = Default::default();
+        Ok(Self { table, shape, projection, pool, site, written, uploads })
+    }
+
+    /// Starts to store an object. The upload goes on while the task computes.
+    pub async fn put(&self, (object, bytes): (ObjectRef, Bytes)) -> Result<ObjectRef> {
+        self.await_uploads(PARALLEL_UPLOADS - 1).await?;
+        let store = self.site.store.clone();
+        let upload = tokio::spawn(async move { Ok(store.put(object.id, bytes).await?) });
+        self.uploads.borrow_mut().push_back(AbortOnDropHandle::new(upload));
+        self.written.borrow_mut().push(object);
+        Ok(object)
+    }
+
+    /// Reads whole objects, in one wave.
+    pub async fn get(&self, objects: impl IntoIterator<Item = ObjectRef>) -> Result<Reads> {
+        let get = async |object: ObjectRef| {
+            self.site.get_verified(object).await.map(|bytes| (object.id, bytes))
+        };
+        Ok(Reads::of_objects(try_join_all(objects.into_iter().map(get)).await?))
+    }
+
+    /// Returns the objects that the task wrote, once the store has them all.
+    pub async fn finish(self) -> Result<Vec<ObjectRef>> {
+        self.await_uploads(0).await?;
+        Ok(self.written.into_inner())
+    }
+
+    async fn await_uploads(&self, most_left: usize) -> Result<()> {
+        while self.uploads.borrow().len() > most_left {
+            let Some(oldest) = self.uploads.borrow_mut().pop_front() else { break };
+            oldest.await.map_err(Error::from)??;
+        }
+        Ok(())
+    }
+}

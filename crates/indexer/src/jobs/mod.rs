@@ -1,0 +1,116 @@
+//! The work that any indexer can do for a planner. A task names only immutable inputs and writes
+//! only new objects, so it may run any number of times.
+
+mod build;
+mod context;
+mod remap;
+mod scan;
+
+pub use build::{Build, Built, Merge};
+pub use remap::{Kill, Killed, Layout, Rebase, Remap, Remapped};
+pub use scan::{Piece, Surveyed};
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{FORMAT_VERSION, ObjectId, ObjectRef, to_bytes};
+use lakepin_lake::LiveFile;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::context::Context;
+use crate::Result;
+use crate::machine::{Demand, Permit, Urgency};
+use crate::plan::matching::Unclaimed;
+use crate::plan::shape::Shape;
+use crate::plan::sizes;
+use crate::site::Site;
+
+/// What a task does. Each variant names the type of its value.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Job {
+    /// Indexes rows. Yields [`Built`].
+    Build(Build),
+    /// Indexes the live rows of some segments again, as one. Yields [`Built`].
+    Merge(Merge),
+    /// Reads files that may hold moved rows. Yields a [`Surveyed`] for each.
+    Survey(Vec<LiveFile>),
+    /// Points segments at the new places of their rows. Yields [`Remapped`].
+    Remap(Remap),
+    /// Brings a merged segment up to date with its inputs. Yields its new entry.
+    Rebase(Rebase),
+    /// Reads delete files. Yields the deleted positions of each data file.
+    Deletes(Vec<LiveFile>),
+    /// Masks rows. Yields [`Killed`].
+    Kill(Kill),
+}
+
+/// A job with all that is needed to run it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Task {
+    /// How rows are read and indexed.
+    pub shape: Arc<Shape>,
+    /// What to do.
+    pub job: Job,
+    /// The total length of a row's vectors, as far as it is known.
+    pub dimensions: u64,
+}
+
+/// What came of a task.
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    /// The job's value, encoded.
+    pub value: Bytes,
+    /// The objects that it wrote.
+    pub objects: Vec<ObjectRef>,
+}
+
+impl Task {
+    /// The same on every planner that asks for this task.
+    pub fn name(&self) -> ObjectId {
+        ObjectId(xxh3_128(&to_bytes(&(FORMAT_VERSION, &self.shape, &self.job))).to_le_bytes())
+    }
+
+    /// What it needs of a machine.
+    pub fn demand(&self, urgency: Urgency) -> Demand {
+        let rows_of = |files: &[LiveFile]| files.iter().map(|file| file.rows).sum();
+        let rows = match &self.job {
+            Job::Build(build) => build.pieces.iter().map(|piece| piece.positions.len()).sum(),
+            Job::Merge(merge) => merge.inputs.iter().map(|input| u64::from(input.live)).sum(),
+            Job::Survey(files) => rows_of(files),
+            Job::Remap(remap) => remap.arrivals.iter().map(|file| file.live.len()).sum(),
+            Job::Rebase(rebase) => rebase.merged.rows.into(),
+            Job::Kill(kill) => kill.segments.iter().map(|entry| u64::from(entry.rows)).sum(),
+            // Mostly waiting for the store, whatever the size of the data files.
+            Job::Deletes(_) => 0,
+        };
+        let memory_bytes = match &self.job {
+            Job::Build(Build { segment_rows, .. }) => {
+                sizes::build_bytes(rows.min((*segment_rows).into()), self.dimensions)
+            }
+            Job::Merge(_) => sizes::build_bytes(rows, self.dimensions),
+            _ => sizes::SCAN_BYTES + rows * Unclaimed::BYTES_PER_ROW,
+        };
+        Demand { urgency, rows, memory_bytes }
+    }
+
+    /// Runs the task on this machine.
+    pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Outcome> {
+        let site = site.clone();
+        permit
+            .run(async move |pool| {
+                let context = Context::new(&site, &self.shape, pool)?;
+                let value = match self.job {
+                    Job::Build(build) => to_bytes(&build.run(&context).await?),
+                    Job::Merge(merge) => to_bytes(&merge.run(&context).await?),
+                    Job::Survey(files) => to_bytes(&scan::survey(&context, files).await?),
+                    Job::Remap(remap) => to_bytes(&remap.run(&context).await?),
+                    Job::Rebase(rebase) => to_bytes(&rebase.run(&context).await?),
+                    Job::Deletes(files) => to_bytes(&scan::deletes(&context, files).await?),
+                    Job::Kill(kill) => to_bytes(&kill.run(&context).await?),
+                };
+                Ok(Outcome { value: value.into(), objects: context.finish().await? })
+            })
+            .await
+    }
+}

@@ -1,0 +1,215 @@
+//! This process's cores and memory, which the tasks of all tables share.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
+
+use crate::{Error, IndexerConfig, Result};
+
+/// A task of this many rows keeps a core busy. A smaller one mostly waits for the store.
+const BUSY_TASK_ROWS: u64 = 20_000;
+/// How many small tasks count as one busy task.
+const SHARES_PER_CORE: u64 = 4;
+
+/// Whether queries are waiting for a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// It brings the index up to the table's head.
+    Fresh,
+    /// It uses only what fresh work leaves: a merge, an old snapshot or a new definition.
+    Background,
+}
+
+impl Urgency {
+    /// Even fresh work yields to the threads that plan, publish and keep claims alive.
+    fn lower_this_thread(self) {
+        let niceness = match self {
+            Self::Fresh => 2,
+            Self::Background => 19,
+        };
+        // Only Linux keeps a niceness for each thread.
+        if cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::setpriority_process(None, niceness)
+        {
+            tracing::debug!(%error, "cannot lower a thread's priority");
+        }
+    }
+}
+
+/// What a task needs of a machine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Demand {
+    /// Whether queries are waiting for it.
+    pub urgency: Urgency,
+    /// The rows that it goes through.
+    pub rows: u64,
+    /// An estimate of its peak memory.
+    pub memory_bytes: u64,
+}
+
+impl Demand {
+    /// Whether the task costs more than a few round trips to the store.
+    pub fn is_busy(self) -> bool {
+        self.rows >= BUSY_TASK_ROWS
+    }
+
+    fn shares(self) -> u64 {
+        if self.is_busy() { SHARES_PER_CORE } else { 1 }
+    }
+}
+
+#[derive(Default, Clone, Copy)]
+struct Load {
+    shares: u64,
+    memory_bytes: u64,
+}
+
+/// Admits tasks while they fit, and runs them off the async threads.
+pub struct Machine {
+    most_shares: u64,
+    memory_bytes: u64,
+    /// By urgency, as are the pools.
+    loads: Mutex<[Load; 2]>,
+    pools: [ThreadPool; 2],
+    freed: Notify,
+}
+
+impl Machine {
+    /// Starts the threads.
+    pub fn new(config: &IndexerConfig) -> Result<Arc<Self>> {
+        let cores = config.cores.get();
+        let pool = |urgency: Urgency| {
+            ThreadPoolBuilder::new()
+                .num_threads(cores)
+                .start_handler(move |_| urgency.lower_this_thread())
+                .build()
+                .map_err(|error| Error::Unavailable(format!("cannot start threads: {error}")))
+        };
+        Ok(Arc::new(Self {
+            // One task more than cores, so that none idles while a task waits for the store.
+            most_shares: (cores as u64 + 1) * SHARES_PER_CORE,
+            memory_bytes: config.memory_bytes,
+            loads: Mutex::default(),
+            pools: [pool(Urgency::Fresh)?, pool(Urgency::Background)?],
+            freed: Notify::new(),
+        }))
+    }
+
+    /// The most memory that background tasks take together, and so the most that one should need.
+    pub fn task_memory_bytes(&self) -> u64 {
+        self.memory_bytes / 2
+    }
+
+    /// Room for a task, if there is any now. A task that is alone in its urgency always fits.
+    pub fn try_admit(self: &Arc<Self>, demand: Demand) -> Option<Permit> {
+        let mut loads = self.loads.lock();
+        let used_bytes: u64 = loads.iter().map(|load| load.memory_bytes).sum();
+        let load = &mut loads[demand.urgency as usize];
+        let mut free_bytes = self.memory_bytes.saturating_sub(used_bytes);
+        if demand.urgency == Urgency::Background {
+            free_bytes = free_bytes.min(self.task_memory_bytes().saturating_sub(load.memory_bytes));
+        }
+        let fits =
+            load.shares + demand.shares() <= self.most_shares && demand.memory_bytes <= free_bytes;
+        if !fits && load.shares > 0 {
+            return None;
+        }
+        load.shares += demand.shares();
+        load.memory_bytes += demand.memory_bytes;
+        Some(Permit { machine: self.clone(), demand })
+    }
+
+    /// Waits for room for a task.
+    pub async fn admit(self: &Arc<Self>, demand: Demand) -> Permit {
+        loop {
+            let freed = self.freed();
+            match self.try_admit(demand) {
+                Some(permit) => return permit,
+                None => freed.await,
+            }
+        }
+    }
+
+    /// Resolves when the next task ends.
+    pub fn freed(&self) -> Notified<'_> {
+        self.freed.notified()
+    }
+}
+
+/// The room of one task, given back when this is dropped.
+pub struct Permit {
+    machine: Arc<Machine>,
+    demand: Demand,
+}
+
+impl Permit {
+    /// Runs `task` on a thread of its own, where it may compute for long between awaits. Dropping
+    /// the returned future stops the task at its next await.
+    pub async fn run<T: Send + 'static>(
+        self,
+        task: impl AsyncFnOnce(&ThreadPool) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (mut sender, receiver) = oneshot::channel();
+        let runtime = tokio::runtime::Handle::current();
+        let body = move || {
+            self.demand.urgency.lower_this_thread();
+            let pool = &self.machine.pools[self.demand.urgency as usize];
+            let result = runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    () = sender.cancellation() => None,
+                    result = task(pool) => Some(result),
+                }
+            });
+            drop(self);
+            result.map(|result| sender.send(result).ok());
+        };
+        std::thread::Builder::new()
+            .name("lakepin-task".into())
+            .spawn(body)
+            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        receiver
+            .map(|sent| sent.unwrap_or_else(|_| Err(Error::Bug("a task panicked".into()))))
+            .await
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut loads = self.machine.loads.lock();
+        let load = &mut loads[self.demand.urgency as usize];
+        load.shares -= self.demand.shares();
+        load.memory_bytes -= self.demand.memory_bytes;
+        self.machine.freed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZero;
+
+    use super::*;
+
+    #[test]
+    fn background_work_leaves_room_for_fresh_work() {
+        let config = IndexerConfig {
+            memory_bytes: 100,
+            ..IndexerConfig::with_cores(NonZero::new(2).unwrap())
+        };
+        let machine = Machine::new(&config).unwrap();
+        let fill = |urgency, memory_bytes| {
+            let demand = Demand { urgency, rows: BUSY_TASK_ROWS, memory_bytes };
+            std::iter::from_fn(|| machine.try_admit(demand)).collect::<Vec<_>>()
+        };
+        let background = fill(Urgency::Background, 20);
+        assert_eq!(background.len(), 2, "half the memory");
+        assert_eq!(fill(Urgency::Fresh, 30).len(), 2, "the rest of the memory");
+        assert_eq!(fill(Urgency::Fresh, 1).len(), 3, "one more than the cores");
+        assert_eq!(fill(Urgency::Fresh, 500).len(), 1, "too large, but alone");
+    }
+}

@@ -1,0 +1,204 @@
+//! How large segments are made: how new rows are cut into tasks, and which segments are merged.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+/// The largest segment of a small table.
+const SMALL_TABLE_SEGMENT_ROWS: u64 = 1_000_000;
+/// The largest segment of any table.
+const LARGEST_SEGMENT_ROWS: u64 = 16_000_000;
+/// Segments grow only when the table would have more full ones than this.
+const FULL_SEGMENTS: u64 = 24;
+/// The largest task for an ordinary commit, which one core builds in a few seconds.
+const FRESH_TASK_ROWS: u64 = 250_000;
+/// Tasks grow only when a commit would have more than this.
+const FRESH_TASKS: u64 = 16;
+/// How many segments of one tier make one of the next.
+const FAN_IN: usize = 8;
+/// Fewer segments than this are not worth a merge.
+const LEAST_FAN_IN: usize = 3;
+/// Segments below this size share the lowest tier.
+const LOWEST_TIER_ROWS: u64 = 128;
+
+/// The memory of a scan that reads ahead.
+pub const SCAN_BYTES: u64 = 64 << 20;
+/// The vector builder holds a copy of at most this many rows, and only codes of the others.
+const COPIED_ROWS: u64 = 1 << 20;
+
+/// An estimate of the peak memory of building a segment whose rows have `dimensions` in all.
+pub fn build_bytes(rows: u64, dimensions: u64) -> u64 {
+    // Codes, and about 300 bytes of postings, addresses and fingerprints, each also in its object.
+    SCAN_BYTES + rows * (dimensions * 3 / 2 + 300) + rows.min(COPIED_ROWS) * dimensions
+}
+
+/// `rows`, halved until a segment of that size can be built in `memory_bytes`.
+pub fn within_memory(mut rows: u64, dimensions: u64, memory_bytes: u64) -> u64 {
+    while rows > FRESH_TASK_ROWS && build_bytes(rows, dimensions) > memory_bytes {
+        rows /= 2;
+    }
+    rows
+}
+
+/// The most rows that a segment of a table of `table_rows` should have.
+pub fn segment_rows(table_rows: u64) -> u64 {
+    doubled_until(SMALL_TABLE_SEGMENT_ROWS, table_rows / FULL_SEGMENTS).min(LARGEST_SEGMENT_ROWS)
+}
+
+/// The most rows of one task, when a commit brings `new_rows` that queries are waiting for.
+pub fn fresh_task_rows(new_rows: u64) -> u64 {
+    doubled_until(FRESH_TASK_ROWS, new_rows / FRESH_TASKS)
+}
+
+/// Sizes move in steps, so that a planner that restarts on a slightly larger table cuts the same
+/// tasks and finds their results.
+fn doubled_until(least: u64, wanted: u64) -> u64 {
+    least.saturating_mul(wanted.div_ceil(least).next_power_of_two())
+}
+
+/// Some of the rows of one input.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Slice {
+    /// The input's index.
+    pub input: usize,
+    /// Which of its rows.
+    pub rows: Range<u64>,
+}
+
+/// Cuts inputs of these sizes, in order, into groups of at most `most_rows`, and of half that where
+/// possible. Only an input that is too large is split, and an empty one still gets its slice.
+pub fn pack(input_rows: impl IntoIterator<Item = u64>, most_rows: u64) -> Vec<Vec<Slice>> {
+    let mut groups: Vec<Vec<Slice>> = Vec::new();
+    let mut last_group_rows = 0;
+    for (input, rows) in input_rows.into_iter().enumerate() {
+        let parts = rows.div_ceil(most_rows).max(1);
+        let bound = |part| (u128::from(rows) * u128::from(part) / u128::from(parts)) as u64;
+        for part in 0..parts {
+            let slice = Slice { input, rows: bound(part)..bound(part + 1) };
+            let slice_rows = slice.rows.end - slice.rows.start;
+            let fits = last_group_rows < most_rows / 2 && last_group_rows + slice_rows <= most_rows;
+            match groups.last_mut() {
+                Some(group) if fits => group.push(slice),
+                _ => {
+                    groups.push(vec![slice]);
+                    last_group_rows = 0;
+                }
+            }
+            last_group_rows += slice_rows;
+        }
+    }
+    groups
+}
+
+/// What the merge policy knows of a segment.
+#[derive(Debug, Clone, Copy)]
+pub struct Size {
+    /// The rows that it was built with.
+    pub rows: u64,
+    /// Those that are not deleted.
+    pub live: u64,
+}
+
+/// Groups of `segments`, by index, that should each become one segment of at most `most_rows`.
+///
+/// Segments of like size merge, oldest first, once they number [`FAN_IN`] or fill a segment. One
+/// that is mostly dead and has no such company is rewritten alone.
+pub fn merges(segments: &[Size], most_rows: u64) -> Vec<Vec<usize>> {
+    let tier =
+        |index: &usize| (segments[*index].live / LOWEST_TIER_ROWS).checked_ilog(FAN_IN as u64);
+    let can_grow = |index: &usize| segments[*index].live <= most_rows / LEAST_FAN_IN as u64;
+    let growing = (0..segments.len()).filter(can_grow).sorted_by_key(tier);
+    let mut merges = Vec::new();
+    for (_, peers) in &growing.chunk_by(tier) {
+        let (mut group, mut group_rows) = (Vec::new(), 0);
+        for index in peers {
+            if group_rows + segments[index].live > most_rows {
+                merges.push(std::mem::take(&mut group));
+                group_rows = 0;
+            }
+            group.push(index);
+            group_rows += segments[index].live;
+            if group.len() == FAN_IN {
+                merges.push(std::mem::take(&mut group));
+                group_rows = 0;
+            }
+        }
+    }
+    let mostly_dead = segments.iter().positions(|segment| segment.live * 2 < segment.rows);
+    let alone = mostly_dead.filter(|index| !merges.iter().any(|group| group.contains(index)));
+    merges.extend(alone.map(|index| vec![index]).collect_vec());
+    merges
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segments_grow_with_the_table_up_to_a_limit() {
+        let sizes = [0, 20_000_000, 100_000_000, 30_000_000_000].map(segment_rows);
+        assert_eq!(sizes, [1_000_000, 1_000_000, 8_000_000, 16_000_000]);
+    }
+
+    #[test]
+    fn packing_takes_every_row_once_and_later_inputs_leave_earlier_groups_alone() {
+        for seed in 0..200 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let inputs: Vec<u64> = (0..20).map(|_| random.u64(..40).pow(2) / 4).collect();
+            let most_rows = random.u64(1..300);
+            let groups = pack(inputs.clone(), most_rows);
+            let rows_of = |slices: &[Slice]| -> Vec<(usize, u64)> {
+                slices.iter().flat_map(|s| s.rows.clone().map(|row| (s.input, row))).collect()
+            };
+            let every_row = inputs
+                .iter()
+                .enumerate()
+                .flat_map(|(input, rows)| (0..*rows).map(move |row| (input, row)));
+            assert_eq!(rows_of(&groups.concat()), every_row.collect_vec());
+            assert_eq!(groups.concat().iter().map(|s| s.input).dedup().count(), inputs.len());
+            assert!(groups.iter().all(|group| rows_of(group).len() as u64 <= most_rows));
+            let earlier = pack(inputs[..15].to_vec(), most_rows);
+            assert!(groups.starts_with(&earlier[..earlier.len() - 1]));
+        }
+    }
+
+    /// Returns the most segments at any time, and how often a row was rewritten on average.
+    fn ingest(commits: u64, mut commit_rows: impl FnMut() -> u64) -> (usize, f64) {
+        let mut segments: Vec<Size> = Vec::new();
+        let (mut table_rows, mut rewritten, mut most_segments) = (0, 0, 0);
+        for _ in 0..commits {
+            let rows = commit_rows();
+            segments.push(Size { rows, live: rows });
+            table_rows += rows;
+            most_segments = most_segments.max(segments.len());
+            while let Some(group) = merges(&segments, segment_rows(table_rows)).pop() {
+                let rows = group.iter().rev().map(|index| segments.remove(*index).live).sum();
+                assert!(rows <= segment_rows(table_rows));
+                segments.insert(group[0], Size { rows, live: rows });
+                rewritten += rows;
+            }
+        }
+        (most_segments, rewritten as f64 / table_rows as f64)
+    }
+
+    #[test]
+    fn segments_stay_few_and_rows_are_rewritten_seldom() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let runs = [
+            ingest(10_000, || 10),
+            ingest(600, || 200_000),
+            ingest(10_000, || random.u64(1..500).pow(2)),
+        ];
+        for (most_segments, rewrites) in runs {
+            println!("{most_segments} segments at most, {rewrites:.1} rewrites a row");
+            assert!(most_segments <= 100 && rewrites < 20.0, "{runs:?}");
+        }
+    }
+
+    #[test]
+    fn a_mostly_dead_segment_is_rewritten_and_full_ones_are_left() {
+        let segments =
+            [(1000, 1000), (1000, 499), (1000, 500)].map(|(rows, live)| Size { rows, live });
+        assert_eq!(merges(&segments, 1000), [[1]]);
+    }
+}

@@ -1,0 +1,87 @@
+//! Builds an altered definition in the background, while the old one is served and kept fresh.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakepin_lake::Table;
+use lakepin_version::Definition;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::base::{Base, Target};
+use super::pipeline::live_files;
+use super::serve::Handover;
+use super::{Backoff, Planner};
+use crate::machine::Urgency;
+use crate::plan::shape::Shape;
+use crate::{Error, Result};
+
+/// The new definition takes over once catching up with the head took no longer than this, which is
+/// then about the most that freshness suffers.
+const HANDOVER_LAG: Duration = Duration::from_secs(5);
+
+impl Planner {
+    /// Builds each pending definition, and hands it to the pipeline.
+    pub(super) async fn alter(self: &Arc<Self>, handovers: mpsc::Sender<Handover>) -> Infallible {
+        let pending =
+            |table: &Table| self.site.state_of(table).ok().and_then(|state| state.pending);
+        let mut tables = self.site.table.subscribe();
+        loop {
+            tables.wait_for(|table| pending(table).is_some()).await.ok();
+            let Some(definition) = pending(&self.site.table()) else { continue };
+            let is_settled =
+                |table: &Table| pending(table).is_none_or(|now| now.id != definition.id);
+            tokio::select! {
+                never = self.build_and_hand_over(&definition, &handovers) => match never {},
+                _ = async { tables.wait_for(is_settled).await.map(drop) } => {}
+            }
+        }
+    }
+
+    async fn build_and_hand_over(
+        self: &Arc<Self>,
+        definition: &Definition,
+        handovers: &mpsc::Sender<Handover>,
+    ) -> Infallible {
+        let mut backoff = Backoff::default();
+        loop {
+            match self.catch_up(definition).await {
+                Ok(base) => {
+                    let (_in_use, ended) = oneshot::channel();
+                    let handover = Handover { definition: definition.clone(), base, _in_use };
+                    handovers.send(handover).await.ok();
+                    ended.await.ok();
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot build the altered definition");
+                    // An error of the served definition matters more, and there is room for one.
+                    let state = self.site.state_of(&self.site.table());
+                    if matches!(error, Error::Refused(_) | Error::Bug(_))
+                        && state.is_ok_and(|state| state.error.is_none())
+                    {
+                        self.record(definition.id, &error).await;
+                    }
+                }
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn catch_up(self: &Arc<Self>, definition: &Definition) -> Result<Base> {
+        let mut built = None;
+        loop {
+            let (table, started) = (self.site.table(), Instant::now());
+            let shape = Shape::new(&table, definition, table.metadata.current_schema())?;
+            let base = self.base_for_head(&table, definition, &shape, built).await?;
+            let snapshot = table.metadata.current_snapshot();
+            let files = live_files(&table, snapshot).await?;
+            let target = Target { table: &table, definition, shape, snapshot, files: &files };
+            let base = self.derive(base, &target, Urgency::Background).await?;
+            if started.elapsed() <= HANDOVER_LAG {
+                return Ok(base);
+            }
+            built = Some(base);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Gives versions to the snapshots that the pipeline skipped, or whose versions are damaged.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iceberg::spec::SnapshotRef;
+use itertools::Itertools;
+use lakepin_lake::Table;
+use lakepin_version::{Definition, Entry, Versions};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use super::Planner;
+use super::base::{Base, Target};
+use super::publish::Older;
+use crate::Result;
+use crate::machine::Urgency;
+use crate::plan::history::since;
+use crate::plan::shape::Shape;
+
+/// The pause between looks at what is missing, which ask nothing of the store.
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// A round hands in what it has once it has taken this long.
+const ROUND_TIME: Duration = Duration::from_secs(5);
+/// How long a snapshot that could not be indexed is left alone.
+const RETRY_PAUSE: Duration = Duration::from_secs(60);
+
+impl Planner {
+    /// Builds missing versions, newest first, each from the cheaper of its neighbours.
+    pub(super) async fn backfill(self: &Arc<Self>, output: mpsc::Sender<Older>) -> Infallible {
+        let mut failed_at: HashMap<i64, Instant> = HashMap::new();
+        loop {
+            sleep(ROUND_PAUSE).await;
+            failed_at.retain(|_, at| at.elapsed() < RETRY_PAUSE);
+            if let Err(error) = self.backfill_round(&mut failed_at, &output).await {
+                tracing::warn!(%error, "cannot look for snapshots that lack a version");
+            }
+        }
+    }
+
+    async fn backfill_round(
+        self: &Arc<Self>,
+        failed_at: &mut HashMap<i64, Instant>,
+        output: &mpsc::Sender<Older>,
+    ) -> Result<()> {
+        let (table, started) = (self.site.table(), Instant::now());
+        let mut state = self.site.state_of(&table)?;
+        let Some(current) = state.current else { return Ok(()) };
+        let Some(coming) = since(&table.metadata, current.snapshot_id) else { return Ok(()) };
+        let coming = coming.iter().map(|snapshot| snapshot.snapshot_id());
+        let left_alone: HashSet<i64> =
+            coming.chain(current.snapshot_id).chain(failed_at.keys().copied()).collect();
+        let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
+        let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
+            let spoiled = self.spoiled_roots.lock();
+            versions
+                .retained(&table)
+                .into_iter()
+                .partition(|entry| spoiled.contains(&entry.root.id))
+        };
+        let wanted = versions.missing(&table, &state.definition).into_iter();
+        let wanted = wanted.chain(spoiled.iter().filter_map(|entry| entry.snapshot_id));
+        let wanted = wanted.filter(|id| !left_alone.contains(id));
+        let wanted = wanted.filter_map(|id| table.metadata.snapshot_by_id(id));
+        let wanted = wanted.sorted_by_key(|snapshot| age_order(snapshot)).rev().collect_vec();
+
+        let (mut built, mut last) = (Vec::new(), None);
+        for snapshot in wanted.into_iter().take_while(|_| started.elapsed() < ROUND_TIME) {
+            let later = whole.partition_point(|entry| {
+                let other = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
+                other.is_none_or(|other| age_order(other) < age_order(snapshot))
+            });
+            let later = whole.get(later).copied().unwrap_or(current);
+            let neighbours = (last.clone(), later, &versions);
+            match self.backfill_one(&table, &state.definition, snapshot, neighbours).await {
+                Ok(mut base) => {
+                    built.push(base.version.seal(std::mem::take(&mut base.batches)));
+                    last = Some(base);
+                }
+                Err(error) => {
+                    tracing::warn!(snapshot = snapshot.snapshot_id(), %error, "cannot index a snapshot");
+                    failed_at.insert(snapshot.snapshot_id(), Instant::now());
+                }
+            }
+        }
+        if !built.is_empty() {
+            let (_waiting, tried) = oneshot::channel();
+            output.send(Older { versions: built, _waiting }).await.ok();
+            tried.await.ok();
+        }
+        Ok(())
+    }
+
+    async fn backfill_one(
+        self: &Arc<Self>,
+        table: &Table,
+        definition: &Definition,
+        snapshot: &SnapshotRef,
+        (at_hand, later, versions): (Option<Base>, Entry, &Versions),
+    ) -> Result<Base> {
+        let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
+        let shape =
+            Shape::new(table, definition, schema.unwrap_or(table.metadata.current_schema()))?;
+        let files = table.live_files(snapshot.snapshot_id()).await?;
+        let target = Target { table, definition, shape, snapshot: Some(snapshot), files: &files };
+        let published = [later].into_iter().chain(target.ancestor(versions));
+        let base = self.choose_base(&target, at_hand, published).await?;
+        self.derive(base, &target, Urgency::Background).await
+    }
+}
+
+fn age_order(snapshot: &SnapshotRef) -> (i64, i64, i64) {
+    (snapshot.sequence_number(), snapshot.timestamp_ms(), snapshot.snapshot_id())
+}

@@ -1,0 +1,147 @@
+//! Runs merges beside the fresh work, and puts their results into whatever version is newest by then.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::LiveFile;
+use lakepin_version::{FileEntry, SegmentEntry};
+use tokio::task::JoinSet;
+use tracing::Instrument;
+
+use super::tasks::Tasks;
+use crate::jobs::{Built, Job, Merge, Rebase};
+use crate::plan::contents::Contents;
+use crate::plan::sizes::{self, Size};
+use crate::work::Batch;
+use crate::{Error, Result};
+
+/// The most merges that are under way at once.
+const MOST_MERGES: usize = 64;
+/// How long the inputs of a merge that failed are left alone.
+const RETRY_PAUSE: Duration = Duration::from_secs(15);
+
+/// The merges under way.
+#[derive(Default)]
+pub struct Merger {
+    running: JoinSet<Finished>,
+    /// The inputs of those merges.
+    busy: HashSet<ObjectId>,
+}
+
+/// A merge that has ended.
+pub struct Finished {
+    /// The inputs as they were when their rows were last looked at.
+    inputs: Vec<SegmentEntry>,
+    /// The segment that holds those rows, unless the merge failed.
+    merged: Option<SegmentEntry>,
+    was_rebased: bool,
+    tasks: Tasks,
+}
+
+impl Merger {
+    /// Starts the merges that `contents` call for, each with `new_tasks`.
+    pub fn start(&mut self, contents: &Arc<Contents>, new_tasks: impl Fn() -> Tasks) {
+        let sizing = new_tasks();
+        let most_rows = sizing.largest_task_rows().min(sizing.shape.max_segment_rows.into());
+        let is_free = |entry: &&SegmentEntry| !self.busy.contains(&entry.segment.id);
+        let free = contents.segments.iter().filter(is_free).collect_vec();
+        let size =
+            |entry: &&SegmentEntry| Size { rows: entry.rows.into(), live: entry.live.into() };
+        let groups = sizes::merges(&free.iter().map(size).collect_vec(), most_rows);
+        for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.running.len())) {
+            let inputs = group.into_iter().map(|index| free[index].clone()).collect_vec();
+            let (contents, tasks) = (contents.clone(), new_tasks());
+            let work = merge(inputs.clone(), contents, tasks.clone());
+            self.spawn(Finished { inputs, merged: None, was_rebased: false, tasks }, work);
+        }
+    }
+
+    /// The next merge to end, or `None` if none is under way.
+    pub async fn next(&mut self) -> Option<Result<Finished>> {
+        Some(self.running.join_next().await?.map_err(Error::from))
+    }
+
+    /// Returns `contents` with a merged segment in place of its inputs, and the batch to publish it
+    /// with. Returns `None` if the merge is of no use, or not yet.
+    ///
+    /// If rows of the inputs died or moved during the merge, it is rebased in the background. If they
+    /// do so again, it is rebased while the versions wait, or a busy table would never merge.
+    pub async fn adopt(
+        &mut self,
+        finished: Finished,
+        contents: &Contents,
+        fresh_tasks: impl Fn() -> Tasks,
+    ) -> Result<Option<(Contents, Vec<Arc<Batch>>)>> {
+        let ids: HashSet<ObjectId> = finished.inputs.iter().map(|entry| entry.segment.id).collect();
+        self.busy.retain(|id| !ids.contains(id));
+        let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
+        let inputs =
+            contents.segments.iter().filter(|entry| is_input(entry)).cloned().collect_vec();
+        let first = contents.segments.iter().position(is_input);
+        let (Some(mut merged), Some(first)) = (finished.merged.clone(), first) else {
+            return Ok(None);
+        };
+        let mut batches = vec![finished.tasks.batch.clone()];
+        if inputs != finished.inputs {
+            let job = Job::Rebase(Rebase { merged, inputs: inputs.clone() });
+            if !finished.was_rebased {
+                let tasks = finished.tasks.clone();
+                let again = Finished { inputs, merged: None, was_rebased: true, ..finished };
+                self.spawn(again, async move { tasks.run(job).await });
+                return Ok(None);
+            }
+            let tasks = fresh_tasks();
+            merged = tasks.run(job).await?;
+            batches.push(tasks.batch);
+        }
+        let mut next = contents.clone();
+        next.segments.retain(|entry| !is_input(entry));
+        next.segments.insert(first, merged);
+        if next.live_rows() != contents.live_rows() {
+            return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
+        }
+        metrics::counter!("lakepin_merges_total").increment(1);
+        Ok(Some((next, batches)))
+    }
+
+    fn spawn(
+        &mut self,
+        finished: Finished,
+        work: impl Future<Output = Result<SegmentEntry>> + Send + 'static,
+    ) {
+        self.busy.extend(finished.inputs.iter().map(|entry| entry.segment.id));
+        let run = async move {
+            let merged = work.await.inspect_err(|error| tracing::warn!(%error, "a merge failed"));
+            if merged.is_err() {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            Finished { merged: merged.ok(), ..finished }
+        };
+        self.running.spawn(run.in_current_span());
+    }
+}
+
+async fn merge(
+    inputs: Vec<SegmentEntry>,
+    contents: Arc<Contents>,
+    tasks: Tasks,
+) -> Result<SegmentEntry> {
+    let locations = tasks.planner.files_of(&inputs).await?;
+    let locations: BTreeSet<&Arc<str>> = locations.iter().flat_map(|files| files.iter()).collect();
+    let without_deletes = |entry: &Arc<FileEntry>| LiveFile {
+        location: entry.location.clone(),
+        size: entry.size,
+        rows: entry.rows,
+        facts: entry.facts.clone(),
+        deletes: Vec::new(),
+    };
+    let files = locations.into_iter().filter_map(|location| contents.files.get(location));
+    let files =
+        files.map(without_deletes).sorted_by_key(|file| file.facts.sequence_number).collect();
+    drop(contents);
+    let built: Built = tasks.run(Job::Merge(Merge { inputs, files })).await?;
+    built.segments.into_iter().exactly_one().map_err(|_| Error::Bug("a merge lost its rows".into()))
+}

@@ -1,0 +1,145 @@
+//! What the one planner of a table does.
+//!
+//! It keeps no state that it could not read again, so its answer to every surprise (a rollback, a new
+//! schema, another planner, a damaged file, an error) is the same: choose a base and start over.
+
+mod alter;
+mod backfill;
+mod base;
+mod merger;
+mod pipeline;
+mod publish;
+mod serve;
+mod step;
+mod tasks;
+mod upkeep;
+mod version;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_segment::RowMap;
+use lakepin_version::{Publisher, Root, SegmentEntry};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use self::tasks::Tasks;
+use crate::machine::Urgency;
+use crate::plan::contents::Contents;
+use crate::plan::shape::Shape;
+use crate::site::Site;
+use crate::work::{Exchange, Progress};
+use crate::{Error, Result};
+
+const PARALLEL_READS: usize = 64;
+
+/// One turn of one indexer as a table's planner.
+pub struct Planner {
+    site: Arc<Site>,
+    exchange: Arc<Exchange>,
+    publisher: Publisher,
+    /// The files that each row map names.
+    row_map_files: Mutex<HashMap<ObjectId, Arc<[Arc<str>]>>>,
+    /// The roots of older versions that name a damaged object.
+    spoiled_roots: Mutex<HashSet<ObjectId>>,
+}
+
+impl Planner {
+    /// A planner that has not started.
+    pub fn new(site: Arc<Site>) -> Arc<Self> {
+        Arc::new(Self {
+            exchange: Exchange::new(site.clone()),
+            publisher: Publisher::new(site.catalog.clone(), site.table().name, site.timing),
+            site,
+            row_map_files: Mutex::default(),
+            spoiled_roots: Mutex::default(),
+        })
+    }
+
+    /// Plans until failures suggest that another indexer should try.
+    pub async fn run(self: Arc<Self>) {
+        let (altered, handovers) = mpsc::channel(1);
+        let (backfilled, older) = mpsc::channel(1);
+        tokio::select! {
+            () = self.serve(handovers, older) => {}
+            never = self.alter(altered) => match never {},
+            never = self.backfill(backfilled) => match never {},
+            never = self.upkeep() => match never {},
+        }
+    }
+
+    /// How far the work under way has come.
+    pub fn progress(&self) -> Progress {
+        let (rows_done, rows) = self.exchange.rows(Urgency::Fresh);
+        let (background_rows_done, background_rows) = self.exchange.rows(Urgency::Background);
+        Progress { rows_done, rows, background_rows_done, background_rows }
+    }
+
+    /// Starts the work for the version with this `root`, in a table that is about like `contents`.
+    fn tasks(
+        self: &Arc<Self>,
+        shape: &Arc<Shape>,
+        urgency: Urgency,
+        root: &Root,
+        contents: &Contents,
+    ) -> Tasks {
+        let order = root.snapshot.map_or(0, |snapshot| snapshot.sequence_number.unsigned_abs());
+        Tasks {
+            planner: self.clone(),
+            batch: self.exchange.batch(urgency, order),
+            shape: shape.clone(),
+            dimensions: contents.dimensions.clone(),
+            table_rows: contents.live_rows(),
+            is_first: false,
+        }
+    }
+
+    /// The files that the row map of each of `segments` names.
+    async fn files_of(&self, segments: &[SegmentEntry]) -> Result<Vec<Arc<[Arc<str>]>>> {
+        let row_maps: Vec<ObjectRef> = segments.iter().map(|entry| entry.row_map).collect();
+        let files = stream::iter(row_maps).map(|row_map| self.files_in(row_map));
+        files.buffered(PARALLEL_READS).try_collect().await
+    }
+
+    async fn files_in(&self, row_map: ObjectRef) -> Result<Arc<[Arc<str>]>> {
+        if let Some(files) = self.row_map_files.lock().get(&row_map.id) {
+            return Ok(files.clone());
+        }
+        let opened = self.site.store.run(|reads| RowMap::open(reads, row_map)).await;
+        if opened.is_err() {
+            // Tells damage from a store that fails.
+            self.site.get_verified(row_map).await?;
+        }
+        let files: Arc<[Arc<str>]> = opened.map_err(Error::from)?.files().into();
+        self.row_map_files.lock().insert(row_map.id, files.clone());
+        Ok(files)
+    }
+
+    /// Forgets what it has read of the row maps that `contents` no longer have.
+    fn forget_all_but(&self, contents: &Contents) {
+        let kept: HashSet<ObjectId> = contents.segments.iter().map(|s| s.row_map.id).collect();
+        self.row_map_files.lock().retain(|row_map, _| kept.contains(row_map));
+    }
+}
+
+/// Pauses that grow while a failure lasts.
+#[derive(Default)]
+pub struct Backoff {
+    /// The failures in a row so far.
+    pub failures: u32,
+}
+
+impl Backoff {
+    const FIRST_PAUSE: Duration = Duration::from_millis(250);
+    const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+    /// Counts a failure and pauses.
+    pub async fn wait(&mut self) {
+        let pause = Self::FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
+        self.failures = self.failures.saturating_add(1);
+        tokio::time::sleep(pause.min(Self::LONGEST_PAUSE)).await;
+    }
+}

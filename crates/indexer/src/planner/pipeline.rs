@@ -1,0 +1,175 @@
+//! Follows the table's head under one definition and one schema, a version for each snapshot.
+//!
+//! One half turns each new snapshot into a step and starts to prepare it at once. The other applies
+//! the steps in order, fits finished merges in between, and hands each version to the publisher.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures::future::try_join_all;
+use iceberg::spec::SnapshotRef;
+use lakepin_lake::{LiveFile, Table};
+use lakepin_version::{Definition, Root};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::Planner;
+use super::base::Base;
+use super::merger::Merger;
+use super::step::{Prepared, Step};
+use super::tasks::Tasks;
+use super::version::{Sealed, Version};
+use crate::Result;
+use crate::machine::Urgency;
+use crate::plan::contents::Contents;
+use crate::plan::diff::Inventory;
+use crate::plan::history::since;
+use crate::plan::shape::Shape;
+use crate::work::Batch;
+
+/// The room for steps that are not applied yet. While there is none, snapshots pile up, and the
+/// next step covers them all.
+const QUEUE_ROOM: u32 = 96;
+/// The room that a step takes if it changes old rows, which it does while all later steps wait.
+const SLOW_STEP_ROOM: u32 = 24;
+/// More new snapshots than this are covered by one step, and the others get their versions later.
+const MOST_STEPS_AT_ONCE: usize = 8;
+
+/// What a pipeline builds, and for whom.
+pub struct Pipeline {
+    /// The planner that it belongs to.
+    pub planner: Arc<Planner>,
+    /// The definition.
+    pub definition: Definition,
+    /// How rows are read and indexed. The pipeline ends when the table no longer agrees.
+    pub shape: Arc<Shape>,
+    /// Takes the versions, in order.
+    pub output: tokio::sync::mpsc::UnboundedSender<Sealed>,
+}
+
+struct Queued {
+    root: Root,
+    tasks: Tasks,
+    prepared: AbortOnDropHandle<Result<Prepared>>,
+    _room: OwnedSemaphorePermit,
+}
+
+enum End {
+    /// The steps under way still lead to versions that are worth having.
+    AfterQueue,
+    Now,
+}
+
+impl Pipeline {
+    /// Runs until the schema changes or the head leaves the line of snapshots that was followed.
+    pub async fn run(self, base: Base) -> Result<()> {
+        let (queue, queued) = unbounded();
+        let latest = watch::Sender::new(base.version.contents.clone());
+        let admitting = self.admit(base.inventory, &latest, queue);
+        let mut applying = std::pin::pin!(self.apply(base.version, base.batches, &latest, queued));
+        tokio::select! {
+            end = admitting => match end {
+                Ok(End::Now) => Ok(()),
+                _ => applying.await.and(end.map(drop)),
+            },
+            result = &mut applying => result,
+        }
+    }
+
+    async fn admit(
+        &self,
+        mut inventory: Inventory,
+        latest: &watch::Sender<Arc<Contents>>,
+        queue: UnboundedSender<Queued>,
+    ) -> Result<End> {
+        let room = Arc::new(Semaphore::new(QUEUE_ROOM as usize));
+        let mut tables = self.planner.site.table.subscribe();
+        let mut tip = None;
+        loop {
+            drop(room.acquire_many(SLOW_STEP_ROOM).await);
+            let table = tables.borrow_and_update().clone();
+            if !self.shape.is_current(&table) {
+                return Ok(End::AfterQueue);
+            }
+            let snapshots = match tip.map(|tip| since(&table.metadata, tip)) {
+                Some(None) => return Ok(End::Now),
+                Some(Some(new)) if new.len() <= MOST_STEPS_AT_ONCE => {
+                    new.into_iter().map(Some).collect()
+                }
+                _ => vec![table.metadata.current_snapshot().cloned()],
+            };
+            let listed = snapshots.iter().map(|snapshot| live_files(&table, snapshot.as_ref()));
+            let listed = try_join_all(listed.collect::<Vec<_>>()).await?;
+            for (snapshot, files) in snapshots.into_iter().zip(listed) {
+                let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
+                let (step, target) = Step::between(&inventory, &files)?;
+                let needed = if step.diff.touches_old_rows() { SLOW_STEP_ROOM } else { 1 };
+                let is_head = snapshot_id == table.metadata.current_snapshot_id();
+                let kept_for_head = if is_head { 0 } else { SLOW_STEP_ROOM };
+                if room.available_permits() < (needed + kept_for_head) as usize {
+                    continue;
+                }
+                let _room = room.clone().try_acquire_many_owned(needed).expect("there is room");
+                let root = Root::new(&table, &self.definition, snapshot_id)?;
+                let tasks =
+                    self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
+                let tasks = tasks.for_step(&step, &files).await?;
+                let own_tasks = tasks.clone();
+                let prepare = async move { step.prepare(&own_tasks).await };
+                let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
+                queue.unbounded_send(Queued { root, tasks, prepared, _room }).ok();
+                (inventory, tip) = (target, Some(snapshot_id));
+            }
+            tables.changed().await.ok();
+        }
+    }
+
+    async fn apply(
+        &self,
+        mut version: Version,
+        mut batches: Vec<Arc<Batch>>,
+        latest: &watch::Sender<Arc<Contents>>,
+        queued: UnboundedReceiver<Queued>,
+    ) -> Result<()> {
+        let ready = queued.then(|mut next| async move { ((&mut next.prepared).await, next) });
+        let mut ready = std::pin::pin!(ready);
+        let mut merger = Merger::default();
+        let tasks = |version: &Version, urgency| {
+            self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
+        };
+        loop {
+            tokio::select! {
+                next = ready.next() => {
+                    let Some((prepared, next)) = next else { return Ok(()) };
+                    let contents = prepared??.apply(&version.contents, &next.tasks).await?;
+                    version.advance(next.root, &self.shape, contents);
+                    batches.push(next.tasks.batch);
+                }
+                Some(finished) = merger.next() => {
+                    let fresh = || tasks(&version, Urgency::Fresh);
+                    if let Some((contents, work)) = merger.adopt(finished?, &version.contents, fresh).await? {
+                        version.contents = Arc::new(contents);
+                        batches.extend(work);
+                    }
+                }
+            }
+            if !batches.is_empty() {
+                self.output.send(version.seal(std::mem::take(&mut batches))).ok();
+                latest.send_replace(version.contents.clone());
+                self.planner.forget_all_but(&version.contents);
+            }
+            // A merged segment would lack a dropped column that the version still serves.
+            if version.root.columns == self.shape.columns {
+                merger.start(&version.contents, || tasks(&version, Urgency::Background));
+            }
+        }
+    }
+}
+
+/// The data files of a snapshot. A table without one has none.
+pub async fn live_files(table: &Table, snapshot: Option<&SnapshotRef>) -> Result<Vec<LiveFile>> {
+    let Some(snapshot) = snapshot else { return Ok(Vec::new()) };
+    Ok(table.live_files(snapshot.snapshot_id()).await?)
+}

@@ -1,0 +1,96 @@
+//! Commits finished versions to the table, as few commits as the gap between them allows.
+
+use futures::future::join_all;
+use lakepin_blocks::ObjectRef;
+use lakepin_lake::Table;
+use lakepin_version::{Error as VersionError, IndexState, Publication, Root};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::Planner;
+use super::version::Sealed;
+use crate::Result;
+
+/// Versions of earlier snapshots. They ride on the next commit, so that they take none of its turns.
+pub struct Older {
+    /// The versions.
+    pub versions: Vec<Sealed>,
+    /// Dropped when the commit has been tried.
+    pub _waiting: oneshot::Sender<()>,
+}
+
+impl Planner {
+    /// Publishes the versions as they come, all that are waiting in one commit.
+    pub(super) async fn publish(
+        &self,
+        state: &IndexState,
+        mut fresh: mpsc::UnboundedReceiver<Sealed>,
+        older: &mut mpsc::Receiver<Older>,
+    ) -> Result<()> {
+        let mut replaces = state.current.map(|entry| entry.root);
+        let mut served = match replaces {
+            Some(root) => self.read::<Root>(root).await?,
+            None => None,
+        };
+        let mut next_commit_at = Instant::now();
+        loop {
+            let (mut versions, mut rider) = (Vec::new(), None);
+            tokio::select! {
+                next = fresh.recv() => match next {
+                    Some(next) => versions.push(next),
+                    None => return Ok(()),
+                },
+                Some(next) = older.recv() => rider = Some(next),
+            }
+            // Waiting here, and not in the commit, lets later versions join it.
+            sleep_until(next_commit_at).await;
+            versions.extend(std::iter::from_fn(|| fresh.try_recv().ok()));
+            let mut rider = rider.or_else(|| older.try_recv().ok());
+            let current = versions.last().map(|last| last.root.clone());
+            let current = current.filter(|root| Some(root) != served.as_ref());
+            versions.splice(..0, rider.iter_mut().flat_map(|older| older.versions.drain(..)));
+            let batches: Vec<_> = versions.iter().flat_map(|one| one.batches.clone()).collect();
+
+            if current.is_some() || rider.is_some() {
+                let table = self.commit(versions, current.as_ref(), replaces).await?;
+                next_commit_at = Instant::now() + self.site.timing.commit_gap;
+                if current.is_some() {
+                    replaces = self.site.state_of(&table)?.current.map(|entry| entry.root);
+                    served = current;
+                }
+                self.site.refresh().await?;
+            } else if state.error.as_ref().is_some_and(|e| e.definition == state.definition.id) {
+                self.publisher.report_error(None).await?;
+            }
+            tokio::spawn(async move { join_all(batches.iter().map(|batch| batch.close())).await });
+        }
+    }
+
+    async fn commit(
+        &self,
+        versions: Vec<Sealed>,
+        current: Option<&Root>,
+        replaces: Option<ObjectRef>,
+    ) -> Result<Table> {
+        let mut older: Vec<Root> = Vec::new();
+        for version in versions {
+            version.stored.await??;
+            older.retain(|earlier| earlier.snapshot != version.root.snapshot);
+            older.push(version.root);
+        }
+        older.retain(|root| current.is_none_or(|current| current.snapshot != root.snapshot));
+        let publication = Publication { current, replaces, older: &older };
+        let published = self.publisher.publish(&self.site.store, publication).await;
+        if let Err(VersionError::Collected(objects)) = &published {
+            self.site.note_damage(objects.iter().copied());
+        }
+        let table = published?;
+        if let Some(root) = current {
+            let (snapshot, segments) = (root.snapshot_id(), root.segments.len());
+            tracing::info!(snapshot, segments, older = older.len(), "published");
+        }
+        let versions = older.len() as u64 + u64::from(current.is_some());
+        metrics::counter!("lakepin_versions_published_total").increment(versions);
+        Ok(table)
+    }
+}

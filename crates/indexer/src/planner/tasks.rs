@@ -1,0 +1,201 @@
+//! Cuts the work for one version into tasks, and gathers their values.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use lakepin_blocks::all;
+use lakepin_lake::LiveFile;
+use lakepin_pages::{Scan, ScanOptions};
+use lakepin_segment::Segment;
+use lakepin_version::SegmentEntry;
+use roaring::RoaringTreemap;
+use serde::de::DeserializeOwned;
+
+use super::Planner;
+use super::step::Step;
+use crate::Result;
+use crate::jobs::{Build, Built, Job, Kill, Killed, Piece, Surveyed, Task};
+use crate::plan::contents::Dimensions;
+use crate::plan::matching::Unclaimed;
+use crate::plan::shape::Shape;
+use crate::plan::sizes::{self, Slice};
+use crate::work::Batch;
+
+/// The most rows that one task surveys, or reads deletes for, unless one file has more.
+const SCAN_TASK_ROWS: u64 = 500_000;
+/// The most rows of segments that one task masks, unless one segment has more.
+const KILL_TASK_ROWS: u64 = 4_000_000;
+
+/// How many rows are read to learn the lengths of the vectors.
+const PROBED_ROWS: u64 = 1024;
+
+/// Gets the tasks of one version done.
+#[derive(Clone)]
+pub struct Tasks {
+    /// The planner that asks.
+    pub planner: Arc<Planner>,
+    /// Keeps the outcomes until the version is published.
+    pub batch: Arc<Batch>,
+    /// How rows are read and indexed.
+    pub shape: Arc<Shape>,
+    /// The lengths of the vectors, as far as they are known.
+    pub dimensions: Dimensions,
+    /// The rows of the table.
+    pub table_rows: u64,
+    /// Whether nothing is indexed yet, so that large segments matter more than a quick result.
+    pub is_first: bool,
+}
+
+impl Tasks {
+    /// These tasks, sized for a `step` to a snapshot's `files`.
+    pub async fn for_step(mut self, step: &Step, files: &[LiveFile]) -> Result<Self> {
+        self.table_rows = files.iter().map(|file| file.rows).sum();
+        self.is_first = step.is_first;
+        if let Some(file) = step.diff.added.first()
+            && step.is_first
+            && self.table_rows > self.largest_task_rows()
+        {
+            self.dimensions = self.probe(file).await?;
+        }
+        Ok(self)
+    }
+
+    /// The lengths of the first vectors of a file. They decide how many rows fit in memory.
+    async fn probe(&self, file: &LiveFile) -> Result<Dimensions> {
+        let source = self.planner.site.table().storage.source(&file.location, file.size)?;
+        let options = ScanOptions { rows: Some(0..file.rows.min(PROBED_ROWS)), map_pages: false };
+        let mut scan = Scan::open(&source, &self.shape.projection()?, &file.facts, options).await?;
+        let Some(batch) = scan.next().await? else { return Ok(Dimensions::default()) };
+        let lengths = self.shape.columns.vectors.iter().zip(batch.columns()).filter_map(
+            |(vector, column)| {
+                let longest = column.as_list_opt::<i32>()?.offsets().lengths().max()?;
+                (longest > 0).then_some((vector.field, longest))
+            },
+        );
+        Ok(Dimensions(lengths.collect()))
+    }
+
+    /// The most rows of a build or a merge.
+    pub fn largest_task_rows(&self) -> u64 {
+        let dimensions = self.dimensions.estimate(&self.shape.columns);
+        let memory_bytes = self.planner.site.machine.task_memory_bytes();
+        sizes::within_memory(sizes::segment_rows(self.table_rows), dimensions, memory_bytes)
+    }
+
+    /// Runs one job.
+    pub async fn run<T: DeserializeOwned>(&self, job: Job) -> Result<T> {
+        let dimensions = self.dimensions.estimate(&self.shape.columns);
+        self.batch.run(Task { shape: self.shape.clone(), job, dimensions }).await
+    }
+
+    /// Indexes `pieces`.
+    pub async fn build(&self, pieces: Vec<Piece>) -> Result<Vec<Built>> {
+        let rows = || pieces.iter().map(|piece| piece.positions.len());
+        let mut task_rows = self.largest_task_rows();
+        if !self.is_first {
+            task_rows = task_rows.min(sizes::fresh_task_rows(rows().sum()));
+        }
+        let segment_rows = self.shape.max_segment_rows.min(task_rows as u32);
+        let cut = |Slice { input, rows }| {
+            let mut piece = pieces[input].clone();
+            if let Some(end) = piece.positions.select(rows.end) {
+                piece.positions.remove_range(end..);
+            }
+            piece.positions.remove_range(..piece.positions.select(rows.start).unwrap_or(0));
+            // Mapping reads the whole file, which the last piece comes closest to doing anyway.
+            piece.map_pages &= rows.end == pieces[input].positions.len();
+            piece
+        };
+        let job = |slices: Vec<Slice>| {
+            Job::Build(Build { pieces: slices.into_iter().map(cut).collect(), segment_rows })
+        };
+        self.run_all(sizes::pack(rows(), task_rows).into_iter().map(job)).await
+    }
+
+    /// Maps the pages of `files` and takes the fingerprints of their rows.
+    pub async fn survey(&self, files: &[LiveFile]) -> Result<Vec<Surveyed>> {
+        let jobs = groups(files, |file| file.rows, SCAN_TASK_ROWS).map(Job::Survey);
+        Ok(self.run_all::<Vec<_>>(jobs).await?.concat())
+    }
+
+    /// The deleted positions of each of `files`.
+    pub async fn deletes(&self, files: Vec<LiveFile>) -> Result<Vec<RoaringTreemap>> {
+        let jobs = groups(&files, |file| file.rows, KILL_TASK_ROWS).map(Job::Deletes);
+        Ok(self.run_all::<Vec<_>>(jobs).await?.concat())
+    }
+
+    /// Masks the `dying` positions and all rows of `gone` files, wherever `segments` hold them.
+    pub async fn kill(
+        &self,
+        segments: &[SegmentEntry],
+        dying: &BTreeMap<Arc<str>, RoaringTreemap>,
+        gone: &BTreeSet<Arc<str>>,
+    ) -> Result<Killed> {
+        let has_dying = |file: &Arc<str>| dying.get(file).is_some_and(|rows| !rows.is_empty());
+        let hit = self.holding(segments, |file| has_dying(file) || gone.contains(file)).await?;
+        let mut jobs = Vec::new();
+        for segments in groups(&hit, |entry| entry.rows.into(), KILL_TASK_ROWS) {
+            let files = self.planner.files_of(&segments).await?;
+            let files = files.iter().flat_map(|files| files.iter());
+            let gone = files.clone().filter(|file| gone.contains(*file)).cloned().collect();
+            let dying =
+                files.unique().filter_map(|file| Some((file.clone(), dying.get(file)?.clone())));
+            jobs.push(Job::Kill(Kill { dying: dying.collect(), gone, segments }));
+        }
+        let mut killed = Killed::default();
+        for part in self.run_all::<Killed>(jobs).await? {
+            killed.segments.extend(part.segments);
+            killed.deaths.extend(part.deaths);
+        }
+        Ok(killed)
+    }
+
+    /// Those of `segments` whose row maps name a file that `is_wanted`.
+    pub async fn holding(
+        &self,
+        segments: &[SegmentEntry],
+        is_wanted: impl Fn(&Arc<str>) -> bool,
+    ) -> Result<Vec<SegmentEntry>> {
+        let files = self.planner.files_of(segments).await?;
+        let holders = segments.iter().zip(files).filter(|(_, files)| files.iter().any(&is_wanted));
+        Ok(holders.map(|(entry, _)| entry.clone()).collect())
+    }
+
+    /// The lengths of the vectors in `segments`, read from their headers.
+    pub async fn dimensions_of(&self, segments: &[SegmentEntry]) -> Result<Dimensions> {
+        let of_segment = |reads: &_, entry: &SegmentEntry| {
+            Ok(Dimensions::of(&Segment::open(reads, entry.segment)?, &self.shape.columns))
+        };
+        let store = &self.planner.site.store;
+        let mut dimensions = Dimensions::default();
+        for one in store.run(|reads| all(segments.iter().map(|s| of_segment(reads, s)))).await? {
+            dimensions.add(&one, &self.shape)?;
+        }
+        Ok(dimensions)
+    }
+
+    /// The most rows of new files that one task matches.
+    pub fn match_rows(&self) -> u64 {
+        self.planner.site.machine.task_memory_bytes() / Unclaimed::BYTES_PER_ROW
+    }
+
+    async fn run_all<T: DeserializeOwned>(
+        &self,
+        jobs: impl IntoIterator<Item = Job>,
+    ) -> Result<Vec<T>> {
+        try_join_all(jobs.into_iter().map(|job| self.run(job))).await
+    }
+}
+
+/// Packs `items`, whole, into groups of at most `most_rows`.
+fn groups<T: Clone>(
+    items: &[T],
+    rows: impl Fn(&T) -> u64,
+    most_rows: u64,
+) -> impl Iterator<Item = Vec<T>> {
+    let groups = sizes::pack(items.iter().map(|item| rows(item).min(most_rows)), most_rows);
+    groups.into_iter().map(|group| group.iter().map(|slice| items[slice.input].clone()).collect())
+}

@@ -1,0 +1,139 @@
+//! The planner's chores: releasing pins, cleaning up, and finding out what is damaged.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_version::{Collector, FileEntry, Root, SegmentEntry, Versions};
+use tokio::time::sleep;
+
+use super::Planner;
+use crate::Result;
+use crate::work::File;
+
+/// The pause between looks at whether a chore is due.
+const PAUSE: Duration = Duration::from_secs(1);
+
+impl Planner {
+    /// Does each chore whenever it is due. None waits for another.
+    pub(super) async fn upkeep(&self) -> Infallible {
+        let tend = async {
+            loop {
+                sleep(PAUSE).await;
+                complain("release pins", self.publisher.tend().await.map_err(Into::into));
+            }
+        };
+        let collect = async {
+            let mut collector = Collector::new(self.publisher.clone());
+            loop {
+                sleep(PAUSE).await;
+                complain("clean up", self.collect(&mut collector).await);
+            }
+        };
+        let investigate = async {
+            let mut handled = HashSet::new();
+            loop {
+                sleep(PAUSE).await;
+                complain("look into damage", self.investigate(&mut handled).await);
+            }
+        };
+        tokio::select! {
+            never = self.exchange.keep_tidy() => never,
+            never = tend => never,
+            never = collect => never,
+            never = investigate => never,
+        }
+    }
+
+    /// Clean-up lists every object anyway, so it is also what notices lost ones.
+    async fn collect(&self, collector: &mut Collector) -> Result<()> {
+        if let Some(collected) = collector.collect(&self.exchange.unpublished_objects()).await? {
+            tracing::debug!(collected.deleted, collected.stored_bytes, "cleaned up");
+            self.site.note_damage(collected.lost);
+        }
+        Ok(())
+    }
+
+    /// Checks the reported objects, and finds the versions that name any damaged object which is not
+    /// `handled` yet. A report is believed only if reading the whole object bears it out.
+    async fn investigate(&self, handled: &mut HashSet<ObjectId>) -> Result<()> {
+        let reported = self.site.first_listing().await.damaged.clone();
+        let mut suspects: HashSet<ObjectId> = &*self.site.damaged.borrow() - &*handled;
+        suspects.extend(&reported);
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let table = self.site.table();
+        let mut state = self.site.state_of(&table)?;
+        let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
+        let mut search = Search { planner: self, suspects, verdicts: HashMap::new() };
+        for entry in state.current.into_iter().chain(versions.retained(&table).into_iter().rev()) {
+            if search.is_version_damaged(entry.root).await? {
+                self.spoiled_roots.lock().insert(entry.root.id);
+            }
+        }
+        handled.extend(self.site.damaged.borrow().intersection(&search.suspects));
+        for object in reported {
+            self.site.folder.delete(File::Damage(object)).await?;
+        }
+        self.site.look_now.notify_one();
+        Ok(())
+    }
+}
+
+/// A walk over the versions, in search of suspect objects.
+struct Search<'a> {
+    planner: &'a Planner,
+    suspects: HashSet<ObjectId>,
+    /// For the suspects and the file lists met so far, whether they are or name damage.
+    verdicts: HashMap<ObjectId, bool>,
+}
+
+impl Search<'_> {
+    async fn is_version_damaged(&mut self, root: ObjectRef) -> Result<bool> {
+        let Some(root) = self.planner.read::<Root>(root).await? else { return Ok(true) };
+        let mut is_damaged = false;
+        for object in root.segments.iter().flat_map(SegmentEntry::objects) {
+            is_damaged |= self.is_damaged(object).await?;
+        }
+        for list in root.file_lists {
+            is_damaged |= self.is_list_damaged(list).await?;
+        }
+        Ok(is_damaged)
+    }
+
+    async fn is_list_damaged(&mut self, list: ObjectRef) -> Result<bool> {
+        if let Some(verdict) = self.verdicts.get(&list.id) {
+            return Ok(*verdict);
+        }
+        let files = self.planner.read::<Vec<FileEntry>>(list).await?;
+        let mut is_damaged = files.is_none();
+        for file in files.unwrap_or_default() {
+            is_damaged |= self.is_damaged(file.page_map).await?;
+        }
+        self.verdicts.insert(list.id, is_damaged);
+        Ok(is_damaged)
+    }
+
+    async fn is_damaged(&mut self, object: ObjectRef) -> Result<bool> {
+        let site = &self.planner.site;
+        let is_known = || site.damaged.borrow().contains(&object.id);
+        if self.suspects.contains(&object.id) && !self.verdicts.contains_key(&object.id) {
+            if !is_known()
+                && let Err(error) = site.get_verified(object).await
+                && !is_known()
+            {
+                return Err(error);
+            }
+            self.verdicts.insert(object.id, is_known());
+        }
+        Ok(is_known())
+    }
+}
+
+fn complain(chore: &str, result: Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot {chore}");
+    }
+}

@@ -1,0 +1,191 @@
+//! One indexer's view of one index: what its planner and its worker share.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
+use lakepin_version::{IndexState, IndexStore, Timing};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::machine::Machine;
+use crate::work::{Folder, Listing};
+use crate::{Error, Result};
+
+/// How often the planner reads the catalog. It is the first part of every commit's delay.
+const PLANNER_POLL_PAUSE: Duration = Duration::from_millis(150);
+/// How often the other indexers do, to learn when tasks are likely.
+const WORKER_POLL_PAUSE: Duration = Duration::from_millis(400);
+/// An indexer that has not reached the catalog for this long leaves the planning to others.
+const CATALOG_SILENCE: Duration = Duration::from_secs(6);
+
+/// One index, for as long as it exists.
+pub struct Site {
+    /// Tells this indexer from the others.
+    pub me: ObjectId,
+    /// The table's catalog.
+    pub catalog: Catalog,
+    /// The times of publishing and clean-up.
+    pub timing: Timing,
+    /// Where tasks run.
+    pub machine: Arc<Machine>,
+    /// The index's objects.
+    pub store: IndexStore,
+    /// The index's tasks and lease.
+    pub folder: Folder,
+    /// The table as it was last read.
+    pub table: watch::Sender<Table>,
+    /// The folder as it was last listed.
+    pub listing: watch::Sender<Option<Arc<Listing>>>,
+    /// Cuts short the pause before the next listing.
+    pub look_now: Notify,
+    /// Objects that are known to be lost or corrupt. No new version may name them.
+    pub damaged: watch::Sender<HashSet<ObjectId>>,
+    /// Whether this indexer holds the lease.
+    pub is_planner: AtomicBool,
+    heard_catalog_at: Mutex<Instant>,
+    /// Keeps an older read of the catalog from replacing a newer one.
+    reading_catalog: tokio::sync::Mutex<()>,
+}
+
+impl Site {
+    /// The site of a table's index, if it has one.
+    pub async fn open(
+        catalog: &Catalog,
+        name: &TableName,
+        machine: &Arc<Machine>,
+        timing: Timing,
+    ) -> Result<Option<Arc<Self>>> {
+        let table = match catalog.load(name).await {
+            Err(LakeError::NoSuchTable(_)) => return Ok(None),
+            table => table?,
+        };
+        let Some(state) = IndexState::of(&table)? else { return Ok(None) };
+        let store = IndexStore::new(&table, &state.definition);
+        Ok(Some(Arc::new(Self {
+            me: ObjectId::random(),
+            catalog: catalog.clone(),
+            timing,
+            machine: machine.clone(),
+            folder: Folder::of(&store),
+            store,
+            table: watch::Sender::new(table),
+            listing: watch::Sender::default(),
+            look_now: Notify::new(),
+            damaged: watch::Sender::default(),
+            is_planner: AtomicBool::new(false),
+            heard_catalog_at: Mutex::new(Instant::now()),
+            reading_catalog: tokio::sync::Mutex::default(),
+        })))
+    }
+
+    /// The table as it was last read.
+    pub fn table(&self) -> Table {
+        self.table.borrow().clone()
+    }
+
+    /// The state of this index in `table`.
+    pub fn state_of(&self, table: &Table) -> Result<IndexState> {
+        let state = IndexState::of(table)?;
+        let state = state.filter(|state| state.definition.location == self.store.location());
+        state.ok_or_else(|| Error::Outdated("the index was dropped".into()))
+    }
+
+    /// Reads the table from the catalog. Fails with [`Error::Outdated`] once the index is gone.
+    pub async fn refresh(&self) -> Result<Table> {
+        let _turn = self.reading_catalog.lock().await;
+        let known = self.table();
+        let table = self.catalog.load(&known.name).await.map_err(|error| match error {
+            LakeError::NoSuchTable(_) => Error::Outdated(error.to_string()),
+            error => error.into(),
+        })?;
+        *self.heard_catalog_at.lock() = Instant::now();
+        if table.metadata_location != known.metadata_location {
+            self.state_of(&table)?;
+            self.table.send_replace(table.clone());
+        }
+        Ok(table)
+    }
+
+    /// Keeps the table up to date, and returns once the index is gone.
+    pub async fn follow_catalog(&self) {
+        let mut was_failing = false;
+        loop {
+            let is_planner = self.is_planner.load(Ordering::Relaxed) && !was_failing;
+            sleep(if is_planner { PLANNER_POLL_PAUSE } else { WORKER_POLL_PAUSE }).await;
+            let result = self.refresh().await;
+            match &result {
+                Err(Error::Outdated(_)) => return,
+                Err(error) if !was_failing => tracing::warn!(%error, "cannot read the table"),
+                _ => {}
+            }
+            was_failing = result.is_err();
+        }
+    }
+
+    /// Removes what this indexer wrote after `index drop` had cleared the folder. The files of a table
+    /// that was renamed or dropped as a whole are left, since it may be registered again.
+    pub async fn remove_late_files(&self) -> Result<()> {
+        let known = self.table();
+        let Ok(table) = self.catalog.load(&known.name).await else { return Ok(()) };
+        if table.metadata.uuid() == known.metadata.uuid() && self.state_of(&table).is_err() {
+            self.store.delete_all().await?;
+        }
+        Ok(())
+    }
+
+    /// Whether this indexer would notice a commit.
+    pub fn hears_catalog(&self) -> bool {
+        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE
+    }
+
+    /// Whether the served version is not yet that of the head, the schema and the latest definition.
+    pub fn is_behind(&self) -> bool {
+        let table = self.table();
+        let Ok(state) = self.state_of(&table) else { return false };
+        let head = (table.metadata.current_snapshot_id(), table.metadata.current_schema_id());
+        let served = state.current.map(|entry| (entry.snapshot_id, entry.schema_id));
+        served != Some(head) || state.pending.is_some()
+    }
+
+    /// The latest listing, once there is one.
+    pub async fn first_listing(&self) -> Arc<Listing> {
+        let mut listings = self.listing.subscribe();
+        loop {
+            if let Some(listing) = listings.borrow_and_update().clone() {
+                return listing;
+            }
+            listings.changed().await.ok();
+        }
+    }
+
+    /// Whether the store has an object that is not known to be damaged.
+    pub async fn holds(&self, object: ObjectRef) -> Result<bool> {
+        let size = self.store.storage().size(&self.store.location_of(object.id)).await?;
+        Ok(size == Some(object.size()) && !self.damaged.borrow().contains(&object.id))
+    }
+
+    /// A whole object, with every byte checked. One that is lost or corrupt is noted for repair.
+    pub async fn get_verified(&self, object: ObjectRef) -> Result<Bytes> {
+        let read = self.store.get_verified(object).await;
+        if read.as_ref().is_err_and(lakepin_version::Error::is_loss) {
+            self.note_damage([object.id]);
+        }
+        Ok(read?)
+    }
+
+    /// Records objects as lost or corrupt.
+    pub fn note_damage(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.damaged.send_if_modified(|damaged| {
+            let new = objects.into_iter().filter(|object| damaged.insert(*object));
+            new.inspect(|object| tracing::warn!(%object, "an index file is lost or corrupt"))
+                .count()
+                > 0
+        });
+    }
+}

@@ -1,0 +1,233 @@
+//! Checks the served version against the table itself, trusting none of the planner's bookkeeping.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_lake::{LiveFile, Table};
+use lakepin_pages::{Projection, Scan, ScanOptions};
+use lakepin_segment::Segment;
+use lakepin_version::{FileList, IndexState, IndexStore, Root, SegmentEntry, report_damage};
+use parking_lot::Mutex;
+use roaring::RoaringTreemap;
+use serde::Serialize;
+
+use crate::fingerprint::{self, Fingerprint};
+use crate::jobs::Layout;
+use crate::{Error, Result};
+
+const PARALLEL_FILES: usize = 8;
+const PARALLEL_OBJECTS: usize = 64;
+
+/// What [`verify`] found.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// The snapshot of the version that was checked.
+    pub snapshot_id: Option<i64>,
+    /// That snapshot's data files.
+    pub files: usize,
+    /// The version's segments.
+    pub segments: usize,
+    /// The snapshot's live rows.
+    pub rows: u64,
+    /// The index objects whose checksums were checked.
+    pub objects: usize,
+    /// Their size.
+    pub bytes: u64,
+    /// What is wrong, if anything.
+    pub problems: Vec<String>,
+}
+
+/// Checks every byte of the served version's objects, that every live row of its snapshot is mapped
+/// exactly once, and that the row at each place has the values that were indexed for it. A damaged
+/// object is also reported to the indexers, which build it again.
+pub async fn verify(table: &Table) -> Result<Report> {
+    let state = IndexState::of(table)?;
+    let state =
+        state.ok_or_else(|| Error::Refused(format!("table {} has no index", table.name)))?;
+    let current =
+        state.current.ok_or_else(|| Error::Refused("no version is published yet".into()))?;
+    let report = Mutex::new(Report { snapshot_id: current.snapshot_id, ..Report::default() });
+    let check = Check { table, store: IndexStore::new(table, &state.definition), report };
+    if let Some(reads) = check.read([current.root]).await? {
+        check.version(&Root::open(&reads, current.root)?).await?;
+    }
+    Ok(check.report.into_inner())
+}
+
+struct Check<'a> {
+    table: &'a Table,
+    store: IndexStore,
+    report: Mutex<Report>,
+}
+
+/// The rows of one file, as the segments or the file itself have them.
+#[derive(Default)]
+struct Rows {
+    positions: RoaringTreemap,
+    count: u64,
+    /// Over each row's fingerprint and position, so that rows in the wrong places show.
+    digest: u128,
+    /// Whether any was indexed with a column that is no longer read, which the digest then holds.
+    has_other_columns: bool,
+}
+
+impl Rows {
+    fn add(&mut self, position: u64, fingerprint: Fingerprint) {
+        self.positions.insert(position);
+        self.count += 1;
+        let placed = xxhash_rust::xxh3::xxh3_128_with_seed(&fingerprint.to_le_bytes(), position);
+        self.digest = self.digest.wrapping_add(placed);
+    }
+}
+
+impl Check<'_> {
+    async fn version(&self, root: &Root) -> Result<()> {
+        let files = match root.snapshot_id() {
+            Some(id) => self.table.live_files(id).await?,
+            None => Vec::new(),
+        };
+        self.report.lock().files = files.len();
+        self.report.lock().segments = root.segments.len();
+        self.file_lists(root, &files).await?;
+        let mut fields = root.columns.fields();
+        fields.retain(|field| root.schema.field_by_id(*field).is_some());
+        let mapped = self.segments(root, &fields).await?;
+        let Some(mut mapped) = mapped else { return Ok(()) };
+
+        let projection = Projection::new(&root.schema, &fields, root.name_mapping.as_ref())?;
+        let scan =
+            |file| tokio::spawn(scan(self.table.clone(), file, projection.clone(), fields.clone()));
+        let mut scans = stream::iter(files).map(scan).buffered(PARALLEL_FILES);
+        while let Some(scanned) = scans.next().await {
+            let (file, live) = scanned??;
+            self.report.lock().rows += live.count;
+            self.compare(&file, &mapped.remove(&file).unwrap_or_default(), &live);
+        }
+        for (file, rows) in mapped {
+            self.compare(&file, &rows, &Rows::default());
+        }
+        Ok(())
+    }
+
+    fn compare(&self, file: &str, mapped: &Rows, live: &Rows) {
+        let faults = [
+            (live.positions.difference_len(&mapped.positions), "live rows are not indexed"),
+            (mapped.positions.difference_len(&live.positions), "indexed rows are not live"),
+            (mapped.count - mapped.positions.len(), "rows are indexed twice"),
+        ];
+        for (rows, fault) in faults.iter().filter(|(rows, _)| *rows > 0) {
+            self.problem(format!("{file}: {rows} {fault}"));
+        }
+        let is_covered = faults.iter().all(|(rows, _)| *rows == 0);
+        if is_covered && mapped.digest != live.digest && !mapped.has_other_columns {
+            self.problem(format!("{file}: its values differ from those that were indexed"));
+        }
+    }
+
+    async fn file_lists(&self, root: &Root, files: &[LiveFile]) -> Result<()> {
+        let Some(reads) = self.read(root.file_lists.clone()).await? else { return Ok(()) };
+        let lists =
+            lakepin_blocks::all(root.file_lists.iter().map(|l| FileList::open(&reads, *l)))?;
+        let listed = lists.iter().flatten().map(|file| (&file.location, file.size, file.rows));
+        let live = files.iter().map(|file| (&file.location, file.size, file.rows));
+        if !listed.sorted().eq(live.sorted()) {
+            self.problem("the version lists other data files than its snapshot".into());
+        }
+        let page_maps = lists.iter().flatten().map(|file| file.page_map).collect_vec();
+        let checks = stream::iter(page_maps).map(|page_map| self.get(page_map));
+        checks.buffer_unordered(PARALLEL_OBJECTS).try_for_each(|_| async { Ok(()) }).await
+    }
+
+    /// What the segments hold of each file, unless one of them is damaged.
+    async fn segments(
+        &self,
+        root: &Root,
+        fields: &[i32],
+    ) -> Result<Option<BTreeMap<Arc<str>, Rows>>> {
+        let read = |entry: SegmentEntry| async move {
+            self.read(entry.objects()).await.map(|r| (entry, r))
+        };
+        let ahead = Layout::ahead(root.segments.iter().map(|entry| entry.rows.into()));
+        let mut segments =
+            std::pin::pin!(stream::iter(root.segments.clone()).map(read).buffered(ahead));
+        let (mut mapped, mut is_whole) = (BTreeMap::<Arc<str>, Rows>::new(), true);
+        while let Some((entry, reads)) = segments.try_next().await? {
+            let Some(reads) = reads else {
+                is_whole = false;
+                continue;
+            };
+            let (segment, layout) =
+                (Segment::open(&reads, entry.segment)?, Layout::read(&reads, &entry)?);
+            let counts = (
+                segment.rows() as usize,
+                layout.places.len(),
+                layout.places.iter().flatten().count(),
+            );
+            if counts != (entry.rows as usize, entry.rows as usize, entry.live as usize) {
+                self.problem(format!("segment {} has other rows than the root says", segment.id()));
+            }
+            let has_other_columns = segment.fields().any(|field| !fields.contains(&field));
+            let fingerprints = fingerprint::read(&reads, entry.fingerprints)?;
+            for (place, fingerprint) in layout.places.iter().zip(fingerprints) {
+                let Some((file, position)) = *place else { continue };
+                let rows = mapped.entry(layout.files[file as usize].clone()).or_default();
+                rows.add(position, fingerprint);
+                rows.has_other_columns |= has_other_columns;
+            }
+        }
+        Ok(is_whole.then_some(mapped))
+    }
+
+    /// Whole objects, unless one is damaged.
+    async fn read(&self, objects: impl IntoIterator<Item = ObjectRef>) -> Result<Option<Reads>> {
+        let objects = objects.into_iter().collect_vec();
+        let stored = try_join_all(objects.iter().map(|object| self.get(*object))).await?;
+        let stored: Option<Vec<Bytes>> = stored.into_iter().collect();
+        Ok(stored.map(|stored| Reads::of_objects(objects.iter().map(|o| o.id).zip(stored))))
+    }
+
+    async fn get(&self, object: ObjectRef) -> Result<Option<Bytes>> {
+        self.report.lock().objects += 1;
+        self.report.lock().bytes += object.size();
+        match self.store.get_verified(object).await {
+            Err(error) if error.is_loss() => {
+                self.problem(error.to_string());
+                if let Err(error) = report_damage(&self.store, object.id).await {
+                    tracing::warn!(%error, "cannot tell the indexers of the damage");
+                }
+                Ok(None)
+            }
+            stored => Ok(Some(stored?)),
+        }
+    }
+
+    fn problem(&self, text: String) {
+        self.report.lock().problems.push(text);
+    }
+}
+
+async fn scan(
+    table: Table,
+    file: LiveFile,
+    projection: Projection,
+    fields: Vec<i32>,
+) -> Result<(Arc<str>, Rows)> {
+    let deleted = table.deleted_positions(&file).await?;
+    let source = table.storage.source(&file.location, file.size)?;
+    let mut scan = Scan::open(&source, &projection, &file.facts, ScanOptions::default()).await?;
+    let (mut rows, mut positions) = (Rows::default(), 0..);
+    while let Some(batch) = scan.next().await? {
+        let fingerprints = fingerprint::of_rows(&fields, batch.columns(), batch.num_rows())?;
+        for (fingerprint, position) in fingerprints.into_iter().zip(&mut positions) {
+            if !deleted.contains(position) {
+                rows.add(position, fingerprint);
+            }
+        }
+    }
+    Ok((file.location, rows))
+}

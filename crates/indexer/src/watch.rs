@@ -1,0 +1,127 @@
+//! Finds the indexed tables, and follows each on its own so that none can hold up another.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use lakepin_lake::{Catalog, TableName};
+use lakepin_version::{Timing, indexed_tables};
+
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use crate::machine::Machine;
+use crate::planner::{Backoff, Planner};
+use crate::site::Site;
+use crate::work::{self, Lease};
+use crate::{IndexerConfig, Result};
+
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a store that does not answer may hold up a shutdown.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Indexes every table of `catalog` that has an index, until `shutdown` resolves. Any number of
+/// indexers may run at once. A failure of a table, the store or the catalog is retried for ever.
+pub async fn run(
+    catalog: Catalog,
+    config: IndexerConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<()> {
+    let machine = Machine::new(&config)?;
+    let stop = CancellationToken::new();
+    let mut followed: HashMap<TableName, AbortOnDropHandle<()>> = HashMap::new();
+    let discover = async {
+        loop {
+            followed.retain(|_, follower| !follower.is_finished());
+            let tables = indexed_tables(&catalog).await;
+            let tables = tables.inspect_err(|error| tracing::warn!(%error, "cannot list tables"));
+            for name in tables.unwrap_or_default() {
+                followed.entry(name).or_insert_with_key(|name| {
+                    let follower = follow(
+                        catalog.clone(),
+                        name.clone(),
+                        machine.clone(),
+                        config.timing,
+                        stop.clone(),
+                    );
+                    let span = tracing::info_span!("index", table = %name);
+                    AbortOnDropHandle::new(tokio::spawn(follower.instrument(span)))
+                });
+            }
+            sleep(DISCOVERY_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = shutdown => stop.cancel(),
+        () = discover => {}
+    }
+    timeout(HANDOVER_TIMEOUT, futures::future::join_all(followed.into_values())).await.ok();
+    Ok(())
+}
+
+/// Works on one table until it or its index is dropped, or until `stop`.
+async fn follow(
+    catalog: Catalog,
+    name: TableName,
+    machine: Arc<Machine>,
+    timing: Timing,
+    stop: CancellationToken,
+) {
+    let mut backoff = Backoff::default();
+    let open = async {
+        loop {
+            match Site::open(&catalog, &name, &machine, timing).await {
+                Ok(site) => return site,
+                Err(error) => tracing::warn!(%error, "cannot open the index"),
+            }
+            backoff.wait().await;
+        }
+    };
+    let Some(Some(site)) = stop.run_until_cancelled(open).await else { return };
+    // Its own task, so that claims stay alive while the planner compares long lists of files.
+    let worker = AbortOnDropHandle::new(tokio::spawn(work::serve(site.clone()).in_current_span()));
+    let was_dropped = tokio::select! {
+        () = stop.cancelled() => false,
+        () = site.follow_catalog() => true,
+        never = plan_in_turn(&site) => match never {},
+    };
+    drop(worker);
+    let left =
+        if was_dropped { site.remove_late_files().await } else { Lease(&site).release().await };
+    if let Err(error) = left {
+        tracing::warn!(%error, "cannot leave the table tidily");
+    }
+}
+
+/// Plans whenever this indexer holds the lease.
+async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
+    let lease = Lease(site);
+    let mut backoff = Backoff::default();
+    loop {
+        if let Err(error) = lease.acquire().await {
+            tracing::warn!(%error, "cannot take the lease");
+            backoff.wait().await;
+            continue;
+        }
+        tracing::info!("this indexer is now the planner");
+        site.is_planner.store(true, Ordering::Relaxed);
+        let planner = Planner::new(site.clone());
+        let planning =
+            AbortOnDropHandle::new(tokio::spawn(planner.clone().run().in_current_span()));
+        let gave_up = tokio::select! {
+            () = lease.keep(|| planner.progress()) => false,
+            _ = planning => true,
+        };
+        site.is_planner.store(false, Ordering::Relaxed);
+        tracing::info!("this indexer is no longer the planner");
+        if gave_up {
+            // Another indexer may reach what this one cannot.
+            lease.release().await.ok();
+            backoff.wait().await;
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! The planner's side of sharing work: gets a task done, here or by any other indexer.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_blocks::{ObjectId, ObjectRef, from_bytes};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::BEAT_TIMEOUT;
+use super::folder::{File, Listing, Offer, TaskName, TaskState};
+use crate::Result;
+use crate::jobs::{Outcome, Task};
+use crate::machine::{Permit, Urgency};
+use crate::site::Site;
+
+/// How long the files of a task that this planner has not asked for are left. A planner that has
+/// just taken over must have time to ask.
+const STRAY_TASK_AGE: Duration = Duration::from_secs(60);
+const PARALLEL_REQUESTS: usize = 32;
+
+/// Knows all the work that a planner has under way.
+pub struct Exchange {
+    site: Arc<Site>,
+    batches: Mutex<Vec<Weak<Batch>>>,
+    requests: Semaphore,
+    started: Instant,
+}
+
+/// The tasks and objects that one unpublished version is made of. Clean-up spares them for as long
+/// as this lives, and a planner that restarts finds the outcomes.
+pub struct Batch {
+    exchange: Arc<Exchange>,
+    urgency: Urgency,
+    order: u64,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// The tasks that may have files.
+    tasks: HashSet<TaskName>,
+    objects: Vec<ObjectRef>,
+    rows_asked: u64,
+    rows_done: u64,
+}
+
+impl Exchange {
+    /// An exchange with no work.
+    pub fn new(site: Arc<Site>) -> Arc<Self> {
+        let requests = Semaphore::new(PARALLEL_REQUESTS);
+        Arc::new(Self { site, batches: Mutex::default(), requests, started: Instant::now() })
+    }
+
+    /// Starts a batch. Among those of one urgency, workers prefer the lowest `order`.
+    pub fn batch(self: &Arc<Self>, urgency: Urgency, order: u64) -> Arc<Batch> {
+        let ledger = Mutex::default();
+        let batch = Arc::new(Batch { exchange: self.clone(), urgency, order, ledger });
+        let mut batches = self.batches.lock();
+        batches.retain(|batch| batch.strong_count() > 0);
+        batches.push(Arc::downgrade(&batch));
+        batch
+    }
+
+    /// The objects that were written for versions that are not published yet.
+    pub fn unpublished_objects(&self) -> HashSet<ObjectId> {
+        let of_batch = |batch: Arc<Batch>| batch.ledger.lock().objects.clone();
+        self.live_batches().into_iter().flat_map(of_batch).map(|object| object.id).collect()
+    }
+
+    /// The rows done and the rows asked for, over all unpublished work of one urgency.
+    pub fn rows(&self, urgency: Urgency) -> (u64, u64) {
+        let batches = self.live_batches().into_iter().filter(|batch| batch.urgency == urgency);
+        batches.fold((0, 0), |(done, asked), batch| {
+            let ledger = batch.ledger.lock();
+            (done + ledger.rows_done, asked + ledger.rows_asked)
+        })
+    }
+
+    /// Removes the claims of dead workers, and the files of tasks that nobody waits for.
+    pub async fn keep_tidy(&self) -> Infallible {
+        let mut listings = self.site.listing.subscribe();
+        loop {
+            listings.changed().await.ok();
+            let Some(listing) = listings.borrow_and_update().clone() else { continue };
+            let batches = self.live_batches();
+            let wanted: HashSet<TaskName> =
+                batches.into_iter().flat_map(|batch| batch.ledger.lock().tasks.clone()).collect();
+            let mut unwanted = Vec::new();
+            for (&name, task) in &listing.tasks {
+                let age = listing.at.duration_since(task.since.max(self.started));
+                if !wanted.contains(&name) && age > STRAY_TASK_AGE {
+                    unwanted.extend(task.offer.map(|offer| File::Task(name, offer)));
+                    unwanted.extend(task.done.then_some(File::Done(name)));
+                }
+                if task.claim.is_some_and(|beat| listing.at - beat.since > BEAT_TIMEOUT) {
+                    unwanted.push(File::Claim(name));
+                }
+            }
+            self.remove(unwanted).await;
+        }
+    }
+
+    fn live_batches(&self) -> Vec<Arc<Batch>> {
+        self.batches.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// What fails to go now is found again by [`Self::keep_tidy`].
+    async fn remove(&self, files: Vec<File>) {
+        let remove = async |file| {
+            if let Err(error) = self.site.folder.delete(file).await {
+                tracing::debug!(%error, "cannot remove a task's file");
+            }
+        };
+        stream::iter(files).for_each_concurrent(PARALLEL_REQUESTS, remove).await;
+    }
+}
+
+impl Batch {
+    /// Stores objects that the planner made itself.
+    pub async fn put(&self, objects: Vec<(ObjectRef, Bytes)>) -> Result<()> {
+        self.ledger.lock().objects.extend(objects.iter().map(|(object, _)| *object));
+        let puts = stream::iter(objects).map(|object| self.exchange.site.store.keep(object));
+        Ok(puts.buffer_unordered(PARALLEL_REQUESTS).try_collect::<Vec<_>>().await.map(drop)?)
+    }
+
+    /// Gets `task` done and returns the value of its job.
+    pub async fn run<T: DeserializeOwned>(&self, task: Task) -> Result<T> {
+        let name = task.name();
+        let offer = Offer { demand: task.demand(self.urgency), order: self.order };
+        self.ledger.lock().rows_asked += offer.demand.rows;
+        let outcome = self.outcome(task, name, offer).await?;
+        let mut ledger = self.ledger.lock();
+        ledger.rows_done += offer.demand.rows;
+        ledger.objects.extend(outcome.objects);
+        Ok(from_bytes(&outcome.value)?)
+    }
+
+    /// Removes the outcomes, once the version is published or known to be of no use.
+    pub async fn close(&self) {
+        let tasks = std::mem::take(&mut self.ledger.lock().tasks);
+        self.exchange.remove(tasks.into_iter().map(File::Done).collect()).await;
+    }
+
+    async fn outcome(&self, task: Task, name: TaskName, mut offer: Offer) -> Result<Outcome> {
+        let site = &self.exchange.site;
+        let listing = site.first_listing().await;
+        let found = listing.tasks.get(&name).copied();
+        if found.is_none() && !is_queued(&listing, offer) {
+            // The common case, a commit that this machine has room for, takes no round trip.
+            if let Some(permit) = site.machine.try_admit(offer.demand) {
+                return self.run_here(task, name, offer, permit).await;
+            }
+        }
+        self.ledger.lock().tasks.insert(name);
+        if found.is_some_and(|found| found.done) {
+            if let Some(outcome) = self.earlier_outcome(name).await? {
+                return Ok(outcome);
+            }
+            site.folder.delete(File::Done(name)).await?;
+        }
+        // Written again even if it is listed, since the listing may be older than its removal.
+        offer = found.and_then(|found| found.offer).unwrap_or(offer);
+        let outcome = self.offer_and_wait(&task, name, offer).await?;
+        let exchange = self.exchange.clone();
+        tokio::spawn(async move {
+            exchange.remove(vec![File::Task(name, offer)]).await;
+            exchange.remove(vec![File::Claim(name)]).await;
+        });
+        match outcome {
+            Some(outcome) => Ok(outcome),
+            // The fault may be the worker's own. If it is not, this yields the reason.
+            None => self.run_here(task, name, offer, site.machine.admit(offer.demand).await).await,
+        }
+    }
+
+    async fn run_here(
+        &self,
+        task: Task,
+        name: TaskName,
+        offer: Offer,
+        permit: Permit,
+    ) -> Result<Outcome> {
+        let site = &self.exchange.site;
+        let outcome = task.run(site, permit).await?;
+        if offer.demand.is_busy() {
+            self.ledger.lock().tasks.insert(name);
+            site.folder.put(File::Done(name), &Some(&outcome)).await?;
+        }
+        Ok(outcome)
+    }
+
+    /// An outcome from before this planner asked, unless its objects have been collected since.
+    async fn earlier_outcome(&self, name: TaskName) -> Result<Option<Outcome>> {
+        let site = &self.exchange.site;
+        let _turn = self.exchange.requests.acquire().await;
+        let Some(Some(outcome)) = site.folder.get::<Option<Outcome>>(File::Done(name)).await?
+        else {
+            return Ok(None);
+        };
+        let checks = stream::iter(outcome.objects.clone()).map(|object| site.holds(object));
+        let is_whole =
+            checks.buffer_unordered(PARALLEL_REQUESTS).try_all(async |held| held).await?;
+        Ok(is_whole.then_some(outcome))
+    }
+
+    /// Returns `None` if the task failed or its files were removed.
+    async fn offer_and_wait(
+        &self,
+        task: &Task,
+        name: TaskName,
+        offer: Offer,
+    ) -> Result<Option<Outcome>> {
+        let site = &self.exchange.site;
+        let turn = self.exchange.requests.acquire().await;
+        site.folder.put(File::Task(name, offer), task).await?;
+        drop(turn);
+        let offered_at = Instant::now();
+        site.look_now.notify_one();
+        let is_open = |task: &TaskState| task.offer.is_some() && !task.done;
+        let has_ended = |listing: &Listing| {
+            listing.at >= offered_at && !listing.tasks.get(&name).is_some_and(is_open)
+        };
+        let mut listings = site.listing.subscribe();
+        listings.wait_for(|listing| listing.as_deref().is_some_and(has_ended)).await.ok();
+        Ok(site.folder.get(File::Done(name)).await?.flatten())
+    }
+}
+
+/// Whether older tasks wait for a worker, which a new one must not overtake.
+fn is_queued(listing: &Listing, new: Offer) -> bool {
+    let mut open = listing.tasks.values().filter_map(TaskState::open_offer);
+    open.any(|old| old.demand.urgency == new.demand.urgency && old.order < new.order)
+}

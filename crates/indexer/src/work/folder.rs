@@ -1,0 +1,213 @@
+//! The files through which a table's indexers share work. One listing shows the state of it all.
+//!
+//! | File | Written by | Means |
+//! |---|---|---|
+//! | `planner` | the planner, again and again | the lease, with progress |
+//! | `NAME.task.URGENCY.ORDER.ROWS.MEMORY` | the planner | anyone may run this task |
+//! | `NAME.claim` | a worker, again and again | it is running the task |
+//! | `NAME.done` | a worker | the task's outcome |
+//! | `OBJECT.damaged` | anyone | this index object could not be read |
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lakepin_blocks::{ObjectId, from_bytes, to_bytes};
+use lakepin_lake::{Storage, StoredFile};
+use lakepin_version::{DAMAGE_EXTENSION, IndexStore};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Result;
+use crate::machine::{Demand, Urgency};
+
+/// A hash of all that a task's outcome depends on.
+pub type TaskName = ObjectId;
+
+/// What a worker must know to choose a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Offer {
+    /// What it needs.
+    pub demand: Demand,
+    /// The sequence number of the snapshot that waits for it. Lower ones go first.
+    pub order: u64,
+}
+
+/// A file of the folder.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum File {
+    /// The lease.
+    Planner,
+    /// A task that anyone may run.
+    Task(TaskName, Offer),
+    /// A worker's sign of life.
+    Claim(TaskName),
+    /// A task's outcome.
+    Done(TaskName),
+    /// A report that an index object is lost or corrupt.
+    Damage(ObjectId),
+}
+
+impl File {
+    fn name(self) -> String {
+        match self {
+            Self::Planner => "planner".into(),
+            Self::Task(name, Offer { demand: Demand { urgency, rows, memory_bytes }, order }) => {
+                format!("{name}.task.{}.{order}.{rows}.{memory_bytes}", urgency as u8)
+            }
+            Self::Claim(name) => format!("{name}.claim"),
+            Self::Done(name) => format!("{name}.done"),
+            Self::Damage(object) => format!("{object}.{DAMAGE_EXTENSION}"),
+        }
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        Some(match name.split('.').collect::<Vec<_>>()[..] {
+            ["planner"] => Self::Planner,
+            [name, "task", urgency, order, rows, memory_bytes] => {
+                let urgency = if urgency == "0" { Urgency::Fresh } else { Urgency::Background };
+                let (rows, memory_bytes) = (rows.parse().ok()?, memory_bytes.parse().ok()?);
+                let demand = Demand { urgency, rows, memory_bytes };
+                Self::Task(name.parse().ok()?, Offer { demand, order: order.parse().ok()? })
+            }
+            [name, "claim"] => Self::Claim(name.parse().ok()?),
+            [name, "done"] => Self::Done(name.parse().ok()?),
+            [object, DAMAGE_EXTENSION] => Self::Damage(object.parse().ok()?),
+            _ => return None,
+        })
+    }
+}
+
+/// One write of a file that is rewritten as a sign of life. Only this process's clock judges its age.
+#[derive(Debug, Clone, Copy)]
+pub struct Beat {
+    /// By the store's clock, so it is only compared for equality.
+    modified_ms: i64,
+    /// When a listing first showed this write.
+    pub since: Instant,
+}
+
+impl Beat {
+    fn of(file: &StoredFile, earlier: Option<Self>) -> Self {
+        let new = Self { modified_ms: file.modified_ms, since: Instant::now() };
+        earlier.filter(|beat| beat.modified_ms == new.modified_ms).unwrap_or(new)
+    }
+}
+
+/// The files of one task.
+#[derive(Debug, Clone, Copy)]
+pub struct TaskState {
+    /// Set while anyone may run it.
+    pub offer: Option<Offer>,
+    /// Set while someone says that they run it.
+    pub claim: Option<Beat>,
+    /// Whether it has an outcome.
+    pub done: bool,
+    /// When a listing first showed any of this.
+    pub since: Instant,
+}
+
+impl TaskState {
+    /// The offer, if it still waits for a worker.
+    pub fn open_offer(&self) -> Option<Offer> {
+        self.offer.filter(|_| self.claim.is_none() && !self.done)
+    }
+}
+
+/// The folder at one moment.
+#[derive(Debug, Clone)]
+pub struct Listing {
+    /// When it was asked for.
+    pub at: Instant,
+    /// The lease.
+    pub planner: Option<Beat>,
+    /// Every task that has any file.
+    pub tasks: BTreeMap<TaskName, TaskState>,
+    /// The objects that are reported as damaged.
+    pub damaged: Vec<ObjectId>,
+}
+
+/// Reads and writes the files of one table.
+#[derive(Clone)]
+pub struct Folder {
+    storage: Storage,
+    location: String,
+}
+
+impl Folder {
+    /// The folder of an index.
+    pub fn of(store: &IndexStore) -> Self {
+        Self { storage: store.storage().clone(), location: store.work_location() }
+    }
+
+    /// Lists the folder, keeping the ages of what the `earlier` listing showed already.
+    pub async fn list(&self, earlier: Option<&Listing>) -> Result<Listing> {
+        let (tasks, damaged) = Default::default();
+        let mut listing = Listing { at: Instant::now(), planner: None, tasks, damaged };
+        for meta in &self.storage.list(&self.location).await? {
+            let Some(file) = File::parse(&meta.name) else { continue };
+            let name = match file {
+                File::Task(name, _) | File::Claim(name) | File::Done(name) => name,
+                File::Planner => {
+                    listing.planner = Some(Beat::of(meta, earlier.and_then(|seen| seen.planner)));
+                    continue;
+                }
+                File::Damage(object) => {
+                    listing.damaged.push(object);
+                    continue;
+                }
+            };
+            let seen = earlier.and_then(|seen| seen.tasks.get(&name));
+            let since = seen.map_or(listing.at, |seen| seen.since);
+            let empty = TaskState { offer: None, claim: None, done: false, since };
+            let task = listing.tasks.entry(name).or_insert(empty);
+            match file {
+                File::Task(_, offer) => task.offer = Some(offer),
+                File::Claim(_) => task.claim = Some(Beat::of(meta, seen.and_then(|s| s.claim))),
+                _ => task.done = true,
+            }
+        }
+        Ok(listing)
+    }
+
+    /// A file's value. One that is garbled is removed and counts as absent.
+    pub async fn get<T: DeserializeOwned>(&self, file: File) -> Result<Option<T>> {
+        let stored = match self.storage.get(&self.path(file)).await {
+            Err(lakepin_lake::Error::Missing(_)) => return Ok(None),
+            stored => stored?,
+        };
+        match stored.split_last_chunk() {
+            Some((value, sum)) if *sum == xxh3_64(value).to_le_bytes() => {
+                Ok(Some(from_bytes(value)?))
+            }
+            _ => self.delete(file).await.map(|()| None),
+        }
+    }
+
+    /// Writes a file, over any that is there.
+    pub async fn put(&self, file: File, value: &impl Serialize) -> Result<()> {
+        Ok(self.storage.put(&self.path(file), sealed(value)).await?)
+    }
+
+    /// Writes a file unless it exists, and says whether it did. A store that ignores the condition
+    /// only makes two indexers do the same work.
+    pub async fn create(&self, file: File, value: &impl Serialize) -> Result<bool> {
+        Ok(self.storage.put_if_absent(&self.path(file), sealed(value)).await?)
+    }
+
+    /// Removes a file, if it exists.
+    pub async fn delete(&self, file: File) -> Result<()> {
+        Ok(self.storage.delete(&self.path(file)).await?)
+    }
+
+    fn path(&self, file: File) -> String {
+        format!("{}/{}", self.location, file.name())
+    }
+}
+
+fn sealed(value: &impl Serialize) -> Bytes {
+    let mut bytes = to_bytes(value);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.into()
+}

@@ -1,0 +1,271 @@
+//! Writes a real Iceberg table, and keeps a plain model of what each snapshot holds.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
+use arrow::datatypes::Float32Type;
+use iceberg::arrow::schema_to_arrow_schema;
+use iceberg::spec::{
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, ListType, MAIN_BRANCH,
+    ManifestFile, ManifestListWriter, ManifestWriterBuilder, NestedField, NestedFieldRef,
+    Operation, PrimitiveType, Schema, Snapshot, SnapshotReference, SnapshotRetention, Summary,
+    Type,
+};
+use iceberg::{TableCreation, TableUpdate};
+use lakepin_lake::{Catalog, Table, TableName};
+use lakepin_segment::Address;
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+
+pub const ID: i32 = 1;
+pub const LABEL: i32 = 2;
+pub const NOTES: i32 = 3;
+pub const EMBEDDING: i32 = 4;
+pub const LABELS: [Option<&str>; 3] = [Some("good"), Some("bad"), None];
+pub const WORDS: [&str; 3] = ["slipped", "dropped", "grasped"];
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Row {
+    pub id: i64,
+    pub label: Option<&'static str>,
+    pub word: &'static str,
+    pub dimensions: usize,
+}
+
+impl Row {
+    pub fn new(id: i64) -> Self {
+        Self { id, label: LABELS[id as usize % 3], word: WORDS[id as usize / 3 % 3], dimensions: 8 }
+    }
+}
+
+#[derive(Clone)]
+pub enum Content {
+    Data(Vec<Row>),
+    Positions(Vec<Address>),
+    Ids(Vec<i64>),
+}
+
+#[derive(Clone)]
+pub struct File {
+    pub content: Content,
+    pub listed: DataFile,
+    sequence_number: i64,
+}
+
+/// The files of one snapshot.
+#[derive(Clone, Default)]
+pub struct State(pub Vec<File>);
+
+impl State {
+    pub fn live(&self) -> BTreeMap<Address, Row> {
+        let mut live = BTreeMap::new();
+        for file in &self.0 {
+            let Content::Data(rows) = &file.content else { continue };
+            for (position, row) in (0..).zip(rows) {
+                let address = Address { file: file.listed.file_path().into(), position };
+                let is_deleted = self.0.iter().any(|other| match &other.content {
+                    Content::Data(_) => false,
+                    Content::Positions(addresses) => addresses.contains(&address),
+                    Content::Ids(ids) => {
+                        other.sequence_number > file.sequence_number && ids.contains(&row.id)
+                    }
+                });
+                if !is_deleted {
+                    live.insert(address, row.clone());
+                }
+            }
+        }
+        live
+    }
+}
+
+pub struct Writer {
+    pub catalog: Catalog,
+    pub name: TableName,
+    pub head: Option<i64>,
+    /// Every snapshot that has not been expired.
+    pub states: BTreeMap<i64, State>,
+}
+
+impl Writer {
+    pub async fn create(catalog: &Catalog, name: &str, folder: &str) -> Self {
+        let element = NestedField::list_element(5, PrimitiveType::Float.into(), false);
+        let fields = [
+            NestedField::optional(ID, "id", PrimitiveType::Int.into()),
+            NestedField::optional(LABEL, "label", PrimitiveType::String.into()),
+            NestedField::optional(NOTES, "notes", PrimitiveType::String.into()),
+            NestedField::optional(EMBEDDING, "embedding", Type::List(ListType::new(element.into()))),
+        ];
+        let creation = TableCreation::builder()
+            .name(name.to_owned())
+            .location(format!("{folder}/{name}-{}", fastrand::u32(..)))
+            .schema(schema_of(fields.map(Arc::new)))
+            .build();
+        let name: TableName = format!("robots.{name}").parse().unwrap();
+        catalog.create_table(&name, creation).await.unwrap();
+        Self { catalog: catalog.clone(), name, head: None, states: BTreeMap::new() }
+    }
+
+    pub async fn table(&self) -> Table {
+        self.catalog.load(&self.name).await.unwrap()
+    }
+
+    pub fn state(&self) -> State {
+        self.head.map(|head| self.states[&head].clone()).unwrap_or_default()
+    }
+
+    pub async fn append(&mut self, ids: impl IntoIterator<Item = i64>) -> i64 {
+        self.commit(|_| true, vec![Content::Data(ids.into_iter().map(Row::new).collect())]).await
+    }
+
+    /// Commits a snapshot with the files that are to be `kept`, and the `added` ones.
+    pub async fn commit(&mut self, kept: impl FnMut(&File) -> bool, added: Vec<Content>) -> i64 {
+        let table = self.table().await;
+        let (id, sequence_number) = (fastrand::i64(1..), table.metadata.next_sequence_number());
+        let mut state = self.state();
+        state.0.retain(kept);
+        for content in added {
+            let listed = write_file(&table, &content).await;
+            state.0.push(File { content, listed, sequence_number });
+        }
+        let list_location = format!("{}/metadata/snap-{id}.avro", table.metadata.location());
+        let output = table.storage.file_io().new_output(&list_location).unwrap();
+        let output = output.writer().await.unwrap();
+        let mut list = ManifestListWriter::v2(output, id, self.head, sequence_number);
+        list.add_manifests(write_manifests(&table, id, &state).await.into_iter()).unwrap();
+        list.close().await.unwrap();
+        // Every snapshot claims to be an append, since the indexer must not believe any of them.
+        let summary = Summary { operation: Operation::Append, additional_properties: HashMap::new() };
+        let snapshot = Snapshot::builder()
+            .with_snapshot_id(id)
+            .with_parent_snapshot_id(self.head)
+            .with_sequence_number(sequence_number)
+            .with_timestamp_ms(chrono::Utc::now().timestamp_millis())
+            .with_manifest_list(list_location)
+            .with_summary(summary)
+            .with_schema_id(table.metadata.current_schema_id())
+            .build();
+        self.update(vec![TableUpdate::AddSnapshot { snapshot }, move_main(id)]).await;
+        self.states.insert(id, state);
+        *self.head.insert(id)
+    }
+
+    pub async fn roll_back(&mut self, snapshot_id: i64) {
+        self.update(vec![move_main(snapshot_id)]).await;
+        self.head = Some(snapshot_id);
+    }
+
+    /// Expires a snapshot that is not the head, whatever tags it has, and deletes the files that only
+    /// it had.
+    pub async fn expire(&mut self, snapshot_id: i64) {
+        self.update(vec![TableUpdate::RemoveSnapshots { snapshot_ids: vec![snapshot_id] }]).await;
+        let storage = self.table().await.storage;
+        for file in self.states.remove(&snapshot_id).unwrap().0 {
+            let mut others = self.states.values().flat_map(|state| &state.0);
+            if !others.any(|other| other.listed == file.listed) {
+                storage.delete(file.listed.file_path()).await.unwrap();
+            }
+        }
+    }
+
+    /// Replaces the top-level field `id` with `new`, or drops it.
+    pub async fn change_field(&self, id: i32, new: Option<NestedField>) {
+        let table = self.table().await;
+        let fields = table.metadata.current_schema().as_struct().fields();
+        let others = fields.iter().filter(|field| field.id != id).cloned();
+        let schema = schema_of(others.chain(new.map(Arc::new)));
+        let set_current = TableUpdate::SetCurrentSchema { schema_id: -1 };
+        self.update(vec![TableUpdate::AddSchema { schema }, set_current]).await;
+    }
+
+    async fn update(&self, updates: Vec<TableUpdate>) {
+        loop {
+            match self.catalog.commit(&self.table().await, Vec::new(), updates.clone()).await {
+                Err(lakepin_lake::Error::Conflict(_)) => {}
+                result => return drop(result.unwrap()),
+            }
+        }
+    }
+}
+
+fn schema_of(fields: impl IntoIterator<Item = NestedFieldRef>) -> Schema {
+    Schema::builder().with_fields(fields).build().unwrap()
+}
+
+fn move_main(snapshot_id: i64) -> TableUpdate {
+    let reference = SnapshotReference::new(snapshot_id, SnapshotRetention::branch(None, None, None));
+    TableUpdate::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference }
+}
+
+fn column(rows: &[Row], field: &NestedField) -> ArrayRef {
+    let vector = |row: &Row| {
+        let mut random = fastrand::Rng::with_seed(row.id as u64);
+        Some((0..row.dimensions).map(|_| Some(random.f32() - 0.5)).collect::<Vec<_>>())
+    };
+    match field.id {
+        ID => Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.id))),
+        NOTES => Arc::new(StringArray::from_iter_values(rows.iter().map(|row| row.word))),
+        EMBEDDING => {
+            Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(rows.iter().map(vector)))
+        }
+        _ => Arc::new(StringArray::from_iter(rows.iter().map(|row| row.label))),
+    }
+}
+
+async fn write_file(table: &Table, content: &Content) -> DataFile {
+    let schema = table.metadata.current_schema();
+    let mut listed = DataFileBuilder::default();
+    let (fields, columns): (Vec<NestedFieldRef>, Vec<ArrayRef>) = match content {
+        Content::Data(rows) => {
+            listed.content(DataContentType::Data);
+            schema.as_struct().fields().iter().map(|f| (f.clone(), column(rows, f))).unzip()
+        }
+        Content::Ids(ids) => {
+            listed.content(DataContentType::EqualityDeletes).equality_ids(Some(vec![ID]));
+            let field = schema.field_by_id(ID).unwrap().clone();
+            (vec![field], vec![Arc::new(Int64Array::from(ids.clone()))])
+        }
+        Content::Positions(addresses) => {
+            listed.content(DataContentType::PositionDeletes);
+            let path = NestedField::required(i32::MAX - 101, "file_path", PrimitiveType::String.into());
+            let position = NestedField::required(i32::MAX - 102, "pos", PrimitiveType::Long.into());
+            let paths = StringArray::from_iter_values(addresses.iter().map(|at| &at.file));
+            let positions = Int64Array::from_iter_values(addresses.iter().map(|at| at.position as i64));
+            (vec![path.into(), position.into()], vec![Arc::new(paths), Arc::new(positions)])
+        }
+    };
+    let schema = Arc::new(schema_to_arrow_schema(&schema_of(fields)).unwrap());
+    let typed = columns.iter().zip(schema.fields());
+    let typed = typed.map(|(column, field)| arrow::compute::cast(column, field.data_type()).unwrap());
+    let batch = RecordBatch::try_new(schema.clone(), typed.collect()).unwrap();
+    let group_rows = (batch.num_rows() / 3).max(100);
+    let layout = WriterProperties::builder().set_max_row_group_row_count(Some(group_rows)).build();
+    let mut parquet = ArrowWriter::try_new(Vec::new(), schema, Some(layout)).unwrap();
+    parquet.write(&batch).unwrap();
+    let bytes = parquet.into_inner().unwrap();
+    let location = format!("{}/data/{}.parquet", table.metadata.location(), fastrand::u64(..));
+    listed.file_path(location.clone()).file_format(DataFileFormat::Parquet);
+    listed.record_count(batch.num_rows() as u64).file_size_in_bytes(bytes.len() as u64);
+    table.storage.put(&location, bytes.into()).await.unwrap();
+    listed.build().unwrap()
+}
+
+async fn write_manifests(table: &Table, snapshot_id: i64, state: &State) -> Vec<ManifestFile> {
+    let mut manifests = Vec::new();
+    for is_data in [true, false] {
+        let location = format!("{}/metadata/{snapshot_id}-{is_data}.avro", table.metadata.location());
+        let builder = ManifestWriterBuilder::new(
+            table.storage.file_io().new_output(location).unwrap(),
+            Some(snapshot_id),
+            table.metadata.current_schema().clone(),
+            table.metadata.default_partition_spec().as_ref().clone(),
+        );
+        let mut writer = if is_data { builder.build_v2_data() } else { builder.build_v2_deletes() };
+        for file in state.0.iter().filter(|file| matches!(file.content, Content::Data(_)) == is_data) {
+            writer.add_file(file.listed.clone(), file.sequence_number).unwrap();
+        }
+        manifests.push(writer.write_manifest_file().await.unwrap());
+    }
+    manifests
+}
