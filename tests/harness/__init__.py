@@ -1,0 +1,19 @@
+"""Real processes to test against, and a full scan to check their answers with."""
+
+from .frames import FRAME_INDEX, frames
+from .lake import Lake
+from .oracle import Oracle
+from .processes import LAKEPIN, eventually, free_ports
+from .service import Refused, Service
+
+__all__ = [
+    "FRAME_INDEX",
+    "LAKEPIN",
+    "Lake",
+    "Oracle",
+    "Refused",
+    "Service",
+    "eventually",
+    "frames",
+    "free_ports",
+]

@@ -1,0 +1,73 @@
+"""An object store and a catalog, as PyIceberg and lakepin both reach them."""
+
+import os
+import subprocess
+
+import requests
+from pyiceberg.catalog import load_catalog
+
+from .processes import LAKEPIN, Processes, eventually, free_ports
+
+ACCESS_KEY, SECRET_KEY, REGION = "testkey", "testsecret123", "us-east-1"
+
+
+class Lake(Processes):
+    """By default the sandbox's store, without its delays, and a SQLite catalog.
+
+    `endpoint` names another S3 server with a bucket `lake`, and `warehouse` another location.
+    """
+
+    def __init__(self, folder, *, endpoint=None, catalog_uri=None, warehouse="s3://lake/tables"):
+        ours = ("AWS_", "LAKEPIN_")
+        inherited = {name: text for name, text in os.environ.items() if not name.startswith(ours)}
+        super().__init__(folder, inherited)
+        self.endpoint = endpoint or self._start_store()
+        self.catalog_uri = catalog_uri or f"sqlite:///{self.folder}/catalog.db"
+        self.environment |= {
+            "AWS_ENDPOINT_URL": self.endpoint,
+            "AWS_REGION": REGION,
+            "AWS_ACCESS_KEY_ID": ACCESS_KEY,
+            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "LAKEPIN_CATALOG": self.catalog_uri,
+        }
+        settings = {
+            "s3.endpoint": self.endpoint,
+            "s3.region": REGION,
+            "s3.access-key-id": ACCESS_KEY,
+            "s3.secret-access-key": SECRET_KEY,
+        }
+        self.catalog = load_catalog(
+            "default", uri=self.catalog_uri, warehouse=warehouse, **settings
+        )
+
+    def _start_store(self):
+        address = f"127.0.0.1:{free_ports()}"
+        self.objects = self.folder / "store" / "lake"
+        where = [f"--dir={self.objects.parent}", f"--listen={address}", "--bucket=lake"]
+        self.start("store", [LAKEPIN, "sandbox", "store", *where, "--min-ms=0", "--max-ms=0"])
+        eventually(lambda: requests.get(f"http://{address}/_config"))
+        return f"http://{address}"
+
+    def store(self, control, json=None, **settings):
+        """Posts to one of the sandbox store's controls: `config`, `faults` or `reset`."""
+        requests.post(f"{self.endpoint}/_{control}", json=json, params=settings).raise_for_status()
+
+    def store_stats(self, **selection):
+        return requests.get(f"{self.endpoint}/_stats", params=selection).json()
+
+    def create_table(self, name, rows, **options):
+        """A table with the schema of the Arrow table `rows`, to which they are appended."""
+        self.catalog.create_namespace_if_not_exists(name.rpartition(".")[0])
+        table = self.catalog.create_table(name, rows.schema, **options)
+        if len(rows):
+            table.append(rows)
+        return table
+
+    def lakepin(self, *arguments, check=True, **options):
+        """Runs one command to its end."""
+        command = [LAKEPIN, *map(str, arguments)]
+        options = {"capture_output": True, "text": True, "timeout": 600} | options
+        done = subprocess.run(command, env=self.environment, **options)
+        assert done.returncode == 0 or not check, done.stderr
+        return done
