@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::DataType;
+use lakepin_lake::{CatalogConfig, TableName};
 use serde_json::json;
 
-use crate::table::{GeneratedTable, TableArgs, head};
+use crate::table::{GeneratedTable, head};
 
 /// Raw sizes are scaled up from this many rows.
 const SAMPLE_ROWS: u64 = 10_000;
 
 /// Prints the rows, and for each column its bytes in Parquet and the bytes of its plain values.
-pub async fn run(args: TableArgs) -> Result<()> {
-    let generated = GeneratedTable::open(&args).await?;
+pub async fn run(name: &TableName, catalog: &CatalogConfig) -> Result<()> {
+    let generated = GeneratedTable::open(catalog, name).await?;
     let table = generated.load().await?;
     let (_, rows) = head(&table)?;
     let files = generated.current_files(&table).await?;

@@ -15,6 +15,8 @@ mod testing;
 mod world;
 mod write;
 
+use lakepin_lake::{CatalogConfig, TableName};
+
 /// The `lakepin sandbox` commands.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -23,20 +25,27 @@ pub enum Command {
     /// Create a generated table of robot frames, fill it, and keep changing it
     Write(Box<write::WriteArgs>),
     /// Print the sizes of a generated table's columns, as JSON
-    Describe(Box<table::TableArgs>),
+    Describe {
+        /// The table, as namespace.table
+        table: TableName,
+    },
     /// Send the reference queries to a generated table's nodes, time them and check the answers
     Load(Box<load::LoadArgs>),
     /// Print the reference queries as JSON Lines, with exact answers on request
     Queries(Box<queries::QueriesArgs>),
 }
 
-/// Runs a command to its end.
-pub async fn run(command: Command) -> anyhow::Result<()> {
+/// Runs a command to its end. `token` is the nodes' bearer token.
+pub async fn run(
+    command: Command,
+    catalog: &CatalogConfig,
+    token: Option<&str>,
+) -> anyhow::Result<()> {
     match command {
         Command::Store(args) => store::run(args).await,
-        Command::Write(args) => write::run(*args).await,
-        Command::Describe(args) => describe::run(*args).await,
-        Command::Load(args) => load::run(*args).await,
-        Command::Queries(args) => queries::run(*args).await,
+        Command::Write(args) => write::run(*args, catalog).await,
+        Command::Describe { table } => describe::run(&table, catalog).await,
+        Command::Load(args) => load::run(*args, catalog, token).await,
+        Command::Queries(args) => queries::run(*args, catalog).await,
     }
 }

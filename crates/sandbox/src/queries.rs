@@ -3,30 +3,31 @@
 use std::io::{BufWriter, Write};
 
 use anyhow::Result;
+use lakepin_lake::{CatalogConfig, TableName};
 use serde_json::json;
 
 use crate::check::{self, Case};
 use crate::mix::MixArgs;
-use crate::table::{GeneratedTable, TableArgs, head};
+use crate::table::{GeneratedTable, head};
 
 /// The flags of `sandbox queries`.
 #[derive(Debug, clap::Args)]
 pub struct QueriesArgs {
-    #[command(flatten)]
-    table: TableArgs,
+    /// The table, as namespace.table
+    table: TableName,
     #[command(flatten)]
     mix: MixArgs,
     /// How many queries to print
-    #[arg(long, env = "LAKEPIN_COUNT", default_value_t = 10)]
+    #[arg(long, default_value_t = 10)]
     count: u64,
     /// How many of the first ones also get `exact`: the frame ids of the right answer
-    #[arg(long, env = "LAKEPIN_ANSWERS", default_value_t = 0)]
+    #[arg(long, default_value_t = 0)]
     answers: u64,
 }
 
 /// Prints one line of JSON for each query.
-pub async fn run(args: QueriesArgs) -> Result<()> {
-    let generated = GeneratedTable::open(&args.table).await?;
+pub async fn run(args: QueriesArgs, catalog: &CatalogConfig) -> Result<()> {
+    let generated = GeneratedTable::open(catalog, &args.table).await?;
     let table = generated.load().await?;
     let (snapshot_id, frames) = head(&table)?;
     let query = |number| args.mix.query(&generated.world, frames, number);

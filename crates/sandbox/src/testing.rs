@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use clap::Parser;
+use lakepin_lake::CatalogConfig;
 use tempfile::TempDir;
 
 use crate::Command;
 use crate::table::GeneratedTable;
+
+const TABLE: &str = "robots.frames";
 
 #[derive(Parser)]
 struct Line {
@@ -21,20 +24,18 @@ impl TestLake {
         Self(tempfile::tempdir().unwrap())
     }
 
-    fn command(&self, name: &str, flags: &str) -> Command {
-        let dir = self.0.path().display();
-        let line = format!("sandbox {name} t.frames --catalog sqlite:///{dir}/catalog.db {flags}");
-        Line::parse_from(line.split_whitespace()).command
+    fn catalog(&self) -> CatalogConfig {
+        CatalogConfig::new(format!("sqlite:///{}/catalog.db", self.0.path().display()))
     }
 
     /// Runs `sandbox write`.
     pub async fn write(&self, flags: &str) {
-        let flags = format!("--location file://{}/frames {flags}", self.0.path().display());
-        crate::run(self.command("write", &flags)).await.unwrap();
+        let location = format!("--location=file://{}/frames", self.0.path().display());
+        let words = ["sandbox", "write", TABLE, &location].into_iter().chain(flags.split(' '));
+        crate::run(Line::parse_from(words).command, &self.catalog(), None).await.unwrap();
     }
 
     pub async fn open(&self) -> Arc<GeneratedTable> {
-        let Command::Describe(args) = self.command("describe", "") else { unreachable!() };
-        GeneratedTable::open(&args).await.unwrap()
+        GeneratedTable::open(&self.catalog(), &TABLE.parse().unwrap()).await.unwrap()
     }
 }

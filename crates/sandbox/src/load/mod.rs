@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
+use lakepin_lake::{CatalogConfig, TableName};
 use reqwest::Url;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -22,7 +23,7 @@ use self::report::Report;
 use self::usage::UsageArgs;
 use crate::check::{self, Case};
 use crate::mix::{Kind, MixArgs};
-use crate::table::{GeneratedTable, TableArgs, head};
+use crate::table::{GeneratedTable, head};
 use crate::world::Stream;
 
 /// Explaining costs a little, so only this share of the queries ask for it.
@@ -31,31 +32,28 @@ const EXPLAINED_SHARE: f64 = 0.2;
 /// The flags of `sandbox load`.
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
-    #[command(flatten)]
-    table: TableArgs,
+    /// The table, as namespace.table
+    table: TableName,
     /// The query nodes, which get equal shares. The table's index must use the cosine metric
-    #[arg(long = "node", env = "LAKEPIN_NODE", value_delimiter = ',', required = true)]
+    #[arg(long = "node", value_delimiter = ',', required = true)]
     nodes: Vec<Url>,
-    /// The nodes' bearer token
-    #[arg(long = "token", env = "LAKEPIN_TOKEN", hide_env_values = true)]
-    node_token: Option<String>,
     /// Queries a second
-    #[arg(long, env = "LAKEPIN_QUERY_RATE", default_value = "800")]
+    #[arg(long, default_value = "800")]
     rate: NonZeroU32,
     /// How long to send load before measuring
-    #[arg(long, env = "LAKEPIN_WARM_UP", value_parser = parse_duration, default_value = "0s")]
+    #[arg(long, value_parser = parse_duration, default_value = "0s")]
     warm_up: Duration,
     /// How long to measure
-    #[arg(long, env = "LAKEPIN_DURATION", value_parser = parse_duration, default_value = "30s")]
+    #[arg(long, value_parser = parse_duration, default_value = "30s")]
     duration: Duration,
     /// The deadline of each query
-    #[arg(long, env = "LAKEPIN_DEADLINE", value_parser = parse_duration, default_value = "5s")]
+    #[arg(long, value_parser = parse_duration, default_value = "5s")]
     deadline: Duration,
     /// About how many answers of each kind to check against a full scan
-    #[arg(long, env = "LAKEPIN_CHECK", default_value_t = 100)]
+    #[arg(long, default_value_t = 100)]
     check: u32,
     /// Also write the report to this file, as JSON
-    #[arg(long, env = "LAKEPIN_JSON")]
+    #[arg(long)]
     json: Option<PathBuf>,
     #[command(flatten)]
     mix: MixArgs,
@@ -92,11 +90,11 @@ enum Verdict {
 }
 
 /// Sends the load and prints the report. Fails if an answer was wrong.
-pub async fn run(args: LoadArgs) -> Result<()> {
+pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
-    let generated = GeneratedTable::open(&args.table).await?;
+    let generated = GeneratedTable::open(catalog, &args.table).await?;
     let table = generated.load().await?;
-    let client = Client::new(&args.nodes, &table.name, args.node_token.clone())?;
+    let client = Client::new(&args.nodes, &table.name, token.map(String::from))?;
     let (snapshot_id, frames) = head(&table)?;
     let load = Arc::new(Load { args, generated, client, frames });
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");

@@ -13,13 +13,13 @@ const TICK_MS: f64 = 10.0;
 #[derive(Debug, clap::Args)]
 pub struct UsageArgs {
     /// Count the CPU time of these processes
-    #[arg(long = "pid", env = "LAKEPIN_PID", value_delimiter = ',')]
+    #[arg(long = "pid", value_delimiter = ',')]
     pids: Vec<u32>,
     /// Count the requests to these slow stores, one URL for each directory
-    #[arg(long = "store", env = "LAKEPIN_STORE", value_delimiter = ',')]
+    #[arg(long = "store", value_delimiter = ',')]
     stores: Vec<Url>,
     /// Count only the requests of access keys that match this regular expression
-    #[arg(long, env = "LAKEPIN_STORE_CLIENT", default_value = "")]
+    #[arg(long, default_value = "")]
     store_client: String,
 }
 

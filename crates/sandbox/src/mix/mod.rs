@@ -73,10 +73,10 @@ impl fmt::Display for Kind {
 #[derive(Clone, Debug, clap::Args)]
 pub struct MixArgs {
     /// Send only these kinds, in equal shares, instead of the reference mix
-    #[arg(long = "kind", env = "LAKEPIN_KIND", value_delimiter = ',')]
+    #[arg(long = "kind", value_delimiter = ',')]
     kinds: Vec<Kind>,
     /// The seed of the queries. Change it between runs on the same nodes, or they will be cached
-    #[arg(long, env = "LAKEPIN_QUERY_SEED", default_value_t = 1)]
+    #[arg(long, default_value_t = 1)]
     pub query_seed: u64,
 }
 

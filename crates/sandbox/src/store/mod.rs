@@ -45,16 +45,16 @@ const BACKLOG: u32 = 16_384;
 #[derive(Debug, clap::Args)]
 pub struct StoreArgs {
     /// The directory that holds the buckets
-    #[arg(long, env = "LAKEPIN_STORE_DIR")]
+    #[arg(long)]
     pub dir: PathBuf,
     /// Where to listen; port 0 takes a free one. Whoever reaches it may read and write everything
-    #[arg(long, env = "LAKEPIN_STORE_LISTEN", default_value = "127.0.0.1:9400")]
+    #[arg(long, default_value = "127.0.0.1:9400")]
     pub listen: SocketAddr,
     /// Buckets to create at the start
-    #[arg(long = "bucket", env = "LAKEPIN_STORE_BUCKET", value_delimiter = ',')]
+    #[arg(long = "bucket", value_delimiter = ',')]
     pub buckets: Vec<String>,
     /// Share the port with other store processes over the same directory
-    #[arg(long, env = "LAKEPIN_STORE_SHARE_PORT")]
+    #[arg(long)]
     pub share_port: bool,
     /// The delays and caps at the start.
     #[command(flatten)]

@@ -16,16 +16,16 @@ const BURST: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug, Default, clap::Args, Serialize)]
 pub struct Speed {
     /// The shortest delay before a read
-    #[arg(long, env = "LAKEPIN_STORE_MIN_MS", default_value_t = 30)]
+    #[arg(long, default_value_t = 30)]
     pub min_ms: u32,
     /// The longest delay before a read
-    #[arg(long, env = "LAKEPIN_STORE_MAX_MS", default_value_t = 120)]
+    #[arg(long, default_value_t = 120)]
     pub max_ms: u32,
     /// MB/s for one request's body, either way; 0 is no cap
-    #[arg(long, env = "LAKEPIN_STORE_REQUEST_MBPS", default_value_t = 90)]
+    #[arg(long, default_value_t = 90)]
     pub request_mbps: u32,
     /// MB/s for all of this process's bodies together; 0 is no cap
-    #[arg(long, env = "LAKEPIN_STORE_TOTAL_MBPS", default_value_t = 2000)]
+    #[arg(long, default_value_t = 2000)]
     pub total_mbps: u32,
 }
 

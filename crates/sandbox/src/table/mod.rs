@@ -24,16 +24,6 @@ const DIMENSIONS_PROPERTY: &str = "sandbox.dimensions";
 /// The table holds the frame ids below this number.
 pub const FRAMES_PROPERTY: &str = "sandbox.frames";
 
-/// The flags that name a generated table.
-#[derive(Debug, clap::Args)]
-pub struct TableArgs {
-    /// The table, as namespace.table
-    pub table: TableName,
-    /// The catalog that holds it.
-    #[command(flatten)]
-    pub catalog: CatalogConfig,
-}
-
 /// A table whose rows come from a [`World`].
 pub struct GeneratedTable {
     pub catalog: Catalog,
@@ -45,21 +35,21 @@ pub struct GeneratedTable {
 }
 
 impl GeneratedTable {
-    pub async fn open(args: &TableArgs) -> Result<Arc<Self>> {
-        let catalog = Catalog::connect(&args.catalog).await?;
-        Self::new(&catalog.load(&args.table).await?, catalog)
+    pub async fn open(config: &CatalogConfig, name: &TableName) -> Result<Arc<Self>> {
+        let catalog = Catalog::connect(config).await?;
+        Self::new(&catalog.load(name).await?, catalog)
     }
 
     /// Opens the table. If it is missing, creates it, and a SQL catalog as well.
     pub async fn open_or_create(
-        args: &TableArgs,
+        config: &CatalogConfig,
+        name: &TableName,
         location: Option<String>,
         seed: u64,
         dimensions: usize,
     ) -> Result<Arc<Self>> {
-        let catalog =
-            Catalog::connect(&CatalogConfig { create: true, ..args.catalog.clone() }).await?;
-        let table = match catalog.load(&args.table).await {
+        let catalog = Catalog::connect(&CatalogConfig { create: true, ..config.clone() }).await?;
+        let table = match catalog.load(name).await {
             Err(lakepin_lake::Error::NoSuchTable(_)) => {
                 let properties = [
                     (SEED_PROPERTY, seed),
@@ -67,12 +57,12 @@ impl GeneratedTable {
                     (FRAMES_PROPERTY, 0),
                 ];
                 let creation = TableCreation::builder()
-                    .name(args.table.name.clone())
+                    .name(name.name.clone())
                     .location_opt(location)
                     .schema(world::schema())
                     .properties(properties.map(|(name, value)| (name.into(), value.to_string())))
                     .build();
-                catalog.create_table(&args.table, creation).await?
+                catalog.create_table(name, creation).await?
             }
             loaded => loaded?,
         };

@@ -19,12 +19,12 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::parse_duration;
 use iceberg::spec::DataFile;
-use lakepin_lake::Table;
+use lakepin_lake::{CatalogConfig, Table, TableName};
 use tokio::time::{Instant, sleep_until};
 
 use self::commit::{Change, Kind};
 pub use self::layout::Layout;
-use crate::table::{GeneratedTable, TableArgs, frames};
+use crate::table::{GeneratedTable, frames};
 use crate::world::Stream;
 
 const BATCH_ROWS: usize = 4096;
@@ -36,75 +36,76 @@ const ROW_BYTES: u64 = 500;
 /// The flags of `sandbox write`. The steps run in the order of their flags.
 #[derive(Debug, clap::Args)]
 pub struct WriteArgs {
-    #[command(flatten)]
-    table: TableArgs,
+    /// The table, as namespace.table
+    table: TableName,
     /// Where a new table's files go, such as s3://lake/robots/frames
-    #[arg(long, env = "LAKEPIN_LOCATION")]
+    #[arg(long)]
     location: Option<String>,
     /// The seed of a new table
-    #[arg(long, env = "LAKEPIN_SEED", default_value_t = 1)]
+    #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The length of a new table's vectors
-    #[arg(long, env = "LAKEPIN_DIMENSIONS", default_value = "256")]
+    #[arg(long, default_value = "256")]
     dimensions: NonZeroUsize,
     /// Whose Parquet defaults to follow
-    #[arg(long, env = "LAKEPIN_LAYOUT", value_enum, default_value_t = Layout::Pyiceberg)]
+    #[arg(long, value_enum, default_value_t = Layout::Pyiceberg)]
     layout: Layout,
     /// The most rows in a file [default: 512 MiB of rows, as PyIceberg does]
-    #[arg(long, env = "LAKEPIN_FILE_ROWS")]
+    #[arg(long)]
     file_rows: Option<NonZeroU64>,
     /// Scatter each commit's rows over its files, instead of keeping episodes together
-    #[arg(long, env = "LAKEPIN_SHUFFLE")]
+    #[arg(long)]
     shuffle: bool,
     /// Files written at once. Each takes up to 1 GB of memory
-    #[arg(long, env = "LAKEPIN_THREADS", default_value = "8")]
-    threads: NonZeroUsize,
+    #[arg(long, default_value = "8")]
+    parallel_files: NonZeroUsize,
 
     /// Append this many rows in one commit
-    #[arg(long, env = "LAKEPIN_ROWS", default_value_t = 0)]
+    #[arg(long, default_value_t = 0)]
     rows: u64,
     /// Relabel once
-    #[arg(long, env = "LAKEPIN_RELABEL")]
+    #[arg(long)]
     relabel: bool,
     /// Rewrite every file once, in a new order
-    #[arg(long, env = "LAKEPIN_COMPACT")]
+    #[arg(long)]
     compact: bool,
     /// Expire snapshots once
-    #[arg(long, env = "LAKEPIN_EXPIRE")]
+    #[arg(long)]
     expire: bool,
 
     /// Keep appending this many rows a second
-    #[arg(long, env = "LAKEPIN_RATE")]
+    #[arg(long)]
     rate: Option<NonZeroU64>,
     /// The time between those appends
-    #[arg(long, env = "LAKEPIN_COMMIT_EVERY", value_parser = parse_duration, default_value = "1s")]
+    #[arg(long, value_parser = parse_duration, default_value = "1s")]
     commit_every: Duration,
     /// Keep relabelling, by position deletes and new rows, with this pause
-    #[arg(long, env = "LAKEPIN_RELABEL_EVERY", value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_duration)]
     relabel_every: Option<Duration>,
     /// Keep compacting small files and files with deletes, with this pause
-    #[arg(long, env = "LAKEPIN_COMPACT_EVERY", value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_duration)]
     compact_every: Option<Duration>,
     /// Keep expiring snapshots and deleting their files, with this pause
-    #[arg(long, env = "LAKEPIN_EXPIRE_EVERY", value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_duration)]
     expire_every: Option<Duration>,
     /// When to stop all that [default: never]
-    #[arg(long, env = "LAKEPIN_DURATION", value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_duration)]
     duration: Option<Duration>,
 
     /// The rows that one relabelling changes
-    #[arg(long, env = "LAKEPIN_RELABEL_ROWS", default_value_t = 1000)]
+    #[arg(long, default_value_t = 1000)]
     relabel_rows: usize,
     /// The age at which a snapshot without a tag expires
-    #[arg(long, env = "LAKEPIN_RETAIN", value_parser = parse_duration, default_value = "60s")]
+    #[arg(long, value_parser = parse_duration, default_value = "60s")]
     retain: Duration,
 }
 
 /// Creates the table if it is missing, and changes it as the flags say.
-pub async fn run(args: WriteArgs) -> Result<()> {
+pub async fn run(args: WriteArgs, catalog: &CatalogConfig) -> Result<()> {
     let (location, dimensions) = (args.location.clone(), args.dimensions.get());
     let generated =
-        GeneratedTable::open_or_create(&args.table, location, args.seed, dimensions).await?;
+        GeneratedTable::open_or_create(catalog, &args.table, location, args.seed, dimensions)
+            .await?;
     let full_file_rows = FILE_BYTES.div_ceil(4 * generated.world.dimensions() as u64 + ROW_BYTES);
     let file_rows = args.file_rows.map_or(full_file_rows, NonZeroU64::get);
     let writer = Arc::new(Writer { generated, args, file_rows, turn: Default::default() });
@@ -166,8 +167,9 @@ impl Writer {
             })
         };
         let steps = stream::iter((0..).take_while(is_in_time)).map(write);
-        let mut written =
-            steps.buffered(self.args.threads.get()).ready_chunks(self.args.threads.get());
+        let mut written = steps
+            .buffered(self.args.parallel_files.get())
+            .ready_chunks(self.args.parallel_files.get());
         let mut committed = first..first;
         while let Some(ready) = written.next().await {
             let mut added = Vec::new();
@@ -221,7 +223,7 @@ impl Writer {
             async move { self.write_frames(table, ids, 0).await }
         };
         let files: Vec<_> = ids.chunks(file_rows).map(write).collect();
-        stream::iter(files).buffer_unordered(self.args.threads.get()).try_collect().await
+        stream::iter(files).buffer_unordered(self.args.parallel_files.get()).try_collect().await
     }
 
     async fn write_frames(&self, table: &Table, ids: Vec<u64>, revision: u64) -> Result<DataFile> {

@@ -54,7 +54,7 @@ impl Writer {
         }
         let merges: Vec<_> = groups.iter().map(|group| self.merge(&table, group)).collect();
         let merged: Vec<_> =
-            stream::iter(merges).buffered(self.args.threads.get()).try_collect().await?;
+            stream::iter(merges).buffered(self.args.parallel_files.get()).try_collect().await?;
         let added = merged.into_iter().flatten().collect();
         self.commit(Change { kind: Kind::Compact(groups.concat()), added }).await
     }
