@@ -41,7 +41,7 @@ class Oracle:
 
     @classmethod
     def of(cls, table, snapshot_id=None, **columns):
-        """The oracle of a snapshot as PyIceberg reads it. With none, of the head's current schema."""
+        """A snapshot as PyIceberg reads it. By default the head, with the current schema."""
         scan = table.scan(snapshot_id=snapshot_id and int(snapshot_id))
         tasks = list(scan.plan_files())
         if not tasks or any(task.delete_files for task in tasks):
