@@ -32,7 +32,12 @@ pub struct Reads {
 impl Reads {
     /// Starts with only what `cache` holds.
     pub fn new(cache: Arc<dyn Cache>) -> Self {
-        Self { cache, fetched: RwLock::default(), wanted: Mutex::default(), damaged: OnceLock::new() }
+        Self {
+            cache,
+            fetched: RwLock::default(),
+            wanted: Mutex::default(),
+            damaged: OnceLock::new(),
+        }
     }
 
     /// Starts with whole `objects` at hand, and no cache.

@@ -145,7 +145,9 @@ impl SegmentBuilder {
         let rows = batch.iter().map(|array| array.len()).all_equal_value();
         let (Ok(rows), true) = (rows, batch.len() == self.column_count) else {
             let wanted = self.column_count;
-            return Err(BuildError(format!("a batch needs {wanted} columns of one length")));
+            return Err(BuildError(format!(
+                "a batch needs columns of one length, {wanted} in all"
+            )));
         };
         if rows > (MAX_SEGMENT_ROWS - self.rows) as usize {
             return Err(BuildError(format!("a segment holds at most {MAX_SEGMENT_ROWS} rows")));

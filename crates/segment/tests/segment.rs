@@ -167,7 +167,7 @@ fn a_cold_search_takes_two_waves_before_the_rows() {
     assert_eq!((mounted.segment.rows(), waves), (60_000, 1));
     let matches = |row: usize| {
         let says = |words| notes[row].as_ref().is_some_and(|note| note.contains(words));
-        says("cup slipped") && !says("lost") && row % 3 == 1 && row >= 100 && row % 7 > 0
+        says("cup slipped") && !says("lost") && row % 3 == 1 && row >= 100 && !row.is_multiple_of(7)
     };
     let example = (0..60_000).find(|&row| matches(row)).unwrap();
     let (found, waves) =
@@ -193,7 +193,7 @@ fn a_segment_without_rows_has_no_hits() {
 fn a_wrong_batch_is_refused_by_its_column() {
     let texts_only = Columns { texts: columns().texts, ..Columns::default() };
     let mut builder = SegmentBuilder::new(&texts_only, &schema()).unwrap();
-    assert_eq!(builder.push(&[]).unwrap_err().0, "a batch needs 1 columns of one length");
+    assert_eq!(builder.push(&[]).unwrap_err().0, "a batch needs columns of one length, 1 in all");
     let refusal = builder.push(&[Arc::new(Int64Array::from(vec![1]))]).unwrap_err();
     assert!(refusal.0.starts_with("column notes: "), "{refusal}");
     let unknown = Columns { filters: vec![99], ..Columns::default() };

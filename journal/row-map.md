@@ -1,0 +1,29 @@
+# Row maps
+
+## Problem
+
+Rows are numbered in cell order, so their addresses come in runs at best, and after a compaction that sorts the table
+they are random. Three readers need them: a vector search (the rows of a few cells, in the same wave as the cells), a
+delete (from positions to numbers), and every tie or unranked query (the lowest addresses of a set of any size).
+
+## Choice
+
+Sorting the files and laying them end to end makes an address one integer that sorts rightly. A run of consecutive
+addresses then has one value of `ordinal - row`, so a block of 1,024 rows stores where runs start and one bit-packed
+value a run. Random rows are runs of one, so there is no second encoding.
+
+A second copy in address order would make "the lowest addresses" a plain scan, but it doubles the map, and a sparse set
+would scan most of it. Instead the header holds each block's lowest and highest ordinal. Blocks are visited by their lowest
+until none can improve the answer. Cold, a block that is missing stands in with its highest ordinal. So the search
+still knows where to stop, takes one wave, and reads one block of a map whose rows are in order.
+
+## Measured
+
+`examples/text_speed.rs`, ten segments of 1M rows, warm, on a busy machine. Only this design was built.
+
+| Numbering | Bytes a row | Ordering the ties of a one-word top 10 |
+|---|---|---|
+| Shuffled runs of 50 rows | 0.09 | 47 µs |
+| Every row shuffled | 2.54 | 85 µs |
+
+The worst case seen was 0.1 to 0.5 ms, for the large ties of 10M rows drawn from 198,431 sentences.
