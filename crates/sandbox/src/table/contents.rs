@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -96,7 +96,7 @@ impl GeneratedTable {
 
     /// The data files of the table's current snapshot.
     pub async fn current_files(&self, table: &Table) -> Result<BTreeMap<String, LiveFile>> {
-        let snapshot = table.metadata.current_snapshot().context("the table has no rows")?;
+        let Some(snapshot) = table.metadata.current_snapshot() else { return Ok(BTreeMap::new()) };
         self.live_files(table, snapshot).await
     }
 

@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""The reference mix while one query node is killed or paused, a third of the way through."""
+
+import argparse
+import signal
+import time
+
+import runner
+from deployment import Deployment, Json, say
+from peak import shown
+
+
+def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
+    victim = deployment.nodes[-1].process
+    warm_up, duration = f"{args.warm_up}s", f"{args.seconds}s"
+    with deployment.loading(rate=args.rate, warm_up=warm_up, duration=duration) as report:
+        time.sleep(args.seconds / 3)
+        victim.send_signal(signal.SIGKILL if args.fault == "kill" else signal.SIGSTOP)
+        time.sleep(args.seconds / 3)
+        victim.send_signal(signal.SIGCONT)
+    for number, node in enumerate(report["nodes"]):
+        fate = args.fault if number == len(deployment.nodes) - 1 else "left alone"
+        say(
+            f"node {number} ({fate}): p99 {shown(node['p99_ms'], 0)} ms,"
+            f" longest {shown(node['max_ms'], 0)} ms, errors {node['errors']}"
+        )
+    return {"fault": args.fault, "load": report}
+
+
+if __name__ == "__main__":
+    parser = runner.parser(__doc__)
+    parser.add_argument("--rate", type=int, default=800, help="queries a second")
+    parser.add_argument(
+        "--fault", choices=["kill", "pause"], default="kill", help="a pause lasts a third"
+    )
+    runner.main(parser, scenario)

@@ -1,0 +1,135 @@
+#!/usr/bin/env python3
+"""lakepin and Lance on the same rows, queries, store and cores. Needs `pip install pylance`."""
+
+import argparse
+import json
+import multiprocessing
+import os
+import statistics
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+import lance_table
+import runner
+from deployment import BUCKET, TABLE, Deployment, Json, call, pinned, say
+from lance_load import Workers
+from lance_table import Setting
+from peak import find_peak, lakepin_peak, shown
+
+# Lance has no search by example, so the combined query is the one with a raw vector.
+COMBINED = "typical-values"
+TUNING_QUERIES, HELD_OUT_QUERIES, ALL_QUERIES = 300, 300, 100_000
+COLD_STARTS = 5
+
+Result = TypeVar("Result")
+
+
+def in_new_process(cores: set[int], function: Callable[..., Result], *arguments: Any) -> Result:
+    context = multiprocessing.get_context("spawn")
+    with pinned(cores), ProcessPoolExecutor(1, mp_context=context) as pool:
+        return pool.submit(function, *arguments).result()
+
+
+def build_lance(deployment: Deployment, candidates: list[str]) -> Json:
+    """Lance builds with no store delay, which can only lower its CPU time."""
+    record = deployment.folder / f"lance-{'-'.join(candidates)}.json"
+    if not record.exists():
+        say("building the Lance table")
+        files = sorted((deployment.folder / "store" / BUCKET / "robots/frames/data").iterdir())
+        with deployment.fast_store():
+            version = in_new_process(deployment.cores, lance_table.write, files)
+            built = in_new_process(deployment.cores, lance_table.build_indexes, version, candidates)
+        record.write_text(json.dumps(built))
+    return dict(json.loads(record.read_text()))
+
+
+def prepare(deployment: Deployment, kind: str, built: Json) -> tuple[Path, Setting, float | None]:
+    """Writes the queries of one kind, and finds Lance's best setting for them and its recall."""
+    path, cores = deployment.folder / f"{kind}.jsonl", deployment.cores
+    versions = {index: figures["version"] for index, figures in built["vector"].items()}
+    answers = TUNING_QUERIES + HELD_OUT_QUERIES
+    with deployment.fast_store():
+        lines = deployment.run_sandbox("queries", kind=kind, count=ALL_QUERIES, answers=answers)
+        path.write_bytes(lines)
+        if kind == "bm25":
+            return path, Setting(*next(iter(versions.items())), nearest={}), None
+        setting = in_new_process(cores, lance_table.tune, versions, path, TUNING_QUERIES)
+        held_out = slice(TUNING_QUERIES, answers)
+        return (
+            path,
+            setting,
+            in_new_process(cores, lance_table.held_out_recall, setting, path, held_out),
+        )
+
+
+def lance_peak(deployment: Deployment, setting: Setting, path: Path, seconds: int) -> Json:
+    with deployment.fast_store():
+        workers = Workers(setting, path, deployment.cores)
+    with workers:
+        return find_peak(lambda rate: workers.trial(rate, seconds))
+
+
+def first_queries(
+    deployment: Deployment, args: argparse.Namespace, setting: Setting, path: Path
+) -> Json:
+    """Medians over new processes. Opening the table, or mounting it, is left out of both."""
+    ours, theirs = [], []
+    for number, query in enumerate(lance_table.read_queries(path, slice(COLD_STARTS))):
+        deployment.start_nodes(args.nodes, args.cache_scale)
+        started = time.monotonic()
+        call(f"{deployment.nodes[0].url}/v1/tables/{TABLE}/search", "POST", query["request"])
+        ours.append((time.monotonic() - started) * 1e3)
+        deployment.stop_nodes()
+        theirs.append(
+            in_new_process(deployment.cores, lance_table.first_query_ms, setting, path, number)
+        )
+    return {"lakepin": statistics.median(ours), "lance": statistics.median(theirs)}
+
+
+def compare_indexing(deployment: Deployment, built: Json, vector_index: str) -> Json:
+    parts = [*built["scalar"].values(), built["vector"][vector_index]]
+    ours = json.loads((deployment.folder / "index.json").read_text())["rows_per_cpu_second"]
+    theirs = deployment.describe()["rows"] / sum(part["cpu_seconds"] for part in parts)
+    return {"lakepin": ours, "lance": theirs}
+
+
+def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
+    environment = deployment.environment("lance") | lance_table.ENVIRONMENT
+    os.environ.clear()
+    os.environ.update(environment)
+    deployment.stop_nodes()
+    built = build_lance(deployment, args.lance_indexes.split(","))
+    kinds: Json = {}
+    figures: Json = {}
+    for kind in args.kinds.split(","):
+        say(f"\n{kind}: Lance")
+        path, setting, recall = prepare(deployment, kind, built)
+        theirs = lance_peak(deployment, setting, path, args.seconds) | {"recall": recall}
+        say(f"{kind}: lakepin")
+        deployment.start_nodes(args.nodes, args.cache_scale)
+        ours = lakepin_peak(deployment, args, kind)
+        deployment.stop_nodes()
+        kinds[kind] = {"lakepin": ours, "lance": theirs, "lance_setting": vars(setting)}
+        for figure in ("rate", "cpu_ms", "recall"):
+            figures[f"{kind} {figure}"] = {"lakepin": ours.get(figure), "lance": theirs.get(figure)}
+        if kind == COMBINED:
+            figures["first query ms"] = first_queries(deployment, args, setting, path)
+            figures["rows per CPU-second"] = compare_indexing(deployment, built, setting.index)
+    say(f"\n{f'on {len(args.cores)} cores':<28}{'lakepin':>12}{'Lance':>12}{'ratio':>8}")
+    for name, pair in figures.items():
+        ours, theirs = pair["lakepin"], pair["lance"]
+        ratio = shown(ours / theirs if ours and theirs else None, 2)
+        decimals = 3 if (ours or 0) < 100 else 0
+        say(f"{name:<28}{shown(ours, decimals):>12}{shown(theirs, decimals):>12}{ratio:>8}")
+    return {"figures": figures, "kinds": kinds, "lance_indexes": built}
+
+
+if __name__ == "__main__":
+    parser = runner.parser(__doc__)
+    parser.add_argument("--kinds", default=f"{COMBINED},vector-new,bm25", help="to compare")
+    parser.add_argument("--lance-indexes", default="sq,rq7", help="vector indexes to choose from")
+    parser.set_defaults(seconds=10)
+    runner.main(parser, scenario)
