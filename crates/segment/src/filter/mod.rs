@@ -14,6 +14,8 @@ mod predicate;
 mod ranges;
 mod slices;
 mod sql;
+#[cfg(test)]
+mod tests;
 mod values;
 mod write;
 

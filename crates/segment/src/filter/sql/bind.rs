@@ -174,6 +174,9 @@ impl Binder<'_> {
         let Some([list, value]) = plain_arguments(function) else {
             return Err(unsupported(function, "write list_contains(column, value)"));
         };
+        if self.literal(value)? == Literal::Null {
+            return Err(unsupported(function, "no element equals NULL: look for a value"));
+        }
         match self.operand(list)? {
             Operand::Column(column) if column.list => {
                 self.among(&Operand::Column(column), [value].into_iter(), outcome)

@@ -135,7 +135,7 @@ impl Kind {
             (Exact { .. }, Float) | (Exact { .. } | Float, Double) => Some(wide),
             (Exact { scale: a }, Exact { scale: b }) => Some(Exact { scale: a.max(b) }),
             (Timestamp { nanos: a, zoned: x }, Timestamp { nanos: b, zoned: y }) => {
-                Some(Timestamp { nanos: a || b, zoned: x || y })
+                ((a, x) <= (b, y)).then_some(wide)
             }
             _ => (narrow == wide).then_some(wide),
         };

@@ -27,6 +27,8 @@ const MAX_DEPTH: usize = 200;
 const STACK_BYTES_PER_TOKEN: usize = 256;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 
+const LIKELY_NAMES: [Keyword; 5] =
+    [Keyword::EXISTS, Keyword::INTERVAL, Keyword::STRUCT, Keyword::TRIM, Keyword::USER];
 const CURLY_QUOTES: [char; 6] = ['‘', '’', '“', '”', '„', '‚'];
 
 /// The condition under which `sql` is true.
@@ -35,7 +37,8 @@ pub(super) fn condition(
     schema: &Schema,
     indexed: &[i32],
 ) -> Result<Condition, FilterError> {
-    let tokens = tokenize(sql)?;
+    let mut tokens = tokenize(sql)?;
+    free_column_names(&mut tokens);
     let stack_bytes =
         tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
@@ -69,21 +72,47 @@ fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, FilterError> {
     let tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize_with_location();
     let mut tokens = tokens.map_err(|error| syntax_error(error.into()))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    for TokenWithSpan { token, span } in &tokens {
-        if matches!(token, Token::Char(mark) if CURLY_QUOTES.contains(mark)) {
-            return Err(FilterError(format!(
-                "the filter has the curly quote {token}{}; write strings as 'v7' \
-                 and names as \"a.b\", with straight quotes",
-                span.start
-            )));
+    if tokens.is_empty() {
+        return Err(FilterError("the filter is empty; leave it out to match every row".into()));
+    }
+    for (index, TokenWithSpan { token, span }) in tokens.iter().enumerate() {
+        if let Some(remedy) = common_mistake(token, &tokens[index + 1..], index == 0) {
+            return Err(FilterError(format!("the filter has {token}{}; {remedy}", span.start)));
         }
     }
-    match tokens.first().map(|first| &first.token) {
-        None => Err(FilterError("the filter is empty; leave it out to match every row".into())),
-        Some(Token::Word(word)) if word.keyword == Keyword::WHERE => {
-            Err(FilterError("write the filter without the word WHERE".into()))
+    Ok(tokens)
+}
+
+/// The remedy for a `token` of which the parser would say nothing useful.
+fn common_mistake(token: &Token, rest: &[TokenWithSpan], first: bool) -> Option<&'static str> {
+    let no_values =
+        matches!(rest, [open, close, ..] if *open == Token::LParen && *close == Token::RParen);
+    Some(match token {
+        Token::Char(mark) if CURLY_QUOTES.contains(mark) => {
+            "that is a curly quote: write strings as 'v7' and names as \"a.b\""
         }
-        Some(_) => Ok(tokens),
+        Token::Overlap | Token::ExclamationMark => "write AND, OR and NOT as words",
+        Token::Word(word) if word.keyword == Keyword::WHERE && first => "leave that word out",
+        Token::Word(word) if word.keyword == Keyword::IN && no_values => {
+            "its list is empty: write FALSE for a test that no row passes"
+        }
+        _ => return None,
+    })
+}
+
+/// Lets columns be called `user` or `interval` without quotes. The parser would take such words for
+/// the start of something that filters lack.
+fn free_column_names(tokens: &mut [TokenWithSpan]) {
+    for index in 0..tokens.len() {
+        let has_argument = tokens.get(index + 1).is_some_and(|next| {
+            matches!(next.token, Token::LParen | Token::Number(..) | Token::SingleQuotedString(_))
+        });
+        if let Token::Word(word) = &mut tokens[index].token
+            && LIKELY_NAMES.contains(&word.keyword)
+            && !has_argument
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
     }
 }
 

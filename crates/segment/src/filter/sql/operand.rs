@@ -174,7 +174,9 @@ pub(super) fn is_condition(expr: &Expr) -> bool {
         }
         Expr::UnaryOp { op, .. } => *op == UnaryOperator::Not,
         Expr::In { .. } | Expr::Between { .. } | Expr::Like { .. } => true,
-        Expr::IsNull(_) | Expr::IsNotNull(_) => true,
+        Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsUnknown(_) | Expr::IsNotUnknown(_) => true,
+        Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
+        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => true,
         _ => false,
     }
 }

@@ -1,0 +1,286 @@
+//! Filters against DuckDB's recorded answers, and what is refused.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use iceberg::arrow::schema_to_arrow_schema;
+use iceberg::spec::{NestedField, PrimitiveType, Schema};
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectWriter, Reads, from_bytes, to_bytes};
+use lakepin_segment::filter::{self, FilterBuilder, FilterError, FilterPart, Predicate};
+use lakepin_segment::{Numbering, RowSet};
+use serde_json::json;
+
+const CASES: &str = include_str!("cases.tsv");
+const ROWS: &str = include_str!("rows.jsonl");
+
+fn schema() -> Schema {
+    let list = |id, of| json!({"type": "list", "element-id": id, "element": of, "element-required": false});
+    let field = |id, name, kind| json!({"id": id, "name": name, "type": kind, "required": false});
+    let scalars = "flag=boolean small=int big=long single=float wide=double price=decimal(9,2) \
+        huge=decimal(38,10) day=date timestamp=timestamp zoned=timestamptz nanos=timestamp_ns \
+        zoned_nanos=timestamptz_ns time=time model=string observation.task=string id=uuid \
+        blob=binary pair=fixed[2] notes=string Case=int CASE=int user=int interval=int";
+    let scalars = scalars.split(' ').filter_map(|column| column.split_once('='));
+    let columns = scalars.map(|(name, kind)| (name, json!(kind))).chain([
+        ("tags", list(101, "string")),
+        ("counts", list(102, "long")),
+        ("scores", list(103, "float")),
+        ("days", list(104, "date")),
+        ("pose", json!({"type": "struct", "fields": [field(105, "index", json!("int"))]})),
+    ]);
+    let fields = (1..).zip(columns).map(|(id, (name, kind))| field(id, name, kind)).collect_vec();
+    serde_json::from_value(json!({"type": "struct", "schema-id": 0, "fields": fields})).unwrap()
+}
+
+/// The recorded rows, with every column but `notes` indexed.
+struct Table {
+    schema: Schema,
+    parts: HashMap<i32, FilterPart>,
+    object: ObjectId,
+    reads: Reads,
+    rows: u32,
+}
+
+impl Table {
+    fn new() -> Self {
+        let schema = schema();
+        let rows = ROWS.lines().map(|line| {
+            let mut row: serde_json::Value = serde_json::from_str(line).unwrap();
+            row["id"] = row["id"].as_str().map(|id| id.replace('-', "")).into();
+            row.to_string()
+        });
+        let rows = rows.collect_vec().join("\n");
+        let reader =
+            arrow::json::ReaderBuilder::new(Arc::new(schema_to_arrow_schema(&schema).unwrap()));
+        let batch = reader.build(rows.as_bytes()).unwrap().next().unwrap().unwrap();
+        let (rows, mut out) = (batch.num_rows() as u32, ObjectWriter::default());
+        let mut parts = HashMap::new();
+        for (field, column) in schema.as_struct().fields().iter().zip(batch.columns()) {
+            let column = column.as_struct_opt().map_or(column, |fields| fields.column(0));
+            let leaf = schema.field_by_id(filter::leaves(&schema, field.id)[0]).unwrap();
+            let mut builder = FilterBuilder::new(&leaf.field_type);
+            builder.push(&column.slice(0, 5)).unwrap();
+            builder.push(&column.slice(5, column.len() - 5)).unwrap();
+            parts.insert(leaf.id, builder.finish(&Numbering::by_arrival(rows), &mut out));
+        }
+        parts.remove(&schema.field_id_by_name("notes").unwrap());
+        let (object, bytes) = out.finish(&());
+        Self {
+            schema,
+            parts,
+            object: object.id,
+            reads: Reads::of_objects([(object.id, bytes)]),
+            rows,
+        }
+    }
+
+    fn rows(&self, sql: &str) -> Result<RowSet, FilterError> {
+        let indexed = self.parts.keys().copied().sorted().collect_vec();
+        let predicate = Predicate::parse(sql, &self.schema, &indexed)?;
+        let sent: Predicate = from_bytes(&to_bytes(&predicate)).unwrap();
+        Ok(sent.evaluate(&self.reads, self.object, self.rows, &|id| self.parts.get(&id)).unwrap())
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, sql: &str, expected: &str) {
+        let FilterError(message) = self.rows(sql).expect_err(sql);
+        assert!(message.contains(expected) && message.len() < 500, "{sql:.80}: {message:.600}");
+    }
+
+    fn facet_values(&self, column: &str) -> String {
+        let field = self.schema.field_by_name(column).unwrap();
+        let facets =
+            self.parts[&field.id].facets(&self.reads, self.object, &RowSet::all(self.rows));
+        let keys = facets.unwrap().into_iter().filter_map(|(key, _)| key);
+        keys.map(|key| key.to_json(&field.field_type)).join(" ")
+    }
+}
+
+#[test]
+fn every_row_is_true_false_or_null_as_in_duckdb() {
+    let table = Table::new();
+    let mut wrong = Vec::new();
+    for (expected, sql) in CASES.lines().map(|case| case.split_once('\t').unwrap()) {
+        let found = table.rows(sql).and_then(|passed| {
+            let failed = table.rows(&format!("NOT ({sql})"))?;
+            let letter = |row| match (passed.contains(row), failed.contains(row)) {
+                (true, false) => 'T',
+                (false, true) => 'F',
+                (false, false) => 'N',
+                (true, true) => '?',
+            };
+            Ok((0..table.rows).map(letter).collect::<String>())
+        });
+        if found.as_deref() != Ok(expected) {
+            wrong.push(format!("{sql}\n  {expected} in DuckDB, {found:?}"));
+        }
+    }
+    wrong.sort_by_key(String::len);
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.iter().take(40).join("\n"));
+}
+
+#[test]
+fn other_spellings_mean_the_same() {
+    let table = Table::new();
+    for (plain, other) in [
+        ("\"observation.task\" = 'v7'", "observation.task = 'v7'"),
+        ("pose.index = 1", "\"POSE\".\"index\" = 1"),
+        ("model = 'v7'", "/* why */ (MODEL) = ('v7') -- because"),
+        ("list_contains(tags, 'v7')", "ARRAY_CONTAINS(tags, 'v7') = TRUE"),
+        ("small BETWEEN 1 AND 1", "1 BETWEEN small AND small"),
+        ("small IS NOT NULL", "small < '99999999999'"),
+        ("flag", "flag = 't' AND flag <> 'No'"),
+        ("TRUE", "user IS NULL AND interval IS NULL AND \"Case\" IS NULL"),
+        ("FALSE", "user = 1 OR interval > 2 OR interval IN (1) OR interval BETWEEN 1 AND 2"),
+    ] {
+        assert_eq!(table.rows(other), Ok(table.rows(plain).unwrap()), "{other}");
+    }
+}
+
+#[test]
+fn most_keywords_can_name_a_column_without_quotes() {
+    let needs_quotes = |name: &&&str| {
+        let field = NestedField::optional(1, name.to_lowercase(), PrimitiveType::Int.into());
+        let schema = Schema::builder().with_fields([field.into()]).build().unwrap();
+        let parse = |sql: String| Predicate::parse(&sql, &schema, &[1]);
+        ["@ = 1", "@ IN (1)", "1 < @ AND @ IS NULL", "@ NOT BETWEEN 1 AND 2"].iter().any(|sql| {
+            parse(sql.replace('@', name)) != parse(sql.replace('@', &format!("\"{name}\"")))
+        })
+    };
+    let reserved = sqlparser::keywords::ALL_KEYWORDS.iter().filter(needs_quotes).join(" ");
+    let expected = "ALL ANY CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP END-EXEC FALSE LOCALTIME \
+                    LOCALTIMESTAMP NOT NULL SOME TRUE WHERE";
+    assert_eq!(reserved, expected);
+}
+
+#[test]
+fn refusals_name_the_part_and_the_remedy() {
+    let table = Table::new();
+    for (sql, expected) in [
+        (" ", "the filter is empty"),
+        ("WHERE flag", "leave that word out"),
+        ("small IN ()", "its list is empty"),
+        ("modle = 'v7'", "no column `modle`; did you mean `model`?"),
+        ("index = 1", "did you mean `pose.index`?"),
+        ("qqqqq = 1", "the table has `flag`, `small`"),
+        ("\"case\" = 1", "could be any of `Case`, `CASE`"),
+        ("notes = 'a'", "`lakepin index alter"),
+        ("pose IS NULL", "name one of its fields: `pose.index`"),
+        ("model = v7", "single quotes: 'v7'"),
+        ("model = \"v7\"", "single quotes: 'v7'"),
+        ("model = ‘v7’", "has ‘ at Line: 1, Column: 9; that is a curly quote"),
+        ("“model” = 'v7'", "curly quote"),
+        ("model = 'v7", "not valid SQL"),
+        ("model = 7", "cannot compare a number with `model`"),
+        ("small = 'seven'", "cannot compare 'seven' with `small`"),
+        ("day = DATE '2025-02-30'", "'2025-02-30' is not a date"),
+        ("small = big", "`big` is a column where a value belongs"),
+        ("small", "`small` is not a condition"),
+        ("small + 1 = 2", "`small + 1` is not supported"),
+        ("lower(model) = 'v7'", "`lower(model)` is not supported"),
+        ("zoned > now() - INTERVAL 1 DAY", "compute values before the query"),
+        ("small::DOUBLE = 1", "compare the column itself"),
+        ("small = 1::DOUBLE", "without a cast"),
+        ("list_contains(tags, NULL)", "no element equals NULL"),
+        ("1 < small < 3", "a < b AND b < c"),
+        ("small IN (SELECT 1)", "list the values"),
+        ("model LIKE '%7'", "% may only end the pattern"),
+        ("model LIKE 'v%7%'", "% may only end the pattern"),
+        ("model LIKE 'v_'", "ESCAPE"),
+        ("model ILIKE 'v%'", "use LIKE 'prefix%'"),
+        ("small LIKE '1%'", "LIKE needs a string column"),
+        ("tags = 'v7'", "list_contains(tags, value)"),
+        ("list_contains(model, 'v')", "not a list column"),
+        ("list_contains(tags)", "write list_contains(column, value)"),
+        ("flag; DROP TABLE frames", "should end before `;`"),
+        ("flag ORDER BY small", "should end before `ORDER`"),
+        ("flag flag", "should end before `flag`"),
+        ("flag && flag", "AND"),
+    ] {
+        table.assert_refused(sql, expected);
+    }
+}
+
+#[test]
+fn long_and_deep_filters_work_up_to_their_limits() {
+    let table = Table::new();
+    let expected = table.rows("small BETWEEN 0 AND 99999");
+    let numbers = || 0..100_000;
+    assert_eq!(table.rows(&format!("small IN ({})", numbers().join(", "))), expected);
+    assert_eq!(table.rows(&numbers().map(|n| format!("small = {n}")).join(" OR ")), expected);
+    let pairs = |count| (0..count).map(|n| format!("(small = {n} AND flag)")).join(" OR ");
+    assert_eq!(table.rows(&pairs(10_000)), table.rows("small BETWEEN 0 AND 9999 AND flag"));
+    let nested = |open: &str, levels| format!("{}flag{}", open.repeat(levels), ")".repeat(levels));
+    assert_eq!(table.rows(&nested("flag AND (small = -9 AND flag OR ", 99)), table.rows("flag"));
+    assert_eq!(table.rows(&nested("NOT (", 200)), table.rows("flag"));
+
+    table.assert_refused(&pairs(10_001), "the limit is 20000");
+    table.assert_refused(&nested("NOT (", 201), "levels deep");
+    table.assert_refused(&",".repeat(2_000_000), "too long");
+    table.assert_refused(&format!("model = '{}'", "a".repeat(9 << 20)), "too long");
+    for open in ["(", "NOT (", "f(", "CAST(", "- (", "small IN (", "(SELECT ", "CASE WHEN ("] {
+        for levels in [300, 50_000] {
+            assert!(table.rows(&format!("{} +", nested(open, levels))).is_err());
+        }
+    }
+    for link in [" + 1", " IS TRUE", " = TRUE", "::INT", ".a", "[1]", " IN (1)"] {
+        table.assert_refused(&format!("flag{}", link.repeat(200_000)), "");
+    }
+    table.assert_refused(&format!("small = {}1", "- ".repeat(100_000)), "levels deep");
+}
+
+#[test]
+fn mangled_filters_never_panic() {
+    let (table, mut rng) = (Table::new(), fastrand::Rng::with_seed(1));
+    let filters = CASES.lines().map(|case| case.split_once('\t').unwrap().1).collect_vec();
+    let marks = "'\"()[].,:-+eE09_% \\é\0".chars().collect_vec();
+    let mut accepted = 0;
+    for _ in 0..30_000 {
+        let mut sql = rng.choice(&filters).unwrap().chars().collect_vec();
+        for _ in 0..rng.usize(1..4) {
+            let start = rng.usize(..=sql.len());
+            let end = sql.len().min(start + rng.usize(0..4));
+            let insert = match rng.u8(0..3) {
+                0 => rng.choice(&filters).unwrap().chars().skip(rng.usize(..20)).take(9).collect(),
+                1 => vec![*rng.choice(&marks).unwrap(); rng.choice([1, 1, 1, 40]).unwrap()],
+                _ => Vec::new(),
+            };
+            sql.splice(start..end, insert);
+        }
+        accepted += usize::from(table.rows(&String::from_iter(sql)).is_ok());
+    }
+    assert!(accepted > 1_000, "only {accepted} mangled filters reached the index");
+}
+
+#[test]
+fn keys_show_as_rows_do() {
+    let table = Table::new();
+    for (column, expected) in [
+        ("flag", "false true"),
+        ("big", "-9223372036854775808 -1 0 1"),
+        ("single", r#""-Infinity" -2.5 0.0 0.1 0.3 0.71234566 1.0 16777216.0 "Infinity" "NaN""#),
+        ("price", r#""-2.50" "0.00" "0.10""#),
+        ("days", r#""1969-12-31" "1970-01-01""#),
+        ("timestamp", r#""1969-12-31T23:59:59.999999" "1970-01-01T00:00:00""#),
+        ("zoned_nanos", r#""1969-12-31T23:59:59.999999Z" "1969-12-31T23:59:59.999999999Z""#),
+        ("time", r#""00:00:00" "12:00:00" "12:00:00.000001""#),
+        ("id", r#""00000000-0000-0000-0000-00000000000a""#),
+        ("blob", r#""" "YQ==" "YQA=""#),
+    ] {
+        let found = table.facet_values(column);
+        assert!(found.starts_with(expected), "{column}: {found}");
+    }
+}
+
+#[test]
+fn names_resolve_plain_or_quoted() {
+    let schema = schema();
+    let name = |typed| schema.name_by_field_id(filter::resolve_column(typed, &schema).ok()?);
+    assert_eq!(name(" \"Observation.Task\" "), Some("observation.task"));
+    assert_eq!(name("observation.task"), Some("observation.task"));
+    assert_eq!(name("\"pose\".index"), Some("pose.index"));
+    assert_eq!([name("CASE"), name("case")], [Some("CASE"), None]);
+    assert_eq!([name("tags.element"), name("\"model"), name("")], [None; 3]);
+}

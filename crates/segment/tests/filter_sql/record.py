@@ -1,0 +1,175 @@
+"""Records what DuckDB makes of many filters, for main.rs to compare with.
+
+    python record.py [CASES [SEED]]
+
+Writes rows.jsonl and cases.tsv beside this file. A case is one letter for each row (True, False or
+Null) and then the filter. Filters on which DuckDB itself fails are left out.
+"""
+
+import json
+import random
+import sys
+from pathlib import Path
+
+import duckdb
+
+ROWS = 24
+INSTANTS = [
+    "1969-12-31 23:59:59.999999",
+    "1970-01-01 00:00:00",
+    "2025-02-28 15:00:00",
+    "2025-03-01 00:00:00",
+    "2025-03-01 00:00:00.000001",
+    "2025-03-01 09:00:00",
+    "2025-03-09 07:30:00",
+    "2025-11-02 05:30:00",
+    "2025-11-02 06:30:00",
+]
+NANOS = [*INSTANTS, "2025-03-01 00:00:00.000000001", "1969-12-31 23:59:59.999999999"]
+FLOATS = ["0", "-0.0", "0.1", "0.3", "-2.5", "1", "16777216", "NaN", "inf", "-inf", "0.71234566"]
+WIDE = [str(2**53), str(2**53 + 1), str(2**63 - 1), str(-(2**63))]
+STRINGS = ["", "v7", "v70", "V7", "v6", "v_", "it's", "é", "é1", "z", "a%", "\U0010ffff"]
+UUIDS = [f"{first}0000000-0000-0000-0000-00000000000a" for first in "078f"]
+
+NUMBERS = """0 1 -1 2 7 +7 1.0 1.5 -1.5 0.1 0.3 .3 1e-1 1e0 2.5e0 -2.5 -0.0 1.25 1.254 1.255 125e-2
+    16777217 16777217.0 0.71234566 0.712345660 0.7123456597328186 0.30000000000000004
+    0.12345678901234568 2147483648 9007199254740993 9007199254740992e0 9007199254740992.0
+    9223372036854775807 9223372036854775808 -9223372036854775808 1e400 1e30 1_000
+    1.00000000000000000000000000000000000000001 '1' '1.4' '1.5' '-0.5' '0.1' '1.245' '15e-1'
+    """.split()
+REALS = [*NUMBERS, "'NaN'", "'inf'", "'-Infinity'"]
+QUOTED_INSTANTS = [
+    *(f"'{instant}'" for instant in NANOS),
+    *("'2025-03-01'", "'2025-3-1'", "'2025/03/01'", "'2025-02-28 24:00:00'", "'2025-03-01 9:00'"),
+    *("'2025-03-01T00:00:00Z'", "'2025-03-01T09:00:00+09:00'", "'2025-02-28 19:00:00-0500'"),
+    *("'2025-03-01 09:00:00 Asia/Tokyo'", "'2025-03-01 00:00:00 UTC'", "'epoch'", "'infinity'"),
+    *("'2025-03-09 02:30:00 America/New_York'", "'2025-11-02 01:30:00 America/New_York'"),
+]
+TYPES = ["", "", "DATE ", "TIMESTAMP ", "TIMESTAMPTZ ", "TIMESTAMP WITH TIME ZONE "]
+TEMPORAL = [kind + text for kind in TYPES for text in QUOTED_INSTANTS] + ["'2025-03-01'::DATE"]
+TEXTS = ["'" + text.replace("'", "''") + "'" for text in [*STRINGS, "v", "w"]]
+PATTERNS = ["'v%'", "'v7%'", "'%'", "''", "'v7'", "'é%'", "'v%%'", "NULL", "'v!_%' ESCAPE '!'"]
+
+# Each column's DuckDB type, its values and the literals that it meets.
+SCALARS: dict[str, tuple[str, list[str], list[str]]] = {
+    "flag": ("BOOLEAN", ["true", "false"], ["TRUE", "FALSE", "'1'", "'0'", "0", "1", "2"]),
+    "small": ("INTEGER", ["0", "1", "2", "-1", "7", "1000", "2147483647"], NUMBERS),
+    "big": ("BIGINT", ["0", "1", "-1", "16777217", *WIDE], NUMBERS),
+    "single": ("FLOAT", FLOATS, REALS),
+    "wide": ("DOUBLE", [*FLOATS, "0.30000000000000004", "0.12345678901234568", "1e30"], REALS),
+    "price": ("DECIMAL(9,2)", ["0", "1.25", "1.26", "-2.5", "0.1", "0.3", "1"], NUMBERS),
+    "huge": ("DECIMAL(38,10)", ["0.1", "1.254", "-1.5", "1", *WIDE], NUMBERS),
+    "day": ("DATE", ["1969-12-31", "1970-01-01", "2025-02-28", "2025-03-01"], TEMPORAL),
+    "timestamp": ("TIMESTAMP", INSTANTS, TEMPORAL),
+    "zoned": ("TIMESTAMPTZ", INSTANTS, TEMPORAL),
+    "nanos": ("TIMESTAMP_NS", NANOS, TEMPORAL),
+    "zoned_nanos": ("TIMESTAMPTZ_NS", NANOS, TEMPORAL),
+    "time": (
+        "TIME",
+        ["00:00:00", "12:00:00", "12:00:00.000001", "23:59:59.999999"],
+        ["'12:00'", "TIME '12:00:00.0000019'", "'24:00:00'", "'0:0:0'", "'12:00:00+02'"],
+    ),
+    "model": ("VARCHAR", STRINGS, TEXTS),
+    "observation.task": ("VARCHAR", STRINGS, TEXTS),
+    "id": ("UUID", UUIDS, [f"'{u.upper()}'" for u in UUIDS] + [f"'{UUIDS[1]}'::UUID"]),
+    "blob": ("BLOB", ["", "61", "6100", "ff", "ffff"], ["'a'", r"'a\x00'", "x'ff'", "''"]),
+    "pair": ("BLOB", ["0000", "6100", "ffff"], ["'a'", r"'a\x00'", "x'ffff'"]),
+}
+LISTS = {"tags": "model", "counts": "big", "scores": "single", "days": "day"}
+NAMES = {"observation.task": '"observation.task"', "pose.index": "pose.INDEX"}
+
+
+def random_row(rng: random.Random, number: int) -> dict[str, object]:
+    def some(column: str) -> str | None:
+        return rng.choice([None, *SCALARS[column][1]])
+
+    row: dict[str, object] = {}
+    for column, (_, values, _) in SCALARS.items():
+        row[column] = values[number] if number < len(values) else some(column)
+    row["flag"] = row["flag"] and row["flag"] == "true"
+    for column, like in LISTS.items():
+        row[column] = rng.choice([None, *([some(like) for _ in range(n)] for n in range(5))])
+    row["pose"] = rng.choice([None, {"index": some("small")}, {"index": some("small")}])
+    return row
+
+
+def random_test(rng: random.Random) -> str:
+    def literal(column: str) -> str:
+        return "NULL" if rng.random() < 0.04 else rng.choice(SCALARS[column][2])
+
+    like = column = rng.choice([*SCALARS, "pose.index"])
+    if column == "pose.index":
+        like = "small"
+    name, negated = NAMES.get(column, column), rng.choice(["", "NOT "])
+    operator = rng.choice(["=", "=", "==", "!=", "<>", "<", "<=", ">", ">="])
+    values = ", ".join(literal(like) for _ in range(rng.randint(1, 4)))
+    list_column = rng.choice(list(LISTS))
+    element = rng.choice(SCALARS[LISTS[list_column]][2])
+    shapes = {
+        f"{name} {operator} {literal(like)}": 8,
+        f"{literal(like)} {operator} {name}": 2,
+        f"{name} {negated}BETWEEN {literal(like)} AND {literal(like)}": 3,
+        f"{name} {negated}IN ({values})": 3,
+        f"{rng.choice([name, list_column])} IS {negated}NULL": 1,
+        f"{name} IS {negated}DISTINCT FROM {literal(like)}": 1,
+        f"model {negated}LIKE {rng.choice(PATTERNS)}": 1,
+        f"list_contains({list_column}, {element})": 2,
+        rng.choice(["flag", "TRUE", "FALSE", "NULL", "1 = 1", "1.5 < 1", "'a' < 'b'"]): 1,
+    }
+    return rng.choices(list(shapes), list(shapes.values()))[0]
+
+
+def random_filter(rng: random.Random, depth: int) -> str:
+    if depth == 0:
+        return random_test(rng)
+    left, right = (random_filter(rng, rng.randrange(depth)) for _ in range(2))
+    truth = rng.choice(["TRUE", "FALSE"])
+    return rng.choice(
+        [
+            f"{left} AND {right}",
+            f"{left} OR {right}",
+            f"({left} OR {right})",
+            f"NOT {left}",
+            f"NOT ({left} AND {right})",
+            f"({left}) IS {rng.choice(['', 'NOT '])}{truth}",
+            f"({left}) {rng.choice(['=', '<>'])} {truth}",
+        ]
+    )
+
+
+def load(rows: Path) -> duckdb.DuckDBPyConnection:
+    def typed(value: str, column: str) -> str:
+        kind = SCALARS[column][0]
+        return f"unhex({value})" if kind == "BLOB" else f"({value})::{kind}"
+
+    columns = [typed(f"json->>'$.\"{name}\"'", name) + f' AS "{name}"' for name in SCALARS]
+    for name, like in LISTS.items():
+        strings = f"json_extract(json, '$.{name}')::VARCHAR[]"
+        columns.append(f"{strings}::{SCALARS[like][0]}[] AS {name}")
+    columns.append("(json->'pose')::STRUCT(index INTEGER) AS pose")
+    database = duckdb.connect()
+    database.execute("SET TimeZone = 'UTC'")
+    database.execute(
+        f"CREATE TABLE frames AS SELECT {', '.join(columns)} FROM read_ndjson_objects('{rows}')"
+    )
+    return database
+
+
+def main(count: int = 1500, seed: int = 1) -> None:
+    rng, folder = random.Random(seed), Path(__file__).parent
+    rows = [json.dumps(random_row(rng, number)) for number in range(ROWS)]
+    (folder / "rows.jsonl").write_text("\n".join(rows) + "\n")
+    database, cases = load(folder / "rows.jsonl"), []
+    while len(cases) < count:
+        sql = random_filter(rng, rng.choice([0, 0, 0, 0, 1, 3]))
+        try:
+            truths = database.execute(f"SELECT ({sql})::BOOLEAN FROM frames").fetchall()
+        except (duckdb.ConversionException, duckdb.BinderException, duckdb.ParserException):
+            continue
+        letters = "".join({True: "T", False: "F", None: "N"}[truth] for (truth,) in truths)
+        cases.append(f"{letters}\t{sql}\n")
+    (folder / "cases.tsv").write_text("".join(cases), encoding="utf-8")
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))
