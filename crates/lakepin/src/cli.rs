@@ -1,0 +1,93 @@
+//! From arguments and variables to a command and its settings.
+
+use std::ffi::OsString;
+
+use anyhow::{Context, anyhow};
+use clap::builder::FalseyValueParser;
+use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
+
+use crate::commands::Command;
+use crate::settings::Settings;
+
+/// Reads the command line, and applies `--env-file` and `--working-dir`. Ends the process on a usage
+/// error. Call it before any thread starts, since it may change the environment.
+pub fn parse() -> anyhow::Result<(Command, Settings)> {
+    let read = || parse_from(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
+    let (mut command, mut settings) = read();
+    if let Some(file) = &settings.env_file {
+        dotenvy::from_path_override(file)
+            .map_err(|error| match error {
+                dotenvy::Error::Io(cause) => cause.into(),
+                // The library's message would quote the line, which may hold a secret.
+                _ => anyhow!("a line is not NAME=value"),
+            })
+            .with_context(|| format!("cannot read {}", file.display()))?;
+        (command, settings) = read();
+    }
+    if let Some(dir) = &settings.working_dir {
+        std::env::set_current_dir(dir)
+            .with_context(|| format!("cannot enter {}", dir.display()))?;
+    }
+    Ok((command, settings))
+}
+
+fn parse_from(words: Vec<OsString>) -> Result<(Command, Settings), clap::Error> {
+    let matches = definition().try_get_matches_from(words)?;
+    Ok((Command::from_arg_matches(&matches)?, Settings::from_arg_matches(&matches)?))
+}
+
+/// Every command and flag, each flag with its variable.
+pub fn definition() -> clap::Command {
+    with_variables(with_settings(Command::command()))
+}
+
+/// The variable that stands for `--flag`.
+pub fn variable_for(flag: &str) -> String {
+    format!("LAKEPIN_{}", flag.to_uppercase().replace('-', "_"))
+}
+
+/// The catalog is optional here, since `search` needs none and `--env-file` may name it.
+fn with_settings(command: clap::Command) -> clap::Command {
+    let settings = Settings::augment_args(clap::Command::new("settings"))
+        .mut_arg("catalog", |uri| uri.required(false).default_value("").hide_default_value(true));
+    let shared =
+        |arg: &Arg| arg.clone().global(true).help_heading("Shared options").display_order(999);
+    command.args(settings.get_arguments().map(shared))
+}
+
+fn with_variables(command: clap::Command) -> clap::Command {
+    command.mut_args(with_variable).mut_subcommands(with_variables)
+}
+
+fn with_variable(mut arg: Arg) -> Arg {
+    if let (Some(flag), None) = (arg.get_long(), arg.get_env()) {
+        let variable = variable_for(flag);
+        arg = arg.env(variable);
+    }
+    if matches!(arg.get_action(), ArgAction::SetTrue) {
+        arg = arg.value_parser(FalseyValueParser::new());
+    }
+    arg.hide_env_values(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_definition_is_consistent() {
+        definition().debug_assert();
+    }
+
+    #[test]
+    fn shared_flags_stand_before_or_after_the_command() {
+        for line in [
+            "lakepin --catalog x --threads=2 index status a.b",
+            "lakepin index --catalog x status a.b",
+            "lakepin index status a.b --catalog x",
+        ] {
+            let (_, settings) = parse_from(line.split(' ').map(OsString::from).collect()).unwrap();
+            assert_eq!(settings.catalog.uri, "x");
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Child processes that end with this one, however it ends.
+//!
+//! Each child reads a pipe from this process and stops when that closes.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{ChildStdin, Command};
+
+/// How long children have to drain before they are killed.
+const STOP_LIMIT: Duration = Duration::from_secs(8);
+
+/// A run of this program. It is killed if dropped.
+pub struct Child {
+    pub pid: u32,
+    /// The program and its arguments.
+    pub command: Vec<String>,
+    process: tokio::process::Child,
+    lifeline: Option<ChildStdin>,
+    log: PathBuf,
+}
+
+impl Child {
+    /// Starts this program with `args`, and appends its logs to `log`.
+    pub fn start(args: Vec<String>, log: &Path) -> anyhow::Result<Self> {
+        let program = std::env::current_exe()?;
+        let log_file = File::options().create(true).append(true).open(log);
+        let mut process = Command::new(&program)
+            .args(&args)
+            .env(crate::process::LIFELINE_VARIABLE, "true")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(log_file.with_context(|| format!("cannot write {}", log.display()))?)
+            .kill_on_drop(true)
+            .spawn()
+            .context("cannot start a process")?;
+        let pid = process.id().context("a new process has no id")?;
+        let command = [program.display().to_string()].into_iter().chain(args).collect();
+        Ok(Self { pid, command, lifeline: process.stdin.take(), process, log: log.to_owned() })
+    }
+
+    /// Waits for the line that the child prints once it is up.
+    pub async fn announcement(&mut self) -> anyhow::Result<String> {
+        let stdout = self.process.stdout.take().context("a child announces itself only once")?;
+        if let Some(line) = BufReader::new(stdout).lines().next_line().await? {
+            return Ok(line);
+        }
+        let status = self.process.wait().await?;
+        let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+        let last_words = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
+        bail!("a process did not start ({status}): {last_words} (from {})", self.log.display())
+    }
+}
+
+/// Logs each child that ends. It never returns, and restarts none.
+pub async fn report_exits(children: &mut [Child]) {
+    let mut exits: FuturesUnordered<_> =
+        children.iter_mut().map(async |child| (child.process.wait().await, child)).collect();
+    while let Some((status, child)) = exits.next().await {
+        let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+        tracing::warn!(pid = child.pid, status, log = %child.log.display(), "a process ended");
+    }
+    std::future::pending().await
+}
+
+/// Lets the children drain, and kills those that do not.
+pub async fn stop_all(mut children: Vec<Child>) {
+    let stops = children.iter_mut().map(async |child| {
+        child.lifeline = None;
+        if tokio::time::timeout(STOP_LIMIT, child.process.wait()).await.is_err() {
+            let _ = child.process.kill().await;
+        }
+    });
+    futures::future::join_all(stops).await;
+}

@@ -1,0 +1,168 @@
+//! What the catalog and the index's files say of an index. No node need be running.
+
+use std::io::Write;
+
+use bytesize::ByteSize;
+use indicatif::HumanCount;
+use lakepin_indexer::Progress;
+use lakepin_lake::{Catalog, Table, TableName};
+use lakepin_query::api::{IndexStatus, SnapshotId, TextColumnStatus, VectorColumnStatus};
+use lakepin_version::{Definition, IndexStore, Root};
+
+#[derive(serde::Serialize)]
+struct Status {
+    name: String,
+    /// `building`, `behind`, `current` or `failing`.
+    state: &'static str,
+    index: IndexStatus,
+    /// What replaces `index` once it is built.
+    pending: Option<IndexStatus>,
+    location: String,
+    table_snapshot: Option<SnapshotId>,
+    indexed_snapshot: Option<SnapshotId>,
+    rows: u64,
+    segments: usize,
+    index_bytes: u64,
+    /// Rows done and rows in all, of the work in hand.
+    progress: Option<[u64; 2]>,
+    error: Option<String>,
+}
+
+pub async fn print(
+    catalog: &Catalog,
+    name: Option<TableName>,
+    as_json: bool,
+) -> anyhow::Result<()> {
+    let names = match name {
+        Some(name) => vec![name],
+        None => lakepin_version::indexed_tables(catalog).await?,
+    };
+    for name in names {
+        let status = Status::of(&catalog.load(&name).await?).await?;
+        let text = if as_json { serde_json::to_string(&status)? } else { status.to_text() };
+        writeln!(std::io::stdout(), "{text}")?;
+    }
+    Ok(())
+}
+
+/// Rows done and rows in all. Progress is only shown, so trouble in reading it is not an error.
+pub async fn progress(store: &IndexStore) -> Option<[u64; 2]> {
+    let work = Progress::read(store).await.ok()??;
+    let amounts = [[work.rows_done, work.rows], [work.background_rows_done, work.background_rows]];
+    amounts.into_iter().find(|[_, rows]| *rows > 0)
+}
+
+impl Status {
+    async fn of(table: &Table) -> anyhow::Result<Self> {
+        let state = super::index_of(table)?;
+        let store = IndexStore::new(table, &state.definition);
+        let root = match state.current {
+            Some(entry) => Some(store.run(|reads| Root::open(reads, entry.root)).await?),
+            None => None,
+        };
+        let head = table.metadata.current_snapshot_id();
+        let segments = root.as_ref().map_or(&[][..], |root| &root.segments);
+        Ok(Self {
+            name: table.name.to_string(),
+            state: match state.current {
+                _ if state.error.is_some() => "failing",
+                None => "building",
+                Some(entry)
+                    if (entry.snapshot_id, entry.schema_id)
+                        == (head, table.metadata.current_schema_id()) =>
+                {
+                    "current"
+                }
+                Some(_) => "behind",
+            },
+            index: columns(&state.definition, table, root.as_ref()),
+            pending: state.pending.map(|pending| columns(&pending, table, root.as_ref())),
+            location: state.definition.location,
+            table_snapshot: head.map(SnapshotId),
+            indexed_snapshot: state.current.and_then(|entry| entry.snapshot_id).map(SnapshotId),
+            rows: segments.iter().map(|segment| u64::from(segment.live)).sum(),
+            segments: segments.len(),
+            index_bytes: root.as_ref().map_or(0, |root| root.index_bytes),
+            progress: progress(&store).await,
+            error: state.error.map(|error| error.message),
+        })
+    }
+
+    fn to_text(&self) -> String {
+        let id = |id: Option<SnapshotId>| id.map_or("none".to_owned(), |id| id.to_string());
+        let size = format!(
+            "{} rows, {} segments, {}",
+            HumanCount(self.rows),
+            self.segments,
+            ByteSize(self.index_bytes)
+        );
+        let lines = [
+            ("table", Some(self.name.clone())),
+            ("state", Some(self.state.to_owned())),
+            ("error", self.error.clone()),
+            ("index", Some(describe(&self.index))),
+            ("becoming", self.pending.as_ref().map(describe)),
+            (
+                "snapshot",
+                Some(format!(
+                    "{} (the table is at {})",
+                    id(self.indexed_snapshot),
+                    id(self.table_snapshot)
+                )),
+            ),
+            ("size", Some(size)),
+            (
+                "working",
+                self.progress.map(|[done, rows]| {
+                    format!("{} of {} rows", HumanCount(done), HumanCount(rows))
+                }),
+            ),
+            ("location", Some(self.location.clone())),
+        ];
+        lines
+            .into_iter()
+            .filter_map(|(label, text)| Some(format!("{label:<9} {}\n", text?)))
+            .collect()
+    }
+}
+
+fn columns(definition: &Definition, table: &Table, root: Option<&Root>) -> IndexStatus {
+    let name = |field: i32| match table.metadata.current_schema().name_by_field_id(field) {
+        Some(name) => name.to_owned(),
+        None => format!("{} (dropped)", definition.names.get(&field).map_or("", String::as_str)),
+    };
+    let vector = definition.columns.vectors.iter().map(|vector| VectorColumnStatus {
+        column: name(vector.field),
+        metric: vector.metric.to_string(),
+        dimensions: root.and_then(|root| root.dimensions.get(&vector.field).copied()),
+    });
+    let text = definition
+        .columns
+        .texts
+        .iter()
+        .map(|text| TextColumnStatus { column: name(text.field), stem: text.analyzer.stem });
+    IndexStatus {
+        vector: vector.collect(),
+        text: text.collect(),
+        filter: definition.columns.filters.iter().copied().map(name).collect(),
+    }
+}
+
+fn describe(index: &IndexStatus) -> String {
+    let vectors =
+        index.vector.iter().map(|vector| format!("{} ({})", vector.column, vector.metric));
+    let texts = index
+        .text
+        .iter()
+        .map(|text| text.column.clone() + if text.stem { " (stemmed)" } else { "" });
+    let kinds = [
+        ("vector", vectors.collect()),
+        ("text", texts.collect()),
+        ("filter", index.filter.clone()),
+    ];
+    let present = kinds.iter().filter(|(_, names)| !names.is_empty());
+    present
+        .map(|(kind, names)| format!("{kind} {}", names.join(", ")))
+        .collect::<Vec<_>>()
+        .join("; ")
+}

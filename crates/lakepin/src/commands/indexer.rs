@@ -1,0 +1,36 @@
+//! `lakepin indexer`: one indexer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use lakepin_indexer::IndexerConfig;
+
+use super::announce;
+use crate::http::{self, Access, Server};
+use crate::settings::{Settings, parse_address};
+use crate::{process, telemetry};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The most memory that tasks take together [default: 1GiB a thread, and at least 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Serve /metrics and /healthz here. An indexer needs no port otherwise
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    metrics_listen: Option<SocketAddr>,
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let stop = process::stop_request()?;
+    if let Some(listen) = args.metrics_listen {
+        let routes =
+            http::indexer_routes(telemetry::start_metrics()?, Access::new(settings.token()));
+        tokio::spawn(Server::bind(listen, settings)?.run(routes, stop.clone(), Duration::ZERO));
+    }
+    let catalog = settings.connect().await?;
+    let mut config = settings.threads.map(IndexerConfig::with_cores).unwrap_or_default();
+    config.memory_bytes = args.memory.map_or(config.memory_bytes, |memory| memory.0);
+    announce(format_args!("indexing"));
+    Ok(lakepin_indexer::run(catalog, config, stop.cancelled_owned()).await?)
+}

@@ -1,0 +1,82 @@
+//! The commands, one a file.
+
+mod children;
+mod cluster;
+mod index;
+mod indexer;
+mod search;
+mod serve;
+
+use std::io::Write;
+use std::net::SocketAddr;
+
+use crate::settings::Settings;
+
+const DEFAULT_ADDRESS: &str = "127.0.0.1:7470";
+
+/// Search over Apache Iceberg tables: vectors, text and filters in one query
+#[derive(clap::Parser)]
+#[command(name = "lakepin", version, max_term_width = 100)]
+pub enum Command {
+    /// Declare, inspect, change or drop a table's index
+    #[command(subcommand)]
+    Index(index::Command),
+    /// Run a query node
+    Serve(serve::Args),
+    /// Run an indexer. Start more to index faster
+    Indexer(indexer::Args),
+    /// Run query nodes and indexers on this machine
+    Cluster(cluster::Args),
+    /// Send a query to a node
+    Search(Box<search::Args>),
+    /// A slow store, generated tables and load, for trials and measurements
+    #[command(subcommand)]
+    Sandbox(Box<lakepin_sandbox::Command>),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    pub async fn run(self, settings: &Settings) -> anyhow::Result<()> {
+        match self {
+            Self::Index(command) => index::run(command, settings).await,
+            Self::Serve(args) => serve::run(args, settings).await,
+            Self::Indexer(args) => indexer::run(args, settings).await,
+            Self::Cluster(args) => cluster::run(args, settings).await,
+            Self::Search(args) => search::run(*args, settings).await,
+            Self::Sandbox(command) => tokio::select! {
+                outcome = lakepin_sandbox::run(*command, &settings.catalog, settings.token()) => outcome,
+                () = crate::process::parent_gone() => Ok(()),
+            },
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(
+                    shell,
+                    &mut crate::cli::definition(),
+                    "lakepin",
+                    &mut script,
+                );
+                Ok(std::io::stdout().write_all(&script)?)
+            }
+        }
+    }
+}
+
+/// Where a client on this machine reaches a process that listens at `listen`.
+fn local_address(listen: SocketAddr) -> SocketAddr {
+    match listen {
+        _ if !listen.ip().is_unspecified() => listen,
+        SocketAddr::V4(_) => (std::net::Ipv4Addr::LOCALHOST, listen.port()).into(),
+        SocketAddr::V6(_) => (std::net::Ipv6Addr::LOCALHOST, listen.port()).into(),
+    }
+}
+
+fn url_of(listen: SocketAddr, settings: &Settings) -> String {
+    let scheme = if settings.tls_cert.is_some() { "https" } else { "http" };
+    format!("{scheme}://{}", local_address(listen))
+}
+
+/// Tells whoever started this process that it is up. Nobody need be reading.
+fn announce(line: std::fmt::Arguments) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}

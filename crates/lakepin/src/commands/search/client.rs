@@ -1,0 +1,108 @@
+//! Sends a request to a node, and to the next if that may help.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use lakepin_lake::TableName;
+use lakepin_query::api::SearchRequest;
+use reqwest::{Certificate, Url, header};
+
+use crate::exit;
+use crate::http::ErrorBody;
+use crate::settings::Settings;
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// The longest deadline of a query, and a little.
+const SILENCE_LIMIT: Duration = Duration::from_secs(65);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Client {
+    http: reqwest::Client,
+    /// The first is the one to try next.
+    urls: Vec<Url>,
+    token: Option<String>,
+    retries: u32,
+}
+
+impl Client {
+    pub fn new(
+        nodes: &[String],
+        table: &TableName,
+        retries: u32,
+        settings: &Settings,
+    ) -> anyhow::Result<Self> {
+        let mut http =
+            reqwest::Client::builder().connect_timeout(CONNECT_LIMIT).read_timeout(SILENCE_LIMIT);
+        let mut scheme = "http";
+        if let Some(file) = &settings.tls_cert {
+            let pem =
+                std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+            http = Certificate::from_pem_bundle(&pem)?
+                .into_iter()
+                .fold(http, |http, one| http.add_root_certificate(one));
+            scheme = "https";
+        }
+        let url_of = |node: &String| {
+            let base =
+                if node.contains("://") { node.clone() } else { format!("{scheme}://{node}") };
+            let mut url = Url::parse(&base).ok().filter(|url| url.scheme().starts_with("http"))?;
+            url.path_segments_mut().ok()?.pop_if_empty().extend([
+                "v1",
+                "tables",
+                &table.to_string(),
+                "search",
+            ]);
+            Some(url)
+        };
+        let urls = nodes
+            .iter()
+            .map(url_of)
+            .collect::<Option<_>>()
+            .context(exit::usage("--url is not an HTTP URL"))?;
+        Ok(Self { http: http.build()?, urls, token: settings.token().map(str::to_owned), retries })
+    }
+
+    /// The body of the answer, in `media_type`.
+    pub async fn search(
+        &mut self,
+        request: &SearchRequest,
+        media_type: &str,
+    ) -> anyhow::Result<Bytes> {
+        for failures in 0..self.retries {
+            match self.send(request, media_type).await {
+                Err(error) if exit::is_worth_a_retry(&error) => {
+                    tracing::debug!("retrying: {error:#}")
+                }
+                outcome => return outcome,
+            }
+            self.urls.rotate_left(1);
+            tokio::time::sleep(FIRST_PAUSE * (1 << failures.min(6))).await;
+        }
+        self.send(request, media_type).await
+    }
+
+    async fn send(&self, request: &SearchRequest, media_type: &str) -> anyhow::Result<Bytes> {
+        let url = &self.urls[0];
+        let mut post = self.http.post(url.clone()).header(header::ACCEPT, media_type).json(request);
+        if let Some(token) = &self.token {
+            post = post.bearer_auth(token);
+        }
+        let unanswered =
+            || format!("no answer from {} (set --url?)", url.origin().ascii_serialization());
+        let response =
+            post.send().await.map_err(reqwest::Error::without_url).with_context(unanswered)?;
+        let status = response.status();
+        let body = response.bytes().await.with_context(unanswered)?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        match serde_json::from_slice::<ErrorBody>(&body) {
+            Ok(ErrorBody { error }) => {
+                let code = <&str>::from(error.code);
+                Err(anyhow::Error::new(error).context(code))
+            }
+            Err(_) => bail!("{} answered {status}", url.origin().ascii_serialization()),
+        }
+    }
+}

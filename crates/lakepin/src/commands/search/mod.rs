@@ -1,0 +1,115 @@
+//! `lakepin search`: a query from the shell.
+
+mod client;
+mod output;
+mod query;
+mod vector_file;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use indicatif::{ProgressBar, ProgressStyle};
+use lakepin_lake::TableName;
+use lakepin_query::api::{AnswerBody, SearchRequest};
+
+use crate::exit;
+use crate::settings::Settings;
+use client::Client;
+use output::{Format, Output};
+
+const EXPORT_PAGE_HITS: u64 = 10_000;
+const EXPORT_DEADLINE_MS: u64 = 60_000;
+
+#[derive(clap::Args)]
+#[group(id = "search")]
+pub struct Args {
+    /// namespace.table
+    table: TableName,
+    /// Query nodes. After a failure the next is tried
+    #[arg(long, value_name = "URL,…", value_delimiter = ',', default_value = super::DEFAULT_ADDRESS)]
+    url: Vec<String>,
+    /// How often to try again after a failure that may pass
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    retries: u32,
+    /// Fetch every page of one snapshot. --limit is then the size of a page
+    #[arg(long)]
+    all: bool,
+    /// [default: by the extension of --output, or else table]
+    #[arg(long, value_name = "FORMAT")]
+    format: Option<Format>,
+    /// Write to this file, which appears only when it is whole
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    query: query::Query,
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let mut request = args.query.into_request()?;
+    if args.all {
+        request.limit.get_or_insert(EXPORT_PAGE_HITS);
+        request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
+    }
+    let mut output = Output::create(args.format, args.output, request.select.clone())?;
+    let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    let progress =
+        if args.all && !output.is_terminal() { progress_bar() } else { ProgressBar::hidden() };
+
+    let mut whole = AnswerBody::default();
+    let mut hit_count = 0;
+    loop {
+        let body = client.search(&request, output.media_type()).await?;
+        let (hits, mut page) = output.write_page(body)?;
+        hit_count += hits;
+        progress.set_position(hit_count);
+        whole.skipped.append(&mut page.skipped);
+        whole = AnswerBody { skipped: whole.skipped, ..page };
+        match &whole.next_cursor {
+            Some(cursor) if args.all => {
+                request = SearchRequest { cursor: Some(cursor.clone()), ..request }
+            }
+            _ => break,
+        }
+    }
+    output.finish()?;
+    progress.finish_and_clear();
+    eprint!("{}", summary(hit_count, &whole)?);
+    ensure!(whole.skipped.is_empty(), exit::partial("the answer is partial"));
+    Ok(())
+}
+
+fn progress_bar() -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {human_pos} rows in {elapsed}");
+    let bar = ProgressBar::new_spinner().with_style(style.expect("the template is valid"));
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
+}
+
+/// All of an answer but its hits. It goes to standard error, so that pipes get only hits.
+fn summary(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
+    let of_all = answer.count.map(|count| format!(" of {count}")).unwrap_or_default();
+    let mut lines = vec![match &answer.snapshot {
+        Some(snapshot) => format!(
+            "hits: {hit_count}{of_all}, from snapshot {} of {}",
+            snapshot.id, snapshot.committed_at
+        ),
+        None => "hits: 0, since the table has no snapshot".to_owned(),
+    }];
+    for (column, facets) in answer.facets.iter().flatten() {
+        let counts: Vec<_> =
+            facets.iter().map(|facet| format!("{} ({})", facet.value, facet.count)).collect();
+        lines.push(format!("{column}: {}", counts.join(", ")));
+    }
+    for skipped in &answer.skipped {
+        let name = skipped.segment.as_deref().or(skipped.file.as_deref()).unwrap_or_default();
+        lines.push(format!("skipped {name}: {}", skipped.reason));
+    }
+    if let Some(explain) = &answer.explain {
+        lines.push(serde_json::to_string_pretty(explain)?);
+    }
+    if answer.next_cursor.is_some() {
+        lines.push("more remain: raise --limit, or use --all".to_owned());
+    }
+    Ok(lines.join("\n") + "\n")
+}

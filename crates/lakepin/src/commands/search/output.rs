@@ -1,0 +1,234 @@
+//! Pages of hits as a table, JSON, JSON Lines, CSV or Parquet.
+
+use std::collections::HashMap;
+use std::fs::Permissions;
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use arrow::ipc::reader::StreamReader;
+use bytes::Bytes;
+use clap::ValueEnum;
+use comfy_table::{ContentArrangement, Table};
+use indexmap::IndexMap;
+use lakepin_query::api::{AnswerBody, Hit};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::WriterProperties;
+use serde_json::value::RawValue;
+use tempfile::TempPath;
+
+use crate::exit;
+use crate::http::ARROW_STREAM;
+
+const MAX_CELL_CHARS: usize = 200;
+/// Bounds the memory that an export takes.
+const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Format {
+    Table,
+    /// Each page's whole answer, as the HTTP route gives it
+    Json,
+    /// One hit a line
+    #[value(alias = "ndjson")]
+    Jsonl,
+    Csv,
+    Parquet,
+}
+
+type Sink = BufWriter<Box<dyn Write + Send>>;
+
+pub struct Output {
+    format: Format,
+    sink: Sink,
+    /// The file being written, and the name that it gets when it is whole.
+    file: Option<(TempPath, PathBuf)>,
+    /// The names to print if there is no hit to take them from.
+    selected: Vec<String>,
+    is_first_page: bool,
+    /// It writes to memory, from which each page moves on to `sink`.
+    parquet: Option<ArrowWriter<Vec<u8>>>,
+}
+
+impl Output {
+    pub fn create(
+        format: Option<Format>,
+        path: Option<PathBuf>,
+        selected: Option<Vec<String>>,
+    ) -> anyhow::Result<Self> {
+        let by_extension = || Format::from_str(path.as_ref()?.extension()?.to_str()?, true).ok();
+        let format = format.or_else(by_extension).unwrap_or(Format::Table);
+        let (sink, file) = match path {
+            Some(path) => {
+                open(&path).with_context(|| format!("cannot write {}", path.display()))?
+            }
+            None => {
+                let is_fit = format != Format::Parquet || !io::stdout().is_terminal();
+                ensure!(is_fit, exit::usage("Parquet needs --output or a pipe"));
+                (Box::new(io::stdout()) as Box<dyn Write + Send>, None)
+            }
+        };
+        let selected = selected.unwrap_or_default();
+        Ok(Self {
+            format,
+            sink: BufWriter::new(sink),
+            file,
+            selected,
+            is_first_page: true,
+            parquet: None,
+        })
+    }
+
+    pub fn is_terminal(&self) -> bool {
+        self.file.is_none() && io::stdout().is_terminal()
+    }
+
+    /// What to ask the node for.
+    pub fn media_type(&self) -> &'static str {
+        if self.format == Format::Parquet { ARROW_STREAM } else { "application/json" }
+    }
+
+    /// Writes an answer's hits. Returns their number, and the answer without them.
+    pub fn write_page(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
+        if self.format == Format::Parquet {
+            return self.write_parquet(body);
+        }
+        let mut answer: AnswerBody =
+            serde_json::from_slice(&body).context("the answer is not lakepin's")?;
+        let hits = std::mem::take(&mut answer.hits);
+        let text = match self.format {
+            Format::Table => as_table(&hits)?.into(),
+            Format::Csv => as_csv(&hits, self.is_first_page.then_some(&self.selected))?,
+            Format::Jsonl => hits
+                .iter()
+                .map(|hit| Ok(serde_json::to_string(hit)? + "\n"))
+                .collect::<anyhow::Result<String>>()?
+                .into(),
+            Format::Json | Format::Parquet => [&body, &b"\n"[..]].concat(),
+        };
+        self.sink.write_all(&text)?;
+        self.is_first_page = false;
+        Ok((hits.len() as u64, answer))
+    }
+
+    fn write_parquet(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
+        let batches = StreamReader::try_new(&body[..], None)?;
+        let mut schema = Arc::unwrap_or_clone(batches.schema());
+        let about = std::mem::take(&mut schema.metadata);
+        let writer = match &mut self.parquet {
+            Some(writer) => writer,
+            None => {
+                let snapshot = KeyValue::new("snapshot".into(), about.get("snapshot").cloned());
+                let properties = WriterProperties::builder()
+                    .set_compression(Compression::ZSTD(Default::default()))
+                    .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
+                    .set_key_value_metadata(Some(vec![snapshot]));
+                self.parquet.insert(ArrowWriter::try_new(
+                    Vec::new(),
+                    schema.into(),
+                    Some(properties.build()),
+                )?)
+            }
+        };
+        let mut hit_count = 0;
+        for batch in batches {
+            let batch = batch?;
+            writer.write(&batch)?;
+            hit_count += batch.num_rows() as u64;
+        }
+        self.sink.write_all(&std::mem::take(writer.inner_mut()))?;
+        Ok((hit_count, answer_of(about)?))
+    }
+
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        if let Some(writer) = self.parquet {
+            self.sink.write_all(&writer.into_inner()?)?;
+        }
+        self.sink.flush()?;
+        if let Some((draft, path)) = self.file {
+            draft.persist(path)?;
+        }
+        Ok(())
+    }
+}
+
+/// Opens a draft beside `path`, or `path` itself if it is a link, a pipe or a device.
+fn open(path: &Path) -> io::Result<(Box<dyn Write + Send>, Option<(TempPath, PathBuf)>)> {
+    if path.symlink_metadata().is_ok_and(|existing| !existing.is_file()) {
+        return Ok((Box::new(std::fs::File::create(path)?), None));
+    }
+    let path = std::path::absolute(path)?;
+    let mut options = tempfile::Builder::new();
+    options.prefix(".lakepin-").permissions(Permissions::from_mode(0o666));
+    let (file, draft) = options.tempfile_in(path.parent().unwrap_or(&path))?.into_parts();
+    Ok((Box::new(file), Some((draft, path))))
+}
+
+/// An Arrow answer's schema holds the answer's other fields, each as JSON.
+fn answer_of(mut about: HashMap<String, String>) -> serde_json::Result<AnswerBody> {
+    about.insert("hits".into(), "[]".into());
+    let fields = about.into_iter().map(|(name, json)| Ok((name, serde_json::from_str(&json)?)));
+    serde_json::from_value(fields.collect::<serde_json::Result<serde_json::Map<_, _>>>()?.into())
+}
+
+/// A row's values by column: strings bare, null as `None`, and the rest as JSON, digit for digit.
+fn cells(hit: &Hit) -> serde_json::Result<IndexMap<String, Option<String>>> {
+    let row: IndexMap<String, &RawValue> = serde_json::from_str(hit.row.get())?;
+    let text = |json: &str| serde_json::from_str(json).unwrap_or_else(|_| Some(json.to_owned()));
+    Ok(row.into_iter().map(|(name, value)| (name, text(value.get()))).collect())
+}
+
+/// The columns are those of an Arrow answer. `selected` asks for a header.
+fn as_csv(hits: &[Hit], selected: Option<&Vec<String>>) -> anyhow::Result<Vec<u8>> {
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    if let Some(selected) = selected {
+        let names = hits
+            .first()
+            .map(cells)
+            .transpose()?
+            .map_or(selected.clone(), |row| row.into_keys().collect());
+        csv.write_record(names.iter().map(String::as_str).chain(["_score", "_file", "_position"]))?;
+    }
+    for hit in hits {
+        let about = [
+            hit.score.map(|score| score.to_string()),
+            Some(hit.file.to_string()),
+            Some(hit.position.to_string()),
+        ];
+        csv.write_record(cells(hit)?.into_values().chain(about).map(Option::unwrap_or_default))?;
+    }
+    Ok(csv.into_inner()?)
+}
+
+fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
+    let Some(first) = hits.first() else { return Ok(String::new()) };
+    let mut table = Table::new();
+    table
+        .load_style(comfy_table::presets::NOTHING)
+        .set_content_arrangement(ContentArrangement::Dynamic);
+    let names = cells(first)?.into_keys();
+    table.set_header(
+        first
+            .score
+            .map(|_| "score".to_owned())
+            .into_iter()
+            .chain(names.map(|name| printable(&name))),
+    );
+    for hit in hits {
+        let values =
+            cells(hit)?.into_values().map(|value| printable(value.as_deref().unwrap_or("NULL")));
+        table.add_row(hit.score.map(|score| format!("{score:.4}")).into_iter().chain(values));
+    }
+    Ok(table.trim_fmt() + "\n")
+}
+
+/// Short, and without control characters, through which a row's text could drive the terminal.
+fn printable(text: &str) -> String {
+    let mut chars = text.chars().map(|c| if c.is_control() { ' ' } else { c });
+    let shown: String = chars.by_ref().take(MAX_CELL_CHARS).collect();
+    if chars.next().is_some() { shown + "…" } else { shown }
+}

@@ -1,0 +1,121 @@
+//! The flags that make a request.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use lakepin_query::api::{
+    Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch,
+};
+
+use super::vector_file;
+use crate::exit;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Query")]
+pub struct Query {
+    /// Rank by distance to the one row that this filter picks
+    #[arg(long, value_name = "FILTER", group = "ranking")]
+    like: Option<String>,
+    /// Rank by distance to this vector: a JSON array, a .json or .npy file, or - for standard input
+    #[arg(long, value_name = "VECTOR", group = "ranking")]
+    vector: Option<String>,
+    /// The vector column, if there are several
+    #[arg(long, value_name = "COL", requires = "ranking")]
+    vector_column: Option<String>,
+    /// Words, "phrases", -exclusions and OR
+    #[arg(long, value_name = "QUERY", allow_hyphen_values = true)]
+    text: Option<String>,
+    /// The text column, if there are several
+    #[arg(long, value_name = "COL", requires = "text")]
+    text_column: Option<String>,
+    /// A SQL WHERE expression over filter columns
+    #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
+    filter: Option<String>,
+    /// The columns of each hit [default: all but vectors and binary columns]
+    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
+    select: Option<Vec<String>>,
+    /// The most hits, up to 10,000 [default: 10]
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+    /// Answer from this snapshot or a descendant
+    #[arg(long, value_name = "ID", group = "when", allow_negative_numbers = true)]
+    at_least: Option<i64>,
+    /// Answer from exactly this snapshot
+    #[arg(long, value_name = "ID", group = "when", allow_negative_numbers = true)]
+    snapshot: Option<i64>,
+    /// Answer from the snapshot that this tag names
+    #[arg(long = "ref", value_name = "TAG", group = "when")]
+    tag: Option<String>,
+    /// How long a page may take [default: 5,000, or 60,000 with --all]
+    #[arg(long, value_name = "MS")]
+    deadline_ms: Option<u64>,
+    /// List what cannot be read instead of failing
+    #[arg(long)]
+    allow_partial: bool,
+    /// Only the best hit of each value of this filter column
+    #[arg(long, value_name = "COL")]
+    distinct_by: Option<String>,
+    /// Count the matching rows
+    #[arg(long)]
+    count: bool,
+    /// Count the matching rows by each value of these filter columns
+    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
+    facets: Option<Vec<String>>,
+    /// Order by a filter column, such as "captured_at DESC"
+    #[arg(long, value_name = "ORDER")]
+    order_by: Option<String>,
+    /// Combine the vector and text rankings
+    #[arg(long, value_name = "HOW", value_parser = ["fusion"])]
+    rank: Option<String>,
+    /// Continue from the next_cursor of the same query, as --format json prints it
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    cursor: Option<String>,
+    /// Search vectors exhaustively
+    #[arg(long)]
+    exact: bool,
+    /// Show the plan and its costs
+    #[arg(long)]
+    explain: bool,
+    /// Start from this JSON request, as the HTTP route takes it. Flags replace its fields
+    #[arg(long, value_name = "FILE")]
+    request: Option<PathBuf>,
+}
+
+impl Query {
+    pub fn into_request(self) -> anyhow::Result<SearchRequest> {
+        let base: SearchRequest = match &self.request {
+            Some(file) => std::fs::read(file)
+                .and_then(|json| Ok(serde_json::from_slice(&json)?))
+                .context(exit::usage(format!("cannot read {}", file.display())))?,
+            None => SearchRequest::default(),
+        };
+        let values = self.vector.as_deref().map(vector_file::read).transpose();
+        let values = values.context(exit::usage("cannot read --vector"))?;
+        let has_vector = values.is_some() || self.like.is_some();
+        let vector = VectorSearch { column: self.vector_column, values, like: self.like };
+        let snapshot = (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
+            .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
+            .or(self.tag.map(SnapshotChoice::Ref));
+        Ok(SearchRequest {
+            vector: has_vector.then_some(vector).or(base.vector),
+            text: self
+                .text
+                .map(|query| TextSearch { column: self.text_column, query })
+                .or(base.text),
+            filter: self.filter.or(base.filter),
+            select: self.select.or(base.select),
+            limit: self.limit.or(base.limit),
+            snapshot: snapshot.or(base.snapshot),
+            deadline_ms: self.deadline_ms.or(base.deadline_ms),
+            allow_partial: self.allow_partial || base.allow_partial,
+            distinct_by: self.distinct_by.or(base.distinct_by),
+            count: self.count || base.count,
+            facets: self.facets.or(base.facets),
+            order_by: self.order_by.or(base.order_by),
+            rank: self.rank.map(|_| Rank::Fusion).or(base.rank),
+            cursor: self.cursor.or(base.cursor),
+            exact: self.exact || base.exact,
+            explain: self.explain || base.explain,
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! A query vector from JSON or from NumPy's format.
+
+use std::io::Read;
+
+use anyhow::{Context, bail, ensure};
+use npyz::NpyFile;
+use npyz::half::f16;
+
+const NPY_MAGIC: &[u8] = b"\x93NUMPY";
+
+/// `source` is a JSON array, a file's name, or `-` for standard input.
+pub fn read(source: &str) -> anyhow::Result<Vec<f32>> {
+    let mut bytes = Vec::new();
+    match source {
+        "-" => drop(std::io::stdin().read_to_end(&mut bytes)?),
+        json if json.trim_start().starts_with('[') => bytes = json.into(),
+        file => bytes = std::fs::read(file).context(file.to_owned())?,
+    }
+    parse(&bytes)
+}
+
+fn parse(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
+    let values: Vec<f32> = if bytes.starts_with(NPY_MAGIC) {
+        parse_npy(bytes)?
+    } else {
+        serde_json::from_slice(bytes).context("it is neither .npy nor a JSON array of numbers")?
+    };
+    ensure!(
+        values.iter().all(|value| value.is_finite()),
+        "it holds a value that is not a finite float"
+    );
+    Ok(values)
+}
+
+fn parse_npy(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
+    let file = NpyFile::new(bytes)?;
+    let shape = file.shape();
+    ensure!(
+        shape.iter().filter(|len| **len != 1).count() <= 1,
+        "its shape is {shape:?}, which is not one vector"
+    );
+    let dtype = file.dtype().descr();
+    let values: std::io::Result<Vec<f32>> = if let Ok(singles) = NpyFile::new(bytes)?.data::<f32>()
+    {
+        singles.collect()
+    } else if let Ok(doubles) = NpyFile::new(bytes)?.data::<f64>() {
+        doubles.map(|value| Ok(value? as f32)).collect()
+    } else if let Ok(halves) = file.data::<f16>() {
+        halves.map(|value| Ok(value?.into())).collect()
+    } else {
+        bail!("its type is {dtype}, not float16, float32 or float64");
+    };
+    Ok(values?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn npy(dtype: &str, shape: &str, data: &[u8]) -> Vec<u8> {
+        let header =
+            format!("{{'descr': '{dtype}', 'fortran_order': False, 'shape': {shape}, }}\n");
+        [NPY_MAGIC, &[1, 0, header.len() as u8, 0], header.as_bytes(), data].concat()
+    }
+
+    #[test]
+    fn one_vector_of_any_float_type_is_read_and_nothing_else() {
+        let singles = [1.5_f32, -2.0].map(f32::to_le_bytes).concat();
+        for good in [
+            b"[1.5, -2]".to_vec(),
+            npy("<f4", "(2,)", &singles),
+            npy(">f8", "(1, 2)", &[1.5_f64, -2.0].map(f64::to_be_bytes).concat()),
+            npy("<f2", "(2,)", &[0x00, 0x3e, 0x00, 0xc0]),
+        ] {
+            assert_eq!(parse(&good).unwrap(), [1.5, -2.0]);
+        }
+        for bad in [
+            b"[1e300]".to_vec(),
+            npy("<f4", "(2, 2)", &singles.repeat(2)),
+            npy("<f4", "(99999999999,)", &singles),
+            npy("<i4", "(2,)", &singles),
+        ] {
+            assert!(parse(&bad).is_err());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! `lakepin serve`: one query node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
+use lakepin_query::Node;
+
+use super::{DEFAULT_ADDRESS, announce, url_of};
+use crate::http::{self, Access, App, Server};
+use crate::settings::{Settings, parse_address};
+use crate::{process, telemetry};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to answer clients and peers: this port on both TCP and UDP
+    #[arg(long, value_name = "ADDR", default_value = DEFAULT_ADDRESS, value_parser = parse_address)]
+    listen: SocketAddr,
+    /// Where peers reach this node, if not at --listen
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// Any other nodes of the cluster. A DNS name may stand for several
+    #[arg(long, value_name = "ADDR,…", value_delimiter = ',')]
+    join: Vec<String>,
+    /// Where to keep the disk cache, also across restarts [default: a temporary file]
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    #[command(flatten)]
+    cache: CacheSizes,
+    /// How long to go on answering after SIGTERM, while /readyz fails
+    #[arg(long, value_name = "MS", default_value_t = 1000)]
+    drain_ms: u64,
+}
+
+#[derive(clap::Args)]
+pub struct CacheSizes {
+    /// A node's disk cache. 0 turns it off
+    #[arg(long, value_name = "SIZE", default_value = "10GiB")]
+    pub cache_disk: ByteSize,
+    /// A node's memory cache. 0 turns it off
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub cache_memory: ByteSize,
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let stop = process::stop_request()?;
+    let server = Server::bind(args.listen, settings)?;
+    let url = url_of(server.address, settings);
+    let metrics = telemetry::start_metrics()?;
+    let catalog = settings.connect().await?;
+    let CacheSizes { cache_disk, cache_memory } = args.cache;
+    let cache = Arc::new(NodeCache::open(args.cache_dir.as_deref(), cache_memory.0, cache_disk.0));
+    let cluster = Cluster::start(ClusterConfig {
+        listen: server.address,
+        advertise: args.advertise,
+        join: args.join.into_iter().filter(|name| !name.is_empty()).collect(),
+        key: settings.cluster_key().map(str::to_owned),
+        tls: server.tls.as_ref().map(|tls| tls.certificate.clone()),
+    })
+    .await?;
+    let node = Node::start(catalog, cluster.clone(), cache.clone());
+
+    let app = App { node, cache: cache.clone(), metrics, stop: stop.clone() };
+    let routes = http::node_routes(app, Access::new(settings.token())).merge(cluster.routes());
+    let serving = server.run(routes, stop.clone(), Duration::from_millis(args.drain_ms));
+    let leaving = async {
+        stop.cancelled().await;
+        tracing::info!("stopping");
+        cluster.leave().await;
+    };
+    tracing::info!(node = %cluster.me(), version = env!("CARGO_PKG_VERSION"), "serving");
+    announce(format_args!("listening on {url}"));
+    tokio::join!(serving, leaving);
+    cache.close().await;
+    Ok(())
+}

@@ -1,0 +1,46 @@
+//! The routes for probes and monitors.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use lakepin_query::api::ErrorCode;
+use metrics_exporter_prometheus::PrometheusHandle;
+use serde_json::{Value, json};
+
+use super::{App, ErrorBody};
+
+/// Whether the process answers
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, description = "It does")))]
+pub(super) async fn health() -> Json<Value> {
+    Json(json!({"status": "ok"}))
+}
+
+/// Whether the node should be sent queries
+#[utoipa::path(get, path = "/readyz", security(()), responses(
+    (status = 200, description = "Every indexed table is mounted"),
+    (status = 503, description = "A table is not mounted, or the node is stopping", body = ErrorBody),
+))]
+pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
+    let error = if app.stop.is_cancelled() {
+        ErrorCode::Overloaded.because("the node is stopping")
+    } else if !app.node.ready() {
+        ErrorCode::IndexBehind.because("not every indexed table is mounted; see /v1/tables")
+    } else {
+        return Json(json!({"status": "ready"})).into_response();
+    };
+    (axum::http::StatusCode::SERVICE_UNAVAILABLE, ErrorBody::from(error)).into_response()
+}
+
+/// Metrics in Prometheus's text format
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
+pub(super) async fn metrics(State(app): State<Arc<App>>) -> Response {
+    crate::telemetry::record_cache(&app.cache);
+    render(&app.metrics)
+}
+
+pub(super) fn render(metrics: &PrometheusHandle) -> Response {
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], metrics.render()).into_response()
+}

@@ -1,0 +1,153 @@
+//! Connections: accepting them, TLS, and ending them without failing a request.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use axum::Router;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::Response;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::exit;
+use crate::settings::Settings;
+
+const BACKLOG: u32 = 4096;
+const TLS_HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// Longer than clients keep idle connections, so that it is they who close.
+const IDLE_LIMIT: Duration = Duration::from_secs(300);
+/// The longest deadline of a query, and a little.
+const LAST_REQUEST_LIMIT: Duration = Duration::from_secs(65);
+
+/// A certificate and its key.
+pub struct Tls {
+    pub certificate: CertificateDer<'static>,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn of(settings: &Settings) -> anyhow::Result<Option<Self>> {
+        match (&settings.tls_cert, &settings.tls_key) {
+            (Some(chain), Some(key)) => Self::read(chain, key).map(Some),
+            (None, None) => Ok(None),
+            _ => bail!(exit::usage("--tls-cert and --tls-key go together")),
+        }
+    }
+
+    fn read(chain_file: &Path, key_file: &Path) -> anyhow::Result<Self> {
+        let unreadable = |file: &Path| format!("cannot read {}", file.display());
+        let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
+            .and_then(Iterator::collect)
+            .with_context(|| unreadable(chain_file))?;
+        let certificate = chain.first().cloned().context("--tls-cert holds no certificate")?;
+        let key = PrivateKeyDer::from_pem_file(key_file).with_context(|| unreadable(key_file))?;
+        let config = ServerConfig::builder_with_provider(lakepin_cluster::crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .context("--tls-key does not fit --tls-cert")?;
+        Ok(Self { certificate, acceptor: Arc::new(config).into() })
+    }
+}
+
+/// A bound port.
+pub struct Server {
+    listener: TcpListener,
+    pub address: SocketAddr,
+    pub tls: Option<Tls>,
+}
+
+impl Server {
+    /// Binds `listen`, if `settings` make that safe.
+    pub fn bind(listen: SocketAddr, settings: &Settings) -> anyhow::Result<Self> {
+        settings.check_exposure(listen)?;
+        let tls = Tls::of(settings)?;
+        let bind = || {
+            let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(listen)?;
+            socket.listen(BACKLOG)
+        };
+        let listener = bind().with_context(|| format!("cannot listen on {listen}"))?;
+        Ok(Self { address: listener.local_addr()?, listener, tls })
+    }
+
+    /// Serves `routes` until `stop`, and for `drain` more, while it asks clients to close their
+    /// connections. Then it closes the port and finishes the requests in flight.
+    pub async fn run(mut self, routes: Router, stop: CancellationToken, drain: Duration) {
+        let routes = routes
+            .layer(axum::middleware::map_response_with_state(stop.clone(), close_if_stopping));
+        let (connections, drained) = (TaskTracker::new(), CancellationToken::new());
+        let accept = async {
+            loop {
+                let (stream, _) = Listener::accept(&mut self.listener).await;
+                let tls = self.tls.as_ref().map(|tls| tls.acceptor.clone());
+                let served = serve_connection(stream, tls, routes.clone(), drained.clone());
+                connections.spawn(async {
+                    if let Err(error) = served.await {
+                        tracing::debug!(%error, "a connection failed");
+                    }
+                });
+            }
+        };
+        tokio::select! {
+            () = accept => {}
+            () = async { stop.cancelled().await; sleep(drain).await } => {}
+        }
+        drop(self.listener);
+        drained.cancel();
+        connections.close();
+        let _ = timeout(LAST_REQUEST_LIMIT, connections.wait()).await;
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+    drained: CancellationToken,
+) -> anyhow::Result<()> {
+    stream.set_nodelay(true)?;
+    let stream = match tls {
+        Some(tls) => Either::Left(Box::new(
+            timeout(TLS_HANDSHAKE_LIMIT, Box::pin(tls.accept(stream))).await??,
+        )),
+        None => Either::Right(stream),
+    };
+    let mut options = http1::Builder::new();
+    options.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
+    let connection =
+        options.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
+    let mut connection = pin!(connection.with_upgrades());
+    if let Some(ended) = drained.run_until_cancelled(connection.as_mut()).await {
+        return Ok(ended?);
+    }
+    connection.as_mut().graceful_shutdown();
+    Ok(connection.await?)
+}
+
+/// A client that closes the connection itself never sends a request into one that is being closed.
+async fn close_if_stopping(
+    stop: axum::extract::State<CancellationToken>,
+    mut response: Response,
+) -> Response {
+    if stop.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}

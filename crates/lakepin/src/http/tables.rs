@@ -1,0 +1,183 @@
+//! The routes that search and describe tables.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use lakepin_query::api::{Answer, AnswerBody, ErrorCode, QueryError, SearchRequest, TableStatus};
+use tracing::{Instrument, Level};
+
+use super::{App, ErrorBody};
+
+pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
+const QUERY_ID_HEADER: &str = "x-request-id";
+const MAX_QUERY_ID_BYTES: usize = 128;
+const MAX_BODY_BYTES: usize = 8 << 20;
+/// A body that is too large is still read this far, since a client that is cut off while it sends
+/// sees a reset and not the error.
+const MAX_DISCARDED_BYTES: usize = 256 << 20;
+const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// Larger answers are encoded off the async threads.
+const MAX_INLINE_HITS: usize = 200;
+const SLOW_QUERY: Duration = Duration::from_secs(1);
+
+type TableName = Result<Path<String>, PathRejection>;
+
+/// The indexed tables.
+#[derive(serde::Serialize, utoipa::ToSchema)]
+pub(super) struct Tables {
+    tables: Vec<TableStatus>,
+}
+
+/// List the indexed tables
+#[utoipa::path(get, path = "/v1/tables", responses(
+    (status = 200, description = "The tables", body = Tables),
+    (status = "default", description = "An error", body = ErrorBody),
+))]
+pub(super) async fn list(State(app): State<Arc<App>>) -> Json<Tables> {
+    Json(Tables { tables: app.node.tables() })
+}
+
+/// Describe a table: its schema, index, served snapshot and lag
+#[utoipa::path(get, path = "/v1/tables/{table}",
+    params(("table" = String, Path, description = "`namespace.table`")),
+    responses(
+        (status = 200, description = "The table", body = TableStatus),
+        (status = "default", description = "An error", body = ErrorBody),
+    ),
+)]
+pub(super) async fn describe(
+    State(app): State<Arc<App>>,
+    table: TableName,
+) -> Result<Json<TableStatus>, ErrorBody> {
+    let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
+    Ok(Json(app.node.table(&table).await?))
+}
+
+/// Search one snapshot of a table
+#[utoipa::path(post, path = "/v1/tables/{table}/search",
+    params(("table" = String, Path, description = "`namespace.table`")),
+    request_body = SearchRequest,
+    responses(
+        (status = 200, description = "The hits, as Arrow if `Accept` asks for it",
+            content((AnswerBody = "application/json"), ("application/vnd.apache.arrow.stream"))),
+        (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
+    ),
+)]
+pub(super) async fn search(
+    State(app): State<Arc<App>>,
+    table: TableName,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let table = match table {
+        Ok(Path(table)) => table,
+        Err(cause) => return ErrorBody::from(ErrorCode::BadRequest.because(cause)).into_response(),
+    };
+    let given_id = headers.get(QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
+    let id = given_id
+        .filter(|id| id.len() <= MAX_QUERY_ID_BYTES)
+        .map_or_else(|| format!("{:016x}", fastrand::u64(..)), str::to_owned);
+    let accepted = headers.get_all(header::ACCEPT).iter();
+    let as_arrow =
+        accepted.filter_map(|types| types.to_str().ok()).any(|types| types.contains(ARROW_STREAM));
+
+    let answer = async {
+        let arrival = Instant::now();
+        let request = parse_request(&read_body(body).await?)?;
+        let outcome = app.node.search(&table, request).await;
+        log_outcome(&outcome, arrival.elapsed());
+        Ok::<_, ErrorBody>(encode(outcome?, as_arrow)?)
+    };
+    let response = answer.instrument(tracing::span!(Level::WARN, "query", id, table)).await;
+    ([(QUERY_ID_HEADER, id)], response).into_response()
+}
+
+async fn read_body(body: Body) -> Result<Vec<u8>, QueryError> {
+    let (mut chunks, mut kept, mut total_bytes) = (body.into_data_stream(), Vec::new(), 0);
+    let read = async {
+        while total_bytes <= MAX_DISCARDED_BYTES
+            && let Some(chunk) = chunks.next().await
+        {
+            let chunk = chunk?;
+            total_bytes += chunk.len();
+            if total_bytes <= MAX_BODY_BYTES {
+                kept.extend_from_slice(&chunk);
+            }
+        }
+        Ok::<_, axum::Error>(())
+    };
+    match tokio::time::timeout(BODY_TIME_LIMIT, read).await {
+        _ if total_bytes > MAX_BODY_BYTES => Err(ErrorCode::TooLarge
+            .because(format!("the body is over the limit of {MAX_BODY_BYTES} bytes"))),
+        Ok(Ok(())) => Ok(kept),
+        Ok(Err(cause)) => {
+            Err(ErrorCode::BadRequest.because(format!("cannot read the body: {cause}")))
+        }
+        Err(_) => Err(ErrorCode::BadRequest
+            .because(format!("the body took over {BODY_TIME_LIMIT:?} to arrive"))),
+    }
+}
+
+/// The body is JSON whatever its `Content-Type`, so that a plain `curl -d` works.
+fn parse_request(body: &[u8]) -> Result<SearchRequest, QueryError> {
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(ErrorCode::BadRequest.because("the body is not a JSON object"));
+    }
+    serde_json::from_slice(body).map_err(|error| {
+        let mut again = serde_json::Deserializer::from_slice(body);
+        let cause = match serde_path_to_error::deserialize::<_, SearchRequest>(&mut again) {
+            Err(with_field) if error.is_data() => with_field.to_string(),
+            _ => format!("the body is not valid JSON: {error}"),
+        };
+        ErrorCode::BadRequest.because(cause)
+    })
+}
+
+fn encode(answer: Answer, as_arrow: bool) -> Result<Response, QueryError> {
+    let is_small = answer.body.hits.len() <= MAX_INLINE_HITS;
+    let write = || if as_arrow { answer.to_arrow() } else { answer.to_json() };
+    let body = if is_small { write() } else { tokio::task::block_in_place(write) }?;
+    let content_type = if as_arrow { ARROW_STREAM } else { "application/json" };
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}
+
+/// Leaves out the request, whose words and values belong to the table's users.
+fn log_outcome(outcome: &Result<Answer, QueryError>, elapsed: Duration) {
+    let elapsed_ms = elapsed.as_millis() as u64;
+    match outcome {
+        Ok(answer) if elapsed >= SLOW_QUERY => {
+            tracing::info!(elapsed_ms, hits = answer.body.hits.len(), "slow answer")
+        }
+        Ok(answer) => tracing::debug!(elapsed_ms, hits = answer.body.hits.len(), "answered"),
+        Err(error) if error.status() >= 500 => {
+            tracing::warn!(elapsed_ms, code = <&str>::from(error.code), %error, "failed")
+        }
+        Err(error) => tracing::debug!(elapsed_ms, code = <&str>::from(error.code), "refused"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_body_is_refused_with_its_cause() {
+        for (body, cause) in [
+            ("", "not a JSON object"),
+            ("[]", "not a JSON object"),
+            ("{} {}", "trailing"),
+            (r#"{"limt": 1}"#, "unknown field `limt`"),
+            (r#"{"vector": {"values": [1, "2"]}}"#, "vector.values[1]"),
+        ] {
+            let error = parse_request(body.as_bytes()).unwrap_err();
+            assert!(error.status() == 400 && error.message.contains(cause), "{error}");
+        }
+    }
+}

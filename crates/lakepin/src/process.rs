@@ -1,0 +1,60 @@
+//! This process's threads, limits and signals.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::os::fd::AsFd;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+/// Set for a child whose standard input is a pipe that closes when its parent ends.
+pub const LIFELINE_VARIABLE: &str = "LAKEPIN_STOP_WITH_STDIN";
+
+/// Raises the limit on open files, since every store read in flight has a socket, and starts the
+/// worker threads.
+pub fn runtime(threads: Option<NonZeroUsize>) -> io::Result<Runtime> {
+    if let Err(error) = rlimit::increase_nofile_limit(1 << 20) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    Builder::new_multi_thread()
+        .worker_threads(threads.map_or_else(cores, usize::from))
+        .enable_all()
+        .build()
+}
+
+/// The cores that this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A token that SIGTERM, Ctrl-C or the parent's end cancels. A second signal ends the process.
+pub fn stop_request() -> io::Result<CancellationToken> {
+    let stop = CancellationToken::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, stop) = (signal(kind)?, stop.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            stop.cancel();
+            signals.recv().await;
+            std::process::exit(128 + kind.as_raw_value());
+        });
+    }
+    let orphaned = stop.clone();
+    tokio::spawn(async move {
+        parent_gone().await;
+        orphaned.cancel();
+    });
+    Ok(stop)
+}
+
+/// Resolves when the parent ends, if that parent tied this process to itself.
+pub async fn parent_gone() {
+    let lifeline = || pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?);
+    match std::env::var_os(LIFELINE_VARIABLE).map(|_| lifeline()) {
+        Some(Ok(mut lifeline)) => while lifeline.read_u8().await.is_ok() {},
+        _ => std::future::pending().await,
+    }
+}

@@ -1,0 +1,127 @@
+//! The flags that every command takes, before or after its name.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use clap::ValueEnum;
+use lakepin_lake::{Catalog, CatalogConfig};
+use tracing_subscriber::filter::Targets;
+
+use crate::cli::variable_for;
+
+/// It has no `Debug`, since it holds secrets.
+#[derive(clap::Args)]
+pub struct Settings {
+    #[command(flatten)]
+    pub catalog: CatalogConfig,
+
+    /// The bearer token that clients send to query nodes
+    #[arg(long, value_name = "SECRET")]
+    token: Option<String>,
+    /// The secret with which query nodes prove themselves to each other
+    #[arg(long, value_name = "SECRET")]
+    cluster_key: Option<String>,
+    /// Serve HTTPS with this PEM certificate chain. `search` trusts it
+    #[arg(long, value_name = "FILE")]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE")]
+    pub tls_key: Option<PathBuf>,
+
+    /// Worker threads [default: one a core]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// What to log, such as `debug` or `warn,lakepin_query=debug`
+    #[arg(long, value_name = "LEVELS", default_value = "warn,lakepin=info")]
+    pub log: Targets,
+    /// How logs are written to standard error
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+    /// Set variables from this file of NAME=value lines
+    #[arg(long, value_name = "FILE")]
+    pub env_file: Option<PathBuf>,
+    /// Run in this directory
+    #[arg(long, value_name = "DIR")]
+    pub working_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Settings {
+    pub async fn connect(&self) -> anyhow::Result<Catalog> {
+        ensure!(
+            !self.catalog.uri.is_empty(),
+            crate::exit::usage("name a catalog with --catalog or LAKEPIN_CATALOG")
+        );
+        Ok(Catalog::connect(&self.catalog).await?)
+    }
+
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref().filter(|token| !token.is_empty())
+    }
+
+    /// On loopback the token may stand in for the key, so that posing as a peer is no way round it.
+    pub fn cluster_key(&self) -> Option<&str> {
+        self.own_cluster_key().or(self.token())
+    }
+
+    fn own_cluster_key(&self) -> Option<&str> {
+        self.cluster_key.as_deref().filter(|key| !key.is_empty())
+    }
+
+    /// Refuses an address that other machines can reach, unless both secrets are set.
+    pub fn check_exposure(&self, listen: SocketAddr) -> anyhow::Result<()> {
+        let has_secrets = self.token().is_some() && self.own_cluster_key().is_some();
+        ensure!(
+            has_secrets || listen.ip().to_canonical().is_loopback(),
+            crate::exit::usage(format!(
+                "{listen} is not a loopback address, so set both LAKEPIN_TOKEN and LAKEPIN_CLUSTER_KEY"
+            ))
+        );
+        Ok(())
+    }
+
+    /// The variables that give another process these settings.
+    pub fn variables(&self) -> anyhow::Result<Vec<(String, String)>> {
+        let text = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
+        let catalog = &self.catalog;
+        let properties = catalog.properties.iter().map(|(key, value)| format!("{key}={value}"));
+        let values = [
+            ("catalog", Some(catalog.uri.clone())),
+            ("catalog-name", Some(catalog.name.clone())),
+            ("catalog-token", catalog.token.clone()),
+            ("catalog-credential", catalog.credential.clone()),
+            ("catalog-property", properties.reduce(|all, one| all + "," + &one)),
+            ("warehouse", catalog.warehouse.clone()),
+            ("token", self.token.clone()),
+            ("cluster-key", self.cluster_key.clone()),
+            ("tls-cert", text(&self.tls_cert)),
+            ("tls-key", text(&self.tls_key)),
+            ("threads", self.threads.map(|threads| threads.to_string())),
+            ("log", Some(self.log.to_string())),
+            (
+                "log-format",
+                self.log_format.to_possible_value().map(|value| value.get_name().into()),
+            ),
+            ("working-dir", text(&Some(std::env::current_dir()?))),
+        ];
+        Ok(values
+            .into_iter()
+            .filter_map(|(flag, value)| Some((variable_for(flag), value?)))
+            .collect())
+    }
+}
+
+/// Reads `host:port`. Of several addresses it prefers IPv4.
+pub fn parse_address(text: &str) -> std::io::Result<SocketAddr> {
+    let found = std::net::ToSocketAddrs::to_socket_addrs(text)?;
+    found
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| std::io::Error::other("the name has no address"))
+}

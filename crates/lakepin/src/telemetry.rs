@@ -1,0 +1,72 @@
+//! Logs and metrics.
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use lakepin_cluster::NodeCache;
+use metrics::{counter, gauge};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::prelude::*;
+
+use crate::settings::{LogFormat, Settings};
+
+/// Past this many unwritten lines, logs are dropped: a stalled reader must not stall queries.
+const QUEUED_LOG_LINES: usize = 4096;
+const BUCKETS_SECONDS: [f64; 18] = [
+    0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 1.0, 2.5, 5.0, 10.0,
+    30.0, 60.0,
+];
+const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
+
+/// Logs to standard error until the guard is dropped.
+pub fn start_logs(settings: &Settings) -> WorkerGuard {
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(QUEUED_LOG_LINES)
+        .finish(std::io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
+    let lines = match settings.log_format {
+        LogFormat::Text => lines.with_ansi(std::io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(settings.log.clone()).init();
+    guard
+}
+
+/// Records every crate's metrics from now on.
+pub fn start_metrics() -> anyhow::Result<PrometheusHandle> {
+    let handle = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &BUCKETS_SECONDS)?
+        .install_recorder()?;
+    gauge!("lakepin_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
+    let recorder = handle.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(UPKEEP_PERIOD).await;
+            recorder.run_upkeep();
+        }
+    });
+    Ok(handle)
+}
+
+/// Copies the caches' own counts, which cost less on each hit than the recorder's would.
+pub fn record_cache(cache: &NodeCache) {
+    let stats = cache.stats();
+    for (tier, bytes, capacity, hits, misses) in [
+        (
+            "memory",
+            stats.memory_bytes,
+            cache.memory_capacity(),
+            stats.memory_hits,
+            stats.memory_misses,
+        ),
+        ("disk", stats.disk_bytes, cache.disk_capacity(), stats.disk_hits, stats.disk_misses),
+    ] {
+        gauge!("lakepin_cache_bytes", "tier" => tier).set(bytes as f64);
+        gauge!("lakepin_cache_capacity_bytes", "tier" => tier).set(capacity as f64);
+        counter!("lakepin_cache_hits_total", "tier" => tier).absolute(hits);
+        counter!("lakepin_cache_misses_total", "tier" => tier).absolute(misses);
+    }
+    counter!("lakepin_cache_dropped_bytes_total", "tier" => "disk")
+        .absolute(stats.disk_dropped_bytes);
+}
