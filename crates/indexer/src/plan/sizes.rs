@@ -177,6 +177,9 @@ mod tests {
                 segments.insert(group[0], Size { rows, live: rows });
                 rewritten += rows;
             }
+            let full = table_rows / (segment_rows(table_rows) / LEAST_FAN_IN as u64);
+            let tiers = table_rows.ilog(FAN_IN as u64) as usize + 1;
+            assert!(segments.len() <= full as usize + tiers * (FAN_IN - 1));
         }
         (most_segments, rewritten as f64 / table_rows as f64)
     }
@@ -191,7 +194,7 @@ mod tests {
         ];
         for (most_segments, rewrites) in runs {
             println!("{most_segments} segments at most, {rewrites:.1} rewrites a row");
-            assert!(most_segments <= 100 && rewrites < 20.0, "{runs:?}");
+            assert!(rewrites < 5.0, "{runs:?}");
         }
     }
 

@@ -105,8 +105,8 @@ impl Planner {
             Shape::new(table, definition, schema.unwrap_or(table.metadata.current_schema()))?;
         let files = table.live_files(snapshot.snapshot_id()).await?;
         let target = Target { table, definition, shape, snapshot: Some(snapshot), files: &files };
-        let published = [later].into_iter().chain(target.ancestor(versions));
-        let base = self.choose_base(&target, at_hand, published).await?;
+
+        let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
         self.derive(base, &target, Urgency::Background).await
     }
 }

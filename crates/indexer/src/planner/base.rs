@@ -51,34 +51,34 @@ pub struct Target<'a> {
     pub files: &'a [LiveFile],
 }
 
-impl Target<'_> {
-    /// The version of the snapshot itself, or of its nearest ancestor that has one.
-    pub fn ancestor(&self, versions: &Versions) -> Option<Entry> {
-        lineage(&self.table.metadata, self.snapshot)
-            .find_map(|one| versions.entry(one.snapshot_id()))
-    }
-}
-
 impl Planner {
-    /// Of `at_hand`, the `published` versions and nothing at all, the one from which the fewest rows
-    /// must be read to reach `target`. Among equals it takes the first.
+    /// The start from which the fewest rows must be read to reach `target`. It is the first such of
+    /// `at_hand`, a `later` version, and that of the nearest ancestor; or else it is empty.
     pub(super) async fn choose_base(
         &self,
         target: &Target<'_>,
         at_hand: Option<Base>,
-        published: impl IntoIterator<Item = Entry>,
+        later: Option<Entry>,
+        versions: &Versions,
     ) -> Result<Base> {
         let priced = |base: Base| {
             let is_usable = target.shape.can_reuse(&base.version.root);
             is_usable.then(|| (base.inventory.diff(target.files).rows_to_read(), base))
         };
+        let ancestors: Vec<Entry> = lineage(&target.table.metadata, target.snapshot)
+            .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
+            .collect();
+        let later = later.filter(|entry| Some(entry) != ancestors.first());
         let mut best = at_hand.and_then(priced);
-        for entry in published.into_iter().unique() {
+        for entry in later.into_iter().chain(ancestors) {
             if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
                 break;
             }
-            let other = self.load(entry.root).await?.and_then(priced);
-            best = best.into_iter().chain(other).min_by_key(|(rows, _)| *rows);
+            let Some(other) = self.load(entry.root).await? else { continue };
+            best = best.into_iter().chain(priced(other)).min_by_key(|(rows, _)| *rows);
+            if Some(entry) != later {
+                break;
+            }
         }
         if let Some((_, base)) = best {
             return Ok(base);

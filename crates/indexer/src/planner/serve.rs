@@ -124,8 +124,8 @@ impl Planner {
         let files = live_files(table, snapshot).await?;
         let mut target =
             Target { table, definition, shape: shape.clone(), snapshot, files: &files };
-        let published = state.current.into_iter().chain(target.ancestor(&versions));
-        let base = self.choose_base(&target, at_hand, published).await?;
+
+        let base = self.choose_base(&target, at_hand, state.current, &versions).await?;
 
         // If a column was dropped after the head was written, `exact` still needs it for the head.
         let Some(written_with) =

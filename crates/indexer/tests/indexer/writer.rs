@@ -7,10 +7,10 @@ use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
 use arrow::datatypes::Float32Type;
 use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileBuilder, DataFileFormat, ListType, MAIN_BRANCH,
-    ManifestFile, ManifestListWriter, ManifestWriterBuilder, NestedField, NestedFieldRef,
-    Operation, PrimitiveType, Schema, Snapshot, SnapshotReference, SnapshotRetention, Summary,
-    Type,
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, FormatVersion, ListType,
+    MAIN_BRANCH, ManifestFile, ManifestListWriter, ManifestWriterBuilder, NestedField,
+    NestedFieldRef, Operation, PrimitiveType, Schema, Snapshot, SnapshotReference,
+    SnapshotRetention, Summary, Type,
 };
 use iceberg::{TableCreation, TableUpdate};
 use lakepin_lake::{Catalog, Table, TableName};
@@ -95,7 +95,11 @@ impl Writer {
             NestedField::optional(ID, "id", PrimitiveType::Int.into()),
             NestedField::optional(LABEL, "label", PrimitiveType::String.into()),
             NestedField::optional(NOTES, "notes", PrimitiveType::String.into()),
-            NestedField::optional(EMBEDDING, "embedding", Type::List(ListType::new(element.into()))),
+            NestedField::optional(
+                EMBEDDING,
+                "embedding",
+                Type::List(ListType::new(element.into())),
+            ),
         ];
         let creation = TableCreation::builder()
             .name(name.to_owned())
@@ -122,11 +126,13 @@ impl Writer {
     /// Commits a snapshot with the files that are to be `kept`, and the `added` ones.
     pub async fn commit(&mut self, kept: impl FnMut(&File) -> bool, added: Vec<Content>) -> i64 {
         let table = self.table().await;
-        let (id, sequence_number) = (fastrand::i64(1..), table.metadata.next_sequence_number());
+        let sequence_number = table.metadata.next_sequence_number();
+        // Ids and names sort by age, so that a seed makes the same choices each time.
+        let id = sequence_number << 32 | fastrand::i64(0..1 << 32);
         let mut state = self.state();
         state.0.retain(kept);
         for content in added {
-            let listed = write_file(&table, &content).await;
+            let listed = write_file(&table, &format!("{id:020}-{}", state.0.len()), &content).await;
             state.0.push(File { content, listed, sequence_number });
         }
         let list_location = format!("{}/metadata/snap-{id}.avro", table.metadata.location());
@@ -136,7 +142,8 @@ impl Writer {
         list.add_manifests(write_manifests(&table, id, &state).await.into_iter()).unwrap();
         list.close().await.unwrap();
         // Every snapshot claims to be an append, since the indexer must not believe any of them.
-        let summary = Summary { operation: Operation::Append, additional_properties: HashMap::new() };
+        let summary =
+            Summary { operation: Operation::Append, additional_properties: HashMap::new() };
         let snapshot = Snapshot::builder()
             .with_snapshot_id(id)
             .with_parent_snapshot_id(self.head)
@@ -179,12 +186,24 @@ impl Writer {
         self.update(vec![TableUpdate::AddSchema { schema }, set_current]).await;
     }
 
+    /// No snapshot can be written afterwards.
+    pub async fn upgrade_to_v3(&self) {
+        self.update(vec![TableUpdate::UpgradeFormatVersion { format_version: FormatVersion::V3 }])
+            .await;
+    }
+
     async fn update(&self, updates: Vec<TableUpdate>) {
-        loop {
-            match self.catalog.commit(&self.table().await, Vec::new(), updates.clone()).await {
-                Err(lakepin_lake::Error::Conflict(_)) => {}
-                result => return drop(result.unwrap()),
-            }
+        update(&self.catalog, &self.name, updates).await;
+    }
+}
+
+/// Commits, again if the indexer's commit came in between.
+pub async fn update(catalog: &Catalog, name: &TableName, updates: Vec<TableUpdate>) {
+    loop {
+        let table = catalog.load(name).await.unwrap();
+        match catalog.commit(&table, Vec::new(), updates.clone()).await {
+            Err(lakepin_lake::Error::Conflict(_)) => {}
+            result => return drop(result.unwrap()),
         }
     }
 }
@@ -193,8 +212,9 @@ fn schema_of(fields: impl IntoIterator<Item = NestedFieldRef>) -> Schema {
     Schema::builder().with_fields(fields).build().unwrap()
 }
 
-fn move_main(snapshot_id: i64) -> TableUpdate {
-    let reference = SnapshotReference::new(snapshot_id, SnapshotRetention::branch(None, None, None));
+pub fn move_main(snapshot_id: i64) -> TableUpdate {
+    let reference =
+        SnapshotReference::new(snapshot_id, SnapshotRetention::branch(None, None, None));
     TableUpdate::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference }
 }
 
@@ -213,7 +233,7 @@ fn column(rows: &[Row], field: &NestedField) -> ArrayRef {
     }
 }
 
-async fn write_file(table: &Table, content: &Content) -> DataFile {
+async fn write_file(table: &Table, name: &str, content: &Content) -> DataFile {
     let schema = table.metadata.current_schema();
     let mut listed = DataFileBuilder::default();
     let (fields, columns): (Vec<NestedFieldRef>, Vec<ArrayRef>) = match content {
@@ -228,23 +248,26 @@ async fn write_file(table: &Table, content: &Content) -> DataFile {
         }
         Content::Positions(addresses) => {
             listed.content(DataContentType::PositionDeletes);
-            let path = NestedField::required(i32::MAX - 101, "file_path", PrimitiveType::String.into());
+            let path =
+                NestedField::required(i32::MAX - 101, "file_path", PrimitiveType::String.into());
             let position = NestedField::required(i32::MAX - 102, "pos", PrimitiveType::Long.into());
             let paths = StringArray::from_iter_values(addresses.iter().map(|at| &at.file));
-            let positions = Int64Array::from_iter_values(addresses.iter().map(|at| at.position as i64));
+            let positions =
+                Int64Array::from_iter_values(addresses.iter().map(|at| at.position as i64));
             (vec![path.into(), position.into()], vec![Arc::new(paths), Arc::new(positions)])
         }
     };
     let schema = Arc::new(schema_to_arrow_schema(&schema_of(fields)).unwrap());
     let typed = columns.iter().zip(schema.fields());
-    let typed = typed.map(|(column, field)| arrow::compute::cast(column, field.data_type()).unwrap());
+    let typed =
+        typed.map(|(column, field)| arrow::compute::cast(column, field.data_type()).unwrap());
     let batch = RecordBatch::try_new(schema.clone(), typed.collect()).unwrap();
     let group_rows = (batch.num_rows() / 3).max(100);
     let layout = WriterProperties::builder().set_max_row_group_row_count(Some(group_rows)).build();
     let mut parquet = ArrowWriter::try_new(Vec::new(), schema, Some(layout)).unwrap();
     parquet.write(&batch).unwrap();
     let bytes = parquet.into_inner().unwrap();
-    let location = format!("{}/data/{}.parquet", table.metadata.location(), fastrand::u64(..));
+    let location = format!("{}/data/{name}.parquet", table.metadata.location());
     listed.file_path(location.clone()).file_format(DataFileFormat::Parquet);
     listed.record_count(batch.num_rows() as u64).file_size_in_bytes(bytes.len() as u64);
     table.storage.put(&location, bytes.into()).await.unwrap();
@@ -254,7 +277,8 @@ async fn write_file(table: &Table, content: &Content) -> DataFile {
 async fn write_manifests(table: &Table, snapshot_id: i64, state: &State) -> Vec<ManifestFile> {
     let mut manifests = Vec::new();
     for is_data in [true, false] {
-        let location = format!("{}/metadata/{snapshot_id}-{is_data}.avro", table.metadata.location());
+        let location =
+            format!("{}/metadata/{snapshot_id}-{is_data}.avro", table.metadata.location());
         let builder = ManifestWriterBuilder::new(
             table.storage.file_io().new_output(location).unwrap(),
             Some(snapshot_id),
@@ -262,7 +286,9 @@ async fn write_manifests(table: &Table, snapshot_id: i64, state: &State) -> Vec<
             table.metadata.default_partition_spec().as_ref().clone(),
         );
         let mut writer = if is_data { builder.build_v2_data() } else { builder.build_v2_deletes() };
-        for file in state.0.iter().filter(|file| matches!(file.content, Content::Data(_)) == is_data) {
+        for file in
+            state.0.iter().filter(|file| matches!(file.content, Content::Data(_)) == is_data)
+        {
             writer.add_file(file.listed.clone(), file.sequence_number).unwrap();
         }
         manifests.push(writer.write_manifest_file().await.unwrap());

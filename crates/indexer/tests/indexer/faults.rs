@@ -1,0 +1,180 @@
+//! Bad tables, damaged index files and indexers that die.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakepin_blocks::ObjectRef;
+use lakepin_version::{FileEntry, Root, report_damage};
+
+use crate::harness::{Index, Lake, eventually, segment_ids};
+use crate::writer::{Content, Row, Writer};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_file_stops_only_its_own_table_and_only_until_it_is_removed() {
+    let lake = Lake::new().await;
+    let (mut bad, mut good) = (lake.table("bad").await, lake.table("good").await);
+    bad.append(0..10).await;
+    let file = bad.state().0[0].listed.clone();
+    let garbage = Bytes::from(vec![7; file.file_size_in_bytes() as usize]);
+    bad.table().await.storage.put(file.file_path(), garbage).await.unwrap();
+    let _indexer = lake.indexer().await;
+    assert!(bad.recorded_error().await.contains(file.file_path()));
+    good.append(0..10).await;
+    good.checked_head().await;
+
+    bad.commit(|_| false, vec![Content::Data(vec![Row::new(1)])]).await;
+    bad.checked_head().await;
+    assert_eq!(Index::of(&lake.catalog, &bad.name).await.state.error, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vectors_of_two_lengths_are_refused_until_one_kind_is_gone() {
+    let lake = Lake::new().await;
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    let first = writer.append(0..10).await;
+    writer.checked_head().await;
+    let longer = || vec![Content::Data(vec![Row { dimensions: 16, ..Row::new(20) }])];
+    writer.commit(|_| true, longer()).await;
+    let error = writer.recorded_error().await;
+    assert!(error.contains("embedding holds vectors of 8 and of 16 dimensions"), "{error}");
+
+    writer.roll_back(first).await;
+    let is_clear =
+        async || Index::of(&lake.catalog, &writer.name).await.state.error.is_none().then_some(());
+    eventually("the error to go", is_clear).await;
+    writer.commit(|_| false, longer()).await;
+    assert_eq!(writer.checked_head().await.dimensions.into_values().collect::<Vec<_>>(), [16]);
+}
+
+/// A table whose first two segments share a file, and whose first has a mask.
+async fn tangled(lake: &Lake, name: &str) -> (Writer, Root) {
+    let mut writer = lake.table(name).await;
+    for ids in [0..20, 20..40] {
+        writer.append(ids).await;
+        writer.checked_head().await;
+    }
+    writer.commit(|_| false, vec![Content::Data((1..40).rev().map(Row::new).collect())]).await;
+    writer.checked_head().await;
+    writer.append(40..60).await;
+    let root = writer.checked_head().await;
+    (writer, root)
+}
+
+async fn is_repaired(writer: &Writer, object: ObjectRef) -> Option<()> {
+    let index = Index::of(&writer.catalog, &writer.name).await;
+    let versions = lakepin_version::Versions::load(&index.state, &index.store).await.unwrap();
+    for entry in versions.retained(&index.table) {
+        let root: Root = index.store.header(entry.root).await.ok()?;
+        let mut objects: Vec<_> = root.segments.iter().flat_map(|entry| entry.objects()).collect();
+        for list in root.file_lists {
+            let files: Vec<FileEntry> = index.store.header(list).await.ok()?;
+            objects.extend(files.iter().map(|file| file.page_map));
+        }
+        (!objects.contains(&object)).then_some(())?;
+    }
+    Some(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported() {
+    let lake = Lake::new().await;
+    let _indexer = lake.indexer().await;
+    let case = async |kind: &str| {
+        let (writer, before) = tangled(&lake, kind).await;
+        let index = Index::of(&lake.catalog, &writer.name).await;
+        let files: Vec<FileEntry> = index.store.header(before.file_lists[0]).await.unwrap();
+        let object = match kind {
+            "segment" => before.segments[0].segment,
+            "row_map" => before.segments[0].row_map,
+            "mask" => before.segments[0].mask.unwrap(),
+            "fingerprints" => before.segments[0].fingerprints,
+            "page_map" => files[0].page_map,
+            "list" => before.file_lists[0],
+            _ => index.state.current.unwrap().root,
+        };
+        let mut bytes = index.store.get_whole(object.id).await.unwrap().to_vec();
+        bytes[1] ^= 1;
+        index.store.put(object.id, bytes.into()).await.unwrap();
+        report_damage(&index.store, before.segments[2].segment.id).await.unwrap();
+        assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems.len(), 1);
+
+        eventually(kind, async || is_repaired(&writer, object).await).await;
+        let after = segment_ids(&writer.checked_head().await);
+        assert!(after.contains(&before.segments[1].segment.id), "{kind}");
+        assert!(kind == "root" || after.contains(&before.segments[2].segment.id), "a false report");
+        writer.check_history().await;
+    };
+    let kinds = ["segment", "row_map", "mask", "fingerprints", "page_map", "list", "root"];
+    futures::future::join_all(kinds.map(case)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clean_up_notices_a_lost_object_and_removes_what_no_version_needs() {
+    let mut lake = Lake::new().await;
+    lake.config.timing.hold = Duration::from_secs(2);
+    let _indexer = lake.indexer().await;
+    let (mut writer, before) = tangled(&lake, "t").await;
+    let store = Index::of(&lake.catalog, &writer.name).await.store;
+    let lost = before.segments[1].segment;
+    store.storage().delete(&store.location_of(lost.id)).await.unwrap();
+    eventually("the repair", async || is_repaired(&writer, lost).await).await;
+
+    let earlier: Vec<i64> = writer.states.keys().copied().collect();
+    writer.commit(|_| false, vec![Content::Data(vec![Row::new(99)])]).await;
+    for snapshot in earlier {
+        writer.expire(snapshot).await;
+    }
+    eventually("the clean-up", async || {
+        let stored = store.list().await.unwrap();
+        let is_old = |(object, _): &(_, u64)| segment_ids(&before).contains(object);
+        (!stored.iter().any(is_old)).then_some(())
+    })
+    .await;
+    writer.checked_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_indexer_takes_over_from_one_that_stops_or_dies() {
+    let lake = Lake::new().await;
+    let (mut writer, first) = (lake.table("t").await, lake.indexer().await);
+    writer.checked_head().await;
+    let second = lake.indexer().await;
+    first.stop().await;
+    writer.append(0..10).await;
+    writer.checked_head().await;
+    let _third = lake.indexer().await;
+    second.kill().await;
+    writer.append(10..20).await;
+    writer.checked_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_indexing_resumes_with_the_tasks_that_were_done() {
+    let lake = Lake::new().await;
+    let mut writer = lake.table("t").await;
+    writer.append(0..500_000).await;
+    writer.append(500_000..500_100).await;
+    // The second task cannot finish while its file is away.
+    let storage = writer.table().await.storage;
+    let away = writer.state().0[1].listed.file_path().to_owned();
+    let bytes = storage.get(&away).await.unwrap();
+    let fifo = away.strip_prefix("file://").unwrap();
+    storage.delete(&away).await.unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(fifo).status().unwrap().success());
+    let indexer = lake.indexer().await;
+    let store = Index::of(&lake.catalog, &writer.name).await.store;
+    eventually("an outcome", async || {
+        let files = storage.list(&store.work_location()).await.unwrap();
+        files.iter().any(|file| file.name.ends_with(".done")).then_some(())
+    })
+    .await;
+    indexer.kill().await;
+
+    let built_before = store.list().await.unwrap();
+    drop(std::fs::File::create(fifo));
+    storage.put(&away, bytes).await.unwrap();
+    let _indexer = lake.indexer().await;
+    let root = Index::at_head(&lake.catalog, &writer.name).await.root().await;
+    assert_eq!(root.segments.iter().map(|entry| entry.live).collect::<Vec<_>>(), [500_000, 100]);
+    assert!(built_before.iter().any(|(object, _)| *object == root.segments[0].segment.id));
+}

@@ -1,0 +1,159 @@
+//! Seeded random histories. `LAKEPIN_TEST_SEEDS=FROM..TO` runs others.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join_all;
+use lakepin_segment::Address;
+
+use crate::harness::Lake;
+use crate::writer::{Content, File, LABELS, Row, Writer};
+
+const CHANGES: usize = 40;
+
+struct History {
+    writer: Writer,
+    random: Rng,
+    next_id: i64,
+}
+
+impl History {
+    async fn change(&mut self) {
+        match self.random.u32(..20) {
+            0..7 => self.append().await,
+            7..9 => self.delete_positions().await,
+            9..11 => self.upsert().await,
+            11..13 => self.rewrite(true).await,
+            13..15 => self.rewrite(false).await,
+            15 => self.drop_files(|content| matches!(content, Content::Data(_))).await,
+            16 => self.drop_files(|content| !matches!(content, Content::Data(_))).await,
+            17 => self.fold_deletes().await,
+            18 => self.roll_back().await,
+            _ => self.expire().await,
+        }
+    }
+
+    /// New rows, some of which equal earlier ones in every column.
+    fn rows(&mut self) -> Vec<Row> {
+        let count = self.random.usize(..40);
+        let row = |_| {
+            self.next_id += 1;
+            Row::new(if self.random.u8(..8) == 0 { self.next_id % 5 } else { self.next_id })
+        };
+        (0..count).map(row).collect()
+    }
+
+    fn some_live(&mut self) -> Vec<(Address, Row)> {
+        let share = self.random.f32().powi(3);
+        self.writer.state().live().into_iter().filter(|_| self.random.f32() < share).collect()
+    }
+
+    async fn append(&mut self) {
+        let files = (0..self.random.usize(1..4)).map(|_| Content::Data(self.rows())).collect();
+        self.writer.commit(|_| true, files).await;
+    }
+
+    async fn delete_positions(&mut self) {
+        let addresses = self.some_live().into_iter().map(|(address, _)| address).collect();
+        self.writer.commit(|_| true, vec![Content::Positions(addresses)]).await;
+    }
+
+    async fn upsert(&mut self) {
+        let rows: Vec<Row> = self.some_live().into_iter().map(|(_, row)| row).collect();
+        let ids = rows.iter().map(|row| row.id).collect();
+        let rows = rows.into_iter().step_by(2).map(|row| Row { label: LABELS[1], ..row }).collect();
+        self.writer.commit(|_| true, vec![Content::Ids(ids), Content::Data(rows)]).await;
+    }
+
+    /// Copy-on-write if it `updates`, and otherwise a compaction that reorders rows.
+    async fn rewrite(&mut self, updates: bool) {
+        let state = self.writer.state();
+        let data = state.0.iter().filter(|file| matches!(file.content, Content::Data(_)));
+        let chosen: Vec<&str> =
+            data.map(|f| f.listed.file_path()).filter(|_| self.random.bool()).collect();
+        let live = state.live().into_iter().filter(|(address, _)| chosen.contains(&&*address.file));
+        let mut rows: Vec<Row> = live.map(|(_, row)| row).collect();
+        if updates {
+            rows.retain(|_| self.random.u8(..10) > 0);
+            rows.iter_mut().step_by(4).for_each(|row| row.label = LABELS[self.random.usize(..3)]);
+        } else {
+            self.random.shuffle(&mut rows);
+        }
+        let files =
+            rows.chunks(self.random.usize(20..200)).map(|rows| Content::Data(rows.to_vec()));
+        self.writer
+            .commit(|file| !chosen.contains(&file.listed.file_path()), files.collect())
+            .await;
+    }
+
+    /// Dropping a delete file brings its rows back.
+    async fn drop_files(&mut self, of_kind: fn(&Content) -> bool) {
+        let kept = |file: &File| !of_kind(&file.content) || self.random.u8(..3) > 0;
+        self.writer.commit(kept, Vec::new()).await;
+    }
+
+    /// Replaces the files of position deletes with one that names more, as deletion vectors do.
+    async fn fold_deletes(&mut self) {
+        let mut addresses: Vec<_> =
+            self.some_live().into_iter().map(|(address, _)| address).collect();
+        for file in self.writer.state().0 {
+            if let Content::Positions(earlier) = file.content {
+                addresses.extend(earlier);
+            }
+        }
+        addresses.sort();
+        let kept = |file: &File| !matches!(file.content, Content::Positions(_));
+        self.writer.commit(kept, vec![Content::Positions(addresses)]).await;
+    }
+
+    fn other_snapshot(&mut self) -> Option<i64> {
+        let others = self.writer.states.keys().copied().filter(|id| Some(*id) != self.writer.head);
+        self.random.choice(others.collect::<Vec<_>>())
+    }
+
+    async fn roll_back(&mut self) {
+        if let Some(snapshot) = self.other_snapshot() {
+            self.writer.roll_back(snapshot).await;
+        }
+    }
+
+    async fn expire(&mut self) {
+        if let Some(snapshot) = self.other_snapshot() {
+            self.writer.expire(snapshot).await;
+        }
+    }
+}
+
+async fn run(lake: &Lake, seed: u64) {
+    let writer = lake.table(&format!("seed_{seed}")).await;
+    let mut history = History { writer, random: Rng::with_seed(seed), next_id: 0 };
+    for _ in 0..CHANGES {
+        history.change().await;
+        match history.random.u8(..10) {
+            0 => drop(history.writer.checked_head().await),
+            1..5 => tokio::time::sleep(Duration::from_millis(history.random.u64(..300))).await,
+            _ => {}
+        }
+    }
+    history.writer.checked_head().await;
+    history.writer.check_history().await;
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("LAKEPIN_TEST_SEEDS") else { return 0..8 };
+    let (from, to) = seeds.split_once("..").expect("FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_version_equals_its_snapshot() {
+    for seeds in seeds().collect::<Vec<_>>().chunks(8) {
+        let mut lake = Lake::new().await;
+        let roomy = lake.indexer().await;
+        // This one hands most tasks out, and matches moved rows in several rounds.
+        lake.config.memory_bytes = 10_000;
+        let cramped = lake.indexer().await;
+        join_all(seeds.iter().map(|seed| run(&lake, *seed))).await;
+        tokio::join!(roomy.stop(), cramped.stop());
+    }
+}

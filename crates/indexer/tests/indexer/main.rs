@@ -1,0 +1,10 @@
+//! Runs real indexers on real Iceberg tables in a temporary folder, and compares each version that they
+//! publish with a plain model of its snapshot.
+
+mod changes;
+mod faults;
+mod fixtures;
+mod harness;
+mod histories;
+mod schemas;
+mod writer;
