@@ -154,7 +154,7 @@ async fn a_shared_truncated_or_unusable_disk_only_misses() {
 
 #[test]
 fn memory_fits_large_values_and_keeps_hot_ones_within_its_limit() {
-    let cache = NodeCache::open(None, 256 * MIB, 0);
+    let cache = NodeCache::open(None, 256 * MIB, MIB);
     cache.keep_value((id(0), 0), Arc::new(7_u8), 16 << 20);
     for offset in 0..5000 {
         assert!(cache.value((id(0), 0)).is_some());
@@ -167,4 +167,13 @@ fn memory_fits_large_values_and_keeps_hot_ones_within_its_limit() {
     let off = NodeCache::open(None, 0, 0);
     off.keep_value((id(0), 0), Arc::new(()), 0);
     assert!(off.value((id(0), 0)).is_none());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn with_no_disk_ranges_are_kept_within_the_memory_limit() {
+    let cache = NodeCache::open(None, 8 * MIB, 0);
+    warm(&cache, 1, 0..MIB).await;
+    assert!(cache.stored(id(1), 7..MIB) == Some(truth(1, 7..MIB)));
+    assert!(cache.memory_capacity() + cache.disk_capacity() <= 8 * MIB);
 }

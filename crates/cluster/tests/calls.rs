@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use axum::serve::ListenerExt;
 use bytes::Bytes;
-use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeId};
-use tokio::net::TcpListener;
+use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeId, crypto_provider};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 /// Echoes, except for three words. It reports when a `hang` starts and when it is dropped.
 struct Echo(mpsc::UnboundedSender<&'static str>);
@@ -76,7 +78,9 @@ impl Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.runtime.take().map(Runtime::shutdown_background);
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
     }
 }
 
@@ -170,4 +174,48 @@ async fn a_node_on_a_wildcard_address_is_joined_by_name_and_leaves() {
     second.cluster.leave().await;
     eventually(|| first.cluster.members().nodes() == [first.id()]).await;
     assert_eq!(second.cluster.call(first.id(), "hello".into()).await.unwrap(), "hello");
+}
+
+struct TlsListener(TcpListener, TlsAcceptor);
+
+impl axum::serve::Listener for TlsListener {
+    type Io = TlsStream<TcpStream>;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        let (stream, from) = self.0.accept().await.unwrap();
+        (self.1.accept(stream).await.unwrap(), from)
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+#[tokio::test]
+async fn over_tls_a_call_passes_only_if_the_callee_itself_shows_the_certificate() {
+    let start = async |shows_its_own: bool| {
+        let [own, other] =
+            [(); 2].map(|()| rcgen::generate_simple_self_signed(["any".to_owned()]).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = ClusterConfig {
+            tls: Some(own.cert.der().clone()),
+            ..ClusterConfig::new(listener.local_addr().unwrap())
+        };
+        let cluster = Cluster::start(config).await.unwrap();
+        cluster.serve(Arc::new(Echo(mpsc::unbounded_channel().0)));
+        let shown = if shows_its_own { own } else { other };
+        let tls = ServerConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![shown.cert.der().clone()], shown.signing_key.into());
+        let listener = TlsListener(listener, Arc::new(tls.unwrap()).into());
+        tokio::spawn(axum::serve(listener, cluster.routes()).into_future());
+        cluster
+    };
+    let (caller, direct, intercepted) = (start(true).await, start(true).await, start(false).await);
+    let request = Bytes::from(vec![7; 1 << 20]);
+    assert!(caller.call(direct.me(), request.clone()).await.unwrap() == request);
+    assert!(caller.call(intercepted.me(), request).await.is_err());
 }

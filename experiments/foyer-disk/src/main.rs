@@ -4,7 +4,10 @@
 use std::error::Error;
 use std::time::Instant;
 
-use foyer::{BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder, HybridCachePolicy};
+use foyer::{
+    BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder,
+    HybridCachePolicy,
+};
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -37,7 +40,8 @@ async fn time_reads(cache: HybridCache<u64, Vec<u8>>, piece_bytes: u64) {
         for _ in 0..count {
             let (object, at) = (rng.u64(..64), rng.u64(..7 << 20));
             for piece in at / piece_bytes..=(at + len - 1) / piece_bytes {
-                misses += u32::from(!matches!(cache.get(&(object << 32 | piece)).await, Ok(Some(_))));
+                misses +=
+                    u32::from(!matches!(cache.get(&(object << 32 | piece)).await, Ok(Some(_))));
             }
         }
         let each = start.elapsed() / count;

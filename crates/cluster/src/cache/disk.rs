@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, from_bytes, to_bytes};
 use parking_lot::RwLock;
+use rustix::fs::OFlags;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::CacheStats;
@@ -56,8 +57,7 @@ struct Shared {
 }
 
 impl Disk {
-    pub fn open(dir: Option<&Path>, file_bytes: u64) -> io::Result<Self> {
-        let file = dir.map_or_else(tempfile::tempfile, open_own_file)?;
+    pub fn open(file: File, file_bytes: u64) -> io::Result<Self> {
         let max_extents = file_bytes.div_ceil(BYTES_PER_EXTENT);
         let space =
             (HEADER_BYTES + max_extents * MAX_SAVED_EXTENT_BYTES).min(file_bytes)..file_bytes;
@@ -156,14 +156,27 @@ fn queue_share(bytes: &Bytes) -> u32 {
 }
 
 /// The directory's cache file, or a nameless one beside it if another process has that.
-fn open_own_file(dir: &Path) -> io::Result<File> {
+pub(super) fn file_in(dir: Option<&Path>) -> io::Result<File> {
+    let Some(dir) = dir else { return tempfile::tempfile() };
     std::fs::create_dir_all(dir)?;
     let mut options = File::options();
-    options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    options
+        .read(true)
+        .write(true)
+        .create(true)
+        .mode(0o600)
+        .custom_flags(OFlags::NOFOLLOW.bits() as i32);
     match options.open(dir.join(FILE_NAME)) {
         Ok(file) if file.try_lock().is_ok() => Ok(file),
         _ => tempfile::tempfile_in(dir),
     }
+}
+
+pub(super) fn file_in_memory() -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    return Ok(rustix::fs::memfd_create(FILE_NAME, rustix::fs::MemfdFlags::CLOEXEC)?.into());
+    #[cfg(not(target_os = "linux"))]
+    return Err(io::ErrorKind::Unsupported.into());
 }
 
 fn header(list: &[u8]) -> Vec<u8> {

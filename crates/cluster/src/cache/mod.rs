@@ -64,7 +64,20 @@ pub struct NodeCache {
 impl NodeCache {
     /// Opens caches of these sizes, where 0 turns one off. The disk cache is one file in `dir`, and
     /// starts with what [`Self::close`] left there. With no `dir` it is a temporary file.
-    pub fn open(dir: Option<&Path>, memory_bytes: u64, disk_bytes: u64) -> Self {
+    ///
+    /// Some blocks are never kept decoded. So where there is no disk, half of the memory stands in
+    /// for it, on systems that can keep a file in memory.
+    pub fn open(dir: Option<&Path>, mut memory_bytes: u64, disk_bytes: u64) -> Self {
+        let mut disk = None;
+        if disk_bytes > 0 {
+            let opened = disk::file_in(dir).and_then(|file| Disk::open(file, disk_bytes));
+            let warn = |error: &_| tracing::warn!(?dir, %error, "running with no disk cache");
+            disk = opened.inspect_err(warn).ok();
+        }
+        if disk.is_none() && memory_bytes > 0 {
+            disk = disk::file_in_memory().and_then(|file| Disk::open(file, memory_bytes / 2)).ok();
+            memory_bytes -= disk.as_ref().map_or(0, |_| memory_bytes / 2);
+        }
         let shards = 1 << (memory_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARDS).ilog2();
         let options = OptionsBuilder::new()
             .shards(shards)
@@ -78,11 +91,6 @@ impl NodeCache {
             RandomState::default(),
             DefaultLifecycle::default(),
         );
-        let disk = (disk_bytes > 0).then(|| Disk::open(dir, disk_bytes)).and_then(|opened| {
-            opened
-                .inspect_err(|error| tracing::warn!(?dir, %error, "running with no disk cache"))
-                .ok()
-        });
         Self { memory, disk }
     }
 

@@ -112,7 +112,7 @@ async fn expect_proof(stream: &mut Stream, expected: blake3::Hash) -> io::Result
     if stream.read_exact(&mut proof).await.is_ok() && expected == proof {
         return Ok(());
     }
-    Err(io::Error::other("the nodes differ in their cluster key or in the advertised address"))
+    Err(io::Error::other("the nodes differ in their cluster key, or a proxy stands between them"))
 }
 
 async fn write(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

@@ -61,6 +61,11 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         tls: server.tls.as_ref().map(|tls| tls.certificate.clone()),
     })
     .await?;
+    if !cluster.joined() {
+        tracing::warn!(
+            "no node of --join has answered yet: is it up, on UDP too, with the same key?"
+        );
+    }
     let node = Node::start(catalog, cluster.clone(), cache.clone());
 
     let app = App { node, cache: cache.clone(), metrics, stop: stop.clone() };

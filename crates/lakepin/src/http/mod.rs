@@ -4,6 +4,7 @@ mod access;
 mod error;
 mod openapi;
 mod operations;
+mod request;
 mod server;
 mod tables;
 

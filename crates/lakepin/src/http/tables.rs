@@ -9,20 +9,14 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
 use lakepin_query::api::{Answer, AnswerBody, ErrorCode, QueryError, SearchRequest, TableStatus};
 use tracing::{Instrument, Level};
 
-use super::{App, ErrorBody};
+use super::{App, ErrorBody, request};
 
 pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const QUERY_ID_HEADER: &str = "x-request-id";
 const MAX_QUERY_ID_BYTES: usize = 128;
-const MAX_BODY_BYTES: usize = 8 << 20;
-/// A body that is too large is still read this far, since a client that is cut off while it sends
-/// sees a reset and not the error.
-const MAX_DISCARDED_BYTES: usize = 256 << 20;
-const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// Larger answers are encoded off the async threads.
 const MAX_INLINE_HITS: usize = 200;
 const SLOW_QUERY: Duration = Duration::from_secs(1);
@@ -90,54 +84,13 @@ pub(super) async fn search(
 
     let answer = async {
         let arrival = Instant::now();
-        let request = parse_request(&read_body(body).await?)?;
+        let (request, _share) = request::read(body).await?;
         let outcome = app.node.search(&table, request).await;
         log_outcome(&outcome, arrival.elapsed());
         Ok::<_, ErrorBody>(encode(outcome?, as_arrow)?)
     };
     let response = answer.instrument(tracing::span!(Level::WARN, "query", id, table)).await;
     ([(QUERY_ID_HEADER, id)], response).into_response()
-}
-
-async fn read_body(body: Body) -> Result<Vec<u8>, QueryError> {
-    let (mut chunks, mut kept, mut total_bytes) = (body.into_data_stream(), Vec::new(), 0);
-    let read = async {
-        while total_bytes <= MAX_DISCARDED_BYTES
-            && let Some(chunk) = chunks.next().await
-        {
-            let chunk = chunk?;
-            total_bytes += chunk.len();
-            if total_bytes <= MAX_BODY_BYTES {
-                kept.extend_from_slice(&chunk);
-            }
-        }
-        Ok::<_, axum::Error>(())
-    };
-    match tokio::time::timeout(BODY_TIME_LIMIT, read).await {
-        _ if total_bytes > MAX_BODY_BYTES => Err(ErrorCode::TooLarge
-            .because(format!("the body is over the limit of {MAX_BODY_BYTES} bytes"))),
-        Ok(Ok(())) => Ok(kept),
-        Ok(Err(cause)) => {
-            Err(ErrorCode::BadRequest.because(format!("cannot read the body: {cause}")))
-        }
-        Err(_) => Err(ErrorCode::BadRequest
-            .because(format!("the body took over {BODY_TIME_LIMIT:?} to arrive"))),
-    }
-}
-
-/// The body is JSON whatever its `Content-Type`, so that a plain `curl -d` works.
-fn parse_request(body: &[u8]) -> Result<SearchRequest, QueryError> {
-    if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(ErrorCode::BadRequest.because("the body is not a JSON object"));
-    }
-    serde_json::from_slice(body).map_err(|error| {
-        let mut again = serde_json::Deserializer::from_slice(body);
-        let cause = match serde_path_to_error::deserialize::<_, SearchRequest>(&mut again) {
-            Err(with_field) if error.is_data() => with_field.to_string(),
-            _ => format!("the body is not valid JSON: {error}"),
-        };
-        ErrorCode::BadRequest.because(cause)
-    })
 }
 
 fn encode(answer: Answer, as_arrow: bool) -> Result<Response, QueryError> {
@@ -160,24 +113,5 @@ fn log_outcome(outcome: &Result<Answer, QueryError>, elapsed: Duration) {
             tracing::warn!(elapsed_ms, code = <&str>::from(error.code), %error, "failed")
         }
         Err(error) => tracing::debug!(elapsed_ms, code = <&str>::from(error.code), "refused"),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_bad_body_is_refused_with_its_cause() {
-        for (body, cause) in [
-            ("", "not a JSON object"),
-            ("[]", "not a JSON object"),
-            ("{} {}", "trailing"),
-            (r#"{"limt": 1}"#, "unknown field `limt`"),
-            (r#"{"vector": {"values": [1, "2"]}}"#, "vector.values[1]"),
-        ] {
-            let error = parse_request(body.as_bytes()).unwrap_err();
-            assert!(error.status() == 400 && error.message.contains(cause), "{error}");
-        }
     }
 }

@@ -127,24 +127,22 @@ impl Status {
 }
 
 fn columns(definition: &Definition, table: &Table, root: Option<&Root>) -> IndexStatus {
-    let name = |field: i32| match table.metadata.current_schema().name_by_field_id(field) {
-        Some(name) => name.to_owned(),
-        None => format!("{} (dropped)", definition.names.get(&field).map_or("", String::as_str)),
-    };
-    let vector = definition.columns.vectors.iter().map(|vector| VectorColumnStatus {
+    let schema = table.metadata.current_schema();
+    let columns = definition.columns_in(&table.metadata, schema);
+    let name = |field| schema.name_by_field_id(field).unwrap_or_default().to_owned();
+    let vector = columns.vectors.iter().map(|vector| VectorColumnStatus {
         column: name(vector.field),
         metric: vector.metric.to_string(),
         dimensions: root.and_then(|root| root.dimensions.get(&vector.field).copied()),
     });
-    let text = definition
-        .columns
+    let text = columns
         .texts
         .iter()
         .map(|text| TextColumnStatus { column: name(text.field), stem: text.analyzer.stem });
     IndexStatus {
         vector: vector.collect(),
         text: text.collect(),
-        filter: definition.columns.filters.iter().copied().map(name).collect(),
+        filter: columns.filters.iter().copied().map(name).collect(),
     }
 }
 

@@ -40,11 +40,11 @@ pub enum Format {
     Parquet,
 }
 
-type Sink = BufWriter<Box<dyn Write + Send>>;
+type Sink = Box<dyn Write + Send>;
 
 pub struct Output {
     format: Format,
-    sink: Sink,
+    sink: BufWriter<Sink>,
     /// The file being written, and the name that it gets when it is whole.
     file: Option<(TempPath, PathBuf)>,
     /// The names to print if there is no hit to take them from.
@@ -69,7 +69,7 @@ impl Output {
             None => {
                 let is_fit = format != Format::Parquet || !io::stdout().is_terminal();
                 ensure!(is_fit, exit::usage("Parquet needs --output or a pipe"));
-                (Box::new(io::stdout()) as Box<dyn Write + Send>, None)
+                (Box::new(io::stdout()) as Sink, None)
             }
         };
         let selected = selected.unwrap_or_default();
@@ -157,7 +157,7 @@ impl Output {
 }
 
 /// Opens a draft beside `path`, or `path` itself if it is a link, a pipe or a device.
-fn open(path: &Path) -> io::Result<(Box<dyn Write + Send>, Option<(TempPath, PathBuf)>)> {
+fn open(path: &Path) -> io::Result<(Sink, Option<(TempPath, PathBuf)>)> {
     if path.symlink_metadata().is_ok_and(|existing| !existing.is_file()) {
         return Ok((Box::new(std::fs::File::create(path)?), None));
     }
