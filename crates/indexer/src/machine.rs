@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{self, Handle};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 
@@ -15,6 +15,9 @@ use crate::{Error, IndexerConfig, Result};
 const BUSY_TASK_ROWS: u64 = 20_000;
 /// How many small tasks count as one busy task.
 const SHARES_PER_CORE: u64 = 4;
+const LOWEST_PRIORITY: i32 = 19;
+/// Each task and each file that it has opened ahead holds a thread, so none may wait for one.
+const MOST_BLOCKING_THREADS: usize = 1 << 16;
 
 /// Whether queries are waiting for a task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,19 +28,39 @@ pub enum Urgency {
     Background,
 }
 
-impl Urgency {
-    /// Even fresh work yields to the threads that plan, publish and keep claims alive.
-    fn lower_this_thread(self) {
-        let niceness = match self {
-            Self::Fresh => 2,
-            Self::Background => 19,
+/// The threads of one urgency. Those of the background compute only when a core would idle.
+struct Threads {
+    runtime: Handle,
+    pool: ThreadPool,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Threads {
+    fn start(urgency: Urgency, cores: usize) -> std::io::Result<Self> {
+        let on_start = move || {
+            // Only Linux keeps a niceness for each thread.
+            if urgency == Urgency::Background
+                && cfg!(target_os = "linux")
+                && let Err(error) = rustix::process::setpriority_process(None, LOWEST_PRIORITY)
+            {
+                tracing::debug!(%error, "cannot lower a thread's priority");
+            }
         };
-        // Only Linux keeps a niceness for each thread.
-        if cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::setpriority_process(None, niceness)
-        {
-            tracing::debug!(%error, "cannot lower a thread's priority");
-        }
+        // The background's sockets are driven by the one thread below, whose priority is normal,
+        // because fresh work draws on the same pool of connections.
+        let mut builder = match urgency {
+            Urgency::Fresh => runtime::Builder::new_multi_thread(),
+            Urgency::Background => runtime::Builder::new_current_thread(),
+        };
+        builder.worker_threads(cores).max_blocking_threads(MOST_BLOCKING_THREADS);
+        let runtime = builder.on_thread_start(on_start).enable_all().build()?;
+        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::Builder::new().spawn(move || {
+            runtime.block_on(stopped).ok();
+            runtime.shutdown_background();
+        })?;
+        let pool = ThreadPoolBuilder::new().num_threads(cores).start_handler(move |_| on_start());
+        Ok(Self { runtime: handle, pool: pool.build().map_err(std::io::Error::other)?, _stop })
     }
 }
 
@@ -73,9 +96,9 @@ struct Load {
 pub struct Machine {
     most_shares: u64,
     memory_bytes: u64,
-    /// By urgency, as are the pools.
+    /// By urgency, as are the threads.
     loads: Mutex<[Load; 2]>,
-    pools: [ThreadPool; 2],
+    threads: [Threads; 2],
     freed: Notify,
 }
 
@@ -83,11 +106,8 @@ impl Machine {
     /// Starts the threads.
     pub fn new(config: &IndexerConfig) -> Result<Arc<Self>> {
         let cores = config.cores.get();
-        let pool = |urgency: Urgency| {
-            ThreadPoolBuilder::new()
-                .num_threads(cores)
-                .start_handler(move |_| urgency.lower_this_thread())
-                .build()
+        let start = |urgency| {
+            Threads::start(urgency, cores)
                 .map_err(|error| Error::Unavailable(format!("cannot start threads: {error}")))
         };
         Ok(Arc::new(Self {
@@ -95,7 +115,7 @@ impl Machine {
             most_shares: (cores as u64 + 1) * SHARES_PER_CORE,
             memory_bytes: config.memory_bytes,
             loads: Mutex::default(),
-            pools: [pool(Urgency::Fresh)?, pool(Urgency::Background)?],
+            threads: [start(Urgency::Fresh)?, start(Urgency::Background)?],
             freed: Notify::new(),
         }))
     }
@@ -155,10 +175,9 @@ impl Permit {
         task: impl AsyncFnOnce(&ThreadPool) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (mut sender, receiver) = oneshot::channel();
-        let runtime = tokio::runtime::Handle::current();
-        let body = move || {
-            self.demand.urgency.lower_this_thread();
-            let pool = &self.machine.pools[self.demand.urgency as usize];
+        let (machine, urgency) = (self.machine.clone(), self.demand.urgency as usize);
+        machine.threads[urgency].runtime.spawn_blocking(move || {
+            let Threads { runtime, pool, .. } = &self.machine.threads[urgency];
             let result = runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -168,14 +187,8 @@ impl Permit {
             });
             drop(self);
             result.map(|result| sender.send(result).ok());
-        };
-        std::thread::Builder::new()
-            .name("lakepin-task".into())
-            .spawn(body)
-            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
-        receiver
-            .map(|sent| sent.unwrap_or_else(|_| Err(Error::Bug("a task panicked".into()))))
-            .await
+        });
+        receiver.await.unwrap_or_else(|_| Err(Error::Bug("a task panicked".into())))
     }
 }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use lakepin_lake::Table;
 use lakepin_version::{Definition, Entry, Versions};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Planner;
 use super::base::{Base, Target};
@@ -20,8 +20,10 @@ use crate::machine::Urgency;
 use crate::plan::history::since;
 use crate::plan::shape::Shape;
 
-/// The pause between looks at what is missing, which ask nothing of the store.
+/// The least pause between rounds.
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// The longest, while the table does not change.
+const IDLE_PAUSE: Duration = Duration::from_secs(5);
 /// A round hands in what it has once it has taken this long.
 const ROUND_TIME: Duration = Duration::from_secs(5);
 /// How long a snapshot that could not be indexed is left alone.
@@ -31,8 +33,11 @@ impl Planner {
     /// Builds missing versions, newest first, each from the cheaper of its neighbours.
     pub(super) async fn backfill(self: &Arc<Self>, output: mpsc::Sender<Older>) -> Infallible {
         let mut failed_at: HashMap<i64, Instant> = HashMap::new();
+        let mut tables = self.site.table.subscribe();
+        tables.mark_changed();
         loop {
             sleep(ROUND_PAUSE).await;
+            timeout(IDLE_PAUSE, tables.changed()).await.ok();
             failed_at.retain(|_, at| at.elapsed() < RETRY_PAUSE);
             if let Err(error) = self.backfill_round(&mut failed_at, &output).await {
                 tracing::warn!(%error, "cannot look for snapshots that lack a version");

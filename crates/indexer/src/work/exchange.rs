@@ -1,6 +1,6 @@
 //! The planner's side of sharing work: gets a task done, here or by any other indexer.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -20,17 +20,21 @@ use crate::jobs::{Outcome, Task};
 use crate::machine::{Permit, Urgency};
 use crate::site::Site;
 
-/// How long the files of a task that this planner has not asked for are left. A planner that has
-/// just taken over must have time to ask.
-const STRAY_TASK_AGE: Duration = Duration::from_secs(60);
+/// How long a task that this planner has not asked for stays on offer. A planner that starts over
+/// must have time to ask again.
+const STRAY_OFFER_AGE: Duration = Duration::from_secs(5);
+/// The same for an outcome, which is in nobody's way and may have taken long.
+const STRAY_OUTCOME_AGE: Duration = Duration::from_secs(120);
 const PARALLEL_REQUESTS: usize = 32;
+
+/// What a worker reports: an outcome, or none if the task failed.
+type Reported = Option<Outcome>;
 
 /// Knows all the work that a planner has under way.
 pub struct Exchange {
     site: Arc<Site>,
     batches: Mutex<Vec<Weak<Batch>>>,
     requests: Semaphore,
-    started: Instant,
 }
 
 /// The tasks and objects that one unpublished version is made of. Clean-up spares them for as long
@@ -55,7 +59,7 @@ impl Exchange {
     /// An exchange with no work.
     pub fn new(site: Arc<Site>) -> Arc<Self> {
         let requests = Semaphore::new(PARALLEL_REQUESTS);
-        Arc::new(Self { site, batches: Mutex::default(), requests, started: Instant::now() })
+        Arc::new(Self { site, batches: Mutex::default(), requests })
     }
 
     /// Starts a batch. Among those of one urgency, workers prefer the lowest `order`.
@@ -85,6 +89,7 @@ impl Exchange {
 
     /// Removes the claims of dead workers, and the files of tasks that nobody waits for.
     pub async fn keep_tidy(&self) -> Infallible {
+        let mut stray_since: HashMap<TaskName, Instant> = HashMap::new();
         let mut listings = self.site.listing.subscribe();
         loop {
             listings.changed().await.ok();
@@ -92,12 +97,16 @@ impl Exchange {
             let batches = self.live_batches();
             let wanted: HashSet<TaskName> =
                 batches.into_iter().flat_map(|batch| batch.ledger.lock().tasks.clone()).collect();
+            stray_since
+                .retain(|name, _| listing.tasks.contains_key(name) && !wanted.contains(name));
             let mut unwanted = Vec::new();
             for (&name, task) in &listing.tasks {
-                let age = listing.at.duration_since(task.since.max(self.started));
-                if !wanted.contains(&name) && age > STRAY_TASK_AGE {
-                    unwanted.extend(task.offer.map(|offer| File::Task(name, offer)));
-                    unwanted.extend(task.done.then_some(File::Done(name)));
+                if !wanted.contains(&name) {
+                    let age = listing.at - *stray_since.entry(name).or_insert(listing.at);
+                    let offer = task.offer.filter(|_| age > STRAY_OFFER_AGE);
+                    unwanted.extend(offer.map(|offer| File::Task(name, offer)));
+                    unwanted
+                        .extend((task.done && age > STRAY_OUTCOME_AGE).then_some(File::Done(name)));
                 }
                 if task.claim.is_some_and(|beat| listing.at - beat.since > BEAT_TIMEOUT) {
                     unwanted.push(File::Claim(name));
@@ -167,7 +176,11 @@ impl Batch {
         }
         // Written again even if it is listed, since the listing may be older than its removal.
         offer = found.and_then(|found| found.offer).unwrap_or(offer);
-        let outcome = self.offer_and_wait(&task, name, offer).await?;
+        let outcome = loop {
+            if let Some(outcome) = self.offer_and_wait(&task, name, offer).await? {
+                break outcome;
+            }
+        };
         let exchange = self.exchange.clone();
         tokio::spawn(async move {
             exchange.remove(vec![File::Task(name, offer)]).await;
@@ -200,8 +213,7 @@ impl Batch {
     async fn earlier_outcome(&self, name: TaskName) -> Result<Option<Outcome>> {
         let site = &self.exchange.site;
         let _turn = self.exchange.requests.acquire().await;
-        let Some(Some(outcome)) = site.folder.get::<Option<Outcome>>(File::Done(name)).await?
-        else {
+        let Some(Some(outcome)) = site.folder.get::<Reported>(File::Done(name)).await? else {
             return Ok(None);
         };
         let checks = stream::iter(outcome.objects.clone()).map(|object| site.holds(object));
@@ -210,13 +222,13 @@ impl Batch {
         Ok(is_whole.then_some(outcome))
     }
 
-    /// Returns `None` if the task failed or its files were removed.
+    /// Returns what a worker reported, unless the task's files were removed first.
     async fn offer_and_wait(
         &self,
         task: &Task,
         name: TaskName,
         offer: Offer,
-    ) -> Result<Option<Outcome>> {
+    ) -> Result<Option<Reported>> {
         let site = &self.exchange.site;
         let turn = self.exchange.requests.acquire().await;
         site.folder.put(File::Task(name, offer), task).await?;
@@ -229,7 +241,7 @@ impl Batch {
         };
         let mut listings = site.listing.subscribe();
         listings.wait_for(|listing| listing.as_deref().is_some_and(has_ended)).await.ok();
-        Ok(site.folder.get(File::Done(name)).await?.flatten())
+        site.folder.get(File::Done(name)).await
     }
 }
 

@@ -96,7 +96,7 @@ impl Beat {
 }
 
 /// The files of one task.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct TaskState {
     /// Set while anyone may run it.
     pub offer: Option<Offer>,
@@ -104,8 +104,6 @@ pub struct TaskState {
     pub claim: Option<Beat>,
     /// Whether it has an outcome.
     pub done: bool,
-    /// When a listing first showed any of this.
-    pub since: Instant,
 }
 
 impl TaskState {
@@ -159,9 +157,8 @@ impl Folder {
                 }
             };
             let seen = earlier.and_then(|seen| seen.tasks.get(&name));
-            let since = seen.map_or(listing.at, |seen| seen.since);
-            let empty = TaskState { offer: None, claim: None, done: false, since };
-            let task = listing.tasks.entry(name).or_insert(empty);
+
+            let task = listing.tasks.entry(name).or_default();
             match file {
                 File::Task(_, offer) => task.offer = Some(offer),
                 File::Claim(_) => task.claim = Some(Beat::of(meta, seen.and_then(|s| s.claim))),

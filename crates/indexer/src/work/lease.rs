@@ -7,7 +7,7 @@ use lakepin_version::IndexStore;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::folder::{File, Folder};
+use super::folder::{File, Folder, Listing};
 use super::{BEAT_INTERVAL, BEAT_TIMEOUT};
 use crate::Result;
 use crate::site::Site;
@@ -55,16 +55,14 @@ impl Lease<'_> {
     /// Returns once this indexer has written the lease, because it was free or its holder is silent.
     pub async fn acquire(&self) -> Result<()> {
         let mut listings = self.0.listing.subscribe();
-        let mut behind_since = None;
+        let mut needed_since = None;
         loop {
             listings.changed().await.ok();
             let Some(listing) = listings.borrow_and_update().clone() else { continue };
-            let has_work = listing.tasks.values().any(|task| task.offer.is_some());
-            let is_busy = has_work || !listing.damaged.is_empty() || self.0.is_behind();
-            behind_since = is_busy.then(|| behind_since.unwrap_or(listing.at));
+            needed_since = self.is_needed().then(|| needed_since.unwrap_or(listing.at));
             let is_silent = |beat_at: Instant| {
                 listing.at - beat_at > IDLE_BEAT_TIMEOUT
-                    || behind_since
+                    || needed_since
                         .is_some_and(|since| listing.at - since.max(beat_at) > BEAT_TIMEOUT)
             };
             if !self.0.hears_catalog() {
@@ -81,13 +79,13 @@ impl Lease<'_> {
         }
     }
 
-    /// Renews the lease, and returns when another indexer has taken it or should.
+    /// Renews the lease, and returns when another indexer has taken it.
     pub async fn keep(&self, progress: impl Fn() -> Progress) {
         let (mut reported, mut renewed_at) = (Progress::default(), Instant::now());
         loop {
             sleep(TICK).await;
             let now = progress();
-            let is_busy = now != reported || now != Progress::default() || self.0.is_behind();
+            let is_busy = now != reported || now != Progress::default() || self.is_needed();
             if renewed_at.elapsed() < if is_busy { BEAT_INTERVAL } else { IDLE_BEAT_INTERVAL } {
                 continue;
             }
@@ -109,11 +107,22 @@ impl Lease<'_> {
     }
 
     async fn renew(&self, progress: Progress) -> Result<bool> {
-        if !self.0.hears_catalog() || self.holder().await?.is_some_and(|id| id != self.0.me) {
+        if self.holder().await?.is_some_and(|id| id != self.0.me) {
             return Ok(false);
         }
-        self.0.folder.put(File::Planner, &self.record(progress)).await?;
+        // One that is cut off from the catalog lets the lease run out, in case another is not.
+        if self.0.hears_catalog() {
+            self.0.folder.put(File::Planner, &self.record(progress)).await?;
+        }
         Ok(true)
+    }
+
+    /// Whether anything waits for a planner.
+    fn is_needed(&self) -> bool {
+        let has_work = |listing: &Listing| {
+            !listing.damaged.is_empty() || listing.tasks.values().any(|task| task.offer.is_some())
+        };
+        self.0.is_behind() || self.0.listing.borrow().as_deref().is_some_and(has_work)
     }
 
     async fn holder(&self) -> Result<Option<ObjectId>> {

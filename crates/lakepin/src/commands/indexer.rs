@@ -19,6 +19,9 @@ pub struct Args {
     /// Serve /metrics and /healthz here. An indexer needs no port otherwise
     #[arg(long, value_name = "ADDR", value_parser = parse_address)]
     metrics_listen: Option<SocketAddr>,
+    /// How long superseded versions are kept. Less than the default can fail slow queries: for tests
+    #[arg(long, value_name = "SECONDS", hide = true)]
+    hold_seconds: Option<u64>,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
@@ -31,6 +34,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     let mut config = settings.threads.map(IndexerConfig::with_cores).unwrap_or_default();
     config.memory_bytes = args.memory.map_or(config.memory_bytes, |memory| memory.0);
+    config.timing.hold = args.hold_seconds.map_or(config.timing.hold, Duration::from_secs);
     announce(format_args!("indexing"));
     Ok(lakepin_indexer::run(catalog, config, stop.cancelled_owned()).await?)
 }
