@@ -80,7 +80,7 @@ impl Collector {
         let is_candidate =
             |object: &ObjectId| listed_before.contains(object) && !keep.contains(object);
         let candidates = listing.iter().map(|&(object, _)| object).filter(is_candidate).collect();
-        let (condemned, still_needed) = self.condemn(&base.state, candidates).await?;
+        let (condemned, still_needed) = self.condemn(&base, candidates).await?;
         lost.retain(|object| still_needed.contains(object));
         self.listed = Some((listed, listed_at));
         let stored_bytes = listing.iter().map(|(_, size)| size).sum();
@@ -109,40 +109,46 @@ impl Collector {
     /// not needed. Returns their number, and what is needed.
     async fn condemn(
         &mut self,
-        served: &IndexState,
+        served: &Base,
         candidates: Vec<ObjectId>,
     ) -> Result<(usize, Reach)> {
         let publisher = self.publisher.clone();
         let mut committer = publisher.committer.lock().await;
-        loop {
+        let mut lists = Vec::from_iter(served.state.condemned);
+        let (in_force, count, needed) = loop {
             let base = committer.load().await?;
             let Base { table, state, store } = &base;
             let (mut next, needed) = self.needed(&base).await?;
             let current = state.current.map(|entry| entry.root);
             // Publishers trust all that the current version names, so that has to be known in full.
             let is_known = self.graph.reach(store, current.as_slice()).await?.lost.is_empty();
-            let is_our_turn = (state.condemned, &state.definition.location)
-                == (served.condemned, &served.definition.location);
+            let is_our_turn = state.condemned == served.state.condemned
+                && store.location() == served.store.location();
             let doomed: Vec<_> =
                 candidates.iter().filter(|object| !needed.contains(object)).collect();
             let has_news = !doomed.is_empty() || state.condemned.is_some() || next != *state;
             if !(is_known && is_our_turn && has_news && guard_post(table).is_some()) {
-                self.observe(state.condemned);
-                return Ok((0, needed));
+                break (state.condemned, 0, needed);
             }
             next.condemned = match doomed[..] {
                 [] => None,
                 _ => Some(store.keep(ObjectWriter::default().finish(&doomed)).await?),
             };
             let list = next.condemned;
+            lists.extend(list);
             if committer.commit(table, Some(state), next, false).await?.is_some() {
-                drop(committer);
-                self.observe(list);
-                // Whoever still reads the old list has an old guard, and cannot commit.
-                store.delete(served.condemned.map(|list| list.id).as_slice()).await?;
-                return Ok((doomed.len(), needed));
+                break (list, doomed.len(), needed);
             }
+        };
+        drop(committer);
+        self.observe(in_force);
+        if in_force != served.state.condemned {
+            // The guard has changed, so nothing that rests on another list can commit. Left for a
+            // later round, the loser's list of each race would keep two collectors racing for ever.
+            let void = lists.iter().filter(|&&list| Some(list) != in_force).map(|list| list.id);
+            served.store.delete(&void.collect::<Vec<_>>()).await?;
         }
+        Ok((count, needed))
     }
 }
 

@@ -167,7 +167,12 @@ impl Committer {
             // however late it lands, and the next load then has something to assert.
             self.set_bare_guard = true;
             let guard = new_guard(table, self.generation.unwrap_or(0), post);
-            return self.send(table, Vec::new(), vec![guard]).await.map(|_| None);
+            return match self.send(table, Vec::new(), vec![guard]).await? {
+                Some(table) if !tags(&table).iter().any(|tag| tag.is_guard) => Err(Error::Invalid(
+                    "the catalog does not keep tags, which an index needs".into(),
+                )),
+                _ => Ok(None),
+            };
         }
         updates.extend(guards.iter().map(Tag::removal));
         let landed = self.send(table, guards.iter().map(Tag::assertion).collect(), updates).await?;
@@ -214,9 +219,11 @@ impl Committer {
         let superseded = before.and_then(|state| state.current);
         let served = [superseded, after.current].into_iter().filter_map(|entry| entry?.snapshot_id);
         let loses_guard = |id| guards.iter().any(|guard| guard.snapshot_id == id && !is_due(guard));
+        let still_served = after.current.and_then(|entry| entry.snapshot_id);
+        let is_guarded = |id| id == post && Some(id) == still_served;
         let pinned: Vec<_> = served
             .filter(|&id| superseded != after.current || loses_guard(id))
-            .filter(|&id| id != post && table.metadata.snapshot_by_id(id).is_some())
+            .filter(|&id| !is_guarded(id) && table.metadata.snapshot_by_id(id).is_some())
             .dedup()
             .collect();
         let released = pins.iter().filter(|pin| is_due(pin) || pinned.contains(&pin.snapshot_id));

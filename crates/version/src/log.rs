@@ -10,7 +10,7 @@ use lakepin_blocks::{ObjectRef, ObjectWriter};
 use lakepin_lake::Table;
 
 use crate::error::unless_lost;
-use crate::lineage::Link;
+use crate::lineage::{Link, new_links};
 use crate::store::in_parallel;
 use crate::{Definition, Entry, IndexState, IndexStore, Result};
 
@@ -79,6 +79,13 @@ impl Versions {
         *store.log_chunks.lock() = ids.zip(chunks.iter().cloned()).collect();
         chunks.extend(Self::recent(state).chunks);
         Self { chunks }
+    }
+
+    /// Adds the ancestry that `table` shows and the log lacks, to this value and to `state`.
+    pub(crate) async fn record_ancestry(&mut self, state: &mut IndexState, table: &Table) {
+        state.links.extend(new_links(table, self).await);
+        self.chunks.pop();
+        self.chunks.extend(Self::recent(state).chunks);
     }
 
     /// The version of a snapshot. Its files are kept only while the table retains the snapshot.

@@ -10,7 +10,7 @@ use tokio::sync::Mutex;
 use crate::collect::read_condemned;
 use crate::commit::{Base, Committer};
 use crate::graph::Graph;
-use crate::lineage::{Lineage, new_links};
+use crate::lineage::Lineage;
 use crate::store::in_parallel;
 use crate::{Entry, Error, IndexState, IndexStore, IndexerError, Result, Root, Timing, Versions};
 
@@ -61,7 +61,7 @@ impl Publisher {
         loop {
             let Base { table, state, store } = committer.load().await?;
             let mut next = state.clone();
-            let log = Versions::load_what_is_left(&mut next, &store).await?;
+            let mut log = Versions::load_what_is_left(&mut next, &store).await?;
             let has_landed = |entry: &Entry| {
                 [state.current, entry.snapshot_id.and_then(|id| log.entry(id))]
                     .contains(&Some(*entry))
@@ -72,7 +72,7 @@ impl Publisher {
             if entries.iter().any(|entry| !state.is_defined(entry.definition)) {
                 return Err(Error::Outdated("the index was altered or made again"));
             }
-            next.links.extend(new_links(&table, &log).await);
+            log.record_ancestry(&mut next, &table).await;
             if let Some(entry) = current {
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(&state, publication.replaces, entry, lineage)?;

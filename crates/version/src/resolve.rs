@@ -52,8 +52,11 @@ pub async fn resolve(table: &Table, store: &IndexStore, wanted: &Wanted) -> Resu
             }
         }
     };
-    match answer(&Versions::recent(&state)) {
-        found @ Resolution::Root(_) => Ok(found),
+    let recent = Versions::recent(&state);
+    let is_on_main = |id| Lineage { table: &table.metadata, log: &recent }.main().contains(id);
+    match (answer(&recent), wanted) {
+        (found @ Resolution::Root(_), _) => Ok(found),
+        (found, Wanted::AtLeast(id)) if is_on_main(id) => Ok(found),
         _ => Ok(answer(&Versions::load(&state, store).await?)),
     }
 }

@@ -23,6 +23,8 @@ use crate::{Error, Result, Storage, Table, TableName};
 
 /// The longest that any call takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
+/// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
+const LARGE_METADATA_BYTES: usize = 128 << 10;
 
 /// A table in a listing.
 pub struct Listed {
@@ -123,7 +125,7 @@ impl Catalog {
     /// The table as it is now. If it has not changed, this costs one small catalog request.
     pub async fn load(&self, name: &TableName) -> Result<Table> {
         let loaded = limited(self.backend.load(name, self.known(name)), Error::Catalog).await?;
-        self.remember(name, loaded)
+        self.remember(name, loaded).await
     }
 
     /// Applies `updates` to the table as it is now, provided that it is still the same table and
@@ -138,13 +140,13 @@ impl Catalog {
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
         let name = &table.name;
         let commit = self.backend.commit(name, self.known(name), &requirements, &updates);
-        self.remember(name, limited(commit, Error::CommitUnknown).await?)
+        self.remember(name, limited(commit, Error::CommitUnknown).await?).await
     }
 
     /// Creates a table, and its namespace if need be. The name in `creation` is ignored.
     pub async fn create_table(&self, name: &TableName, creation: TableCreation) -> Result<Table> {
         let loaded = limited(self.backend.create(name, creation), Error::CommitUnknown).await?;
-        self.remember(name, loaded)
+        self.remember(name, loaded).await
     }
 
     /// Forgets a table and leaves its files.
@@ -156,7 +158,7 @@ impl Catalog {
         self.known.lock().get(name).map(|(loaded, _)| loaded.clone())
     }
 
-    fn remember(&self, name: &TableName, loaded: Loaded) -> Result<Table> {
+    async fn remember(&self, name: &TableName, loaded: Loaded) -> Result<Table> {
         if let Some((known, table)) = self.known.lock().get_mut(name)
             && known.location == loaded.location
             && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)
@@ -164,7 +166,14 @@ impl Catalog {
             *known = loaded;
             return Ok(table.clone());
         }
-        let table = Table::parse(name.clone(), loaded.clone(), self.parsed.clone())?;
+        let (owned, source, parsed) = (name.clone(), loaded.clone(), self.parsed.clone());
+        let parse = move || Table::parse(owned, source, parsed);
+        let table = if loaded.json.len() < LARGE_METADATA_BYTES {
+            parse()
+        } else {
+            let parsed = tokio::task::spawn_blocking(parse).await;
+            parsed.map_err(|lost| Error::unreadable(&loaded.location, lost))?
+        }?;
         self.known.lock().insert(name.clone(), (loaded, table.clone()));
         Ok(table)
     }

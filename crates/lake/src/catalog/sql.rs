@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::TryStreamExt;
 use iceberg::spec::TableMetadataBuilder;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
-use sqlx::{Any, AnyPool, Row};
+use sqlx::{Any, AnyPool, Executor, Row};
 
 use super::{Backend, CatalogConfig, Listed, Loaded, metadata_file};
 use crate::{Error, Result, Storage, TableName};
@@ -82,14 +83,34 @@ impl Sql {
     }
 
     async fn tables(&self, select: Statement) -> Result<Vec<Listed>> {
-        let rows = answered(select.fetch_all(&self.pool)).await.map_err(Error::Catalog)?;
+        let (rows, _) = self.run(select).await.map_err(Error::Catalog)?;
         Ok(rows.iter().filter_map(table_in).collect())
     }
 
     /// Runs a statement, and says whether it changed a row.
     async fn change(&self, statement: Statement) -> Result<bool> {
-        let done = answered(statement.execute(&self.pool)).await.map_err(Error::CommitUnknown)?;
-        Ok(done.rows_affected() > 0)
+        let (_, changed) = self.run(statement).await.map_err(Error::CommitUnknown)?;
+        Ok(changed > 0)
+    }
+
+    /// The rows that a statement returns, and the number that it changes.
+    async fn run(&self, statement: Statement) -> std::result::Result<(Vec<AnyRow>, u64), String> {
+        let silence = || format!("the database did not answer within {STATEMENT_LIMIT:?}");
+        let mut connection = self.pool.acquire().await.map_err(|cause| match cause {
+            sqlx::Error::PoolTimedOut => silence(),
+            cause => cause.to_string(),
+        })?;
+        // PostgreSQL fails a cached `SELECT *` once the catalog's schema has been migrated.
+        let results = connection.fetch_many(statement.persistent(false)).try_collect::<Vec<_>>();
+        let Ok(results) = tokio::time::timeout(STATEMENT_LIMIT, results).await else {
+            // Back in the pool, it would hold its place for as long as the server stays silent.
+            drop(connection.detach());
+            return Err(silence());
+        };
+        let results = results.map_err(|cause| cause.to_string())?;
+        let changed = results.iter().filter_map(|result| result.as_ref().left());
+        let changed = changed.map(|done| done.rows_affected()).sum();
+        Ok((results.into_iter().filter_map(|result| result.right()).collect(), changed))
     }
 }
 
@@ -158,17 +179,6 @@ impl Backend for Sql {
     async fn drop_table(&self, name: &TableName) -> Result<()> {
         let dropped = self.change(self.about(DELETE, name)).await?;
         dropped.then_some(()).ok_or_else(|| Error::NoSuchTable(name.clone()))
-    }
-}
-
-async fn answered<T>(
-    statement: impl Future<Output = sqlx::Result<T>>,
-) -> std::result::Result<T, String> {
-    match tokio::time::timeout(STATEMENT_LIMIT, statement).await {
-        Ok(Err(sqlx::Error::PoolTimedOut)) | Err(_) => {
-            Err(format!("the database did not answer within {STATEMENT_LIMIT:?}"))
-        }
-        Ok(answer) => answer.map_err(|cause| cause.to_string()),
     }
 }
 

@@ -1,0 +1,173 @@
+//! One suite for every kind of catalog, and what is particular to the SQL ones.
+
+use std::sync::Arc;
+
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::{TableRequirement, TableUpdate};
+use lakepin_lake::{Catalog, CatalogConfig, Error, Table, TableName};
+
+use crate::writer::{creation, new_head, sqlite};
+
+pub fn set(key: &str, value: &str) -> TableUpdate {
+    TableUpdate::SetProperties { updates: [(key.to_owned(), value.to_owned())].into() }
+}
+
+pub fn tag(name: &str, snapshot_id: i64) -> TableUpdate {
+    let reference = SnapshotReference::new(
+        snapshot_id,
+        SnapshotRetention::Tag { max_ref_age_ms: Some(1 << 40) },
+    );
+    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference }
+}
+
+/// Adds one to a property, guarded by a tag that is named after its value.
+async fn increment(catalog: Catalog, name: TableName) {
+    loop {
+        let table = catalog.load(&name).await.unwrap();
+        let count: u32 = table.metadata.properties()["count"].parse().unwrap();
+        let (old, new) = (format!("at-{count}"), format!("at-{}", count + 1));
+        let guard =
+            TableRequirement::RefSnapshotIdMatch { r#ref: old.clone(), snapshot_id: Some(1) };
+        let updates = vec![
+            set("count", &(count + 1).to_string()),
+            tag(&new, 1),
+            TableUpdate::RemoveSnapshotRef { ref_name: old },
+        ];
+        match catalog.commit(&table, vec![guard], updates).await {
+            Ok(_) => return,
+            Err(error) => assert!(matches!(error, Error::Conflict(_)), "{error}"),
+        }
+    }
+}
+
+pub async fn conforms(catalog: &Catalog) {
+    let folder = tempfile::tempdir().unwrap();
+    let namespace = format!("n{}", fastrand::u64(..));
+    let create = async |name: &TableName| {
+        catalog
+            .create_table(
+                name,
+                creation(format!("file://{}/{}", folder.path().display(), name.name)),
+            )
+            .await
+    };
+    let [name, nested] =
+        ["frames", "inner.clips"].map(|name| format!("{namespace}.{name}").parse().unwrap());
+    assert_eq!(catalog.load(&name).await.unwrap_err(), Error::NoSuchTable(name.clone()));
+    let table = create(&name).await.unwrap();
+    assert_eq!(create(&name).await.unwrap_err(), Error::TableExists(name.clone()));
+    let other = create(&nested).await.unwrap();
+    let ours = |names: Vec<TableName>| {
+        names.into_iter().filter(|n| n.namespace[0] == namespace).collect::<Vec<_>>()
+    };
+    assert_eq!(ours(catalog.list_tables().await.unwrap()), [name.clone(), nested.clone()]);
+    assert!(Arc::ptr_eq(&catalog.load(&name).await.unwrap().metadata, &table.metadata));
+
+    let mut updates = new_head(&table.metadata, "file:///unread".into());
+    updates.extend([tag("at-0", 1), set("count", "0")]);
+    catalog.commit(&table, Vec::new(), updates).await.unwrap();
+    let racers = (0..8).map(|_| tokio::spawn(increment(catalog.clone(), name.clone())));
+    futures::future::try_join_all(racers).await.unwrap();
+    // A stale view is no obstacle where nothing is required of it.
+    let table = catalog.commit(&table, Vec::new(), vec![set("late", "yes")]).await.unwrap();
+    assert_eq!(table.metadata.properties()["count"], "8");
+    assert_eq!(table.refs.keys().collect::<Vec<_>>(), ["at-8", "main"]);
+
+    assert_eq!(
+        ours(catalog.tables_with_property("count").await.unwrap()),
+        std::slice::from_ref(&name)
+    );
+    catalog.commit(&other, Vec::new(), vec![set("count", "0")]).await.unwrap();
+    assert_eq!(
+        ours(catalog.tables_with_property("count").await.unwrap()),
+        [name.clone(), nested.clone()]
+    );
+
+    catalog.drop_table(&name).await.unwrap();
+    create(&name).await.unwrap();
+    let stale = catalog.commit(&table, Vec::new(), vec![set("late", "again")]).await;
+    assert!(matches!(stale, Err(Error::Conflict(_))), "{stale:?}");
+    for name in [name, nested] {
+        catalog.drop_table(&name).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn sqlite_conforms() {
+    conforms(&sqlite(&tempfile::tempdir().unwrap()).await).await;
+}
+
+#[tokio::test]
+async fn outside_catalogs_conform() {
+    for uri in ["LAKEPIN_TEST_POSTGRES", "LAKEPIN_TEST_REST"].into_iter().flat_map(std::env::var) {
+        conforms(
+            &Catalog::connect(&CatalogConfig { create: true, ..CatalogConfig::new(uri) })
+                .await
+                .unwrap(),
+        )
+        .await;
+    }
+}
+
+async fn table_in(catalog: &Catalog, folder: &tempfile::TempDir, name: &str) -> Table {
+    let location = format!("{}/{name}", folder.path().display());
+    catalog.create_table(&format!("db.{name}").parse().unwrap(), creation(location)).await.unwrap()
+}
+
+#[tokio::test]
+async fn an_unreadable_table_hides_no_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let catalog = sqlite(&folder).await;
+    let (corrupt, gone) =
+        (table_in(&catalog, &folder, "a").await, table_in(&catalog, &folder, "b").await);
+    std::fs::write(&*corrupt.metadata_location, "{").unwrap();
+    std::fs::remove_file(&*gone.metadata_location).unwrap();
+    let sound = table_in(&catalog, &folder, "c").await;
+    catalog.commit(&sound, Vec::new(), vec![set("mark", "")]).await.unwrap();
+    let catalog = sqlite(&folder).await;
+    assert_eq!(catalog.tables_with_property("mark").await.unwrap(), [sound.name]);
+    assert!(matches!(catalog.load(&corrupt.name).await, Err(Error::Unreadable(_))));
+    assert!(matches!(catalog.load(&gone.name).await, Err(Error::Missing(_))));
+}
+
+#[tokio::test]
+async fn our_commits_keep_unknown_fields_and_follow_the_tables_settings() {
+    let folder = tempfile::tempdir().unwrap();
+    let table = table_in(&sqlite(&folder).await, &folder, "t").await;
+    let json = std::fs::read_to_string(&*table.metadata_location).unwrap();
+    let unknown = r#""from-the-future":[1.10,99999999999999999999]"#;
+    std::fs::write(&*table.metadata_location, json.replacen('{', &format!("{{{unknown},"), 1))
+        .unwrap();
+    let catalog = sqlite(&folder).await;
+    let settings = vec![
+        set("write.metadata.previous-versions-max", "2"),
+        set("write.metadata.delete-after-commit.enabled", "true"),
+    ];
+    let table = catalog.commit(&table, Vec::new(), settings).await.unwrap();
+    assert!(std::fs::read_to_string(&*table.metadata_location).unwrap().contains(unknown));
+    for _ in 0..5 {
+        catalog
+            .commit(&table, Vec::new(), vec![set("write.metadata.compression-codec", "gzip")])
+            .await
+            .unwrap();
+    }
+    let table = sqlite(&folder).await.load(&table.name).await.unwrap();
+    assert!(
+        table.metadata_location.contains("/00006-")
+            && table.metadata_location.ends_with(".gz.metadata.json")
+    );
+    assert_eq!(std::fs::read_dir(folder.path().join("t/metadata")).unwrap().count(), 3);
+}
+
+#[tokio::test]
+async fn bad_settings_are_refused_without_quoting_secrets() {
+    for (uri, cause) in [
+        ("sqlite:///no/such.db", "four slashes"),
+        ("mysql://u:hush@127.0.0.1/db", "sqlite:///"),
+        ("postgres://u:hush@127.0.0.1:x/db", "port"),
+    ] {
+        let config = CatalogConfig { token: Some("hush".into()), ..CatalogConfig::new(uri) };
+        let error = Catalog::connect(&config).await.err().unwrap().to_string();
+        assert!(error.contains(cause) && !format!("{error}{config:?}").contains("hush"), "{error}");
+    }
+}

@@ -1,0 +1,32 @@
+//! The crate against SQLite, local files and servers in this process.
+//!
+//! These variables add real peers: `LAKEPIN_TEST_POSTGRES` and `LAKEPIN_TEST_REST` (a catalog's URI),
+//! `LAKEPIN_TEST_S3` (an `s3://` folder that the `AWS_*` variables reach) and
+//! `LAKEPIN_TEST_PYTHON` (an interpreter that has PyIceberg).
+
+mod catalogs;
+mod deletes;
+mod pyiceberg;
+mod rest;
+mod storage;
+mod writer;
+
+/// Serves `routes` on a loopback port until the test ends, and returns its URL.
+async fn serve(routes: axum::Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+/// Settings for an S3 server of a test's own.
+fn s3_settings(endpoint: &str, key: &str) -> lakepin_lake::Properties {
+    let settings = [
+        ("s3.endpoint", endpoint),
+        ("s3.region", "us-east-1"),
+        ("s3.access-key-id", key),
+        ("s3.secret-access-key", "hush-secret"),
+        ("s3.session-token", "hush-session"),
+    ];
+    settings.into_iter().map(|(key, value)| (key.to_owned(), value.to_owned())).collect()
+}

@@ -1,0 +1,295 @@
+//! A REST catalog that uses the optional parts of the specification: OAuth2, a prefix, pages,
+//! ETags and vended credentials.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Form, Json, Router};
+use iceberg::spec::{TableMetadata, TableMetadataBuilder};
+use iceberg::{TableRequirement, TableUpdate};
+use lakepin_lake::{Catalog, CatalogConfig, Error, Table, TableName};
+use parking_lot::Mutex;
+use serde_json::{Value, from_value, json};
+
+use crate::catalogs::{conforms, set};
+use crate::writer::creation;
+use crate::{s3_settings, serve};
+
+const SEPARATOR: &str = "\u{1f}";
+
+#[derive(Default)]
+struct Server {
+    url: String,
+    /// By namespace and name, each with its number of commits.
+    tables: BTreeMap<(String, String), (usize, TableMetadata)>,
+    namespaces: BTreeSet<String>,
+    /// Only the latest token and S3 key are valid.
+    token: usize,
+    key: usize,
+    whole_loads: usize,
+    loses_commit_replies: bool,
+}
+
+type Shared = State<Arc<Mutex<Server>>>;
+type Arguments = HashMap<String, String>;
+
+fn refusal(status: StatusCode, message: String) -> Response {
+    (status, Json(json!({"error": {"message": message}}))).into_response()
+}
+
+async fn authenticate(server: Shared, request: Request, next: Next) -> Response {
+    let given =
+        request.headers().get("authorization").map(|value| value.to_str().unwrap().to_owned());
+    if given != Some(format!("Bearer token-{}", server.lock().token)) {
+        return refusal(StatusCode::UNAUTHORIZED, format!("{given:?} is not valid"));
+    }
+    next.run(request).await
+}
+
+async fn issue(server: Shared, Form(form): Form<Arguments>) -> Response {
+    if [&form["grant_type"], &form["client_id"], &form["client_secret"]]
+        != ["client_credentials", "me", "hush"]
+    {
+        return (
+            StatusCode::BAD_REQUEST,
+            Json(json!({"error": "invalid_client", "error_description": format!("{form:?}")})),
+        )
+            .into_response();
+    }
+    Json(json!({"access_token": format!("token-{}", server.lock().token), "expires_in": 3600}))
+        .into_response()
+}
+
+/// One item a page.
+fn page(field: &str, items: Vec<Value>, query: &Arguments) -> Json<Value> {
+    let at = query["pageToken"].parse().unwrap_or(0);
+    let next = (at + 1 < items.len()).then(|| (at + 1).to_string());
+    Json(json!({field: items.get(at..=at).unwrap_or_default(), "next-page-token": next}))
+}
+
+async fn namespaces(server: Shared, Query(query): Query<Arguments>) -> Json<Value> {
+    let server = server.lock();
+    let is_child = |name: &&String| {
+        name.rsplit_once(SEPARATOR).map(|(parent, _)| parent) == query.get("parent").map(|p| &**p)
+    };
+    let children = server.namespaces.iter().filter(is_child);
+    page("namespaces", children.map(|name| name.split(SEPARATOR).collect()).collect(), &query)
+}
+
+async fn create_namespace(server: Shared, Json(body): Json<Value>) -> StatusCode {
+    let name = from_value::<Vec<String>>(body["namespace"].clone()).unwrap().join(SEPARATOR);
+    if server.lock().namespaces.insert(name) { StatusCode::OK } else { StatusCode::CONFLICT }
+}
+
+async fn tables(
+    server: Shared,
+    Path(namespace): Path<String>,
+    Query(query): Query<Arguments>,
+) -> Json<Value> {
+    let levels: Value = namespace.split(SEPARATOR).collect();
+    let server = server.lock();
+    let within = server.tables.keys().filter(|(found, _)| *found == namespace);
+    page(
+        "identifiers",
+        within.map(|(_, name)| json!({"namespace": levels, "name": name})).collect(),
+        &query,
+    )
+}
+
+async fn create(
+    server: Shared,
+    Path(namespace): Path<String>,
+    Json(body): Json<Value>,
+) -> StatusCode {
+    let [name, location] =
+        ["name", "location"].map(|field| body[field].as_str().unwrap().to_owned());
+    let (mut server, key) = (server.lock(), (namespace, name));
+    if server.tables.contains_key(&key) {
+        return StatusCode::CONFLICT;
+    }
+    let metadata = TableMetadataBuilder::from_table_creation(creation(location))
+        .unwrap()
+        .build()
+        .unwrap()
+        .metadata;
+    server.tables.insert(key, (0, metadata));
+    StatusCode::OK
+}
+
+fn state_of((commits, metadata): &(usize, TableMetadata)) -> Value {
+    json!({"metadata-location": format!("{}-{commits}", metadata.uuid()), "metadata": metadata})
+}
+
+async fn load(server: Shared, Path(key): Path<(String, String)>, headers: HeaderMap) -> Response {
+    let mut server = server.lock();
+    let Some(mut reply) = server.tables.get(&key).map(state_of) else {
+        return StatusCode::NOT_FOUND.into_response();
+    };
+    let etag = reply["metadata-location"].to_string();
+    if headers.get("if-none-match").is_some_and(|known| *known == etag) {
+        return StatusCode::NOT_MODIFIED.into_response();
+    }
+    assert_eq!(headers["x-iceberg-access-delegation"], "vended-credentials");
+    server.whole_loads += 1;
+    let mut grant = s3_settings(&server.url, &format!("key-{}", server.key));
+    grant.insert("s3.session-token-expires-at-ms".into(), "1".into());
+    reply["storage-credentials"] = json!([
+        {"prefix": "s3://lake", "config": s3_settings(&server.url, "too-wide")},
+        {"prefix": "s3://lake/frames", "config": grant},
+    ]);
+    ([("etag", etag)], Json(reply)).into_response()
+}
+
+async fn commit(
+    server: Shared,
+    Path(key): Path<(String, String)>,
+    Json(body): Json<Value>,
+) -> Response {
+    let mut server = server.lock();
+    let loses_reply = server.loses_commit_replies;
+    let table = server.tables.get_mut(&key).unwrap();
+    for requirement in from_value::<Vec<TableRequirement>>(body["requirements"].clone()).unwrap() {
+        if let Err(unmet) = requirement.check(Some(&table.1)) {
+            return refusal(StatusCode::CONFLICT, unmet.to_string());
+        }
+    }
+    let updates = from_value::<Vec<TableUpdate>>(body["updates"].clone()).unwrap().into_iter();
+    let builder = updates
+        .fold(table.1.clone().into_builder(None), |builder, update| update.apply(builder).unwrap());
+    *table = (table.0 + 1, builder.build().unwrap().metadata);
+    if loses_reply {
+        StatusCode::GATEWAY_TIMEOUT.into_response()
+    } else {
+        Json(state_of(table)).into_response()
+    }
+}
+
+async fn forget(server: Shared, Path(key): Path<(String, String)>) -> StatusCode {
+    server.lock().tables.remove(&key).map_or(StatusCode::NOT_FOUND, |_| StatusCode::NO_CONTENT)
+}
+
+/// Stands for S3, and answers with the key that signed the request.
+async fn object(headers: HeaderMap) -> String {
+    let (_, scope) = headers["authorization"].to_str().unwrap().split_once("Credential=").unwrap();
+    scope.split('/').next().unwrap().to_owned()
+}
+
+async fn start() -> (Arc<Mutex<Server>>, CatalogConfig) {
+    let server = Arc::new(Mutex::new(Server::default()));
+    let config = async |Query(query): Query<Arguments>| {
+        Json(
+            json!({"defaults": {"prefix": "wrong"}, "overrides": {"prefix": format!("ws/{}", query["warehouse"])}}),
+        )
+    };
+    let routes = Router::new()
+        .route("/api/v1/config", get(config))
+        .route("/api/v1/ws/main/namespaces", get(namespaces).post(create_namespace))
+        .route("/api/v1/ws/main/namespaces/{namespace}/tables", get(tables).post(create))
+        .route(
+            "/api/v1/ws/main/namespaces/{namespace}/tables/{table}",
+            get(load).post(commit).delete(forget),
+        )
+        .route_layer(from_fn_with_state(server.clone(), authenticate))
+        .route("/api/v1/oauth/tokens", post(issue))
+        .route("/lake/{*key}", get(object))
+        .with_state(server.clone());
+    let url = serve(routes).await;
+    let config = CatalogConfig::new(format!("{url}/api/"));
+    server.lock().url = url;
+    (
+        server,
+        CatalogConfig {
+            credential: Some("me:hush".into()),
+            warehouse: Some("main".into()),
+            ..config
+        },
+    )
+}
+
+async fn with_table() -> (Arc<Mutex<Server>>, Catalog, Table) {
+    let (server, config) = start().await;
+    let catalog = Catalog::connect(&config).await.unwrap();
+    let name = TableName { namespace: vec!["a b".into(), "c/d".into()], name: "100%?".into() };
+    let table = catalog.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
+    (server, catalog, table)
+}
+
+#[tokio::test]
+async fn rest_conforms() {
+    conforms(&Catalog::connect(&start().await.1).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn polling_survives_a_revoked_token_and_transfers_no_metadata() {
+    let (server, catalog, table) = with_table().await;
+    for _ in 0..3 {
+        server.lock().token += 1;
+        assert!(Arc::ptr_eq(&catalog.load(&table.name).await.unwrap().metadata, &table.metadata));
+    }
+    assert_eq!(server.lock().whole_loads, 1);
+}
+
+#[tokio::test]
+async fn a_bearer_token_works_and_refusals_quote_no_secret() {
+    let (_, config) = start().await;
+    let with_token = |token: &str| CatalogConfig {
+        token: Some(token.into()),
+        credential: None,
+        ..config.clone()
+    };
+    assert_eq!(
+        Catalog::connect(&with_token("token-0")).await.unwrap().list_tables().await,
+        Ok(Vec::new())
+    );
+    for config in [
+        with_token("hush"),
+        CatalogConfig { credential: Some("you:hush".into()), ..config.clone() },
+    ] {
+        let error =
+            Catalog::connect(&config).await.unwrap().list_tables().await.unwrap_err().to_string();
+        assert!(error.contains("[secret]") && !error.contains("hush"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn vended_credentials_are_chosen_by_prefix_and_renew_themselves() {
+    let (server, _, table) = with_table().await;
+    assert_eq!(table.storage.get("s3://lake/other/a").await.unwrap(), "too-wide");
+    assert_eq!(table.storage.get("s3a://lake/frames/a").await.unwrap(), "key-0");
+    server.lock().key += 1;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    assert_eq!(table.storage.get("s3://lake/frames/a").await.unwrap(), "key-1");
+}
+
+#[tokio::test]
+async fn a_commit_whose_reply_is_lost_is_not_called_failed() {
+    let (server, catalog, table) = with_table().await;
+    server.lock().loses_commit_replies = true;
+    let outcome = catalog.commit(&table, Vec::new(), vec![set("landed", "yes")]).await;
+    assert!(matches!(outcome, Err(Error::CommitUnknown(_))), "{outcome:?}");
+    assert_eq!(catalog.load(&table.name).await.unwrap().metadata.properties()["landed"], "yes");
+}
+
+#[tokio::test]
+async fn discovery_costs_a_bounded_number_of_loads_and_gets_round_to_every_table() {
+    let (server, catalog, first) = with_table().await;
+    let mut last = first;
+    for number in 0..100 {
+        let name = format!("db.t{number:03}").parse().unwrap();
+        last = catalog.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
+    }
+    assert_eq!(catalog.tables_with_property("mark").await.unwrap(), []);
+    catalog.commit(&last, Vec::new(), vec![set("mark", "")]).await.unwrap();
+    let (before, mut found) = (server.lock().whole_loads, Vec::new());
+    for _ in 0..4 {
+        found = catalog.tables_with_property("mark").await.unwrap();
+    }
+    assert_eq!(found, [last.name]);
+    assert!(server.lock().whole_loads - before <= 4 * 32);
+}

@@ -1,0 +1,8 @@
+//! The real protocol code against a catalog and a store in memory, on a virtual clock.
+
+mod faults;
+mod invariants;
+mod planner;
+mod scenarios;
+mod simulation;
+mod world;

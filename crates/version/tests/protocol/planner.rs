@@ -1,0 +1,114 @@
+//! Stands in for the indexer: it makes objects that hold nothing, and shares them between versions
+//! the way real ones are shared.
+
+use lakepin_blocks::{ObjectRef, ObjectWriter};
+use lakepin_lake::{Catalog, Table};
+use lakepin_pages::FileFacts;
+use lakepin_version::*;
+
+use crate::world::name;
+
+const MAX_SEGMENTS: usize = 3;
+
+pub struct Planner {
+    pub catalog: Catalog,
+    pub publisher: Publisher,
+    /// The last finished task that is not known to be published, and the folder that it is in.
+    unpublished: Option<(String, SegmentEntry, ObjectRef)>,
+}
+
+impl Planner {
+    pub fn new(catalog: Catalog, timing: Timing) -> Self {
+        let publisher = Publisher::new(catalog.clone(), name(), timing);
+        Self { catalog, publisher, unpublished: None }
+    }
+
+    pub async fn load(&self) -> Result<(Table, IndexState, IndexStore)> {
+        let table = self.catalog.load(&name()).await?;
+        let state = IndexState::of(&table)?.ok_or(Error::NotIndexed(name()))?;
+        let store = IndexStore::new(&table, &state.definition);
+        Ok((table, state, store))
+    }
+
+    /// Publishes the head or a pending definition, or else the oldest snapshot that was skipped, or
+    /// else a merge if one is wanted. Says whether there was anything to do.
+    pub async fn step(&mut self, merge: bool) -> Result<bool> {
+        let (table, mut state, store) = self.load().await?;
+        let versions = Versions::load_what_is_left(&mut state, &store).await?;
+        let skipped = versions.missing(&table, &state.definition).first().copied();
+        let is_behind = !state.is_caught_up(&table) || state.pending.is_some();
+        let outcome = if let Some(id) = skipped.filter(|_| !is_behind) {
+            // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
+            let base = versions.retained(&table).first().copied();
+            let root = Root::new(&table, &state.definition, Some(id))?;
+            let older = [self.fill(root, base, &store).await?];
+            self.publisher
+                .publish(&store, Publication { older: &older, ..Publication::default() })
+                .await
+        } else if is_behind || merge {
+            let definition = state.pending.as_ref().unwrap_or(&state.definition);
+            let root = Root::new(&table, definition, table.metadata.current_snapshot_id())?;
+            let root = self.fill(root, state.current.filter(|_| is_behind), &store).await?;
+            let replaces = state.current.map(|entry| entry.root);
+            self.publisher
+                .publish(&store, Publication { current: Some(&root), replaces, older: &[] })
+                .await
+        } else {
+            return Ok(false);
+        };
+        if matches!(outcome, Ok(_) | Err(Error::Collected(_))) {
+            self.unpublished = None;
+        }
+        outcome.map(|_| true)
+    }
+
+    /// Gives `root` one new segment and file list, beside the latest of those in `base`.
+    pub async fn fill(
+        &mut self,
+        mut root: Root,
+        base: Option<Entry>,
+        store: &IndexStore,
+    ) -> Result<Root> {
+        if root.snapshot.is_none() {
+            return Ok(root);
+        }
+        if let Some(base) = base {
+            let base: Root = store.header(base.root).await?;
+            let kept = base.segments.len().saturating_sub(MAX_SEGMENTS - 1);
+            (root.segments, root.file_lists) =
+                (base.segments[kept..].to_vec(), base.file_lists[kept..].to_vec());
+        }
+        let (segment, files) = match self.unpublished.clone() {
+            Some((location, segment, files)) if location == store.location() => (segment, files),
+            _ => run_task(store).await?,
+        };
+        self.unpublished = Some((store.location().to_owned(), segment, files));
+        root.segments.push(segment);
+        root.file_lists.push(files);
+        Ok(root)
+    }
+}
+
+async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
+    let empty = || store.keep(ObjectWriter::default().finish(&()));
+    let (segment, page_map) = (empty().await?, empty().await?);
+    let file = FileEntry {
+        location: "s3://lake/robots/frames/data/a.parquet".into(),
+        size: 1,
+        rows: 1,
+        live: 1,
+        page_map,
+        facts: FileFacts::default(),
+        deletes_applied: 0,
+        deletes_digest: 0,
+    };
+    let entry = SegmentEntry {
+        segment,
+        row_map: segment,
+        mask: None,
+        fingerprints: segment,
+        rows: 1,
+        live: 1,
+    };
+    Ok((entry, store.keep(FileList::write(&[file])).await?))
+}

@@ -1,0 +1,386 @@
+//! Single stories, each with its expected end.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iceberg::TableUpdate;
+use lakepin_lake::Table;
+use lakepin_version::Resolution::{Abandoned, BeforeIndex, Expired, NotIndexedYet, Unknown};
+use lakepin_version::Wanted::{AtLeast, Exact, Ref};
+use lakepin_version::*;
+use object_store::ObjectStoreExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{Fates, Fault, Process};
+use crate::invariants::Invariants;
+use crate::planner::Planner;
+use crate::world::{World, name, now, path_of, spec};
+
+struct Scene {
+    world: World,
+    planner: Planner,
+    collector: Collector,
+}
+
+impl Scene {
+    fn new(world: &World) -> Self {
+        let planner = Planner::new(Process::flawless(world).catalog(), Timing::default());
+        Self { world: world.clone(), collector: Collector::new(planner.publisher.clone()), planner }
+    }
+
+    async fn indexed(world: World) -> Self {
+        let scene = Self::new(&world);
+        create(&scene.planner.catalog, &name(), &spec(&["id"])).await.unwrap();
+        scene
+    }
+
+    fn load(&self) -> (Table, IndexState, IndexStore) {
+        now(self.planner.load()).unwrap()
+    }
+
+    async fn publish_append(&mut self) -> i64 {
+        let id = self.world.append();
+        assert!(self.planner.step(false).await.unwrap());
+        id
+    }
+
+    /// The snapshot that is served, or why none is.
+    fn ask(&self, wanted: Wanted) -> std::result::Result<i64, Resolution> {
+        let (table, _, store) = self.load();
+        match now(resolve(&table, &store, &wanted)).unwrap() {
+            Resolution::Root(entry) => Ok(entry.snapshot_id.unwrap()),
+            refusal => Err(refusal),
+        }
+    }
+
+    /// Tends and collects for so many seconds, and returns what the last round found lost.
+    async fn idle(&mut self, seconds: u64) -> Vec<lakepin_blocks::ObjectId> {
+        let (until, mut lost) = (Instant::now() + Duration::from_secs(seconds), Vec::new());
+        while Instant::now() < until {
+            sleep(Duration::from_secs(1)).await;
+            self.planner.publisher.tend().await.unwrap();
+            let round = self.collector.collect(&HashSet::new()).await.unwrap();
+            lost = round.map_or(lost, |round| round.lost);
+        }
+        lost
+    }
+
+    fn tagged(&self) -> Vec<i64> {
+        tags(&self.load().0).iter().map(|tag| tag.snapshot_id).collect()
+    }
+
+    fn stored(&self) -> usize {
+        self.world.lake.lock().written.len()
+    }
+
+    fn commits(&self) -> usize {
+        self.world.lake.lock().commits
+    }
+
+    async fn next_root(&mut self) -> (Root, Option<lakepin_blocks::ObjectRef>, IndexStore) {
+        let (table, state, store) = self.load();
+        let root =
+            Root::new(&table, &state.definition, table.metadata.current_snapshot_id()).unwrap();
+        let root = self.planner.fill(root, None, &store).await.unwrap();
+        (root, state.current.map(|entry| entry.root), store)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_table_has_a_version_until_its_first_snapshot_has_one() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    assert_eq!(scene.load().1.current, None);
+    scene.planner.step(false).await.unwrap();
+    scene.world.add_column();
+    scene.planner.step(false).await.unwrap();
+    let (table, state, store) = scene.load();
+    let root: Root = store.header(state.current.unwrap().root).await.unwrap();
+    assert_eq!(root, Root::new(&table, &state.definition, None).unwrap());
+    let first = scene.world.append();
+    assert_eq!(scene.load().1.current, state.current);
+    assert_eq!(scene.ask(AtLeast(first)), Err(NotIndexedYet));
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(scene.ask(AtLeast(first)), Ok(first));
+    assert!(scene.load().1.generation > state.generation);
+}
+
+#[tokio::test(start_paused = true)]
+async fn exact_and_ref_serve_every_retained_snapshot_since_the_index() {
+    let world = World::new(9);
+    let (before, first) = (world.append(), world.append());
+    let mut scene = Scene::indexed(world.clone()).await;
+    let mut ids = vec![first, world.append_to("audit")];
+    for _ in 0..100 {
+        ids.push(world.append());
+        ids.push(scene.publish_append().await);
+    }
+    world.tag("training-set", ids[2]);
+    assert_eq!(scene.ask(Ref("training-set".into())), Err(NotIndexedYet));
+    let current = scene.load().1.current;
+    while scene.planner.step(false).await.unwrap() {}
+    scene.idle(600).await;
+    assert_eq!(scene.load().1.current, current);
+    assert!(ids.iter().all(|&id| scene.ask(Exact(id)) == Ok(id)));
+    assert_eq!(scene.ask(Ref("training-set".into())), Ok(ids[2]));
+    assert_eq!(scene.ask(Ref("audit".into())), Ok(ids[1]));
+    assert_eq!(scene.ask(Ref("nothing".into())), Err(Unknown));
+    assert_eq!(scene.ask(Exact(before)), Err(BeforeIndex));
+    assert_eq!(scene.ask(AtLeast(before)).ok(), ids.last().copied());
+    let property_bytes: usize =
+        scene.load().0.metadata.properties().values().map(String::len).sum();
+    assert!(property_bytes < 6000, "{property_bytes}");
+    world.expire();
+    assert_eq!(scene.ask(Exact(ids[5])), Err(Expired));
+    assert_eq!(scene.ask(AtLeast(ids[5])).ok(), ids.last().copied());
+    assert_eq!(scene.ask(Exact(-5)), Err(Unknown));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_abandons_what_it_undoes() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let (s1, s2) = (scene.publish_append().await, scene.publish_append().await);
+    scene.world.move_main(s1);
+    assert_eq!(scene.ask(AtLeast(s2)), Err(Abandoned));
+    assert_eq!(scene.ask(AtLeast(s1)), Err(NotIndexedYet));
+    let s3 = scene.publish_append().await;
+    assert_eq!((scene.ask(AtLeast(s1)), scene.ask(Exact(s2))), (Ok(s3), Ok(s2)));
+    scene.idle(150).await;
+    scene.world.expire();
+    assert_eq!((scene.ask(AtLeast(s2)), scene.ask(Exact(s2))), (Err(Abandoned), Err(Expired)));
+    let staged = scene.world.append_to("audit");
+    assert_eq!(scene.ask(AtLeast(staged)), Err(NotIndexedYet));
+    scene.world.move_main(staged);
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(scene.ask(AtLeast(staged)), Ok(staged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost() {
+    for (metadata_files, is_recovered) in [(9, true), (1, false)] {
+        let mut scene = Scene::indexed(World::new(metadata_files)).await;
+        let s1 = scene.publish_append().await;
+        let [s2, _, s4] = [(); 3].map(|()| scene.world.append());
+        scene.world.remove_refs(|name| name != "main");
+        scene.world.expire();
+        let mut scene = Scene::new(&scene.world);
+        scene.world.add_column();
+        scene.planner.step(false).await.unwrap();
+        assert_eq!(scene.ask(AtLeast(s4)), Ok(s4));
+        let expected = if is_recovered { [Ok(s4), Ok(s4)] } else { [Err(Expired), Err(Unknown)] };
+        assert_eq!([scene.ask(AtLeast(s1)), scene.ask(AtLeast(s2))], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pins_last_the_hold_and_no_longer() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let s1 = scene.publish_append().await;
+    let published = Instant::now();
+    let s2 = scene.publish_append().await;
+    assert!(published.elapsed() >= Duration::from_secs(2));
+    scene.idle(129).await;
+    assert_eq!(scene.tagged(), [s2, s1]);
+    assert!(tags(&scene.load().0).iter().all(|tag| tag.expires_at_ms.is_some() && !tag.is_stale()));
+    scene.idle(14).await;
+    assert_eq!(scene.tagged(), [s2]);
+    // The guard lets go even of a snapshot whose successor is never indexed.
+    let s3 = scene.world.append();
+    scene.idle(145).await;
+    assert_eq!(scene.tagged(), [s3]);
+    scene.idle(400).await;
+    let commits = scene.commits();
+    scene.idle(1000).await;
+    assert_eq!(scene.commits(), commits);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
+    for step in 0..20 {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        let (id, generation) = (scene.world.append(), scene.load().1.generation);
+        let (root, replaces, store) = scene.next_root().await;
+        let (fates, invariants) =
+            (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&scene.world))));
+        fates.lock().forced.push((step, Fault::Loss));
+        let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
+        let publisher = Publisher::new(catalog, name(), Timing::default());
+        let publish = || {
+            publisher.publish(&store, Publication { current: Some(&root), replaces, older: &[] })
+        };
+        if publish().await.is_err() {
+            assert_eq!(
+                scene.load().1.generation,
+                generation,
+                "a commit that landed was reported as failed"
+            );
+            publish().await.unwrap();
+        }
+        assert_eq!((scene.ask(AtLeast(id)), scene.load().1.generation), (Ok(id), generation + 1));
+        assert_eq!(invariants.lock().violations, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_planner_cannot_publish_what_was_condemned_or_deleted() {
+    for (paused_s, is_deleted) in [(140, false), (600, true)] {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        let mut paused = Scene::new(&scene.world);
+        let (root, replaces, store) = paused.next_root().await;
+        scene.idle(paused_s).await;
+        let segment = root.segments[0].segment.id;
+        assert_eq!(scene.world.exists(&path_of(&store.location_of(segment))), !is_deleted);
+        let publication = Publication { current: Some(&root), replaces, older: &[] };
+        let refusal = paused.planner.publisher.publish(&store, publication).await.unwrap_err();
+        assert!(
+            matches!(&refusal, Error::Collected(gone) if gone.contains(&root.file_lists[0].id) && gone.contains(&segment))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let mut sizes = Vec::new();
+    for _ in 0..200 {
+        scene.publish_append().await;
+        scene.world.expire();
+        scene.idle(10).await;
+        sizes.push(scene.stored());
+    }
+    assert!(sizes[100..].iter().max() <= sizes[..100].iter().max().map(|most| most + 10).as_ref());
+    let (root, replaces, store) = scene.next_root().await;
+    let files: Vec<FileEntry> = store.header(root.file_lists[0]).await.unwrap();
+    let keep =
+        [root.segments[0].segment, root.file_lists[0], files[0].page_map].map(|object| object.id);
+    for _ in 0..5 {
+        sleep(Duration::from_secs(131)).await;
+        scene.collector.collect(&keep.into()).await.unwrap();
+    }
+    let publication = Publication { current: Some(&root), replaces, older: &[] };
+    scene.planner.publisher.publish(&store, publication).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_objects_are_noticed_and_a_lost_log_is_rebuilt() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let mut ids = Vec::new();
+    for _ in 0..10 {
+        ids.push(scene.publish_append().await);
+    }
+    let (table, state, store) = scene.load();
+    let head: serde_json::Value =
+        serde_json::from_str(&table.metadata.properties()["lakepin.head"]).unwrap();
+    let chunk = head["log"][0]["id"].as_str().unwrap().parse().unwrap();
+    let segment =
+        store.header::<Root>(state.current.unwrap().root).await.unwrap().segments[0].segment.id;
+    for object in [chunk, segment] {
+        let path = path_of(&store.location_of(object));
+        scene.world.bucket.delete(&path).await.unwrap();
+        scene.world.lake.lock().written.retain(|written| *written != path);
+    }
+    assert!(scene.idle(300).await.contains(&segment));
+    scene.planner.step(true).await.unwrap();
+    while scene.planner.step(false).await.unwrap() {}
+    assert!(ids.iter().all(|&id| scene.ask(Exact(id)) == Ok(id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_old_definition_serves_until_the_altered_one_is_built() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let (table, old, _) = scene.load();
+    let catalog = scene.planner.catalog.clone();
+    let new = alter(&catalog, &name(), &spec(&["ID", "\"a.b\""])).await.unwrap();
+    assert_eq!(new.columns.filters, [1, 3]);
+    assert_eq!(
+        alter(&catalog, &name(), &new.spec(table.metadata.current_schema())).await.unwrap(),
+        new
+    );
+    let error = Some(IndexerError { definition: new.id, message: "a file is ORC".into() });
+    scene.planner.publisher.report_error(error.clone()).await.unwrap();
+    let (stale, replaces, store) = scene.next_root().await;
+    let state = scene.load().1;
+    assert_eq!(
+        (state.definition, state.current, state.error),
+        (old.definition, old.current, error)
+    );
+    scene.planner.step(false).await.unwrap();
+    let state = scene.load().1;
+    assert_eq!((state.definition, state.pending, state.error), (new, None, None));
+    let late = Publication { current: Some(&stale), replaces, older: &[] };
+    assert!(matches!(scene.planner.publisher.publish(&store, late).await, Err(Error::Outdated(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
+    for step in 0..30 {
+        let world = World::new(9);
+        let untouched = world.lake.lock().metadata.properties().clone();
+        let mut scene = Scene::indexed(world.clone()).await;
+        scene.publish_append().await;
+        scene.publish_append().await;
+        let (root, replaces, store) = scene.next_root().await;
+        let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
+        fates.lock().forced.push((step, Fault::Loss));
+        if drop_index(&Process::new(&world, &fates, &invariants).catalog(), &name()).await.is_err()
+        {
+            let finished = drop_index(&scene.planner.catalog, &name()).await;
+            assert!(matches!(finished, Ok(()) | Err(Error::NotIndexed(_))));
+        }
+        assert_eq!(scene.stored(), 0);
+        let late = Publication { current: Some(&root), replaces, older: &[] };
+        assert_eq!(
+            scene.planner.publisher.publish(&store, late).await.unwrap_err(),
+            Error::NotIndexed(name())
+        );
+        let lake = world.lake.lock();
+        assert_eq!((lake.metadata.properties(), lake.refs().len()), (&untouched, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_with_copied_properties_leaves_the_original_index_alone() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let stored = scene.stored();
+    scene.world.apply(&[], vec![TableUpdate::AssignUuid { uuid: uuid::Uuid::new_v4() }]).unwrap();
+    assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+    drop_index(&scene.planner.catalog, &name()).await.unwrap();
+    assert_eq!(scene.stored(), stored);
+}
+
+#[tokio::test(start_paused = true)]
+async fn create_names_what_is_wrong() {
+    let catalog = Process::flawless(&World::new(9)).catalog();
+    let text =
+        |name: &str| IndexSpec { texts: vec![(name.into(), Default::default())], ..spec(&[]) };
+    let vector = |name: &str| {
+        let mut spec = spec(&[]);
+        spec.vectors.push((name.into(), spec.vectors[0].1));
+        spec
+    };
+    let refused = [
+        (spec(&["notez"]), "notes"),
+        (text("id"), "a text column is a string"),
+        (vector("notes"), "a list of floats"),
+        (vector("EMBEDDING"), "named twice"),
+        (IndexSpec::default(), "needs a vector, text or filter column"),
+        (IndexSpec { max_segment_rows: Some(0), ..spec(&[]) }, "1 to 16777216"),
+        (IndexSpec { location: Some("here".into()), ..spec(&[]) }, "relative"),
+        (IndexSpec { location: Some("hdfs://x/y".into()), ..spec(&[]) }, "only s3://"),
+    ];
+    for (spec, cause) in refused {
+        let error = create(&catalog, &name(), &spec).await.unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    assert_eq!(indexed_tables(&catalog).await.unwrap(), []);
+    let definition = create(&catalog, &name(), &text("notes")).await.unwrap();
+    assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
+    assert_eq!(create(&catalog, &name(), &text("NOTES")).await, Ok(definition));
+    assert_eq!(create(&catalog, &name(), &spec(&[])).await, Err(Error::AlreadyIndexed(name())));
+    assert_eq!(indexed_tables(&catalog).await.unwrap(), [name()]);
+}

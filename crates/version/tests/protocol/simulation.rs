@@ -1,0 +1,256 @@
+//! Two planners publish, pin and clean up while engines write, expire and roll back.
+//!
+//! A schedule is a seed, which decides all that happens, and one step at which a process crashes or
+//! pauses for certain. The test takes seed after seed, and each step of each.
+//!
+//! `LAKEPIN_SCHEDULES=10000` sets how many run, and `LAKEPIN_SCHEDULE="3 117 Pause"` replays one.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use lakepin_version::*;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{Bug, Fates, Fault, Process};
+use crate::invariants::Invariants;
+use crate::planner::Planner;
+use crate::world::{World, name, spec};
+
+const DEFAULT_SCHEDULES: usize = 400;
+const BUSY: Duration = Duration::from_secs(600);
+/// The longest pause, and then time for the pins and for several rounds of clean-up.
+const RECOVERY: Duration = Duration::from_secs(600 + 1000);
+
+#[derive(Debug, Clone, Copy)]
+struct Schedule {
+    seed: u64,
+    forced: Option<(usize, Fault)>,
+}
+
+#[derive(Debug, PartialEq)]
+struct Outcome {
+    violations: Vec<String>,
+    busy_steps: usize,
+    commits: usize,
+    trace: Vec<(Duration, &'static str)>,
+}
+
+#[derive(Clone)]
+struct Run {
+    world: World,
+    fates: Arc<Mutex<Fates>>,
+    invariants: Arc<Mutex<Invariants>>,
+    quiet_at: Instant,
+}
+
+impl Run {
+    fn random(&self) -> Rng {
+        self.fates.lock().random.fork()
+    }
+
+    /// Runs `work` as a process until it ends or crashes.
+    async fn process<T, F: Future<Output = T>>(
+        &self,
+        work: impl FnOnce(Process) -> F,
+    ) -> Option<T> {
+        let process = Process::new(&self.world, &self.fates, &self.invariants);
+        let crashed = process.crashed.clone();
+        tokio::select! {
+            biased;
+            () = crashed.notified() => None,
+            done = work(process) => Some(done),
+        }
+    }
+
+    async fn restarted_planner(self) {
+        loop {
+            self.process(|process| self.planner(process)).await;
+            sleep(Duration::from_secs(self.random().u64(1..60))).await;
+        }
+    }
+
+    async fn planner(&self, process: Process) {
+        let mut timing = Timing::default();
+        if process.has(Bug::ShortHold) {
+            timing.hold /= 2;
+        }
+        let mut planner = Planner::new(process.catalog(), timing);
+        let (publisher, mut collector) =
+            (planner.publisher.clone(), Collector::new(planner.publisher.clone()));
+        let mut random = self.random();
+        // Errors are what the faults are for. The invariants judge the outcome.
+        let publishing = async {
+            loop {
+                let merge = Instant::now() < self.quiet_at && random.u8(..8) == 0;
+                if planner.step(merge).await != Ok(true) {
+                    sleep(Duration::from_secs(random.u64(1..40))).await;
+                }
+                let _ = publisher.tend().await;
+            }
+        };
+        let collecting = async {
+            loop {
+                let _ = collector.collect(&HashSet::new()).await;
+                sleep(Duration::from_secs(20)).await;
+            }
+        };
+        futures::future::join(publishing, collecting).await;
+    }
+
+    async fn engines(&self) {
+        let (world, mut random) = (&self.world, self.random());
+        while Instant::now() < self.quiet_at {
+            sleep(Duration::from_secs(random.u64(..40))).await;
+            match random.u8(..40) {
+                0..20 => drop(world.append()),
+                20..29 => world.expire(),
+                29..33 => {
+                    let lake = world.lake.lock();
+                    let mut retained = lake.main();
+                    retained.retain(|&id| lake.metadata.snapshot_by_id(id).is_some());
+                    drop(lake);
+                    random.choice(retained).into_iter().for_each(|id| world.move_main(id));
+                }
+                33..35 => world.add_column(),
+                35..37 => {
+                    world.remove_refs(|name| name.starts_with("lakepin"));
+                    self.invariants.lock().forgive_pins();
+                }
+                37 => world.remove_refs(|name| name == "main"),
+                _ => drop(tokio::spawn(self.clone().operator(random.u8(..4)))),
+            }
+            self.invariants.lock().after_commit();
+        }
+        world.append();
+        self.invariants.lock().after_commit();
+    }
+
+    /// Alters the index, or drops it and makes it again, and tries until that has worked.
+    async fn operator(self, choice: u8) {
+        let filters = [["id"], ["notes"], ["\"a.b\""], ["id"]][usize::from(choice)];
+        if choice == 0 {
+            self.process(|process| async move { drop_index(&process.catalog(), &name()).await })
+                .await;
+        }
+        let declare = |process: Process| async move {
+            match create(&process.catalog(), &name(), &spec(&filters)).await {
+                Err(Error::AlreadyIndexed(_)) => {
+                    alter(&process.catalog(), &name(), &spec(&filters)).await
+                }
+                created => created,
+            }
+        };
+        while !matches!(self.process(declare).await, Some(Ok(_))) {}
+    }
+}
+
+async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
+    let started = Instant::now();
+    let world = World::new(6);
+    let invariants = Arc::new(Mutex::new(Invariants::new(&world)));
+    let run = Run { world, fates: Fates::new(schedule.seed), invariants, quiet_at: started + BUSY };
+    {
+        let mut fates = run.fates.lock();
+        (fates.rate, fates.bug) = (fates.random.f64() * 0.01, bug);
+        fates.forced.extend(schedule.forced);
+    }
+    tokio::spawn(run.clone().operator(3));
+    tokio::spawn(run.clone().restarted_planner());
+    tokio::spawn(run.clone().restarted_planner());
+    run.engines().await;
+    let busy_steps = run.fates.lock().steps;
+    run.fates.lock().rate = 0.0;
+    sleep(RECOVERY).await;
+    let mut invariants = run.invariants.lock();
+    let at_rest = invariants.at_rest();
+    invariants.violations.extend(at_rest.err());
+    Outcome {
+        violations: std::mem::take(&mut invariants.violations),
+        busy_steps,
+        commits: run.world.lake.lock().commits,
+        trace: run.fates.lock().trace.iter().map(|&(at, what)| (at - started, what)).collect(),
+    }
+}
+
+fn run(schedule: Schedule, bug: Option<Bug>) -> Outcome {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(play(schedule, bug))
+}
+
+/// Half are seeds alone. The others have a crash or a pause at each step of the first seeds, or at
+/// steps spread over the first seed if there are too few for all.
+fn schedules(count: usize) -> Vec<Schedule> {
+    let at_every_step = |seed| {
+        let steps = run(Schedule { seed, forced: None }, None).busy_steps;
+        let faults = move |step| [Fault::Crash, Fault::Pause].map(|fault| Some((step, fault)));
+        let chosen = (0..steps).step_by((4 * steps).div_ceil(count));
+        chosen.flat_map(faults).map(move |forced| Schedule { seed, forced })
+    };
+    let forced = (0..).flat_map(at_every_step).take(count / 2);
+    forced.chain((0..).map(|seed| Schedule { seed, forced: None })).take(count).collect()
+}
+
+fn chosen_schedules() -> Vec<Schedule> {
+    let Ok(replayed) = std::env::var("LAKEPIN_SCHEDULE") else {
+        let count = std::env::var("LAKEPIN_SCHEDULES").map(|count| count.parse().unwrap());
+        return schedules(count.unwrap_or(DEFAULT_SCHEDULES));
+    };
+    let words: Vec<_> = replayed.split(' ').collect();
+    let fault = if words.get(2) == Some(&"Crash") { Fault::Crash } else { Fault::Pause };
+    let forced = words.get(1).map(|step| (step.parse().unwrap(), fault));
+    vec![Schedule { seed: words[0].parse().unwrap(), forced }]
+}
+
+#[test]
+fn every_schedule_keeps_the_invariants() {
+    let play = |schedule| {
+        let Outcome { violations, busy_steps, commits, .. } = run(schedule, None);
+        (
+            violations.first().map(|violation| format!("{schedule:?}: {violation}")),
+            busy_steps,
+            commits,
+        )
+    };
+    let outcomes: Vec<_> = chosen_schedules().into_par_iter().map(play).collect();
+    let steps: usize = outcomes.iter().map(|outcome| outcome.1).sum();
+    let commits: usize = outcomes.iter().map(|outcome| outcome.2).sum();
+    println!("{} schedules, {steps} steps under faults, {commits} commits", outcomes.len());
+    let failures: Vec<_> = outcomes.into_iter().filter_map(|outcome| outcome.0).collect();
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn a_schedule_replays_step_for_step() {
+    for seed in 0..8 {
+        let schedule = Schedule { seed, forced: Some((50, Fault::Pause)) };
+        assert_eq!(run(schedule, None), run(schedule, None));
+    }
+}
+
+#[test]
+fn planted_bugs_are_caught() {
+    let expected = [
+        (Bug::NoGuard, "a commit overwrote another"),
+        (Bug::NoExistenceCheck, "a version was published with a missing object"),
+        (Bug::NoPins, "a snapshot expired under running queries"),
+        (Bug::ShortHold, "an object was deleted under running queries"),
+    ];
+    for (bug, violation) in expected {
+        let shows = |&seed: &u32| {
+            run(Schedule { seed: seed.into(), forced: None }, Some(bug))
+                .violations
+                .iter()
+                .any(|v| v == violation)
+        };
+        let seed = (0..2000)
+            .into_par_iter()
+            .by_exponential_blocks()
+            .find_first(shows)
+            .unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+        println!("{bug:?} is caught by seed {seed}");
+    }
+}

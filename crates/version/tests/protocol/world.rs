@@ -1,0 +1,205 @@
+//! One table in a catalog that checks requirements as a REST catalog does, its bucket, and the
+//! engines that write to it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use iceberg::spec::*;
+use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use lakepin_lake::{Error, Result, TableName};
+use lakepin_segment::vector::Metric;
+use lakepin_version::IndexSpec;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use parking_lot::Mutex;
+
+pub const BUCKET: &str = "lake";
+
+pub fn name() -> TableName {
+    "robots.frames".parse().unwrap()
+}
+
+pub fn spec(filters: &[&str]) -> IndexSpec {
+    IndexSpec {
+        vectors: vec![("embedding".into(), Metric::Cosine)],
+        filters: filters.iter().map(|&name| name.into()).collect(),
+        ..IndexSpec::default()
+    }
+}
+
+pub fn now<T>(ready: impl Future<Output = T>) -> T {
+    tokio::task::unconstrained(ready).now_or_never().expect("nothing here waits")
+}
+
+pub fn path_of(location: &str) -> Path {
+    Path::parse(location.strip_prefix("s3://lake/").unwrap()).unwrap()
+}
+
+#[derive(Clone)]
+pub struct World {
+    pub bucket: Arc<InMemory>,
+    pub lake: Arc<Mutex<Lake>>,
+}
+
+pub struct Lake {
+    pub metadata: TableMetadata,
+    pub json: Bytes,
+    pub commits: usize,
+    /// Every snapshot that there ever was.
+    pub parent_of: HashMap<i64, Option<i64>>,
+    /// The index's files in the order of their writing, since their random names must not decide
+    /// the order of a listing.
+    pub written: Vec<Path>,
+}
+
+impl Lake {
+    pub fn location(&self) -> String {
+        format!("s3://lake/robots/frames/metadata/{}.metadata.json", self.commits)
+    }
+
+    pub fn ancestry(&self, id: Option<i64>) -> Vec<i64> {
+        std::iter::successors(id, |id| self.parent_of[id]).collect()
+    }
+
+    pub fn main(&self) -> Vec<i64> {
+        self.ancestry(self.metadata.current_snapshot_id())
+    }
+
+    pub fn refs(&self) -> HashMap<String, SnapshotReference> {
+        #[derive(serde::Deserialize)]
+        struct Refs {
+            #[serde(default)]
+            refs: HashMap<String, SnapshotReference>,
+        }
+        serde_json::from_slice::<Refs>(&self.json).unwrap().refs
+    }
+}
+
+impl World {
+    /// `metadata_files` is how many earlier ones the table remembers.
+    pub fn new(metadata_files: usize) -> Self {
+        let float = NestedField::list_element(5, PrimitiveType::Float.into(), false);
+        let fields = [
+            NestedField::optional(1, "id", PrimitiveType::Long.into()),
+            NestedField::optional(2, "notes", PrimitiveType::String.into()),
+            NestedField::optional(3, "a.b", PrimitiveType::Int.into()),
+            NestedField::optional(4, "embedding", Type::List(ListType::new(float.into()))),
+        ];
+        let creation = TableCreation::builder()
+            .name("frames".into())
+            .location("s3://lake/robots/frames".into())
+            .schema(Schema::builder().with_fields(fields.map(Arc::new)).build().unwrap())
+            .properties([(
+                "write.metadata.previous-versions-max".into(),
+                metadata_files.to_string(),
+            )])
+            .build();
+        let metadata =
+            TableMetadataBuilder::from_table_creation(creation).unwrap().build().unwrap().metadata;
+        let json = serde_json::to_vec(&metadata).unwrap().into();
+        let lake =
+            Lake { metadata, json, commits: 0, parent_of: HashMap::new(), written: Vec::new() };
+        Self { bucket: Arc::default(), lake: Arc::new(Mutex::new(lake)) }
+    }
+
+    pub fn apply(
+        &self,
+        requirements: &[TableRequirement],
+        updates: Vec<TableUpdate>,
+    ) -> Result<()> {
+        let mut lake = self.lake.lock();
+        let conflict = |error: iceberg::Error| Error::Conflict(error.to_string());
+        requirements.iter().try_for_each(|r| r.check(Some(&lake.metadata))).map_err(conflict)?;
+        let builder = lake.metadata.clone().into_builder(Some(lake.location()));
+        let builder =
+            updates.into_iter().try_fold(builder, |builder, update| update.apply(builder));
+        lake.metadata = builder.and_then(|builder| builder.build()).map_err(conflict)?.metadata;
+        now(self.bucket.put(&path_of(&lake.location()), lake.json.clone().into())).unwrap();
+        lake.json = serde_json::to_vec(&lake.metadata).unwrap().into();
+        lake.commits += 1;
+        Ok(())
+    }
+
+    pub fn append(&self) -> i64 {
+        self.append_to(MAIN_BRANCH)
+    }
+
+    /// A new branch starts at the head of `main`.
+    pub fn append_to(&self, branch: &str) -> i64 {
+        let mut lake = self.lake.lock();
+        let parent = lake.metadata.snapshot_for_ref(branch).or(lake.metadata.current_snapshot());
+        let parent = parent.map(|parent| parent.snapshot_id());
+        let sequence_number = lake.metadata.next_sequence_number();
+        // In no order, as real ids are.
+        let id = sequence_number * 7919 % 10007;
+        let snapshot = Snapshot::builder()
+            .with_snapshot_id(id)
+            .with_parent_snapshot_id(parent)
+            .with_sequence_number(sequence_number)
+            .with_timestamp_ms(lake.metadata.last_updated_ms())
+            .with_manifest_list("unread")
+            .with_summary(Summary {
+                operation: Operation::Append,
+                additional_properties: HashMap::new(),
+            })
+            .with_schema_id(lake.metadata.current_schema_id())
+            .build();
+        lake.parent_of.insert(id, parent);
+        drop(lake);
+        self.apply(&[], vec![TableUpdate::AddSnapshot { snapshot }, branch_at(branch, id)])
+            .unwrap();
+        id
+    }
+
+    pub fn move_main(&self, id: i64) {
+        self.apply(&[], vec![branch_at(MAIN_BRANCH, id)]).unwrap();
+    }
+
+    pub fn tag(&self, name: &str, id: i64) {
+        let reference = SnapshotReference::new(id, SnapshotRetention::Tag { max_ref_age_ms: None });
+        self.apply(&[], vec![TableUpdate::SetSnapshotRef { ref_name: name.into(), reference }])
+            .unwrap();
+    }
+
+    pub fn remove_refs(&self, chosen: impl Fn(&str) -> bool) {
+        let names = self.lake.lock().refs().into_keys().filter(|name| chosen(name));
+        let removals = names.map(|ref_name| TableUpdate::RemoveSnapshotRef { ref_name }).collect();
+        self.apply(&[], removals).unwrap();
+    }
+
+    /// Expires every snapshot that no ref points at.
+    pub fn expire(&self) {
+        let lake = self.lake.lock();
+        let refs = lake.refs();
+        let ids = lake.metadata.snapshots().map(|snapshot| snapshot.snapshot_id());
+        let snapshot_ids =
+            ids.filter(|&id| refs.values().all(|found| found.snapshot_id != id)).collect();
+        drop(lake);
+        self.apply(&[], vec![TableUpdate::RemoveSnapshots { snapshot_ids }]).unwrap();
+    }
+
+    pub fn add_column(&self) {
+        let metadata = self.lake.lock().metadata.clone();
+        let id = metadata.last_column_id() + 1;
+        let field = NestedField::optional(id, format!("c{id}"), PrimitiveType::Int.into());
+        let builder = Schema::clone(metadata.current_schema()).into_builder();
+        let schema = builder.with_fields([field.into()]).build().unwrap();
+        let updates = vec![
+            TableUpdate::AddSchema { schema },
+            TableUpdate::SetCurrentSchema { schema_id: -1 },
+        ];
+        self.apply(&[], updates).unwrap();
+    }
+
+    pub fn exists(&self, path: &Path) -> bool {
+        now(self.bucket.head(path)).is_ok()
+    }
+}
+
+fn branch_at(name: &str, id: i64) -> TableUpdate {
+    let reference = SnapshotReference::new(id, SnapshotRetention::branch(None, None, None));
+    TableUpdate::SetSnapshotRef { ref_name: name.into(), reference }
+}
