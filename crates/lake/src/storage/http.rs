@@ -61,9 +61,11 @@ impl Transport {
     async fn write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let upload_s = request.body().content_length() as f64 / SLOWEST_UPLOAD_BYTES_PER_S;
         let limit = WRITE_LIMIT + Duration::from_secs_f64(upload_s);
-        timeout(limit, HttpService::call(&self.writes, request))
-            .await
-            .map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+        // Every write of ours is safe to repeat, and this kind of error is always retried.
+        match timeout(limit, HttpService::call(&self.writes, request)).await {
+            Ok(reply) => reply.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause)),
+            Err(elapsed) => Err(HttpError::new(HttpErrorKind::Request, elapsed)),
+        }
     }
 }
 
