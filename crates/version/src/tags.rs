@@ -70,11 +70,8 @@ pub(crate) fn guard_post(table: &Table) -> Option<i64> {
     table.metadata.current_snapshot_id().or_else(|| oldest_first(table).pop())
 }
 
-/// Sets a guard on `snapshot_id`. The random part keeps a name from coming back, even if the
-/// generation does because the index was dropped or a guard had to be set afresh.
 pub(crate) fn new_guard(table: &Table, generation: u64, snapshot_id: i64) -> TableUpdate {
-    let (nonce, _) = uuid::Uuid::new_v4().as_u64_pair();
-    new_tag(table, format!("{GUARD_PREFIX}{generation}-{nonce:016x}"), snapshot_id, GUARD_LEASE_MS)
+    new_tag(table, new_name(GUARD_PREFIX, generation), snapshot_id, GUARD_LEASE_MS)
 }
 
 pub(crate) fn new_pin(
@@ -84,7 +81,14 @@ pub(crate) fn new_pin(
     hold: Duration,
 ) -> TableUpdate {
     let lease_ms = PIN_LEASE_MS.saturating_add(hold.as_millis() as i64);
-    new_tag(table, format!("{PIN_PREFIX}{generation}-{snapshot_id}"), snapshot_id, lease_ms)
+    new_tag(table, new_name(PIN_PREFIX, generation), snapshot_id, lease_ms)
+}
+
+/// The random part keeps a name from coming back when the generation does, because the index was
+/// dropped or a guard had to be set afresh.
+fn new_name(prefix: &str, generation: u64) -> String {
+    let (_, nonce) = uuid::Uuid::new_v4().as_u64_pair();
+    format!("{prefix}{generation}-{nonce:016x}")
 }
 
 fn new_tag(table: &Table, ref_name: String, snapshot_id: i64, lease_ms: i64) -> TableUpdate {
