@@ -50,7 +50,8 @@ Thirteen scenario tests passed at the first run. The simulation, with the same c
 A planted bug found a fourth by accident. Meant to drop tags with `pin` in their name, it also dropped
 `lakepin-head-…`, and the commit loop set guards without end. A catalog that ignores tags is now an error.
 
-RESULT
+After the fixes, 10,000 schedules pass: 13.1 million steps under faults and 732,170 commits to the table. Half are
+seeds alone, with faults drawn at random. The other half put a crash and a pause at each step of the first seeds in turn.
 
 The bugs are planted in the simulated catalog and store, so the product has no switches for them. The missing guard
 and the missing pins show with seed 0, half the hold with seed 2, and the missing check of existence only with seed 98.

@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    fn of_files(files: &Vec<FileEntry>) -> Self {
+    fn of_files(files: Vec<FileEntry>) -> Self {
         Self { leaves: files.iter().map(|file| file.page_map.id).collect(), ..Self::default() }
     }
 }
@@ -64,7 +64,7 @@ impl Graph {
     }
 
     pub async fn reach(&mut self, store: &IndexStore, roots: &[ObjectRef]) -> Result<Reach> {
-        self.read(store, roots, Node::of_root).await?;
+        self.read(store, roots, |root| Node::of_root(&root)).await?;
         let known = roots.iter().filter_map(|root| self.0.get(&root.id));
         let lists: Vec<_> = known.flat_map(|root| &root.file_lists).copied().unique().collect();
         self.read(store, &lists, Node::of_files).await?;
@@ -83,11 +83,11 @@ impl Graph {
         &mut self,
         store: &IndexStore,
         objects: &[ObjectRef],
-        node_of: fn(&T) -> Node,
+        node_of: fn(T) -> Node,
     ) -> Result<()> {
         let read = |&object: &ObjectRef| async move {
             let header = unless_lost(store.header(object).await)?;
-            Ok(header.map(|header| (object.id, node_of(&header))))
+            Ok(header.map(|header| (object.id, node_of(header))))
         };
         let unknown = objects.iter().filter(|object| !self.0.contains_key(&object.id));
         let reads = unknown.map(read).collect();

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::log::Chunk;
 use crate::{Definition, Error, Result};
 
-pub(crate) const PARALLEL_READS: usize = 64;
+const PARALLEL_READS: usize = 256;
 /// A write that took longer does not count, since it might have been repeated after clean-up had
 /// deleted its first copy. That takes twice the hold. Uploads in parts are never repeated whole.
 const PUT_LIMIT: Duration = Duration::from_secs(120);

@@ -110,7 +110,10 @@ impl Table {
 
 /// Manifests and delete files as they were parsed. They never change, so none goes stale.
 #[derive(Default)]
-pub(crate) struct ParsedFiles(OnceLock<Cache<u128, (Arc<dyn Any + Send + Sync>, u32)>>);
+pub(crate) struct ParsedFiles(OnceLock<Cache<u128, Weighed>>);
+
+/// A value, and the bytes of memory that it takes.
+type Weighed = (Arc<dyn Any + Send + Sync>, u32);
 
 impl ParsedFiles {
     /// What `parse` makes of `inputs`, with concurrent calls merged. It also gives the bytes of

@@ -55,9 +55,11 @@ pub struct Storage {
     /// Longest prefix first.
     vended: Arc<[Vended]>,
     transport: Arc<Mutex<Option<Transport>>>,
-    /// By bucket, and by the place in `vended` of the credentials that each uses.
-    clients: Arc<Mutex<HashMap<(String, Option<usize>), Arc<dyn ObjectStore>>>>,
+    clients: Arc<Mutex<Clients>>,
 }
+
+/// By bucket, and by the place in `vended` of the credentials that each uses.
+type Clients = HashMap<(String, Option<usize>), Arc<dyn ObjectStore>>;
 
 impl Storage {
     /// Larger files are uploaded in parts of this size.

@@ -83,7 +83,8 @@ async fn deletes_outside_a_files_bounds_are_not_read() {
 
 #[tokio::test]
 async fn what_cannot_be_read_is_refused_with_the_reason() {
-    let spoilers: [(fn(&mut DataFileBuilder) -> &mut DataFileBuilder, _, _); 3] = [
+    type Spoiler = fn(&mut DataFileBuilder) -> &mut DataFileBuilder;
+    let spoilers: [(Spoiler, _, _); 3] = [
         (|file| file.file_format(DataFileFormat::Orc), 1, "only Parquet"),
         (|file| file.key_metadata(Some(vec![1])), 1, "encrypted"),
         (|file| file, 2, "twice"),

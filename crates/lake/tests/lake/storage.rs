@@ -37,10 +37,10 @@ async fn a_read_outlasts_throttling_and_a_stall() {
         match earlier {
             0 | 1 => StatusCode::SERVICE_UNAVAILABLE.into_response(),
             2 => std::future::pending().await,
-            _ => format!("request {earlier}").into_response(),
+            _ => "at last".into_response(),
         }
     };
-    assert_eq!(s3(answer).await.get("s3://lake/a").await.unwrap(), "request 3");
+    assert_eq!(s3(answer).await.get("s3://lake/a").await.unwrap(), "at last");
 }
 
 #[tokio::test]

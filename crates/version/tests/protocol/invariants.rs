@@ -1,6 +1,6 @@
 //! What must hold at every moment, checked against the world's own record of history.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, hash_map};
 use std::time::Duration;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
@@ -169,7 +169,7 @@ impl Invariants {
     }
 
     fn objects_of(&mut self, store: &IndexStore, root: ObjectRef) -> Verdict<&[Path]> {
-        if !self.objects_of.contains_key(&root.id) {
+        if let hash_map::Entry::Vacant(unknown) = self.objects_of.entry(root.id) {
             let gone = |_| "a version was published with a missing object".to_owned();
             let read: Root = now(store.header(root)).map_err(gone)?;
             let mut objects = vec![root];
@@ -179,7 +179,7 @@ impl Invariants {
                 objects.extend(files.iter().map(|file| file.page_map).chain([list]));
             }
             let paths = objects.iter().map(|object| path_of(&store.location_of(object.id)));
-            self.objects_of.insert(root.id, paths.collect());
+            unknown.insert(paths.collect());
         }
         Ok(&self.objects_of[&root.id])
     }
