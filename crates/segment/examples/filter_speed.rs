@@ -126,14 +126,14 @@ impl Table {
         Ok(self.segments.iter().map(evaluate).try_collect()?)
     }
 
-    /// Parses and evaluates filters whose literals are new each time, unless they have none.
+    /// Parses and evaluates filters with random literals.
     fn measure_filters(&self) -> Result<()> {
         let total = u64::from(self.rows * SEGMENTS);
         let time = |row: u64| {
             chrono::DateTime::from_timestamp_micros(row as i64 * 33_333).unwrap_or_default()
         };
         let filters: [(&str, &dyn Fn(u64) -> String); 8] = [
-            ("two labels", &|_| "model = 'v7' AND reviewed".into()),
+            ("two labels", &|row| format!("model = 'v{}' AND reviewed", row % 8)),
             ("key", &|row| format!("frame_id = {row}")),
             ("episode", &|row| format!("episode_id = {}", row / 200)),
             ("string key", &|row| {

@@ -89,6 +89,13 @@ impl<'a> Entries<'a> {
     }
 }
 
+/// Whether a bin has any of the rows in `bits`, which is found without parsing its keys.
+pub(super) fn holds_any(payload: &[u8], rows: u32, bits: &RowBits) -> Result<bool> {
+    let mut count = 0;
+    for_each_posting(payload, rows, |posting| posting.count_among(bits).map(|n| count |= n))?;
+    Ok(count > 0)
+}
+
 /// Visits a bin's postings, and returns its stored keys.
 #[inline]
 pub(super) fn for_each_posting<'a>(
@@ -123,10 +130,11 @@ fn parse_keys(stored: StoredKeys<'_>, count: usize) -> Result<Keys> {
                 steps.resize(count.saturating_sub(1), 1);
             }
             let mut number = first;
-            for step in std::iter::once(0).chain(steps) {
+            let next = |step| {
                 number = number.wrapping_add_unsigned(unit.wrapping_mul(step));
-                keys.push(Key::Number(number));
-            }
+                number
+            };
+            keys = Keys::of_numbers(std::iter::once(0).chain(steps).map(next).collect());
         }
         StoredKeys::Bytes(parts) => {
             let (mut key, mut total_bytes) = (Vec::new(), 0);

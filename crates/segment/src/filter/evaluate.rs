@@ -1,6 +1,8 @@
 //! Finds the rows of one segment that pass a predicate.
 
-use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
+use std::sync::Arc;
+
+use lakepin_blocks::{ObjectId, Reads, Result, all};
 
 use super::part::{FilterPart, Stretch};
 use super::predicate::{Condition, Join, Predicate, Within};
@@ -21,7 +23,13 @@ impl Predicate {
         rows: u32,
         part_of: &dyn Fn(i32) -> Option<&'p FilterPart>,
     ) -> Result<RowSet> {
-        Plan::new(&self.0, part_of).run(reads, object, rows)
+        let plan = Plan::new(&self.0, part_of);
+        let run = || plan.run(reads, object, rows);
+        // A few combinations of labels make most of the traffic.
+        if matches!(plan, Plan::Joined(..) | Plan::Not(_)) && plan.tests_only_labels() {
+            return reads.memo((object, self), run).map(Arc::unwrap_or_clone);
+        }
+        run()
     }
 }
 
@@ -78,6 +86,15 @@ impl<'c, 'p> Plan<'c, 'p> {
         }
     }
 
+    fn tests_only_labels(&self) -> bool {
+        match self {
+            Self::Constant(_) | Self::Null(_) => true,
+            Self::Within(part, ..) => part.has_few_keys(),
+            Self::Not(plan) => plan.tests_only_labels(),
+            Self::Joined(_, operands) => operands.iter().all(Self::tests_only_labels),
+        }
+    }
+
     fn run(&self, reads: &Reads, object: ObjectId, rows: u32) -> Result<RowSet> {
         let (join, operands) = match self {
             Self::Constant(false) => return Ok(RowSet::empty()),
@@ -100,7 +117,7 @@ impl<'c, 'p> Plan<'c, 'p> {
                 Join::All => sets.into_iter().reduce(|both, set| both.and(&set)),
                 Join::Any => Some(RowSet::union(&sets)),
             };
-            Ok::<_, Error>(())
+            Ok(())
         }))?;
         Ok(joined.unwrap_or_default())
     }

@@ -3,6 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, SecondsFormat};
 use iceberg::spec::{PrimitiveType, Type};
+use lakepin_blocks::Weight;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
@@ -153,6 +154,10 @@ pub(super) struct Keys {
 }
 
 impl Keys {
+    pub fn of_numbers(numbers: Vec<i128>) -> Self {
+        Self { numbers, ..Self::default() }
+    }
+
     #[inline]
     pub fn push(&mut self, key: KeyRef<'_>) {
         match key {
@@ -178,7 +183,6 @@ impl Keys {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        use lakepin_blocks::Weight;
         self.numbers.weight() + self.bytes.weight() + self.ends.weight()
     }
 }

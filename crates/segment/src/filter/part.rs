@@ -13,6 +13,7 @@ use super::ranges::KeyRanges;
 use super::slices::{Band, Slices};
 use crate::{RowBits, RowSet};
 
+const LABEL_KEYS: u32 = 64;
 /// Fewer bands than this cost less to read than the slices do.
 const SLICED_MIN_BANDS: usize = 6;
 
@@ -22,6 +23,8 @@ pub struct FilterPart {
     pub(super) rows: u32,
     /// A row may have any number of keys.
     pub(super) list: bool,
+    /// How many distinct keys it has.
+    pub(super) key_count: u32,
     pub(super) null_count: u32,
     /// Absent if no row is null, or all are.
     pub(super) nulls: Option<Block>,
@@ -54,6 +57,11 @@ impl FilterPart {
     /// Whether every row is null, if the answer is the same for all rows.
     pub(super) fn is_null_throughout(&self) -> Option<bool> {
         self.nulls.is_none().then_some(self.null_count > 0)
+    }
+
+    /// Whether the column is a label, such as a model or a flag.
+    pub(super) fn has_few_keys(&self) -> bool {
+        self.key_count < LABEL_KEYS
     }
 
     pub(super) fn null_rows(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
@@ -104,7 +112,7 @@ impl FilterPart {
             return self.set(reads, object, bin.block);
         }
         let gather = || self.gather(reads, object, &within.keys, stretches);
-        reads.memo((object, within.field, within.digest), gather).map(Arc::unwrap_or_clone)
+        reads.memo((object, within), gather).map(Arc::unwrap_or_clone)
     }
 
     fn gather(

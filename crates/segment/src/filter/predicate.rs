@@ -1,6 +1,7 @@
 //! A filter that is bound to a schema.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 
 use iceberg::spec::Schema;
 use itertools::Itertools;
@@ -64,13 +65,19 @@ impl Join {
 }
 
 /// The field's value, or an element of its list, is among `keys`.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Within {
     pub field: i32,
     list: bool,
     pub keys: KeyRanges,
     /// Names `keys` in caches, so that a long list is hashed once and not for each segment.
-    pub digest: ObjectId,
+    digest: ObjectId,
+}
+
+impl Hash for Within {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.field, self.digest).hash(state);
+    }
 }
 
 impl Condition {

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use itertools::{Either, Itertools};
 use lakepin_blocks::{Error, ObjectId, Reads, Result, Weight, all};
 
-use super::bin::{Entries, Posting};
+use super::bin::{Entries, Posting, holds_any};
 use super::key::{Key, KeyRef, Keys};
 use super::part::{Bin, FilterPart};
 use crate::{RowBits, RowSet};
+
+/// How many bins a walk in order tries before it turns to the slices.
+const FIRST_BINS: usize = 2;
 
 /// The rows that have one key, or that are null.
 type Tie = (Option<Key>, RowSet);
@@ -69,8 +72,8 @@ impl FilterPart {
             _ => walk.bins_ahead(&self.bins),
         };
         let nulls = self.null_rows(reads, object);
-        let bins = self.bins_to_walk(reads, object, among, bins, &walk)?;
-        let (mut ties, found) = self.walk(reads, object, among, &bins, &walk)?;
+        let bins = walk.ordered(bins.iter()).collect_vec();
+        let (mut ties, found) = self.walk_far(reads, object, among, bins, &walk)?;
         if found < at_least {
             let nulls = nulls?.and(among);
             ties.extend((!nulls.is_empty()).then_some((None, nulls)));
@@ -78,23 +81,29 @@ impl FilterPart {
         Ok(ties)
     }
 
-    /// Those of `bins` that the walk may need, in its order. The slices rule out the bands that hold
-    /// no row of `among`, which are most when it is small or follows this column.
-    fn bins_to_walk<'b>(
+    /// Like [`FilterPart::walk`]. If the first bins do not suffice, the slices rule out the bands
+    /// without a row of `among`, which are most when it is small or follows this column.
+    fn walk_far(
         &self,
         reads: &Reads,
         object: ObjectId,
         among: &RowSet,
-        bins: &'b [Bin],
+        mut bins: Vec<&Bin>,
         walk: &Walk<'_>,
-    ) -> Result<Vec<&'b Bin>> {
-        let mut bins = walk.ordered(bins.iter()).collect_vec();
-        if let Some(first) = bins.first().filter(|_| !self.slices.is_empty()) {
+    ) -> Result<(Vec<Tie>, usize)> {
+        if !self.slices.is_empty() && bins.len() > FIRST_BINS {
+            let hint_slices =
+                |_: &Error| self.slices.iter().for_each(|&one| reads.hint(object, one));
+            let first = self.walk(reads, object, among, &bins[..FIRST_BINS], walk);
+            let (ties, found) = first.inspect_err(hint_slices)?;
+            if found >= walk.at_least {
+                return Ok((ties, found));
+            }
             let slices = self.slices(reads, object)?;
-            let bands = slices.first_bands(among, walk.descending, first.band, walk.at_least);
+            let bands = slices.first_bands(among, walk.descending, bins[0].band, walk.at_least);
             bins.retain(|bin| bands.contains(&bin.band));
         }
-        Ok(bins)
+        self.walk(reads, object, among, &bins, walk)
     }
 
     /// The ties in `bins` until there are enough rows, and how many rows they hold.
@@ -119,6 +128,9 @@ impl FilterPart {
             }
             let payload = reads.bytes(object, bin.block)?;
             let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
+            if !holds_any(&payload, self.rows, bits)? {
+                return Ok(false);
+            }
             for (key, posting) in walk.ordered(Entries::parse(&payload, self.rows)?.iter()) {
                 if walk.is_ahead(key) && posting.count_among(bits)? > 0 {
                     let mut rows = Vec::new();

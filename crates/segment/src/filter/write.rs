@@ -18,8 +18,7 @@ const ALONE_MIN_ROWS: usize = 512;
 const ALONE_FROM_ONE_IN: usize = 512;
 /// The header holds no more of a key than this, or than what tells it from its neighbour.
 const HEADER_KEY_BYTES: usize = 96;
-/// With fewer keys or bins than these, a wide range reads its bins fast enough.
-const SLICED_MIN_KEYS: usize = 64;
+/// With fewer bins than this, a wide range reads them fast enough.
 const SLICED_MIN_BINS: usize = 8;
 
 /// Writes the blocks of one [`FilterPart`].
@@ -29,7 +28,6 @@ pub(super) struct PartWriter<'a> {
     open: EntriesWriter<'a>,
     /// The last key of the last bin that was written.
     written: Option<KeyRef<'a>>,
-    keys: usize,
     /// How many rows each bin holds, the open one last.
     rows_by_bin: Vec<usize>,
 }
@@ -38,9 +36,17 @@ impl<'a> PartWriter<'a> {
     pub fn new(rows: u32, list: bool, nulls: &RowSet, out: &'a mut ObjectWriter) -> Self {
         let null_count = nulls.len();
         let nulls = (1..rows).contains(&null_count).then(|| out.block(&nulls.encode()));
-        let part = FilterPart { rows, list, null_count, nulls, bins: vec![], slices: vec![] };
+        let part = FilterPart {
+            rows,
+            list,
+            key_count: 0,
+            null_count,
+            nulls,
+            bins: vec![],
+            slices: vec![],
+        };
         let open = EntriesWriter::default();
-        Self { out, part, open, written: None, keys: 0, rows_by_bin: vec![0] }
+        Self { out, part, open, written: None, rows_by_bin: vec![0] }
     }
 
     /// Adds a `key` above all others, with its ascending `rows`.
@@ -50,7 +56,7 @@ impl<'a> PartWriter<'a> {
         if common || self.open.is_full() {
             self.close(Some(key));
         }
-        self.keys += 1;
+        self.part.key_count = self.part.key_count.saturating_add(1);
         self.rows_by_bin[self.part.bins.len()] += rows.len();
         if alone {
             let mut payload = Vec::new();
@@ -64,8 +70,8 @@ impl<'a> PartWriter<'a> {
     /// Ends the part. `rows` are all those that were pushed, in the same order.
     pub fn finish(mut self, mut rows: impl Iterator<Item = u32>) -> FilterPart {
         self.close(None);
-        let Self { out, mut part, keys, rows_by_bin, .. } = self;
-        if part.list || keys < SLICED_MIN_KEYS || part.bins.len() < SLICED_MIN_BINS {
+        let Self { out, mut part, rows_by_bin, .. } = self;
+        if part.list || part.has_few_keys() || part.bins.len() < SLICED_MIN_BINS {
             return part;
         }
         // Bands are equal in bytes, since those are what the end of a range costs.

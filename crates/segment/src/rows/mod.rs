@@ -5,8 +5,11 @@
 //! intersection costs one step for each word of its rarer side.
 
 mod build;
+mod count;
 mod encoding;
 mod ranks;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 use std::ops::Range;
@@ -14,10 +17,13 @@ use std::sync::Arc;
 
 use itertools::{Either, EitherOrBoth, Itertools};
 use lakepin_blocks::Weight;
-use multiversion::multiversion;
 
 pub use build::RowBits;
 use build::SortedWords;
+use count::{
+    count_bits_and_words, count_common_bits, dense_counts_between, skip_below,
+    sparse_counts_between,
+};
 pub use encoding::{encode_sorted, for_each_encoded};
 pub use ranks::{RankCursor, Ranks};
 
@@ -149,22 +155,6 @@ impl RowSet {
             }
             None => dense_counts_between(&self.0.words, bounds),
             Some(places) => sparse_counts_between(places, &self.0.words, bounds),
-        }
-    }
-
-    /// Sets bit `i % 64` of `out[i / 64]` if it holds row `range.start + i`, and clears all other
-    /// bits. `out` has at least one bit for each row of `range`.
-    pub fn bits(&self, range: Range<u32>, out: &mut [u64]) {
-        out.fill(0);
-        let (first, shift) = (range.start / WORD_ROWS, range.start % WORD_ROWS);
-        for (place, word) in self.words_within(range) {
-            let index = (place - first) as usize;
-            if let Some(target) = out.get_mut(index) {
-                *target |= word >> shift;
-            }
-            if shift > 0 && index > 0 {
-                out[index - 1] |= word << (WORD_ROWS - shift);
-            }
         }
     }
 
@@ -343,75 +333,6 @@ fn rows_of_word((place, mut word): (u32, u64)) -> impl Iterator<Item = u32> {
     })
 }
 
-/// The first index from `index` on at which the ascending `values` reach `bound`.
-#[inline]
-fn skip_below(values: &[u32], mut index: usize, bound: u32) -> usize {
-    // Counting within a window has no branch that depends on the data.
-    const WINDOW: usize = 16;
-    while let Some(window) = values[index..].first_chunk::<WINDOW>() {
-        let below: u32 = window.iter().map(|&value| u32::from(value < bound)).sum();
-        index += below as usize;
-        if (below as usize) < WINDOW {
-            return index;
-        }
-    }
-    index + values[index..].partition_point(|&value| value < bound)
-}
-
-/// The set bits, and the words that have any.
-#[multiversion(targets("x86_64+avx512f+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
-fn count_bits_and_words(words: &[u64]) -> (u32, usize) {
-    let (mut bits, mut occupied) = (0, 0);
-    for &word in words {
-        bits += u64::from(word.count_ones());
-        occupied += usize::from(word != 0);
-    }
-    (bits as u32, occupied)
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
-fn count_common_bits(left: &[u64], right: &[u64]) -> u32 {
-    let mut bits = 0;
-    for (left, right) in left.iter().zip(right) {
-        bits += u64::from((left & right).count_ones());
-    }
-    bits as u32
-}
-
-#[multiversion(targets("x86_64+avx2+popcnt+bmi2"))]
-fn dense_counts_between(words: &[u64], bounds: &[u32]) -> Vec<u32> {
-    let (mut rows_before, mut total) = (vec![0; words.len()], 0);
-    for (before, word) in rows_before.iter_mut().zip(words) {
-        *before = total;
-        total += word.count_ones();
-    }
-    let mut ranks = vec![total; bounds.len()];
-    for (rank, &bound) in ranks.iter_mut().zip(bounds) {
-        let place = (bound / WORD_ROWS) as usize;
-        if let (Some(word), Some(before)) = (words.get(place), rows_before.get(place)) {
-            *rank = before + (word & !(u64::MAX << (bound % WORD_ROWS))).count_ones();
-        }
-    }
-    ranks.windows(2).map(|pair| pair[1] - pair[0]).collect()
-}
-
-#[multiversion(targets("x86_64+avx2+popcnt+bmi2"))]
-fn sparse_counts_between(places: &[u32], words: &[u64], bounds: &[u32]) -> Vec<u32> {
-    // Slot `i` counts the rows below `bounds[i]` and not below the bound before it.
-    let (mut slots, mut slot) = (vec![0; bounds.len() + 1], 0);
-    for (&place, mut word) in places.iter().zip(words.iter().copied()) {
-        while word != 0 {
-            slot = skip_below(bounds, slot, place * WORD_ROWS + word.trailing_zeros() + 1);
-            let taken = bounds.get(slot).map_or(word, |&bound| word & bits_below(place, bound));
-            slots[slot] += taken.count_ones();
-            word ^= taken;
-        }
-    }
-    slots.pop();
-    slots.drain(..bounds.len().min(1));
-    slots
-}
-
 impl PartialEq for RowSet {
     fn eq(&self, other: &Self) -> bool {
         self.len() == other.len() && self.and_len(other) == self.len()
@@ -436,94 +357,5 @@ impl FromIterator<u32> for RowSet {
 impl Weight for RowSet {
     fn weight(&self) -> usize {
         size_of::<Words>() + self.0.words.weight() + self.0.places.as_ref().map_or(0, Vec::weight)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    /// Runs of rows, from scattered to solid.
-    fn random_rows(rng: &mut fastrand::Rng) -> BTreeSet<u32> {
-        let end = rng.choice([0, 1, 64, 130, 5_000, 40_000]).unwrap();
-        let gap = rng.choice([1, 2, 30, 600, 5_000]).unwrap();
-        let run = rng.choice([1, 3, 200]).unwrap();
-        let (mut rows, mut next) = (BTreeSet::new(), rng.u32(0..gap));
-        while next < end {
-            let run_end = end.min(next + rng.u32(1..=run));
-            rows.extend(next..run_end);
-            next = run_end + rng.u32(0..gap);
-        }
-        rows
-    }
-
-    #[track_caller]
-    fn assert_same<'a>(set: &RowSet, expected: impl IntoIterator<Item = &'a u32>) {
-        let expected = expected.into_iter().copied().collect_vec();
-        assert_eq!(set.iter().collect_vec(), expected);
-        assert_eq!(set.len() as usize, expected.len());
-        assert_eq!(set.end(), expected.last().map_or(0, |last| last + 1));
-    }
-
-    #[test]
-    fn algebra_equals_a_tree_set() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        for _ in 0..1_000 {
-            let models = [(); 3].map(|()| random_rows(&mut rng));
-            let sets = models.each_ref().map(|rows| RowSet::from_sorted(rows.iter().copied()));
-            let ([a, b, c], [left, right, _]) = (&models, &sets);
-            assert_same(&left.and(right), a.intersection(b));
-            assert_same(&left.or(right), a.union(b));
-            assert_same(&left.and_not(right), a.difference(b));
-            assert_same(&RowSet::union(&sets), (a | b).union(c));
-            assert_eq!(left.and_len(right) as usize, a.intersection(b).count());
-            assert_eq!(left == right, a == b);
-            let rows = rng.u32(0..6_000);
-            assert_same(&RowSet::all(rows).and(left), a.range(..rows));
-            assert_same(&RowSet::from_words(left.to_words(40_000)), a);
-        }
-    }
-
-    #[test]
-    fn ranges_equal_a_tree_set() {
-        let mut rng = fastrand::Rng::with_seed(2);
-        for _ in 0..500 {
-            let model = random_rows(&mut rng);
-            let set: RowSet = model.iter().rev().copied().collect();
-            let bounds = (0..rng.usize(0..200)).map(|_| rng.u32(0..7_000)).sorted().collect_vec();
-            let counts = set.counts_between(&bounds);
-            assert_eq!(counts.len(), bounds.len().saturating_sub(1));
-            for ((&start, &end), count) in bounds.iter().tuple_windows().zip(counts) {
-                let expected = model.range(start..end).copied().collect_vec();
-                assert_eq!(count as usize, expected.len());
-                assert_eq!(set.count_range(start..end), count);
-                assert_eq!(set.iter_range(start..end).collect_vec(), expected);
-                assert_eq!(set.contains(start), model.contains(&start));
-                let mut words = vec![7; (end - start).div_ceil(64) as usize];
-                set.bits(start..end, &mut words);
-                let found = RowSet::from_words(words).iter().map(|i| start + i).collect_vec();
-                assert_eq!(found, expected);
-            }
-        }
-    }
-
-    #[test]
-    fn encoding_round_trips_and_survives_damage() {
-        let mut rng = fastrand::Rng::with_seed(3);
-        for _ in 0..1_000 {
-            let model = random_rows(&mut rng);
-            let mut bytes = RowSet::from_sorted(model.iter().copied()).encode();
-            assert_same(&RowSet::decode(&bytes, 40_000).unwrap(), &model);
-            let mut bits = RowBits::new(40_000);
-            bits.insert_encoded(&bytes).unwrap();
-            assert_same(&bits.finish(), &model);
-            let Some(&last) = model.last() else { continue };
-            assert!(RowSet::decode(&bytes, last).is_err());
-            let place = rng.usize(..bytes.len());
-            bytes[place] = rng.u8(..);
-            assert!(RowSet::decode(&bytes, 40_000).map_or(true, |set| set.end() <= 40_000));
-        }
     }
 }

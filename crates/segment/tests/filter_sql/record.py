@@ -27,16 +27,20 @@ INSTANTS = [
 ]
 NANOS = [*INSTANTS, "2025-03-01 00:00:00.000000001", "1969-12-31 23:59:59.999999999"]
 FLOATS = ["0", "-0.0", "0.1", "0.3", "-2.5", "1", "16777216", "NaN", "inf", "-inf", "0.71234566"]
+FLOATS += ["0.0008028549152229672", "0.015434501"]
 WIDE = [str(2**53), str(2**53 + 1), str(2**63 - 1), str(-(2**63))]
 STRINGS = ["", "v7", "v70", "V7", "v6", "v_", "it's", "é", "é1", "z", "a%", "\U0010ffff"]
 UUIDS = [f"{first}0000000-0000-0000-0000-00000000000a" for first in "078f"]
 
-NUMBERS = """0 1 -1 2 7 +7 1.0 1.5 -1.5 0.1 0.3 .3 1e-1 1e0 2.5e0 -2.5 -0.0 1.25 1.254 1.255 125e-2
+SPACED_NUMBERS = """
+    0 1 -1 2 7 +7 1.0 1.5 -1.5 0.1 0.3 .3 1e-1 1e0 2.5e0 -2.5 -0.0 1.25 1.254 1.255 125e-2
     16777217 16777217.0 0.71234566 0.712345660 0.7123456597328186 0.30000000000000004
     0.12345678901234568 2147483648 9007199254740993 9007199254740992e0 9007199254740992.0
     9223372036854775807 9223372036854775808 -9223372036854775808 1e400 1e30 1_000
     1.00000000000000000000000000000000000000001 '1' '1.4' '1.5' '-0.5' '0.1' '1.245' '15e-1'
-    """.split()
+    0.0008028549152229671635392 0.0154345009999999997763
+"""
+NUMBERS = SPACED_NUMBERS.split()
 REALS = [*NUMBERS, "'NaN'", "'inf'", "'-Infinity'"]
 QUOTED_INSTANTS = [
     *(f"'{instant}'" for instant in NANOS),
@@ -159,7 +163,8 @@ def main(count: int = 1500, seed: int = 1) -> None:
     rng, folder = random.Random(seed), Path(__file__).parent
     rows = [json.dumps(random_row(rng, number)) for number in range(ROWS)]
     (folder / "rows.jsonl").write_text("\n".join(rows) + "\n")
-    database, cases = load(folder / "rows.jsonl"), []
+    database = load(folder / "rows.jsonl")
+    cases: list[str] = []
     while len(cases) < count:
         sql = random_filter(rng, rng.choice([0, 0, 0, 0, 1, 3]))
         try:

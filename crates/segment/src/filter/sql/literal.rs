@@ -171,17 +171,20 @@ impl Kind {
             let end = value.1.successor();
             return value.1..end;
         };
-        let rank = |kind: Self, digits: i128| match (kind.scale(), common) {
-            (None, _) => float_rank(float_of_rank(digits)),
-            (Some(scale), Self::Float) => float_rank(Exact { digits, scale }.to_f32().into()),
-            (Some(scale), _) => float_rank(Exact { digits, scale }.to_f64()),
+        let cast = |exact: Exact| match common {
+            Self::Float => exact.nearest::<f32>().into(),
+            _ => exact.nearest::<f64>(),
+        };
+        let float = || match kind.scale() {
+            Some(scale) => cast(Exact { digits: number, scale }),
+            None => float_of_rank(number),
         };
         let Range { start, end } = match (self.scale(), kind.scale(), common) {
-            (Some(_), _, Self::Float | Self::Double) => {
-                number::digits_where(|digits| rank(self, digits).cmp(&rank(kind, number)))
+            (Some(scale), _, Self::Float | Self::Double) => {
+                number::digits_cast_to(float(), scale, cast)
             }
             (None, _, Self::Float | Self::Double) => {
-                let rank = i128::from(rank(kind, number));
+                let rank = i128::from(float_rank(float()));
                 rank..rank + 1
             }
             (Some(wanted), Some(scale), _) => Exact { digits: number, scale }.equal_digits(wanted),

@@ -1,7 +1,7 @@
 //! Integers and decimals, and their casts.
 
-use std::cmp::Ordering;
 use std::ops::Range;
+use std::str::FromStr;
 
 const MAX_DIGITS: usize = 38;
 /// The digits of every value lie strictly between this and its negative.
@@ -36,26 +36,9 @@ impl Exact {
         floor + i128::from(self.digits % factor != 0)..floor + 1
     }
 
-    /// DuckDB's cast, which is not always to the nearest double.
-    pub fn to_f64(self) -> f64 {
-        let (whole, fraction, unit) = self.split(f64::MANTISSA_DIGITS);
-        whole as f64 + fraction as f64 / unit as f64
-    }
-
-    /// DuckDB's cast, which is not always to the nearest float.
-    pub fn to_f32(self) -> f32 {
-        let (whole, fraction, unit) = self.split(f32::MANTISSA_DIGITS);
-        whole as f32 + fraction as f32 / unit as f64 as f32
-    }
-
-    /// Its whole part, its fraction and the fraction's unit. Digits that a mantissa of `bits` can
-    /// hold stay in one piece.
-    fn split(self, bits: u32) -> (i128, i128, i128) {
-        let unit = 10i128.saturating_pow(self.scale);
-        if self.digits.unsigned_abs() <= 1 << bits {
-            return (0, self.digits, unit);
-        }
-        (self.digits / unit, self.digits % unit, unit)
+    /// The nearest `f32` or `f64`. Dividing the digits would round twice.
+    pub fn nearest<F: FromStr + Default>(self) -> F {
+        format!("{}e-{}", self.digits, self.scale).parse().unwrap_or_default()
     }
 }
 
@@ -78,15 +61,23 @@ pub(super) fn rounded_digits(text: &str, scale: u32) -> Option<i128> {
     Some(sign * value.checked_add((digit(kept) >= 5).into())?)
 }
 
-/// The digits for which `compare`, which never falls as they rise, gives `Equal`.
-pub(super) fn digits_where(compare: impl Fn(i128) -> Ordering) -> Range<i128> {
-    let first_from = |least: Ordering| {
-        let (mut below, mut reached) = (-BEYOND, BEYOND);
+/// The digits at `scale` of the values that `cast` rounds to `target`.
+pub(super) fn digits_cast_to(target: f64, scale: u32, cast: impl Fn(Exact) -> f64) -> Range<i128> {
+    let scaled = if target.is_nan() { f64::INFINITY } else { target * 10f64.powi(scale as i32) };
+    let guess = (scaled as i128).clamp(-BEYOND, BEYOND);
+    // Wider than any rounding, even to 32 bits.
+    let margin = (guess.abs() >> 20) + 2;
+    let first_where = |is_reached: &dyn Fn(f64) -> bool| {
+        let (mut below, mut reached) = (guess - margin, guess + margin);
         while below + 1 < reached {
-            let middle = below.midpoint(reached);
-            if compare(middle) >= least { reached = middle } else { below = middle }
+            let digits = below.midpoint(reached);
+            if is_reached(cast(Exact { digits, scale })) {
+                reached = digits
+            } else {
+                below = digits
+            }
         }
         reached
     };
-    first_from(Ordering::Equal)..first_from(Ordering::Greater)
+    first_where(&|value| value >= target)..first_where(&|value| value > target)
 }

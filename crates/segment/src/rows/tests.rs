@@ -1,0 +1,83 @@
+//! Compares sets of rows with tree sets.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+/// Runs of rows, from scattered to solid.
+fn random_rows(rng: &mut fastrand::Rng) -> BTreeSet<u32> {
+    let end = rng.choice([0, 1, 64, 130, 5_000, 40_000]).unwrap();
+    let gap = rng.choice([1, 2, 30, 600, 5_000]).unwrap();
+    let run = rng.choice([1, 3, 200]).unwrap();
+    let (mut rows, mut next) = (BTreeSet::new(), rng.u32(0..gap));
+    while next < end {
+        let run_end = end.min(next + rng.u32(1..=run));
+        rows.extend(next..run_end);
+        next = run_end + rng.u32(0..gap);
+    }
+    rows
+}
+
+#[track_caller]
+fn assert_same<'a>(set: &RowSet, expected: impl IntoIterator<Item = &'a u32>) {
+    let expected = expected.into_iter().copied().collect_vec();
+    assert_eq!(set.iter().collect_vec(), expected);
+    assert_eq!(set.len() as usize, expected.len());
+    assert_eq!(set.end(), expected.last().map_or(0, |last| last + 1));
+}
+
+#[test]
+fn algebra_equals_a_tree_set() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..1_000 {
+        let models = [(); 3].map(|()| random_rows(&mut rng));
+        let sets = models.each_ref().map(|rows| RowSet::from_sorted(rows.iter().copied()));
+        let ([a, b, c], [left, right, _]) = (&models, &sets);
+        assert_same(&left.and(right), a.intersection(b));
+        assert_same(&left.or(right), a.union(b));
+        assert_same(&left.and_not(right), a.difference(b));
+        assert_same(&RowSet::union(&sets), (a | b).union(c));
+        assert_eq!(left.and_len(right) as usize, a.intersection(b).count());
+        assert_eq!(left == right, a == b);
+        let rows = rng.u32(0..6_000);
+        assert_same(&RowSet::all(rows).and(left), a.range(..rows));
+        assert_same(&RowSet::from_words(left.to_words(40_000)), a);
+    }
+}
+
+#[test]
+fn ranges_equal_a_tree_set() {
+    let mut rng = fastrand::Rng::with_seed(2);
+    for _ in 0..500 {
+        let model = random_rows(&mut rng);
+        let set: RowSet = model.iter().rev().copied().collect();
+        let bounds = (0..rng.usize(0..200)).map(|_| rng.u32(0..7_000)).sorted().collect_vec();
+        let counts = set.counts_between(&bounds);
+        assert_eq!(counts.len(), bounds.len().saturating_sub(1));
+        for ((&start, &end), count) in bounds.iter().tuple_windows().zip(counts) {
+            let expected = model.range(start..end).copied().collect_vec();
+            assert_eq!(count as usize, expected.len());
+            assert_eq!(set.count_range(start..end), count);
+            assert_eq!(set.iter_range(start..end).collect_vec(), expected);
+            assert_eq!(set.contains(start), model.contains(&start));
+        }
+    }
+}
+
+#[test]
+fn encoding_round_trips_and_survives_damage() {
+    let mut rng = fastrand::Rng::with_seed(3);
+    for _ in 0..1_000 {
+        let model = random_rows(&mut rng);
+        let mut bytes = RowSet::from_sorted(model.iter().copied()).encode();
+        assert_same(&RowSet::decode(&bytes, 40_000).unwrap(), &model);
+        let mut bits = RowBits::new(40_000);
+        bits.insert_encoded(&bytes).unwrap();
+        assert_same(&bits.finish(), &model);
+        let Some(&last) = model.last() else { continue };
+        assert!(RowSet::decode(&bytes, last).is_err());
+        let place = rng.usize(..bytes.len());
+        bytes[place] = rng.u8(..);
+        assert!(RowSet::decode(&bytes, 40_000).map_or(true, |set| set.end() <= 40_000));
+    }
+}
