@@ -150,7 +150,7 @@ impl Mounted {
         for part in columns().filters.into_iter().flat_map(|field| self.segment.filter(field)) {
             failed.push(part.facets(reads, object, &rows).is_err());
             failed.push(part.in_order(reads, object, &rows, true, None, 50).is_err());
-            failed.push(part.column(reads, object).map(|column| column.key(9)).is_err());
+            failed.push(part.column(reads, object).map(|column| column.group(9)).is_err());
         }
         if let Some(part) = self.segment.vector(EMBEDDING) {
             failed.push(part.rankable(reads, object).is_err());

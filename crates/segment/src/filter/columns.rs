@@ -84,7 +84,8 @@ pub(super) fn check_indexed(
         _ => format!("the index has {}", listed(schema, indexed)),
     };
     Err(FilterError(format!(
-        "`{name}` is not a filter column ({others}); add it with `lakepin index alter`"
+        "`{name}` is not a filter column ({others}); \
+         run `lakepin index alter` with --filter, naming it and all that should stay"
     )))
 }
 

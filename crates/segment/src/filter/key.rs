@@ -3,7 +3,6 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use chrono::{DateTime, SecondsFormat};
 use iceberg::spec::{PrimitiveType, Type};
-use lakepin_blocks::Weight;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
@@ -51,12 +50,6 @@ impl Key {
         Some(Self::Bytes([&prefix[..last], &[prefix[last] + 1]].concat().into()))
     }
 
-    /// A hash that is the same in every segment and process. [`Column::group`](super::Column::group)
-    /// gives it for a row.
-    pub fn group(&self) -> u64 {
-        self.as_ref().digest()
-    }
-
     /// The value as a row's JSON shows it, for a column or list of type `column`.
     pub fn to_json(&self, column: &Type) -> Value {
         match (self, column) {
@@ -84,6 +77,7 @@ impl KeyRef<'_> {
         }
     }
 
+    /// A hash that is the same in every segment and process.
     pub(super) fn digest(self) -> u64 {
         match self {
             Self::Number(number) => xxh3_64(&number.to_le_bytes()),
@@ -180,9 +174,5 @@ impl Keys {
         }
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
         Key::Bytes(&self.bytes[start..self.ends[index]])
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.numbers.weight() + self.bytes.weight() + self.ends.weight()
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use iceberg::spec::Schema;
-use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +21,7 @@ impl Predicate {
     /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
     pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
         let predicate = Self(sql::condition(sql, schema, indexed)?);
-        let mut tests = 0;
-        predicate.0.for_each_field(&mut |_| tests += 1);
+        let tests = predicate.0.tests();
         if tests > MAX_TESTS {
             return Err(FilterError(format!(
                 "the filter makes {tests} separate tests and the limit is {MAX_TESTS}; \
@@ -31,13 +29,6 @@ impl Predicate {
             )));
         }
         Ok(predicate)
-    }
-
-    /// The fields that it tests, ascending.
-    pub fn fields(&self) -> Vec<i32> {
-        let mut fields = Vec::new();
-        self.0.for_each_field(&mut |field| fields.push(field));
-        fields.into_iter().sorted_unstable().dedup().collect()
     }
 }
 
@@ -130,12 +121,12 @@ impl Condition {
         }
     }
 
-    fn for_each_field(&self, visit: &mut dyn FnMut(i32)) {
+    fn tests(&self) -> usize {
         match self {
-            Self::Constant(_) => {}
-            Self::Null(field) | Self::Within(Within { field, .. }) => visit(*field),
-            Self::Not(condition) => condition.for_each_field(visit),
-            Self::Joined(_, operands) => operands.iter().for_each(|one| one.for_each_field(visit)),
+            Self::Constant(_) => 0,
+            Self::Null(_) | Self::Within(_) => 1,
+            Self::Not(condition) => condition.tests(),
+            Self::Joined(_, operands) => operands.iter().map(Self::tests).sum(),
         }
     }
 }

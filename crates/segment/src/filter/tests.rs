@@ -156,7 +156,7 @@ fn place(value: Option<i64>, descending: bool) -> i64 {
 
 fn samples(seed: u64) -> impl Iterator<Item = (Sample, Rng)> {
     let mut rng = Rng::with_seed(seed);
-    let sizes = [0, 1, 700, 5_000, 60_000, 60_000].into_iter().cycle().take(72);
+    let sizes = [0, 1, 700, 5_000, 40_000, 80_000].into_iter().cycle().take(72);
     sizes.map(move |rows| (Sample::random(&mut rng, rows), rng.fork()))
 }
 
@@ -193,9 +193,8 @@ fn facets_and_columns_equal_a_scan() {
         let (column, waves) = sample.indexed.cold(|reads| part.column(reads, *object));
         assert!(waves <= 1);
         for (row, &value) in (0..).zip(&sample.values) {
-            let key = sample.key(value);
-            assert_eq!(column.group(row), key.as_ref().map_or(Column::NULL_GROUP, Key::group));
-            assert_eq!(column.key(row), key);
+            let digest = sample.key(value).map(|key| key.as_ref().digest());
+            assert_eq!(column.group(row), digest.unwrap_or(Column::NULL_GROUP));
         }
     }
 }
@@ -310,7 +309,7 @@ fn damaged_blocks_with_right_checksums_never_panic() {
                 sample.indexed.evaluate(&reads, &sample.random_filter(&mut rng).0).map(drop),
                 part.facets(&reads, *object, &among).map(drop),
                 part.in_order(&reads, *object, &among, rng.bool(), None, 100_000).map(drop),
-                part.column(&reads, *object).map(|column| drop(column.key(0))),
+                part.column(&reads, *object).map(drop),
             ];
             refused += results.iter().filter(|r| matches!(r, Err(Error::Corrupt(_)))).count();
         }

@@ -6,7 +6,7 @@ use itertools::{Either, Itertools};
 use lakepin_blocks::{Error, ObjectId, Reads, Result, Weight, all};
 
 use super::bin::{Entries, Posting, holds_any};
-use super::key::{Key, KeyRef, Keys};
+use super::key::{Key, KeyRef};
 use super::part::{Bin, FilterPart};
 use crate::{RowBits, RowSet};
 
@@ -152,15 +152,16 @@ impl FilterPart {
         Ok((ties, found))
     }
 
-    /// Each row's key. Takes one wave, and is kept in memory.
+    /// Each row's group. Takes one wave, and is kept in memory.
     pub fn column(&self, reads: &Reads, object: ObjectId) -> Result<Arc<Column>> {
         let name = (object, self.bins.first().map(|bin| bin.block));
         reads.memo(name, || {
             let payloads = all(self.bins.iter().map(|bin| reads.bytes(object, bin.block)))?;
-            let (mut keys, mut ranks) = (Keys::default(), vec![0; self.rows as usize]);
+            let (mut groups, mut ranks) = (vec![Column::NULL_GROUP], vec![0; self.rows as usize]);
             let mut add = |key: KeyRef<'_>, posting: Posting<'_>| {
-                keys.push(key);
-                posting.for_each(self.rows, |row| ranks[row as usize] = keys.len() as u32)
+                let rank = groups.len() as u32;
+                groups.push(key.digest());
+                posting.for_each(self.rows, |row| ranks[row as usize] = rank)
             };
             for (bin, payload) in self.bins.iter().zip(&payloads) {
                 if bin.alone {
@@ -171,7 +172,7 @@ impl FilterPart {
                 entries.iter().try_for_each(|(key, posting)| add(key, posting))?;
             }
             let narrow = ranks.iter().map(|&rank| u16::try_from(rank)).try_collect();
-            Ok(Column { keys, ranks: narrow.map_or(Either::Right(ranks), Either::Left) })
+            Ok(Column { groups, ranks: narrow.map_or(Either::Right(ranks), Either::Left) })
         })
     }
 }
@@ -207,10 +208,11 @@ impl Walk<'_> {
     }
 }
 
-/// The key of each row of a segment.
+/// Tells which rows have equal keys, also across segments.
 pub struct Column {
-    keys: Keys,
-    /// By row: its key's place in `keys` counted from one, or zero for null.
+    /// That of null, then that of each key.
+    groups: Vec<u64>,
+    /// Each row's place in `groups`.
     ranks: Either<Vec<u16>, Vec<u32>>,
 }
 
@@ -218,27 +220,18 @@ impl Column {
     /// What [`Column::group`] gives for null.
     pub const NULL_GROUP: u64 = 0;
 
-    /// The key of `row`, unless it is null.
-    pub fn key(&self, row: u32) -> Option<Key> {
-        self.key_ref(row).map(KeyRef::owned)
-    }
-
-    /// A hash of the key of `row`, the same in every segment.
+    /// A hash of the key of `row`.
     pub fn group(&self, row: u32) -> u64 {
-        self.key_ref(row).map_or(Self::NULL_GROUP, KeyRef::digest)
-    }
-
-    fn key_ref(&self, row: u32) -> Option<KeyRef<'_>> {
         let rank = match &self.ranks {
-            Either::Left(ranks) => usize::from(*ranks.get(row as usize)?),
-            Either::Right(ranks) => *ranks.get(row as usize)? as usize,
+            Either::Left(ranks) => ranks.get(row as usize).map(|&rank| usize::from(rank)),
+            Either::Right(ranks) => ranks.get(row as usize).map(|&rank| rank as usize),
         };
-        rank.checked_sub(1).map(|index| self.keys.get(index))
+        self.groups[rank.unwrap_or(0)]
     }
 }
 
 impl Weight for Column {
     fn weight(&self) -> usize {
-        self.keys.memory_bytes() + self.ranks.as_ref().either(Vec::weight, Vec::weight)
+        self.groups.weight() + self.ranks.as_ref().either(Vec::weight, Vec::weight)
     }
 }
