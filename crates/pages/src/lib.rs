@@ -9,6 +9,7 @@
 //! chunk and expand one level for each element of a vector. journal/page-decoding.md has the figures.
 
 mod error;
+mod excerpt;
 mod fetch;
 mod format;
 mod map;

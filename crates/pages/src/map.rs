@@ -104,6 +104,9 @@ pub(crate) struct Chunk {
 pub(crate) struct Pages {
     pub dictionary: Option<Extent>,
     pub data: Vec<DataPage>,
+    /// For each data page of a column of vectors, how to read single rows from it. Otherwise empty.
+    pub recipes: Vec<Option<Box<[u8]>>>,
+    pub dictionary_recipe: Option<Box<[u8]>>,
 }
 
 impl Pages {
@@ -134,7 +137,11 @@ impl Pages {
 
 impl Weight for Pages {
     fn weight(&self) -> usize {
-        size_of::<Self>() + self.data.weight()
+        let recipes = self.recipes.iter().chain([&self.dictionary_recipe]);
+        let recipe = |recipe: &Option<Box<[u8]>>| {
+            size_of_val(recipe) + recipe.as_deref().map_or(0, <[u8]>::len)
+        };
+        size_of::<Self>() + self.data.weight() + recipes.map(recipe).sum::<usize>()
     }
 }
 

@@ -163,7 +163,8 @@ impl Load {
         for (first, _) in &self.pages {
             let cursors = pages.spanned_from(*first).iter().map(|page| {
                 let (page, body) = next(page.extent)?;
-                page.data(leaf, &body)?.into_cursor(leaf, dictionary.as_ref())
+                let page = page.data(leaf, &body)?;
+                page.values(leaf, dictionary.as_ref()).map(|values| Cursor::new(page.runs, values))
             });
             loaded.push(Arc::new(cursors.collect::<Parsed<_>>()?));
         }

@@ -3,6 +3,7 @@
 mod call;
 mod kept;
 mod load;
+mod want;
 mod wave;
 
 use std::sync::Arc;

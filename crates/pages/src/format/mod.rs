@@ -1,6 +1,6 @@
 //! The Parquet format, from a page's stored bytes to the [`Cells`] of its rows. No I/O.
 
-mod bits;
+pub mod bits;
 mod cells;
 mod codec;
 mod delta;
@@ -12,7 +12,7 @@ mod values;
 pub use cells::{Cells, Cursor, RowReader, Run};
 pub use codec::Codec;
 pub use header::{Encoding, PageHeader, PageKind};
-pub use page::StoredPage;
+pub use page::{Page, StoredPage};
 pub use schema::{FileSchema, Leaf, Meaning, Node, Physical, Shape};
 pub use values::{Dictionary, Values, byte_arrays};
 

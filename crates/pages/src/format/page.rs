@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::bits::{hybrid, take, take_prefixed};
-use super::{Codec, Cursor, Dictionary, Encoding, Leaf, PageHeader, PageKind, Run, Values};
+use super::{Codec, Dictionary, Encoding, Leaf, PageHeader, PageKind, Run, Values};
 use crate::error::{Fault, Parsed, ensure};
 
 /// A page as it lies in the file.
@@ -93,9 +93,8 @@ impl Page {
         self.runs.first().is_none_or(|run| run.repetition > 0)
     }
 
-    pub fn into_cursor(self, leaf: &Leaf, dictionary: Option<&Arc<Dictionary>>) -> Parsed<Cursor> {
-        let values = Values::decode(leaf, self.encoding, self.encoded, self.count, dictionary)?;
-        Ok(Cursor::new(self.runs, values))
+    pub fn values(&self, leaf: &Leaf, dictionary: Option<&Arc<Dictionary>>) -> Parsed<Values> {
+        Values::decode(leaf, self.encoding, self.encoded.clone(), self.count, dictionary)
     }
 }
 

@@ -168,5 +168,5 @@ fn indexed_pages(chunk: &Range<u64>, locations: &[PageLocation]) -> Option<Pages
         let needs_dictionary = dictionary.is_some();
         data.push(DataPage { extent, first_row, continues: false, needs_dictionary });
     }
-    (next == chunk.end).then_some(Pages { dictionary, data })
+    (next == chunk.end).then_some(Pages { dictionary, data, ..Pages::default() })
 }

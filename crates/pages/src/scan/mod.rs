@@ -189,7 +189,10 @@ impl Decoder {
         let (mut walks, mut readers) = (Vec::new(), Vec::new());
         for (slot, &leaf) in self.walked[index].iter().enumerate() {
             let (chunk, leaf) = (&group.chunks[leaf], self.layout.schema.leaves[leaf]);
-            walks.push(ChunkWalk::new(leaf, chunk, group_rows, slot < decoded));
+            walks.push(
+                ChunkWalk::new(leaf, chunk, group_rows, slot < decoded)
+                    .with_recipes(self.maps_pages && chunk.is_wide),
+            );
             readers.extend((slot < decoded).then(|| RowReader::new(leaf)));
         }
         // All chunks move on together, in the order in which they are read ahead.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::ReadAhead;
 use crate::error::{Parsed, ensure};
+use crate::excerpt::RecipeWriter;
 use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, PageHeader, PageKind, StoredPage};
 use crate::map::{Chunk, DataPage, Extent, Pages};
 
@@ -16,12 +17,13 @@ const MAX_HEADER_BYTES: u64 = 16 << 20;
 pub struct ChunkWalk {
     leaf: Leaf,
     codec: Codec,
-    /// Whether the caller reads values. If not, pages are only decompressed to count their rows.
+    /// Whether the caller reads values. If not, pages are decompressed only as far as the map needs.
     decodes: bool,
     unread: Range<u64>,
     group_rows: u32,
     rows_started: u32,
     dictionary: Option<Arc<Dictionary>>,
+    recipes: Option<RecipeWriter>,
     pages: Pages,
 }
 
@@ -35,8 +37,17 @@ impl ChunkWalk {
             group_rows,
             rows_started: 0,
             dictionary: None,
+            recipes: None,
             pages: Pages::default(),
         }
+    }
+
+    /// Also finds out, if `wanted`, how to read single rows from parts of pages.
+    pub fn with_recipes(mut self, wanted: bool) -> Self {
+        let row_bytes = (self.unread.end - self.unread.start) / u64::from(self.group_rows);
+        self.recipes =
+            RecipeWriter::new(&self.leaf, self.codec, row_bytes as usize).filter(|_| wanted);
+        self
     }
 
     /// The next data page of a walk that decodes.
@@ -63,6 +74,9 @@ impl ChunkWalk {
         self.pass(u32::MAX, reads)?;
         let (found, rows) = (self.rows_started, self.group_rows);
         ensure!(found == rows, "a column has {found} rows in a row group of {rows}");
+        if self.pages.recipes.iter().all(Option::is_none) {
+            (self.pages.recipes, self.pages.dictionary_recipe) = (Vec::new(), None);
+        }
         Ok(self.pages)
     }
 
@@ -76,8 +90,12 @@ impl ChunkWalk {
                 let is_first = self.pages.dictionary.is_none() && self.pages.data.is_empty();
                 ensure!(is_first, "a dictionary follows another page at byte {offset}");
                 self.pages.dictionary = Some(extent);
-                if self.decodes {
+                if self.needs_values() {
                     let body = stored.decompress(self.codec)?;
+                    self.pages.dictionary_recipe = self
+                        .recipes
+                        .as_mut()
+                        .and_then(|recipes| recipes.dictionary(&stored, &body));
                     self.dictionary = Some(stored.dictionary(&self.leaf, body)?);
                 }
                 Ok(None)
@@ -88,22 +106,42 @@ impl ChunkWalk {
         }
     }
 
+    fn needs_values(&self) -> bool {
+        self.decodes || self.recipes.is_some()
+    }
+
     fn data_page(&mut self, stored: &StoredPage, extent: Extent) -> Parsed<Option<Cursor>> {
-        let page = if self.decodes || self.leaf.max_repetition > 0 {
-            Some(stored.data(&self.leaf, &stored.decompress(self.codec)?)?)
-        } else {
-            None
-        };
-        let rows = page.as_ref().map_or(stored.header.count as u32, |page| page.rows());
-        let continues = page.as_ref().is_some_and(|page| page.continues());
+        if !self.needs_values() && self.leaf.max_repetition == 0 {
+            return self.record(stored, extent, stored.header.count as u32, false).map(|()| None);
+        }
+        let body = stored.decompress(self.codec)?;
+        let page = stored.data(&self.leaf, &body)?;
+        self.record(stored, extent, page.rows(), page.continues())?;
+        if !self.needs_values() {
+            return Ok(None);
+        }
+        let values = page.values(&self.leaf, self.dictionary.as_ref())?;
+        if let Some(recipes) = &self.recipes {
+            self.pages.recipes.push(recipes.data(stored, &body, &page, &values));
+        }
+        Ok(Some(Cursor::new(page.runs, values)))
+    }
+
+    /// Adds to the map a page in which `rows` rows start.
+    fn record(
+        &mut self,
+        stored: &StoredPage,
+        extent: Extent,
+        rows: u32,
+        continues: bool,
+    ) -> Parsed<()> {
         ensure!(!(continues && self.rows_started == 0), "a column starts within a row");
         ensure!(rows <= self.group_rows - self.rows_started, "a column has too many rows");
         let needs_dictionary = stored.header.encoding == Encoding::Dictionary;
         let first_row = self.rows_started;
         self.pages.data.push(DataPage { extent, first_row, continues, needs_dictionary });
         self.rows_started += rows;
-        let page = page.filter(|_| self.decodes);
-        page.map(|page| page.into_cursor(&self.leaf, self.dictionary.as_ref())).transpose()
+        Ok(())
     }
 
     fn take_stored(&mut self, reads: &mut ReadAhead) -> Parsed<StoredPage> {

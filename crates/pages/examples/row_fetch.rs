@@ -1,0 +1,145 @@
+//! Measures the scan of Parquet files and the fetch of single rows from them, with the file in memory.
+//!
+//! `cargo run --release -p lakepin-pages --example row_fetch -- FILE...`
+//!
+//! The files need field ids. Each fetched row is compared with what the `parquet` crate reads.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::{cast, concat_batches};
+use bytes::Bytes;
+use iceberg::arrow::arrow_schema_to_schema;
+use iceberg::spec::{NestedFieldRef, Schema};
+use lakepin_blocks::{Cache, CacheKey, NoCache, ObjectId, Reads, Weight};
+use lakepin_pages::{
+    Fetcher, FileFacts, FileSource, MappedFile, PageMap, Projection, Scan, ScanOptions,
+};
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+const FETCHES: usize = 2000;
+
+/// Keeps everything, so that warm fetches can be timed without a disk.
+#[derive(Default)]
+struct Unbounded {
+    memory: Mutex<HashMap<CacheKey, Arc<dyn Any + Send + Sync>>>,
+    disk: Mutex<HashMap<ObjectId, Bytes>>,
+}
+
+impl Cache for Unbounded {
+    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
+        self.memory.lock().get(&key).cloned()
+    }
+
+    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, _: usize) {
+        self.memory.lock().insert(key, value);
+    }
+
+    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        Some(self.disk.lock().get(&object)?.slice(range.start as usize..range.end as usize))
+    }
+
+    fn keep_stored(&self, object: ObjectId, _: u64, bytes: Bytes) {
+        self.disk.lock().insert(object, bytes);
+    }
+
+    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    for path in std::env::args().skip(1) {
+        measure(&path).await.with_context(|| path)?;
+    }
+    Ok(())
+}
+
+async fn measure(path: &str) -> Result<()> {
+    let bytes = Bytes::from(std::fs::read(path)?);
+    let (store, size) = (Arc::new(InMemory::new()), bytes.len() as u64);
+    let source = FileSource { store, path: "file".into(), location: path.into(), size };
+    source.store.put(&source.path, bytes.clone().into()).await?;
+
+    let reader = || ParquetRecordBatchReaderBuilder::try_new(bytes.clone())?.build();
+    let start = Instant::now();
+    let rows = reader()?.try_fold(0, |rows, batch| batch.map(|batch| rows + batch.num_rows()))?;
+    let micros_a_row = |start: Instant| start.elapsed().as_secs_f64() * 1e6 / rows as f64;
+    println!("{path}: {rows} rows\n  parquet crate: {:.2} us a row", micros_a_row(start));
+    let batches: Vec<RecordBatch> = reader()?.collect::<Result<_, _>>()?;
+    let table = concat_batches(&batches[0].schema(), &batches)?;
+    let schema = arrow_schema_to_schema(&table.schema())?;
+
+    let (facts, all) = (FileFacts::default(), project(&schema, &table, |_| true)?.0);
+    let start = Instant::now();
+    let options = ScanOptions { rows: None, map_pages: true };
+    let (object, stored) = Scan::open(&source, &all, &facts, options).await?.page_map().await?;
+    let elapsed = micros_a_row(start);
+    let map = PageMap::open(&Reads::of_objects([(object.id, stored)]), object)?;
+    let mounted = map.weight() as f64 / rows as f64;
+    println!("  scan and map: {elapsed:.2} us a row, map {mounted:.2} bytes a row");
+
+    let file = MappedFile { source: &source, map: &map, facts: &facts };
+    let vectors = project(&schema, &table, |field| field.name == "embedding")?;
+    fetch_rows("one vector", &Fetcher::new(Arc::new(NoCache)), file, &vectors).await?;
+
+    let narrow = project(&schema, &table, |field| field.field_type.is_primitive())?;
+    let cache = Arc::<Unbounded>::default();
+    let fetcher = Fetcher::new(cache.clone());
+    let start = Instant::now();
+    fetcher.warm(file, &narrow.0).await?;
+    let kept = cache.disk.lock().values().map(Bytes::len).sum::<usize>() as f64 / rows as f64;
+    println!("  warming: {:.2} us a row, {kept:.1} bytes a row on disk", micros_a_row(start));
+    fetch_rows(&format!("{} warm cells", narrow.1.len()), &fetcher, file, &narrow).await
+}
+
+/// A projection of the `wanted` columns, and what it should give.
+fn project(
+    schema: &Schema,
+    table: &RecordBatch,
+    wanted: impl Fn(&NestedFieldRef) -> bool,
+) -> Result<(Projection, Vec<ArrayRef>)> {
+    let columns = schema.as_struct().fields().iter().zip(table.columns());
+    let (ids, columns): (Vec<i32>, Vec<_>) =
+        columns.filter(|(field, _)| wanted(field)).map(|(field, array)| (field.id, array)).unzip();
+    let projection = Projection::new(schema, &ids, None)?;
+    let typed = columns.into_iter().zip(projection.schema().fields());
+    let expected =
+        typed.map(|(array, field)| cast(array, field.data_type())).collect::<Result<_, _>>()?;
+    Ok((projection, expected))
+}
+
+async fn fetch_rows(
+    label: &str,
+    fetcher: &Fetcher,
+    file: MappedFile<'_>,
+    (projection, expected): &(Projection, Vec<ArrayRef>),
+) -> Result<()> {
+    let mut rng = fastrand::Rng::with_seed(0);
+    let (mut micros, mut requests, mut sizes) = (0.0, 0, Vec::new());
+    for _ in 0..FETCHES {
+        let position = rng.u64(..file.map.rows());
+        let start = Instant::now();
+        let fetched = fetcher.fetch(file, projection, &[position]).await?;
+        micros += start.elapsed().as_secs_f64() * 1e6;
+        let wanted = expected.iter().map(|column| column.slice(position as usize, 1));
+        ensure!(wanted.eq(fetched.columns), "row {position} is wrong");
+        requests += fetched.cost.requests;
+        sizes.push(fetched.cost.bytes as f64 / 1000.0);
+    }
+    let mean = |sum: f64| sum / FETCHES as f64;
+    let large = mean(sizes.iter().filter(|&&kilobytes| kilobytes > 200.0).count() as f64) * 100.0;
+    let (micros, requests, kilobytes) =
+        (mean(micros), mean(requests as f64), mean(sizes.iter().sum()));
+    println!(
+        "  {label}: {micros:.1} us, {requests:.2} requests, {kilobytes:.1} KB, {large:.1}% over 200 KB"
+    );
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! The levels of a page of vectors, as runs of alike rows.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::format::Run;
+
+/// Says where the values of each row of a page lie. The column has at most one list around it.
+#[derive(Serialize, Deserialize)]
+pub struct Rows {
+    /// The values before the first row, which belong to the page before.
+    lead: u32,
+    /// Shapes, each with the number of consecutive rows that have it.
+    shapes: Vec<(Shape, u32)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Shape {
+    values: u32,
+    /// The definition level of all of the row's entries. `None` if some elements are null.
+    definition: Option<u8>,
+}
+
+impl Rows {
+    pub fn new(runs: &[Run], max_definition: u8) -> Self {
+        let mut rows = Self { lead: 0, shapes: Vec::new() };
+        let mut open: Option<Shape> = None;
+        for run in runs {
+            let is_value = run.definition == max_definition;
+            let values = u32::from(is_value);
+            if run.repetition == 0 {
+                let single = Shape { values, definition: Some(run.definition) };
+                open.replace(single).into_iter().for_each(|shape| rows.push(shape, 1));
+                rows.push(single, run.count - 1);
+            } else if let Some(shape) = &mut open {
+                shape.values += values * run.count;
+                shape.definition =
+                    shape.definition.filter(|&first| is_value && first == run.definition);
+            } else {
+                rows.lead += values * run.count;
+            }
+        }
+        open.into_iter().for_each(|shape| rows.push(shape, 1));
+        rows
+    }
+
+    fn push(&mut self, shape: Shape, count: u32) {
+        match self.shapes.last_mut() {
+            _ if count == 0 => {}
+            Some((last, rows)) if *last == shape => *rows += count,
+            _ => self.shapes.push((shape, count)),
+        }
+    }
+
+    /// The levels of `row`, and which of the page's values are its own.
+    pub fn row(&self, mut row: u32) -> Option<(Vec<Run>, Range<usize>)> {
+        let mut start = self.lead as usize;
+        for &(Shape { values, definition }, count) in &self.shapes {
+            start = start.checked_add(values as usize * row.min(count) as usize)?;
+            if row >= count {
+                row -= count;
+                continue;
+            }
+            let definition = definition?;
+            let mut runs = vec![Run { repetition: 0, definition, count: 1 }];
+            runs.extend((values > 1).then(|| Run { repetition: 1, definition, count: values - 1 }));
+            return Some((runs, start..start + values as usize));
+        }
+        None
+    }
+}

@@ -1,0 +1,129 @@
+//! The rows that a fetch wants from one page, and the ways to get them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{CacheKey, Weight};
+
+use super::kept::{Shelf, read_rows};
+use super::load::{Column, Loaded};
+use crate::error::Parsed;
+use crate::excerpt::Excerpt;
+use crate::format::{Cells, RowReader};
+
+/// libzstd decodes a whole page about this many times faster, a byte, than pieces are decoded.
+const WHOLE_PAGE_SPEED: u64 = 3;
+
+/// The wanted rows of one leaf that start in one page.
+pub struct Want {
+    /// Where the leaf stands in the plan.
+    pub slot: usize,
+    pub column: Column,
+    pub page: usize,
+    /// Counted from the page's first row.
+    rows: Vec<u32>,
+    /// One for each row of a wide column, and one for all the rows of a narrow one.
+    found: Vec<Option<Arc<Cells>>>,
+    /// How to read the missing rows without the rest of the page.
+    excerpt: Option<Excerpt>,
+}
+
+impl Want {
+    pub fn new(slot: usize, column: Column, page: usize, rows: Vec<u32>) -> Self {
+        let found = vec![None; if column.is_wide { rows.len() } else { 1 }];
+        Self { slot, column, page, rows, found, excerpt: None }
+    }
+
+    pub fn is_met(&self) -> bool {
+        self.found.iter().all(Option::is_some)
+    }
+
+    pub fn append_to(&self, cells: &mut Cells) {
+        self.found.iter().flatten().for_each(|found| cells.append(found));
+    }
+
+    /// Takes what the cache has, and chooses how to read the rest.
+    pub fn prepare(&mut self, shelf: &Shelf) {
+        let Column { leaf, ref pages, is_wide, .. } = self.column;
+        if !is_wide {
+            self.found[0] =
+                shelf.rows(self.column.page_id(self.page), leaf, &self.rows).map(Arc::new);
+            return;
+        }
+        let hot = |&row| shelf.0.value(self.hot_key(row))?.downcast().ok();
+        self.found = self.rows.iter().map(hot).collect();
+        if !self.is_met() {
+            let excerpt = Excerpt::plan(&leaf, pages, self.page, &self.missing_rows());
+            let limit = self.page_bytes() / WHOLE_PAGE_SPEED;
+            self.excerpt = excerpt.filter(|excerpt| excerpt.decoded_bytes() as u64 <= limit);
+        }
+    }
+
+    /// The ranges to read, unless the whole page is needed.
+    pub fn excerpt_ranges(&self) -> Option<Vec<Range<u64>>> {
+        self.excerpt.as_ref().map(|excerpt| excerpt.ranges().collect())
+    }
+
+    /// About how many bytes the read takes.
+    pub fn stored_bytes(&self) -> u64 {
+        match &self.excerpt {
+            Some(excerpt) => excerpt.ranges().map(|range| range.end - range.start).sum(),
+            None => self.page_bytes(),
+        }
+    }
+
+    /// Takes the rows from the `stored` bytes of the excerpt. If those fail a checksum, the rows stay
+    /// missing, and the read of the whole page will tell whether the file has changed.
+    pub fn take_excerpt(&mut self, stored: &[Bytes], shelf: &Shelf) {
+        if let Some(rows) = self.excerpt.take().and_then(|excerpt| excerpt.decode(stored)) {
+            self.fill(rows, shelf);
+        }
+    }
+
+    /// Takes the rows from the whole page.
+    pub fn take_page(&mut self, pages: &Loaded, shelf: &Shelf) -> Parsed<()> {
+        if !self.column.is_wide {
+            let mut found = Cells::default();
+            read_rows(self.column.leaf, pages, self.rows.iter().copied(), &mut found)?;
+            self.found[0] = Some(Arc::new(found));
+            return Ok(());
+        }
+        let (mut reader, mut pages) = (RowReader::new(self.column.leaf), pages.iter().cloned());
+        let read = |row| {
+            let mut cell = Cells::default();
+            reader.read(row..row + 1, &mut cell, || Ok(pages.next())).map(|()| cell)
+        };
+        let rows = self.missing_rows().into_iter().map(read).collect::<Parsed<_>>()?;
+        self.fill(rows, shelf);
+        Ok(())
+    }
+
+    /// Puts `cells` in the places of the missing rows of a wide column, and in the cache.
+    fn fill(&mut self, cells: Vec<Cells>, shelf: &Shelf) {
+        let missing: Vec<usize> = self.missing().collect();
+        for (index, cell) in missing.into_iter().zip(cells) {
+            let (weight, cell) = (size_of::<Cells>() + cell.weight(), Arc::new(cell));
+            shelf.0.keep_value(self.hot_key(self.rows[index]), cell.clone(), weight);
+            self.found[index] = Some(cell);
+        }
+    }
+
+    fn missing(&self) -> impl Iterator<Item = usize> {
+        (0..self.rows.len()).filter(|&index| self.found[index].is_none())
+    }
+
+    fn missing_rows(&self) -> Vec<u32> {
+        self.missing().map(|index| self.rows[index]).collect()
+    }
+
+    /// The name of a row of a wide column in the cache's memory. Place 0 is the map of its chunk.
+    fn hot_key(&self, row: u32) -> CacheKey {
+        (self.column.id, 1 + u64::from(self.column.pages.data[self.page].first_row + row))
+    }
+
+    fn page_bytes(&self) -> u64 {
+        let (dictionary, data) = self.column.extents([self.page].into_iter());
+        dictionary.iter().chain(&data).map(|extent| u64::from(extent.len)).sum()
+    }
+}
