@@ -1,21 +1,23 @@
 //! Measures the scan of Parquet files and the fetch of single rows from them, with the file in memory.
 //!
-//! `cargo run --release -p lakepin-pages --example row_fetch -- FILE...`
+//! `cargo run --release -p lakepin-pages --example row_fetch -- [--rewrite] FILE...`
 //!
-//! The files need field ids. Each fetched row is compared with what the `parquet` crate reads.
+//! `--rewrite` first writes each file again with the `parquet` crate, at zstd level 3.
+//! Times are CPU time. The vector column is called `embedding`.
+//! Each fetched row is compared with what the `parquet` crate reads.
 
 use std::any::Any;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use bytes::Bytes;
-use iceberg::arrow::arrow_schema_to_schema;
-use iceberg::spec::{NestedFieldRef, Schema};
+use cpu_time::ProcessTime;
+use iceberg::arrow::arrow_schema_to_schema_auto_assign_ids;
+use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, Schema};
 use lakepin_blocks::{Cache, CacheKey, NoCache, ObjectId, Reads, Weight};
 use lakepin_pages::{
     Fetcher, FileFacts, FileSource, MappedFile, PageMap, Projection, Scan, ScanOptions,
@@ -23,7 +25,10 @@ use lakepin_pages::{
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
+use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
 
 const FETCHES: usize = 2000;
 
@@ -56,29 +61,41 @@ impl Cache for Unbounded {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    for path in std::env::args().skip(1) {
-        measure(&path).await.with_context(|| path)?;
+    let (flags, paths): (Vec<_>, Vec<_>) =
+        std::env::args().skip(1).partition(|arg| arg == "--rewrite");
+    for path in paths {
+        let bytes = Bytes::from(std::fs::read(&path).with_context(|| path.clone())?);
+        measure(&path, if flags.is_empty() { bytes } else { rewrite(bytes)? }).await?;
     }
     Ok(())
 }
 
-async fn measure(path: &str) -> Result<()> {
-    let bytes = Bytes::from(std::fs::read(path)?);
+fn rewrite(file: Bytes) -> Result<Bytes> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
+    let properties =
+        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::try_new(3)?));
+    let mut writer =
+        ArrowWriter::try_new(Vec::new(), reader.schema().clone(), Some(properties.build()))?;
+    reader.build()?.try_for_each(|batch| writer.write(&batch?))?;
+    Ok(writer.into_inner()?.into())
+}
+
+async fn measure(path: &str, bytes: Bytes) -> Result<()> {
     let (store, size) = (Arc::new(InMemory::new()), bytes.len() as u64);
     let source = FileSource { store, path: "file".into(), location: path.into(), size };
     source.store.put(&source.path, bytes.clone().into()).await?;
 
     let reader = || ParquetRecordBatchReaderBuilder::try_new(bytes.clone())?.build();
-    let start = Instant::now();
+    let start = ProcessTime::now();
     let rows = reader()?.try_fold(0, |rows, batch| batch.map(|batch| rows + batch.num_rows()))?;
-    let micros_a_row = |start: Instant| start.elapsed().as_secs_f64() * 1e6 / rows as f64;
+    let micros_a_row = |start: ProcessTime| start.elapsed().as_secs_f64() * 1e6 / rows as f64;
     println!("{path}: {rows} rows\n  parquet crate: {:.2} us a row", micros_a_row(start));
     let batches: Vec<RecordBatch> = reader()?.collect::<Result<_, _>>()?;
     let table = concat_batches(&batches[0].schema(), &batches)?;
-    let schema = arrow_schema_to_schema(&table.schema())?;
+    let schema = arrow_schema_to_schema_auto_assign_ids(&table.schema())?;
 
     let (facts, all) = (FileFacts::default(), project(&schema, &table, |_| true)?.0);
-    let start = Instant::now();
+    let start = ProcessTime::now();
     let options = ScanOptions { rows: None, map_pages: true };
     let (object, stored) = Scan::open(&source, &all, &facts, options).await?.page_map().await?;
     let elapsed = micros_a_row(start);
@@ -93,7 +110,7 @@ async fn measure(path: &str) -> Result<()> {
     let narrow = project(&schema, &table, |field| field.field_type.is_primitive())?;
     let cache = Arc::<Unbounded>::default();
     let fetcher = Fetcher::new(cache.clone());
-    let start = Instant::now();
+    let start = ProcessTime::now();
     fetcher.warm(file, &narrow.0).await?;
     let kept = cache.disk.lock().values().map(Bytes::len).sum::<usize>() as f64 / rows as f64;
     println!("  warming: {:.2} us a row, {kept:.1} bytes a row on disk", micros_a_row(start));
@@ -109,7 +126,11 @@ fn project(
     let columns = schema.as_struct().fields().iter().zip(table.columns());
     let (ids, columns): (Vec<i32>, Vec<_>) =
         columns.filter(|(field, _)| wanted(field)).map(|(field, array)| (field.id, array)).unzip();
-    let projection = Projection::new(schema, &ids, None)?;
+    let by_name = |field: &NestedFieldRef| {
+        MappedField::new(Some(field.id), vec![field.name.clone()], Vec::new())
+    };
+    let mapping = NameMapping::new(schema.as_struct().fields().iter().map(by_name).collect());
+    let projection = Projection::new(schema, &ids, Some(&mapping))?;
     let typed = columns.into_iter().zip(projection.schema().fields());
     let expected =
         typed.map(|(array, field)| cast(array, field.data_type())).collect::<Result<_, _>>()?;
@@ -123,12 +144,14 @@ async fn fetch_rows(
     (projection, expected): &(Projection, Vec<ArrayRef>),
 ) -> Result<()> {
     let mut rng = fastrand::Rng::with_seed(0);
-    let (mut micros, mut requests, mut sizes) = (0.0, 0, Vec::new());
+    let mut answers = Vec::new();
+    let start = ProcessTime::now();
     for _ in 0..FETCHES {
         let position = rng.u64(..file.map.rows());
-        let start = Instant::now();
-        let fetched = fetcher.fetch(file, projection, &[position]).await?;
-        micros += start.elapsed().as_secs_f64() * 1e6;
+        answers.push((position, fetcher.fetch(file, projection, &[position]).await?));
+    }
+    let (micros, mut requests, mut sizes) = (start.elapsed().as_secs_f64() * 1e6, 0, Vec::new());
+    for (position, fetched) in answers {
         let wanted = expected.iter().map(|column| column.slice(position as usize, 1));
         ensure!(wanted.eq(fetched.columns), "row {position} is wrong");
         requests += fetched.cost.requests;

@@ -65,6 +65,7 @@ def table(vectors: np.ndarray) -> pa.Table:
 def main() -> None:
     folder = Path(sys.argv[1])
     sets = {"256": episodes(256), "768": episodes(768)}
+    sets["half"] = sets["256"].astype(np.float16).astype(np.float32)
     sets |= {"real": np.load(path)[:ROWS] for path in sys.argv[2:]}
     for name, vectors in sets.items():
         rows = table(vectors)

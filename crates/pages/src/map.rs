@@ -64,12 +64,12 @@ impl Layout {
 
     fn is_consistent(&self) -> bool {
         let mut next_row = 0;
-        self.groups.iter().all(|group| {
-            let mut pages = group.chunks.iter().filter_map(|chunk| chunk.pages.as_ref());
-            std::mem::replace(&mut next_row, group.positions().end) == group.first_row
-                && group.chunks.len() == self.schema.leaves.len()
-                && pages.all(|pages| pages.cover(group.rows))
-        })
+        self.schema.is_consistent()
+            && self.groups.iter().all(|group| {
+                std::mem::replace(&mut next_row, group.positions().end) == group.first_row
+                    && group.chunks.len() == self.schema.leaves.len()
+                    && group.chunks.iter().all(|chunk| chunk.is_consistent(group.rows))
+            })
     }
 }
 
@@ -97,6 +97,21 @@ pub(crate) struct Chunk {
     pub is_wide: bool,
     /// `None` for a large binary column without an offset index, which the indexer does not read.
     pub pages: Option<Arc<Pages>>,
+}
+
+impl Chunk {
+    fn is_consistent(&self, rows: u32) -> bool {
+        let holds = |extent: Extent| {
+            extent.len > 0
+                && self.range.start <= extent.offset
+                && extent.range().end <= self.range.end
+        };
+        let fits = |pages: &Arc<Pages>| {
+            let mut extents = pages.data.iter().map(|page| page.extent).chain(pages.dictionary);
+            pages.cover(rows) && extents.all(holds)
+        };
+        !self.range.is_empty() && self.pages.as_ref().is_none_or(fits)
+    }
 }
 
 /// The pages of a chunk.

@@ -25,6 +25,9 @@ pub struct FileSource {
 impl FileSource {
     /// Reads exactly `range`, with one request.
     pub(crate) async fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        if range.end > self.size {
+            return Err(self.corrupt(format!("it has {} bytes, and so lacks {range:?}", self.size)));
+        }
         let options = GetOptions::new().with_range(Some(range.clone()));
         let reply = self.store.get_opts(&self.path, options).await.map_err(|e| self.failed(e))?;
         if reply.meta.size != self.size || reply.range != range {

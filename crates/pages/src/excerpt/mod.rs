@@ -5,7 +5,8 @@
 //! stored and the decompressed page, writes a [`Recipe`] for it:
 //!
 //! 1. the lengths of the rows, which turn a row into a range of the page's values;
-//! 2. for a dictionary-encoded page, a [`Splice`] from its values to those of the dictionary;
+//! 2. for a dictionary-encoded page, a [`Splice`] from its values to those of the dictionary, or
+//!    else the places at which its [`Indices`] can be entered;
 //! 3. a splice from the decompressed bytes to the literals, which holds the few matched bytes itself;
 //! 4. the literals cut into *pieces*, each with its place in bits and a checksum of what it decodes to.
 //!
@@ -13,6 +14,8 @@
 //! fail but not mislead. Where there is none, or it fails, the fetch reads the whole page.
 
 mod body;
+mod indices;
+mod pieces;
 mod rows;
 mod snappy;
 mod splice;
@@ -25,13 +28,17 @@ use lakepin_blocks::{from_bytes, to_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Cells, Codec, Encoding, Leaf, Page, Run, StoredPage, Values};
-use crate::map::Pages;
-use body::{Body, Pieces};
+use crate::map::{Extent, Pages};
+use body::Body;
+use indices::{Indices, Selection};
+use pieces::Pieces;
 use rows::Rows;
 use splice::{Part, Splice, Splicer};
 
 /// A page this small costs little more than a piece of it.
 const WHOLE_PAGE_BYTES: usize = 32 << 10;
+/// A dictionary of every 16-bit float has this size.
+const WHOLE_DICTIONARY_BYTES: usize = 256 << 10;
 /// A recipe may take one byte of memory for this many bytes of values.
 const VALUE_BYTES_A_RECIPE_BYTE: usize = 64;
 /// A piece holds this many rows, within the bounds below. It takes 7 bytes of memory, and decoding
@@ -49,11 +56,11 @@ struct Recipe {
 #[derive(Serialize, Deserialize)]
 enum Origin {
     /// The values are the page's own bytes from `start` on.
-    Page {
-        start: u32,
-        body: Body,
-    },
+    Page { start: u32, body: Body },
+    /// Most values are new, and so follow one another in the dictionary.
     Dictionary(Splice),
+    /// The page's own bytes from `start` on are indices into a dictionary that is read whole.
+    Indexed { start: u32, body: Body, indices: Indices },
 }
 
 /// Writes the recipes of one chunk, from its pages in order.
@@ -62,7 +69,7 @@ pub struct RecipeWriter {
     width: usize,
     max_definition: u8,
     piece_bytes: usize,
-    /// Decompressed, if it has a recipe.
+    /// Decompressed, if it is too large to be read whole.
     dictionary: Option<Bytes>,
 }
 
@@ -82,9 +89,8 @@ impl RecipeWriter {
 
     /// The recipe of the dictionary page, which decompresses to `body`.
     pub fn dictionary(&mut self, stored: &StoredPage, body: &Bytes) -> Option<Box<[u8]>> {
-        let recipe = affordable(&self.body(stored, body)?, body.len())?;
-        self.dictionary = Some(body.clone());
-        Some(recipe)
+        self.dictionary = Some(body.clone()).filter(|body| body.len() > WHOLE_DICTIONARY_BYTES);
+        affordable(&self.body(stored, self.dictionary.as_ref()?)?, body.len())
     }
 
     /// The recipe of a data page, which decompresses to `body` and holds `page` and `values`.
@@ -96,10 +102,12 @@ impl RecipeWriter {
         values: &Values,
     ) -> Option<Box<[u8]>> {
         let value_bytes = page.count * self.width;
+        let start = (body.len() - page.encoded.len()) as u32;
         let values = match (page.encoding, values) {
-            (Encoding::Plain, _) => {
-                let start = (body.len() - page.encoded.len()) as u32;
-                Origin::Page { start, body: self.body(stored, body)? }
+            (Encoding::Plain, _) => Origin::Page { start, body: self.body(stored, body)? },
+            (_, Values::Indexed { .. }) if self.dictionary.is_none() => {
+                let indices = Indices::new(&page.encoded, page.count)?;
+                Origin::Indexed { start, body: self.body(stored, body)?, indices }
             }
             (_, Values::Indexed { indices, .. }) => Origin::Dictionary(self.splice(indices)?),
             _ => return None,
@@ -139,9 +147,17 @@ fn affordable(recipe: &impl Serialize, value_bytes: usize) -> Option<Box<[u8]>> 
 
 /// Some rows of one page, as ranges of the file to read and the way back from those to the rows.
 pub struct Excerpt {
-    /// For each row its levels, and its values as parts of the literals.
-    rows: Vec<(Vec<Run>, Vec<Part>)>,
+    rows: Vec<PlannedRow>,
     pieces: Pieces,
+    /// The dictionary, if the pieces hold indices into it.
+    dictionary: Option<Extent>,
+}
+
+struct PlannedRow {
+    runs: Vec<Run>,
+    /// Its values or indices, as parts of the literals.
+    parts: Vec<Part>,
+    selection: Option<Selection>,
 }
 
 impl Excerpt {
@@ -149,54 +165,71 @@ impl Excerpt {
     pub fn plan(leaf: &Leaf, pages: &Pages, page: usize, rows: &[u32]) -> Option<Self> {
         let recipe: Recipe = from_bytes(pages.recipes.get(page)?.as_ref()?).ok()?;
         let data = pages.data[page];
-        let next = pages.data.get(page + 1).filter(|next| next.continues);
-        if next.is_some_and(|next| {
-            rows.last().map(|row| data.first_row + row + 1) == Some(next.first_row)
-        }) {
+        let after_last = data.first_row + rows.last()? + 1;
+        if pages
+            .data
+            .get(page + 1)
+            .is_some_and(|next| next.continues && next.first_row == after_last)
+        {
             return None;
         }
-        let (offset, body, through_dictionary, start) = match recipe.values {
-            Origin::Page { start, body } => (data.extent.offset, body, None, start as usize),
+        let (extent, start, body, splice, indices) = match recipe.values {
+            Origin::Page { start, body } => (data.extent, start, body, None, None),
+            Origin::Indexed { start, body, indices } => {
+                (data.extent, start, body, None, Some(indices))
+            }
             Origin::Dictionary(splice) => {
                 let body = from_bytes(pages.dictionary_recipe.as_ref()?).ok()?;
-                (pages.dictionary?.offset, body, Some(splice), 0)
+                (pages.dictionary?, 0, body, Some(splice), None)
             }
         };
-        let width = leaf.width()?;
-        let mut planned = Vec::with_capacity(rows.len());
-        for &row in rows {
+        let (width, start) = (leaf.width()?, start as usize);
+        let plan_row = |&row: &u32| {
             let (runs, values) = recipe.rows.row(row)?;
-            let bytes = start + values.start * width..start + values.end * width;
-            let mut parts = vec![Part::Base(bytes)];
-            for splice in through_dictionary.iter().chain([&body.splice]) {
+            let (bytes, selection) = match indices.as_ref().map(|all| all.locate(values.clone())) {
+                Some((bytes, selection)) => (bytes, Some(selection)),
+                None => (values.start * width..values.end * width, None),
+            };
+            let mut parts = vec![Part::Base(start + bytes.start..start + bytes.end)];
+            for splice in splice.iter().chain([&body.splice]) {
                 parts = splice.resolve(parts)?;
             }
-            planned.push((runs, parts));
-        }
-        let wanted = planned.iter().flat_map(|(_, parts)| parts).filter_map(Part::base);
-        Some(Self { pieces: body.pieces(offset, wanted)?, rows: planned })
+            Some(PlannedRow { runs, parts, selection })
+        };
+        let rows: Vec<PlannedRow> = rows.iter().map(plan_row).collect::<Option<_>>()?;
+        let wanted = rows.iter().flat_map(|row| &row.parts).filter_map(Part::base).collect();
+        let dictionary = if indices.is_some() { Some(pages.dictionary?) } else { None };
+        Some(Self { pieces: Pieces::choose(body, extent.offset, wanted)?, rows, dictionary })
     }
 
     /// The ranges of the file to read.
     pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        self.pieces.ranges()
+        self.pieces.ranges().chain(self.dictionary.map(Extent::range))
     }
 
-    /// The bytes that must be decoded.
+    /// The bytes that the pieces decode to.
     pub fn decoded_bytes(&self) -> usize {
         self.pieces.literals()
     }
 
     /// The rows, from the `stored` bytes of [`Self::ranges`]. `None` if a checksum fails.
-    pub fn decode(self, stored: &[Bytes]) -> Option<Vec<Cells>> {
+    pub fn decode(self, leaf: &Leaf, codec: Codec, stored: &[Bytes]) -> Option<Vec<Cells>> {
         let literals = self.pieces.decode(stored)?;
-        let row = |(runs, parts): (Vec<Run>, Vec<Part>)| {
+        let dictionary = self.dictionary.zip(stored.last()).map(|(extent, stored)| {
+            let page = extent.verify(stored.clone())?;
+            page.dictionary(leaf, page.decompress(codec)?)
+        });
+        let dictionary = dictionary.transpose().ok()?;
+        let row = |PlannedRow { runs, parts, selection }| {
             let mut values = Vec::new();
             for part in parts {
                 match part {
                     Part::Base(range) => literals.append(range, &mut values)?,
                     Part::Bytes(bytes) => values.extend(bytes),
                 }
+            }
+            if let Some(selection) = selection {
+                values = selection.look_up(&values, leaf, dictionary.as_ref()?)?;
             }
             values.shrink_to_fit();
             Some(Cells { runs, values })

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::Run;
+use crate::format::{MAX_PAGE_VALUES, Run};
 
 /// Says where the values of each row of a page lie. The column has at most one list around it.
 #[derive(Serialize, Deserialize)]
@@ -65,7 +65,8 @@ impl Rows {
             let definition = definition?;
             let mut runs = vec![Run { repetition: 0, definition, count: 1 }];
             runs.extend((values > 1).then(|| Run { repetition: 1, definition, count: values - 1 }));
-            return Some((runs, start..start + values as usize));
+            let end = start.checked_add(values as usize).filter(|&end| end <= MAX_PAGE_VALUES)?;
+            return Some((runs, start..end));
         }
         None
     }

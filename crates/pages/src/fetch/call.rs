@@ -13,11 +13,11 @@ use super::load::{Column, Flight, Load, Loaded};
 use super::want::Want;
 use super::wave::Wave;
 use super::{Cost, Fetched, Fetcher, MappedFile};
-use crate::Projection;
 use crate::error::Parsed;
 use crate::format::Cells;
 use crate::map::{Group, Pages};
 use crate::scan::{AHEAD_BYTES, WINDOW_BYTES, map_chunk};
+use crate::{FileSource, Projection};
 
 /// A fetch that must read more than this takes several waves.
 const WAVE_BYTES: u64 = 32 << 20;
@@ -52,11 +52,11 @@ impl<'a> Call<'a> {
         let mut wants = self.locate(&plan.leaves, positions).await?;
         compute(rows, || wants.iter_mut().for_each(|want| want.prepare(shelf)));
         loop {
-            let mut batch = next_wave(wants.iter_mut().filter(|want| !want.is_met()));
+            let (mut batch, bytes) = next_wave(wants.iter_mut().filter(|want| !want.is_met()));
             if batch.is_empty() {
                 break;
             }
-            let (arrived, _wave, _loads) = self.read(&batch).await?;
+            let (arrived, _wave, _loads) = self.read(&batch, bytes).await?;
             let take = |(want, arrived): (&mut &mut Want, Arrived)| match arrived {
                 Arrived::Page(pages) => want.take_page(&pages, shelf),
                 Arrived::Excerpt(stored) => {
@@ -96,8 +96,8 @@ impl<'a> Call<'a> {
         let mut wants: Vec<_> =
             missing.map(|page| Want::new(0, column.clone(), page, Vec::new())).collect();
         while !wants.is_empty() {
-            let batch = next_wave(wants.iter_mut());
-            let (_, _, loads) = self.read(&batch).await?;
+            let (batch, bytes) = next_wave(wants.iter_mut());
+            let (_, _, loads) = self.read(&batch, bytes).await?;
             join_all(loads).await;
             let done = batch.len();
             wants.drain(..done);
@@ -145,7 +145,8 @@ impl<'a> Call<'a> {
     }
 
     fn chunk_id(&self, group: &Group, leaf: usize) -> ObjectId {
-        ObjectId::derived((self.file.map.id, group.first_row, leaf))
+        // The disk outlives the process, and another release may lay out its pieces differently.
+        ObjectId::derived((env!("CARGO_PKG_VERSION"), self.file.map.id, group.first_row, leaf))
     }
 
     /// The pages of a chunk that the indexer did not read. The first fetch from it streams it once.
@@ -172,14 +173,15 @@ impl<'a> Call<'a> {
         flight.outcome(self.file.source).await
     }
 
-    /// Reads what `wants` lack, in one wave. Also returns the wave, which accounts for the memory of
-    /// what arrived, and the tasks that go on to cache whole pages.
+    /// Reads the `bytes` that `wants` lack, in one wave. Also returns the wave, which accounts for the
+    /// memory of what arrived, and the tasks that go on to cache whole pages.
     async fn read(
         &mut self,
         wants: &[&mut Want],
+        bytes: u64,
     ) -> Parsed<(Vec<Arrived>, Arc<Wave>, Vec<JoinHandle<()>>)> {
         let Fetcher { limits, shelf, page_loads, .. } = self.fetcher;
-        let reserved = limits.reserve(wants.iter().map(|want| want.stored_bytes()).sum()).await;
+        let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
         // the others that joined.
         let (mut coming, mut loads, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
@@ -208,7 +210,7 @@ impl<'a> Call<'a> {
 }
 
 impl Coming {
-    async fn arrive(self, wave: &Wave, source: &crate::FileSource) -> Parsed<Arrived> {
+    async fn arrive(self, wave: &Wave, source: &FileSource) -> Parsed<Arrived> {
         match self {
             Self::Page(flight) => flight.outcome(source).await.map(Arrived::Page),
             Self::Excerpt(ranges) => Ok(Arrived::Excerpt(wave.read(ranges.into_iter()).await?)),
@@ -216,15 +218,14 @@ impl Coming {
     }
 }
 
-/// The first of `wants` and as many more as fit in a wave.
-fn next_wave<'a>(wants: impl Iterator<Item = &'a mut Want>) -> Vec<&'a mut Want> {
-    let mut bytes = 0;
-    let fits = |want: &&mut Want| {
-        let has_room = bytes < WAVE_BYTES;
-        bytes += want.stored_bytes();
-        has_room
-    };
-    wants.take_while(fits).collect()
+/// The first of `wants` and as many more as fit in a wave, and the bytes that they take.
+fn next_wave<'a>(mut wants: impl Iterator<Item = &'a mut Want>) -> (Vec<&'a mut Want>, u64) {
+    let (mut wave, mut bytes) = (Vec::<&mut Want>::new(), 0);
+    while let Some(want) = wants.next().filter(|_| bytes < WAVE_BYTES) {
+        bytes += want.wave_bytes(wave.last().map(|before| &**before));
+        wave.push(want);
+    }
+    (wave, bytes)
 }
 
 /// Runs `work` on `rows` rows, and if they are many hands this thread's other tasks to another.

@@ -19,6 +19,9 @@ use crate::error::{Fault, Parsed};
 use crate::format::{Codec, Cursor, Leaf};
 use crate::map::{Extent, Pages};
 
+/// Decoding this much takes less than handing it to another thread.
+const INLINE_BYTES: u64 = 64 << 10;
+
 /// The loads that are under way.
 pub struct Flights<T>(Arc<Mutex<HashMap<ObjectId, Flight<T>>>>);
 
@@ -127,6 +130,8 @@ impl Load {
     /// Reads and decodes the pages, hands them to those who wait, and then keeps narrow ones.
     pub async fn run(mut self, wave: Arc<Wave>, shelf: Arc<Shelf>) {
         let stored = wave.read(self.ranges()).await;
+        let is_quick = self.column.is_wide
+            && self.ranges().map(|range| range.end - range.start).sum::<u64>() <= INLINE_BYTES;
         let decode = move || {
             let loaded = stored.map_err(Fault::from).and_then(|stored| self.decode(stored));
             for (index, (_, pilot)) in self.pages.iter_mut().enumerate() {
@@ -141,6 +146,9 @@ impl Load {
             }
             drop(wave);
         };
+        if is_quick {
+            return decode();
+        }
         // Should it not finish, the dropped pilots tell those who wait.
         let _ = tokio::task::spawn_blocking(decode).await;
     }

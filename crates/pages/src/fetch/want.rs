@@ -8,9 +8,11 @@ use lakepin_blocks::{CacheKey, Weight};
 
 use super::kept::{Shelf, read_rows};
 use super::load::{Column, Loaded};
+use super::wave::JOINED_GAP_BYTES;
 use crate::error::Parsed;
 use crate::excerpt::Excerpt;
 use crate::format::{Cells, RowReader};
+use crate::map::Extent;
 
 /// libzstd decodes a whole page about this many times faster, a byte, than pieces are decoded.
 const WHOLE_PAGE_SPEED: u64 = 3;
@@ -55,7 +57,8 @@ impl Want {
         self.found = self.rows.iter().map(hot).collect();
         if !self.is_met() {
             let excerpt = Excerpt::plan(&leaf, pages, self.page, &self.missing_rows());
-            let limit = self.page_bytes() / WHOLE_PAGE_SPEED;
+            let (dictionary_bytes, data_bytes) = self.page_bytes();
+            let limit = (dictionary_bytes + data_bytes) / WHOLE_PAGE_SPEED;
             self.excerpt = excerpt.filter(|excerpt| excerpt.decoded_bytes() as u64 <= limit);
         }
     }
@@ -65,18 +68,27 @@ impl Want {
         self.excerpt.as_ref().map(|excerpt| excerpt.ranges().collect())
     }
 
-    /// About how many bytes the read takes.
-    pub fn stored_bytes(&self) -> u64 {
-        match &self.excerpt {
-            Some(excerpt) => excerpt.ranges().map(|range| range.end - range.start).sum(),
-            None => self.page_bytes(),
+    /// The most bytes that this adds to a wave in which `before` comes just before it.
+    pub fn wave_bytes(&self, before: Option<&Self>) -> u64 {
+        let (dictionary_bytes, data_bytes) = self.page_bytes();
+        if let Some(excerpt) = &self.excerpt {
+            let with_gaps =
+                excerpt.ranges().map(|range| range.end - range.start + JOINED_GAP_BYTES);
+            return with_gaps.sum::<u64>().min(dictionary_bytes + data_bytes);
         }
+        let has_dictionary = |want: &Self| {
+            want.column.id == self.column.id && want.excerpt.is_none() && want.page_bytes().0 > 0
+        };
+        data_bytes + if before.is_some_and(has_dictionary) { 0 } else { dictionary_bytes }
     }
 
     /// Takes the rows from the `stored` bytes of the excerpt. If those fail a checksum, the rows stay
     /// missing, and the read of the whole page will tell whether the file has changed.
     pub fn take_excerpt(&mut self, stored: &[Bytes], shelf: &Shelf) {
-        if let Some(rows) = self.excerpt.take().and_then(|excerpt| excerpt.decode(stored)) {
+        let Column { leaf, codec, .. } = self.column;
+        if let Some(rows) =
+            self.excerpt.take().and_then(|excerpt| excerpt.decode(&leaf, codec, stored))
+        {
             self.fill(rows, shelf);
         }
     }
@@ -122,8 +134,10 @@ impl Want {
         (self.column.id, 1 + u64::from(self.column.pages.data[self.page].first_row + row))
     }
 
-    fn page_bytes(&self) -> u64 {
+    /// What a read of the whole page takes, for the dictionary and for data.
+    fn page_bytes(&self) -> (u64, u64) {
         let (dictionary, data) = self.column.extents([self.page].into_iter());
-        dictionary.iter().chain(&data).map(|extent| u64::from(extent.len)).sum()
+        let len = |extent: Extent| u64::from(extent.len);
+        (dictionary.map_or(0, len), data.into_iter().map(len).sum())
     }
 }

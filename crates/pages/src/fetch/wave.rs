@@ -16,11 +16,13 @@ use crate::FileSource;
 use crate::error::Result;
 
 /// Ranges this close are read as one: receiving the gap takes less CPU than another request.
-const JOINED_GAP_BYTES: u64 = 64 << 10;
+pub const JOINED_GAP_BYTES: u64 = 64 << 10;
 /// Joining stops at this length, whose transfer takes about 10 ms.
 const JOINED_MAX_BYTES: u64 = 1 << 20;
-/// What all the waves of a node may hold at once.
-const IN_FLIGHT_KIB: u32 = 256 << 10;
+/// What a node's usual waves may hold at once, and as much again its large ones, behind which the
+/// usual ones then never wait.
+const IN_FLIGHT_KIB: u32 = 128 << 10;
+const USUAL_WAVE_BYTES: u64 = 4 << 20;
 /// A wave of more requests than this shares [`BULK_REQUESTS`] with the node's other such waves.
 const USUAL_WAVE_REQUESTS: usize = 128;
 const BULK_REQUESTS: usize = 512;
@@ -33,7 +35,8 @@ const MAX_CREDITS: u32 = 50 * HEDGE_CREDITS;
 
 /// What a node's waves share.
 pub struct Limits {
-    kibibytes: Arc<Semaphore>,
+    usual_kibibytes: Arc<Semaphore>,
+    large_kibibytes: Arc<Semaphore>,
     bulk_requests: Semaphore,
     credits: AtomicU32,
 }
@@ -41,7 +44,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
+            usual_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
+            large_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
             bulk_requests: Semaphore::new(BULK_REQUESTS),
             credits: AtomicU32::new(MAX_CREDITS),
         }
@@ -52,7 +56,9 @@ impl Limits {
     /// Waits until the node may hold `bytes` more.
     pub async fn reserve(&self, bytes: u64) -> OwnedSemaphorePermit {
         let kibibytes = bytes.div_ceil(1024).min(IN_FLIGHT_KIB.into()) as u32;
-        let permit = self.kibibytes.clone().acquire_many_owned(kibibytes).await;
+        let lane =
+            if bytes <= USUAL_WAVE_BYTES { &self.usual_kibibytes } else { &self.large_kibibytes };
+        let permit = lane.clone().acquire_many_owned(kibibytes).await;
         permit.expect("the semaphore is never closed")
     }
 

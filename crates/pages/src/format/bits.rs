@@ -53,25 +53,35 @@ pub fn hybrid(
     count: usize,
     mut emit: impl FnMut(u32, u32),
 ) -> Parsed<()> {
-    ensure!(width <= 32, "values are packed in {width} bits");
     let mut left = count;
     while left > 0 {
-        let header = varint(&mut input)?;
-        let length = (header >> 1).min(left as u64) as usize;
-        if header & 1 == 0 {
-            let value = bits_at(take(&mut input, width.div_ceil(8) as usize)?, 0, 32);
-            if length > 0 {
-                emit(value as u32, length as u32);
-            }
-            left -= length;
-            continue;
-        }
-        // The length counts groups of eight, and writers may leave out the last group's padding.
-        let values = (length * 8).min(left);
-        let packed = input;
-        take(&mut input, (values * width as usize).div_ceil(8))?;
-        (0..values).for_each(|i| emit(bits_at(packed, i * width as usize, width) as u32, 1));
-        left -= values;
+        left -= hybrid_run(&mut input, width, left, &mut emit)?;
     }
     Ok(())
+}
+
+/// Splits one run of at most `left` values off `input`, and returns how many it held.
+#[inline]
+pub fn hybrid_run(
+    input: &mut &[u8],
+    width: u32,
+    left: usize,
+    mut emit: impl FnMut(u32, u32),
+) -> Parsed<usize> {
+    ensure!(width <= 32, "values are packed in {width} bits");
+    let header = varint(input)?;
+    let length = (header >> 1).min(left as u64) as usize;
+    if header & 1 == 0 {
+        let value = bits_at(take(input, width.div_ceil(8) as usize)?, 0, 32);
+        if length > 0 {
+            emit(value as u32, length as u32);
+        }
+        return Ok(length);
+    }
+    // The length counts groups of eight, and writers may leave out the last group's padding.
+    let values = (length * 8).min(left);
+    let packed = *input;
+    take(input, (values * width as usize).div_ceil(8))?;
+    (0..values).for_each(|i| emit(bits_at(packed, i * width as usize, width) as u32, 1));
+    Ok(values)
 }

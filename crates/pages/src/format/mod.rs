@@ -19,4 +19,4 @@ pub use values::{Dictionary, Values, byte_arrays};
 /// The most that one page may take in memory, so that a corrupt size cannot exhaust it.
 const MAX_PAGE_BYTES: usize = 1 << 30;
 /// The most values that one page may hold.
-const MAX_PAGE_VALUES: usize = 1 << 27;
+pub const MAX_PAGE_VALUES: usize = 1 << 27;

@@ -117,6 +117,24 @@ impl FileSchema {
         Ok(schema)
     }
 
+    /// Whether a schema that was stored is one that [`Self::new`] could have made.
+    pub fn is_consistent(&self) -> bool {
+        self.fields.iter().all(|node| self.holds(node, 0))
+            && self.leaves.iter().all(|leaf| leaf.width() != Some(0))
+    }
+
+    fn holds(&self, node: &Node, depth: u8) -> bool {
+        let holds_child = |child| self.holds(child, depth + 1);
+        (node.first_leaf as usize) < self.leaves.len()
+            && node.defined <= MAX_DEPTH
+            && depth <= 2 * MAX_DEPTH
+            && match &node.shape {
+                Shape::Leaf => true,
+                Shape::Struct(children) => children.iter().all(holds_child),
+                Shape::List(element) => holds_child(element),
+            }
+    }
+
     fn children(&mut self, group: &Type, levels: Levels) -> Parsed<Vec<Node>> {
         let mut children = Vec::new();
         for child in group.get_fields() {

@@ -72,6 +72,30 @@ async fn a_vector_takes_one_small_read_in_the_usual_layouts() {
 }
 
 #[tokio::test]
+async fn vectors_of_few_distinct_values_take_their_dictionary_and_a_piece() {
+    let rng = &mut Rng::with_seed(0);
+    let half = |x: f32| f32::from_bits(x.to_bits() & !0x1fff);
+    let mut rows: Vec<_> = (0..ROWS)
+        .map(|_| Some(random_vector(rng, 256).into_iter().map(half).collect::<Vec<_>>()))
+        .collect();
+    for row in rows.iter_mut().step_by(7) {
+        // Long repeats are stored as runs, between the packed indices.
+        row.iter_mut().for_each(|row| row[rng.usize(..256)..].fill(0.0));
+        row.take_if(|_| rng.bool());
+    }
+    let (schema, batch) = table(vec![vectors(&rows)]);
+    let expected = (&every_field(&schema), batch.columns());
+    for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+        let file = TestFile::write(&batch, layout(zstd(1), version, true).build()).await;
+        let (_, map) = file.scan(expected.0, None).await.unwrap();
+        for row in (0..ROWS as u64 - 1).step_by(3) {
+            let cost = file.check_fetch(&uncached(), &map, expected, &[row, row + 1]).await;
+            assert!(cost.waves == 1 && cost.bytes < 2 * SMALL_READ_BYTES, "{row}: {cost:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn any_vectors_in_any_layout_are_right() {
     let mut shares = Vec::new();
     for seed in 0..60 {

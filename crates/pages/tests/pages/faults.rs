@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array};
 use fastrand::Rng;
-use lakepin_pages::{Error, Fetcher, PageMap, Projection};
+use lakepin_blocks::{Block, ObjectRef, ObjectWriter, Reads};
+use lakepin_pages::{Error, Fetcher, PageMap, Projection, Scan, ScanOptions};
 use object_store::ObjectStoreExt;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
 
 use crate::round_trip::{random_properties, random_table};
 use crate::support::*;
@@ -47,6 +50,45 @@ async fn corrupt_bytes_never_panic_and_never_pass_a_fetch() {
         }
     }
     assert!(refused > 500, "{refused}");
+}
+
+/// Checksums stop a damaged map in practice, so this one is given a checksum that fits the damage.
+#[tokio::test]
+async fn a_nonsensical_page_map_never_panics() {
+    let mut opened = 0;
+    for seed in 0..30 {
+        let rng = &mut Rng::with_seed(seed);
+        let (schema, batch) = match seed % 2 {
+            0 => random_table(rng, 400),
+            _ => table(vec![vectors(
+                &(0..400).map(|_| Some(random_vector(rng, 256))).collect::<Vec<_>>(),
+            )]),
+        };
+        let properties =
+            WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+        let file =
+            TestFile::write(&batch, properties.set_dictionary_enabled(rng.bool()).build()).await;
+        let (projection, options) =
+            (every_field(&schema), ScanOptions { rows: None, map_pages: true });
+        let scan = Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
+        let (_, stored) = scan.page_map().await.unwrap();
+        for _ in 0..200 {
+            let mut payload = stored[..stored.len() - Block::OVERHEAD as usize].to_vec();
+            let at = rng.usize(..payload.len());
+            payload[at] = rng.u8(..);
+            let mut writer = ObjectWriter::default();
+            let object = ObjectRef { id: writer.id(), header: writer.block(&payload) };
+            let reads = Reads::of_objects([(object.id, writer.finish(&()).1)]);
+            let Ok(map) = PageMap::open(&reads, object) else { continue };
+            opened += 1;
+            let fetched = uncached()
+                .fetch(file.mapped(&map), &projection, &random_positions(rng, 400, 8))
+                .await;
+            // A load that panics is reported as abandoned, which is `Unavailable`.
+            assert!(!matches!(fetched, Err(Error::Unavailable { .. })), "seed {seed}: {fetched:?}");
+        }
+    }
+    assert!(opened > 1000, "{opened}");
 }
 
 #[tokio::test]
