@@ -17,7 +17,7 @@ use arrow::compute::{cast, concat_batches};
 use bytes::Bytes;
 use cpu_time::ProcessTime;
 use iceberg::arrow::arrow_schema_to_schema_auto_assign_ids;
-use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, Schema};
+use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, PrimitiveType, Schema};
 use lakepin_blocks::{Cache, CacheKey, NoCache, ObjectId, Reads, Weight};
 use lakepin_pages::{
     Fetcher, FileFacts, FileSource, MappedFile, PageMap, Projection, Scan, ScanOptions,
@@ -107,7 +107,10 @@ async fn measure(path: &str, bytes: Bytes) -> Result<()> {
     let vectors = project(&schema, &table, |field| field.name == "embedding")?;
     fetch_rows("one vector", &Fetcher::new(Arc::new(NoCache)), file, &vectors).await?;
 
-    let narrow = project(&schema, &table, |field| field.field_type.is_primitive())?;
+    let is_narrow = |field: &NestedFieldRef| {
+        field.field_type.as_primitive_type().is_some_and(|of| *of != PrimitiveType::Binary)
+    };
+    let narrow = project(&schema, &table, is_narrow)?;
     let cache = Arc::<Unbounded>::default();
     let fetcher = Fetcher::new(cache.clone());
     let start = ProcessTime::now();

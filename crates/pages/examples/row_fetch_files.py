@@ -66,7 +66,8 @@ def main() -> None:
     folder = Path(sys.argv[1])
     sets = {"256": episodes(256), "768": episodes(768)}
     sets["half"] = sets["256"].astype(np.float16).astype(np.float32)
-    sets |= {"real": np.load(path)[:ROWS] for path in sys.argv[2:]}
+    if len(sys.argv) > 2:
+        sets["real"] = np.load(sys.argv[2])[:ROWS]
     for name, vectors in sets.items():
         rows = table(vectors)
         for layout, options in LAYOUTS.items():

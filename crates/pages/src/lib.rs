@@ -5,8 +5,9 @@
 //! rows in one wave of requests, and never the footer. Both return what a [`Projection`] asks for,
 //! by Iceberg's rules for field ids, promotion and defaults.
 //!
-//! Pages are decoded here (`format`) and not by the `parquet` crate, whose readers start at a column
-//! chunk and expand one level for each element of a vector. journal/page-decoding.md has the figures.
+//! Pages are decoded here (`format`) and not by the `parquet` crate, whose readers show neither
+//! the stored bytes of a page nor where a row lies in it. A vector is read from part of its page
+//! (`excerpt`), and narrow columns from the cache (`fetch`).
 
 mod error;
 mod excerpt;

@@ -29,9 +29,9 @@ pub struct Flights<T>(Arc<Mutex<HashMap<ObjectId, Flight<T>>>>);
 #[derive(Clone)]
 pub struct Flight<T>(Shared<oneshot::Receiver<Parsed<T>>>);
 
-/// The duty to finish a load. Others join the load for as long as this lives.
+/// The duty to finish a load. Others join the load until it fails or this is dropped.
 pub struct Pilot<T> {
-    id: ObjectId,
+    listed_as: Option<ObjectId>,
     outcome: Option<oneshot::Sender<Parsed<T>>>,
     flights: Flights<T>,
 }
@@ -52,7 +52,14 @@ impl<T: Clone> Flights<T> {
         let (sender, receiver) = oneshot::channel();
         let flight = Flight(receiver.shared());
         flights.insert(id, flight.clone());
-        (flight, Some(Pilot { id, outcome: Some(sender), flights: Self(self.0.clone()) }))
+        (
+            flight,
+            Some(Pilot {
+                listed_as: Some(id),
+                outcome: Some(sender),
+                flights: Self(self.0.clone()),
+            }),
+        )
     }
 }
 
@@ -64,16 +71,26 @@ impl<T: Clone> Flight<T> {
 
 impl<T> Pilot<T> {
     pub fn land(&mut self, outcome: Parsed<T>) {
+        // A retry must start a new load, and not be handed this failure.
+        if outcome.is_err() {
+            self.unlist();
+        }
         if let Some(sender) = self.outcome.take() {
-            // The list of flights holds a receiver, so this cannot fail.
+            // Nobody may be waiting any more.
             let _ = sender.send(outcome);
+        }
+    }
+
+    fn unlist(&mut self) {
+        if let Some(id) = self.listed_as.take() {
+            self.flights.0.lock().remove(&id);
         }
     }
 }
 
 impl<T> Drop for Pilot<T> {
     fn drop(&mut self) {
-        self.flights.0.lock().remove(&self.id);
+        self.unlist();
     }
 }
 
@@ -177,5 +194,24 @@ impl Load {
             loaded.push(Arc::new(cursors.collect::<Parsed<_>>()?));
         }
         Ok(loaded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_is_shared_until_it_fails() {
+        let (flights, id) = (Flights::<u8>::default(), ObjectId::random());
+        let mut first = flights.join(id).1.unwrap();
+        assert!(flights.join(id).1.is_none());
+        first.land(Err(Fault::truncated()));
+        let mut retry = flights.join(id).1.unwrap();
+        drop(first);
+        retry.land(Ok(7));
+        assert!(flights.join(id).1.is_none());
+        drop(retry);
+        assert!(flights.join(id).1.is_some());
     }
 }

@@ -20,8 +20,9 @@ use crate::map::{Chunk, DataPage, Extent, Group, Layout, Pages};
 const TAIL_BYTES: u64 = 64 << 10;
 const MAX_FOOTER_BYTES: u64 = 256 << 20;
 const MAGIC_BYTES: u64 = 4;
-/// From this size of a row on, a column that is not text is wide.
+/// From this size of a row on, a column is wide. Text gets more room, since queries return it by default.
 const WIDE_ROW_BYTES: u64 = 256;
+const WIDE_TEXT_ROW_BYTES: u64 = 2048;
 /// A binary chunk is large if it exceeds both of these. Hashes and ids do not.
 const LARGE_BINARY_ROW_BYTES: u64 = 64;
 const LARGE_BINARY_CHUNK_BYTES: u64 = 64 << 10;
@@ -146,8 +147,8 @@ fn chunk(column: &ColumnChunkMetaData, leaf: &Leaf, rows: u32, size: u64) -> Par
         Some(width) => (column.num_values() as u64).saturating_mul(width as u64),
         None => column.uncompressed_size() as u64,
     };
-    let is_wide =
-        leaf.meaning != Meaning::Text && decoded_bytes / u64::from(rows) >= WIDE_ROW_BYTES;
+    let wide = if leaf.meaning == Meaning::Text { WIDE_TEXT_ROW_BYTES } else { WIDE_ROW_BYTES };
+    let is_wide = decoded_bytes / u64::from(rows) >= wide;
     Ok(Chunk { range, codec: Codec::new(column.compression())?, is_wide, pages: None })
 }
 
