@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use iceberg::spec::{PrimitiveType, Schema, Snapshot, Type};
+use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Type};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
@@ -107,10 +107,11 @@ impl Definition {
         is_later || self.since.head == Some(snapshot.snapshot_id())
     }
 
-    /// The request that gives this definition again, without the columns that `schema` has lost.
-    pub fn spec(&self, schema: &Schema) -> IndexSpec {
+    /// The request that gives this definition again, in the table's current schema.
+    pub fn spec(&self, table: &TableMetadata) -> IndexSpec {
+        let schema = table.current_schema();
         let name = |field| typed_name(schema.as_struct().fields(), field);
-        let Columns { vectors, texts, filters } = &self.columns;
+        let Columns { vectors, texts, filters } = self.columns_in(table, schema);
         IndexSpec {
             vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
             texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),

@@ -296,10 +296,7 @@ async fn the_old_definition_serves_until_the_altered_one_is_built() {
     let catalog = scene.planner.catalog.clone();
     let new = alter(&catalog, &name(), &spec(&["ID", "\"a.b\""])).await.unwrap();
     assert_eq!(new.columns.filters, [1, 3]);
-    assert_eq!(
-        alter(&catalog, &name(), &new.spec(table.metadata.current_schema())).await.unwrap(),
-        new
-    );
+    assert_eq!(alter(&catalog, &name(), &new.spec(&table.metadata)).await.unwrap(), new);
     let error = Some(IndexerError { definition: new.id, message: "a file is ORC".into() });
     scene.planner.publisher.report_error(error.clone()).await.unwrap();
     let (stale, replaces, store) = scene.next_root().await;

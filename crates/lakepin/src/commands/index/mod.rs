@@ -62,9 +62,8 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
         Command::Alter(declaration) => {
             let table = catalog.load(&declaration.table).await?;
             let (state, schema) = (index_of(&table)?, table.metadata.current_schema());
-            let mut latest = state.pending.unwrap_or(state.definition);
-            latest.columns = latest.columns_in(&table.metadata, schema);
-            let spec = declaration.columns.applied_to(latest.spec(schema), schema)?;
+            let latest = state.pending.unwrap_or(state.definition);
+            let spec = declaration.columns.applied_to(latest.spec(&table.metadata), schema)?;
             let definition = lakepin_version::alter(&catalog, &table.name, &spec).await?;
             declaration.conclude(&catalog, &definition).await
         }
