@@ -21,11 +21,11 @@ FILTERS = [
 TEXTS = ["slipped", "cup slipped", '"the cup"', "lid OR towel -blue", "café", "-the", "absent"]
 
 
-def queries(oracle, seed, count):
+def queries(oracle, seed, total):
     """Seeded queries of every kind, each with the name of its kind."""
     rng = random.Random(seed)
     examples = oracle.where("embedding IS NOT NULL")
-    for _ in range(count):
+    for _ in range(total):
         example = rng.choice(examples)
         vectors = {
             "like": {"like": f"frame_id = {oracle.rows['frame_id'][example]}"},
@@ -47,10 +47,10 @@ def queries(oracle, seed, count):
         yield (kind, "text" in request, "filter" in request), request
 
 
-def check_queries(service, table, seed, count=300, **more):
+def check_queries(service, table, seed, total=300, **more):
     service.catch_up(table)
     oracle, recalls = Oracle.of(table), defaultdict(list)
-    for kind, request in queries(oracle, seed, count):
+    for kind, request in queries(oracle, seed, total):
         request |= more
         if "order_by" in request:
             request.pop("vector", None)
@@ -90,7 +90,7 @@ def test_answers_equal_a_full_scan_as_pyiceberg_goes_on_writing(lake, service, t
     ids=lambda more: "+".join(more),
 )
 def test_options_keep_answers_equal_to_a_full_scan(service, table, more):
-    check_queries(service, table, seed=4, count=150, **more)
+    check_queries(service, table, seed=4, total=150, **more)
 
 
 @pytest.mark.parametrize(
