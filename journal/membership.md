@@ -17,13 +17,13 @@ SWIM (foca) detects failures at a fixed cost a node. Reading its source showed f
 foca alone was not measured at this size. Pulls use UDP and not calls, so the protocol is one state machine with no socket
 or clock, and its tests run partitions, pauses and wrong clocks on a seeded network.
 
-`lakepin cluster --nodes 1000 --indexers 0`, one run of a development build, on 32 shared cores under a load average of 55:
+`lakepin cluster --nodes 1000 --indexers 0`, two runs of a development build, on 32 shared cores under a load average of 50:
 
 | Event | Result |
 |---|---|
-| All nodes listen | after 4.8 s |
-| All list all | within 2.4 s more, which includes asking each |
-| Idle, with no indexed table | 1.9 cores in all; 25 to 29 MB resident a node, of which 5 to 6 MB is its own; 5 or 6 threads |
+| All nodes listen | after 1.4 and 4.8 s |
+| All list all | within 2.6 s more, which includes asking each |
+| Idle, with no indexed table | 1.9 cores in all; 25 to 29 MB resident a node, of which 5 to 6 MB is its own; 9 threads with jemalloc |
 | SIGTERM, until all have dropped the node | 1.9 s |
 | SIGKILL, until all have dropped the node | 15 s |
 

@@ -11,7 +11,12 @@ mod telemetry;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Each arena keeps its own freed pages for a while, and by default there are four a core.
+// SAFETY: jemalloc declares this symbol weak, as a pointer to a C string, for programs to define.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 10] = b"narenas:4\0";
 
 fn main() -> ExitCode {
     run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)

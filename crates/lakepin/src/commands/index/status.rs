@@ -62,17 +62,15 @@ impl Status {
         };
         let head = table.metadata.current_snapshot_id();
         let segments = root.as_ref().map_or(&[][..], |root| &root.segments);
+        let shown = state.current.map(|entry| (entry.snapshot_id, entry.schema_id));
+        let is_current = shown == Some((head, table.metadata.current_schema_id()));
+        let is_settled = is_current && state.pending.is_none();
         Ok(Self {
             name: table.name.to_string(),
             state: match state.current {
                 _ if state.error.is_some() => "failing",
                 None => "building",
-                Some(entry)
-                    if (entry.snapshot_id, entry.schema_id)
-                        == (head, table.metadata.current_schema_id()) =>
-                {
-                    "current"
-                }
+                Some(_) if is_current => "current",
                 Some(_) => "behind",
             },
             index: columns(&state.definition, table, root.as_ref()),
@@ -83,7 +81,7 @@ impl Status {
             rows: segments.iter().map(|segment| u64::from(segment.live)).sum(),
             segments: segments.len(),
             index_bytes: root.as_ref().map_or(0, |root| root.index_bytes),
-            progress: progress(&store).await,
+            progress: if is_settled { None } else { progress(&store).await },
             error: state.error.map(|error| error.message),
         })
     }
@@ -91,7 +89,7 @@ impl Status {
     fn to_text(&self) -> String {
         let id = |id: Option<SnapshotId>| id.map_or("none".to_owned(), |id| id.to_string());
         let size = format!(
-            "{} rows, {} segments, {}",
+            "rows: {}; segments: {}; {}",
             HumanCount(self.rows),
             self.segments,
             ByteSize(self.index_bytes)

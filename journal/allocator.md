@@ -1,0 +1,18 @@
+# The allocator
+
+A node's resident memory should follow `--cache-memory`. With mimalloc, the first choice, a node held 440 MB for 63 MB of
+cached values, and still did after 12 idle seconds. Row fetches allocate pages of 1 MB on many threads, and the freed memory
+was not given back.
+
+Three nodes ran side by side, each alone on a table of 300,000 rows in local files, with whole-page fetches, 32 worker
+threads and 62 MB in its memory cache. Each got the reference mix at 300 queries a second for 15 s. This is one run of a
+development build, on 32 shared cores under a load average of 50; the nodes shed 2 to 4% of their queries.
+
+| Allocator | Peak | After 12 idle seconds | User CPU | System CPU |
+|---|---|---|---|---|
+| mimalloc 3, no huge pages | 719 MB | 662 MB | 33.7 s | 6.4 s |
+| jemalloc, default arenas | 1,159 MB | 217 MB | 33.0 s | 8.7 s |
+| jemalloc, 4 arenas | 402 MB | 151 MB | 33.1 s | 5.6 s |
+
+jemalloc with 4 arenas and background purging is the choice. It adds `make` to what a build needs. Contention on so few arenas
+did not show here, and was not measured for indexers. `_RJEM_MALLOC_CONF` overrides the setting.
