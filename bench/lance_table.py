@@ -1,5 +1,6 @@
 """The generated rows as a Lance table, indexed and tuned to Lance's best advantage."""
 
+import itertools
 import json
 import os
 import re
@@ -50,7 +51,9 @@ VECTOR_INDEXES: dict[str, Json] = {
 
 # A little above 0.95, so that other queries than those of the tuning also reach that.
 TUNING_RECALL = 0.96
-PROBES = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 1024, 4096]
+MAX_PROBES = 4096
+# With `minimum_nprobes`, Lance probes on until a filter leaves enough rows.
+PROBE_OPTIONS = ["nprobes", "minimum_nprobes"]
 
 
 @dataclass
@@ -177,36 +180,42 @@ def measure(table: lance.LanceDataset, queries: list[Json], nearest: Json) -> Js
     return {"recall": mean, "cpu_ms": (time.process_time() - started) * 1e3 / len(queries)}
 
 
-def cheapest(table: lance.LanceDataset, queries: list[Json], extra: Json) -> Json | None:
-    """The fewest probes that reach the recall, if any do."""
-    recall = 0.0
-    for probes in PROBES:
-        nearest = {"nprobes": probes, **extra}
-        found = measure(table, queries, nearest)
+def cheapest(
+    table: lance.LanceDataset, queries: list[Json], option: str, extra: Json
+) -> Json | None:
+    """The fewest probes that reach the recall, to within a tenth, if any do."""
+    best: Json | None = None
+    too_few, probes, recall = 0, 2, 0.0
+    while probes <= MAX_PROBES:
+        nearest = {option: probes, **extra}
+        found = measure(table, queries, nearest) | {"nearest": nearest}
         if found["recall"] >= TUNING_RECALL:
-            return found | {"nearest": nearest}
-        if probes > 64 and found["recall"] <= recall:
+            best = found
+        elif not best and probes > 64 and found["recall"] < recall + 0.002:
             break
-        recall = found["recall"]
-    return None
+        else:
+            too_few, recall = probes, found["recall"]
+        if best and best["nearest"][option] - too_few <= max(1, too_few // 10):
+            break
+        probes = (too_few + best["nearest"][option]) // 2 if best else 2 * probes
+    return best
 
 
 def tune(versions: dict[str, int], path: Path, count: int) -> Setting:
-    """Refining reads raw vectors, which is a second round trip to the store. So any setting
-    without it beats any with it, and then the least CPU time wins."""
-    queries, options = read_queries(path, slice(count)), []
+    """The setting that reaches the recall with the least CPU time."""
+    queries, reaching = read_queries(path, slice(count)), []
+    options = PROBE_OPTIONS if "filter" in queries[0]["request"] else PROBE_OPTIONS[:1]
     for index, version in versions.items():
         table = open_table(version, prewarm=True)
-        extras: list[Json] = [{}, {"approx_mode": "accurate"}] if index[:2] == "rq" else [{}]
-        for extra in extras + [{"refine_factor": factor} for factor in (2, 3, 5, 10)]:
-            if found := cheapest(table, queries, extra):
+        extras: list[Json] = [{}, {"refine_factor": 10 if index[:2] == "pq" else 2}]
+        extras += [{"approx_mode": "accurate"}] if index[:2] == "rq" else []
+        for option, extra in itertools.product(options, extras):
+            if found := cheapest(table, queries, option, extra):
                 say(f"  {index}: {found}")
-                rank = ("refine_factor" in extra, found["cpu_ms"])
-                options.append((rank, Setting(index, version, found["nearest"])))
-                break
-    if not options:
+                reaching.append((found["cpu_ms"], Setting(index, version, found["nearest"])))
+    if not reaching:
         raise RuntimeError(f"no setting of Lance reaches a recall of {TUNING_RECALL}")
-    return min(options, key=lambda option: option[0])[1]
+    return min(reaching, key=lambda found: found[0])[1]
 
 
 def held_out_recall(setting: Setting, path: Path, part: slice) -> float:

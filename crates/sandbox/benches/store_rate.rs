@@ -9,6 +9,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 const READS_A_SECOND: u32 = 25_000;
+/// Enough that each is idle again before its next read is due.
+const CONNECTIONS: u32 = 4000;
 const READ_BYTES: usize = 4096;
 const OBJECT_BYTES: usize = 64 << 20;
 const SECONDS: u32 = 6;
@@ -28,25 +30,12 @@ async fn main() -> Result<()> {
     std::fs::write(dir.path().join("bucket/object"), vec![1; OBJECT_BYTES])?;
 
     let client = reqwest::Client::builder().no_proxy().build()?;
-    let (start, mut reads) = (Instant::now(), JoinSet::new());
-    for number in 0..READS_A_SECOND * SECONDS {
-        let due = start + Duration::from_secs(number.into()) / READS_A_SECOND;
-        if due > Instant::now() {
-            sleep_until(due).await;
-        }
-        let first = fastrand::usize(..OBJECT_BYTES - READ_BYTES);
-        let request = client.get(format!("http://{address}/bucket/object"));
-        let request = request.header("range", format!("bytes={first}-{}", first + READ_BYTES - 1));
-        reads.spawn(async move {
-            ensure!(request.send().await?.bytes().await?.len() == READ_BYTES, "a read failed");
-            Ok((due, due.elapsed()))
-        });
-    }
+    let (url, start) = (format!("http://{address}/bucket/object"), Instant::now());
+    let connections: JoinSet<_> =
+        (0..CONNECTIONS).map(|first| read(client.clone(), url.clone(), start, first)).collect();
     let mut latencies = Vec::new();
-    for read in reads.join_all().await {
-        let (due, latency) = read?;
-        // The first second opens the connections.
-        latencies.extend((due >= start + Duration::from_secs(1)).then_some(latency));
+    for measured in connections.join_all().await {
+        latencies.extend(measured?);
     }
     latencies.sort();
     let percentile = |percent: usize| latencies[latencies.len() * percent / 100];
@@ -56,4 +45,27 @@ async fn main() -> Result<()> {
         percentile(99)
     );
     Ok(())
+}
+
+/// Makes one connection's share of the reads, and times each from when it was due.
+async fn read(
+    client: reqwest::Client,
+    url: String,
+    start: Instant,
+    first: u32,
+) -> Result<Vec<Duration>> {
+    let mut latencies = Vec::new();
+    for number in (first..READS_A_SECOND * SECONDS).step_by(CONNECTIONS as usize) {
+        let due = start + Duration::from_secs(number.into()) / READS_A_SECOND;
+        sleep_until(due).await;
+        let offset = fastrand::usize(..OBJECT_BYTES - READ_BYTES);
+        let range = format!("bytes={offset}-{}", offset + READ_BYTES - 1);
+        let body = client.get(&url).header("range", range).send().await?.bytes().await?;
+        ensure!(body.len() == READ_BYTES, "a read failed");
+        // The first second opens the connections.
+        if number >= READS_A_SECOND {
+            latencies.push(due.elapsed());
+        }
+    }
+    Ok(latencies)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use iceberg::spec::SnapshotRef;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -13,27 +13,29 @@ use super::Load;
 use super::client::Failure;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_DEADLINE: Duration = Duration::from_secs(60);
+const FRESHNESS_BOUND: Duration = Duration::from_secs(60);
 
 impl Load {
-    /// Waits until a node answers from `snapshot` or a later one.
-    pub(super) async fn wait_for(
+    /// Asks a node for `snapshot` or a later one, and returns its refusal, if any. An answer from
+    /// an older snapshot is an error.
+    pub(super) async fn ask_for(
         &self,
         node: usize,
         snapshot: &SnapshotRef,
-    ) -> Result<(), Failure> {
+    ) -> Result<Option<Failure>> {
         let at_least = snapshot.snapshot_id().to_string();
         let request = json!({"filter": "frame_id < 0", "snapshot": {"at_least": at_least}});
-        let answer = self.client.search(node, request, LONGEST_DEADLINE).await?;
-        if answer.snapshot.sequence_number < snapshot.sequence_number() {
-            let message = format!("asked for at least {at_least}, got {}", answer.snapshot.id);
-            return Err(Failure { code: "stale".into(), message });
-        }
-        Ok(())
+        let served = match self.client.search(node, request, FRESHNESS_BOUND).await {
+            Ok(answer) => answer.snapshot,
+            Err(failure) => return Ok(Some(failure)),
+        };
+        let is_fresh = served.sequence_number >= snapshot.sequence_number();
+        ensure!(is_fresh, "asked for at least snapshot {at_least}, and got {}", served.id);
+        Ok(None)
     }
 
     /// For each snapshot that is committed until `end`, the milliseconds from its timestamp, which
-    /// precedes the commit, until some node answered from it. A refusal counts as infinite.
+    /// precedes the commit, until some node answered from it. Past a minute it is infinite.
     pub(super) async fn watch_commits(self: &Arc<Self>, end: Instant) -> Result<Vec<f64>> {
         let mut seen = self.generated.load().await?.metadata.last_sequence_number();
         let mut probes = JoinSet::new();
@@ -45,25 +47,20 @@ impl Load {
             }
             seen = table.metadata.last_sequence_number();
         }
-        Ok(probes.join_all().await)
+        probes.join_all().await.into_iter().collect()
     }
 
-    async fn probe(self: Arc<Self>, snapshot: SnapshotRef) -> f64 {
-        let nodes = self.client.nodes();
-        for node in (0..nodes).cycle().skip(snapshot.sequence_number() as usize % nodes).take(nodes)
-        {
-            match self.wait_for(node, &snapshot).await {
-                Ok(()) => {
-                    return (chrono::Utc::now().timestamp_millis() - snapshot.timestamp_ms())
-                        as f64;
-                }
-                Err(failure) if failure.code == "connection" => continue,
-                Err(failure) => {
-                    eprintln!("snapshot {} is not searchable: {failure}", snapshot.snapshot_id());
-                    break;
-                }
+    /// Asks one node after another, since any may be down or shedding load.
+    async fn probe(self: Arc<Self>, snapshot: SnapshotRef) -> Result<f64> {
+        let age_ms = || (chrono::Utc::now().timestamp_millis() - snapshot.timestamp_ms()) as f64;
+        let mut turn = snapshot.sequence_number() as usize;
+        while age_ms() < FRESHNESS_BOUND.as_millis() as f64 {
+            if self.ask_for(turn % self.client.nodes(), &snapshot).await?.is_none() {
+                return Ok(age_ms());
             }
+            turn += 1;
+            sleep(POLL_PAUSE).await;
         }
-        f64::INFINITY
+        Ok(f64::INFINITY)
     }
 }

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use humantime::parse_duration;
 use lakepin_lake::{CatalogConfig, TableName};
 use reqwest::Url;
@@ -99,12 +99,11 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     let load = Arc::new(Load { args, generated, client, frames });
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
     // Any frame may be an example, so every node must serve them all.
-    let waits = load.args.nodes.iter().enumerate().map(async |(node, url)| {
-        load.wait_for(node, snapshot)
-            .await
-            .with_context(|| format!("{url} does not serve the table"))
-    });
-    futures::future::try_join_all(Vec::from_iter(waits)).await?;
+    for (node, url) in load.args.nodes.iter().enumerate() {
+        if let Some(failure) = load.ask_for(node, snapshot).await? {
+            bail!("{url} does not serve the table's current snapshot: {failure}");
+        }
+    }
 
     let report = load.measure().await?;
     print!("{report}");
