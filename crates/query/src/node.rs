@@ -1,11 +1,9 @@
 //! A query node, and the calls between nodes.
 
 use std::collections::BTreeMap;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::available_parallelism;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,7 +14,9 @@ use lakepin_pages::Fetcher;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
 
 use crate::admission::Admission;
 use crate::api::{ErrorCode, QueryError, TableStatus};
@@ -34,7 +34,7 @@ pub struct Node {
     pub(crate) admission: Arc<Admission>,
     pub(crate) sessions: Arc<Sessions>,
     /// One for each core, for the tasks that are not light.
-    pub(crate) heavy_turns: Semaphore,
+    heavy_turns: Semaphore,
     /// The indexed tables, by name.
     pub(crate) tables: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
     /// Whether `tables` has been filled from a listing of the catalog.
@@ -52,7 +52,7 @@ impl Node {
             cache,
             admission: Admission::start(),
             sessions: Sessions::start(),
-            heavy_turns: Semaphore::new(available_parallelism().map_or(1, NonZero::get)),
+            heavy_turns: Semaphore::new(Handle::current().metrics().num_workers()),
             tables: RwLock::default(),
             listed: AtomicBool::new(false),
         });
@@ -77,6 +77,16 @@ impl Node {
     /// Whether every indexed table is mounted.
     pub fn ready(&self) -> bool {
         self.listed.load(Relaxed) && self.tables.read().values().all(|table| table.is_ready())
+    }
+
+    /// Runs `compute` right here if it is `light`, which saves two thread switches. Otherwise it waits
+    /// its turn, and then runs where it holds up none of the node's other work.
+    pub(crate) async fn compute<T>(&self, light: bool, compute: impl FnOnce() -> T) -> T {
+        if light {
+            return compute();
+        }
+        let _turn = self.heavy_turns.acquire().await;
+        block_in_place(compute)
     }
 
     /// Asks `peer`, which may be this node, for the reply that `call` names.

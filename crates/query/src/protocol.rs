@@ -60,6 +60,8 @@ pub struct Step {
     pub session: u64,
     pub matching: Matching,
     pub task: Task,
+    /// Whether it takes about a millisecond.
+    pub light: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,7 +85,7 @@ pub enum Task {
 }
 
 impl Task {
-    /// Whether it takes about a millisecond. Other tasks must not hold up a node's other work.
+    /// Whether it takes about a millisecond, given a short filter and few words.
     pub fn is_light(&self) -> bool {
         const LIGHT_DEPTH: usize = 128;
         match self {

@@ -24,7 +24,7 @@ use crate::failure::Failure;
 use crate::limits;
 use crate::node::Node;
 use cursor::Cursor;
-use query::Query;
+use query::{Query, is_short};
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
 
@@ -75,8 +75,9 @@ impl Node {
             };
             let version = pinned.map_err(|failure| failure.for_client(names_snapshot))?;
             let _ticket = self.admission.admit()?;
-            let query =
-                Query::new(self, &version, request, as_written, &progress, arrived..deadline)?;
+            let plan =
+                || Query::new(self, &version, request, as_written, &progress, arrived..deadline);
+            let query = self.compute(is_short(request), plan).await?;
             match query.answer().await {
                 Err(Failure::Vanished(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}

@@ -112,7 +112,8 @@ impl<'a> Query<'a> {
         let partial =
             self.request.allow_partial && matches!(task, Task::Nearest { .. } | Task::First { .. });
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
-        let step = Arc::new(Step { session, matching, task });
+        let light = task.is_light() && is_short(self.request);
+        let step = Arc::new(Step { session, matching, task, light });
         let scatter = Scatter {
             node: self.node,
             owners: &self.version.segment_owners(&self.node.cluster.members()),
@@ -121,7 +122,7 @@ impl<'a> Query<'a> {
                 segments: segments.to_vec(),
                 step: step.clone(),
             },
-            light: step.task.is_light(),
+            light,
             isolate: partial,
             until: if partial { self.deadline - reserve } else { self.deadline },
         };
@@ -162,6 +163,18 @@ impl<'a> Query<'a> {
         }
         Ok(found)
     }
+}
+
+/// Whether the request's filter and words are few enough to be quick to parse and to evaluate.
+pub fn is_short(request: &SearchRequest) -> bool {
+    const FILTER_BYTES: usize = 1024;
+    const WORDS: usize = 6;
+    let like = request.vector.as_ref().and_then(|vector| vector.like.as_ref());
+    request.filter.iter().chain(like).all(|filter| filter.len() <= FILTER_BYTES)
+        && request
+            .text
+            .as_ref()
+            .is_none_or(|text| text.query.split_whitespace().nth(WORDS).is_none())
 }
 
 /// Whether the failure lies with some data, and not with the request.

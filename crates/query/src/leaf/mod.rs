@@ -14,7 +14,6 @@ use lakepin_blocks::{Reads, all};
 use lakepin_segment::RowSet;
 use lakepin_segment::text::Statistics;
 use serde::Serialize;
-use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 pub use session::Sessions;
@@ -128,13 +127,13 @@ impl Leaf<'_> {
     ) -> Result<Bytes> {
         let mut cost = Cost::default();
         loop {
-            let light = self.step.task.is_light();
-            let turn = if light { None } else { Some(self.node.heavy_turns.acquire().await) };
-            let started = Instant::now();
-            let outcome =
-                if light { compute(session) } else { block_in_place(|| compute(session)) };
-            cost.search_us += started.elapsed().as_micros() as u64;
-            drop(turn);
+            let timed = || {
+                let started = Instant::now();
+                let outcome = compute(session);
+                cost.search_us += started.elapsed().as_micros() as u64;
+                outcome
+            };
+            let outcome = self.node.compute(self.step.light, timed).await;
             match outcome {
                 Ok(value) => return Ok(self.node.reply(value, cost)),
                 Err(lakepin_blocks::Error::Pending) => {

@@ -25,7 +25,7 @@ const FILES_AT_ONCE: usize = 4;
 /// columns, and for what queries turn out to need.
 const INDEX_DISK_PERCENT: u64 = 75;
 /// What a row's narrow columns are taken to need on disk.
-const NARROW_BYTES_PER_ROW: u64 = 64;
+const NARROW_BYTES_PER_ROW: u64 = 50;
 
 /// A value that is computed anew when the members change.
 pub struct ByMembers<T>(Mutex<Option<(Arc<Members>, T)>>);
