@@ -9,7 +9,15 @@ import time
 from contextlib import closing
 
 import runner
-from deployment import Deployment, Json, call, cpu_seconds, cpu_seconds_when_idle, peak_memory_bytes, say
+from deployment import (
+    Deployment,
+    Json,
+    call,
+    cpu_seconds,
+    cpu_seconds_when_idle,
+    peak_memory_bytes,
+    say,
+)
 
 IDLE_S = 40
 
@@ -86,6 +94,8 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
 if __name__ == "__main__":
     parser = runner.parser(__doc__)
     parts = ["idle", "compact", "relabel", "lone", "ingest", "upkeep"]
-    parser.add_argument("--parts", nargs="*", choices=parts, default=parts[:5], help="in this order")
+    parser.add_argument(
+        "--parts", nargs="*", choices=parts, default=parts[:5], help="in this order"
+    )
     parser.add_argument("--ingest", type=int, default=200_000, help="rows a second")
     runner.main(parser, scenario)

@@ -7,6 +7,14 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 pytest.register_assert_rewrite("harness")
 
 from harness import Lake, Service  # noqa: E402
+from harness.outside import SKIPS_FAIL  # noqa: E402
+
+
+def pytest_sessionfinish(session):
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    if SKIPS_FAIL and reporter and reporter.stats.get("skipped"):
+        reporter.write_line("\nERROR: tests were skipped, and LAKEPIN_TEST_NO_SKIPS is set")
+        session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
 @pytest.fixture(scope="module")

@@ -3,6 +3,7 @@
 from .frames import FRAME_INDEX, frames
 from .lake import Lake
 from .oracle import Oracle
+from .outside import outside_data, program
 from .processes import LAKEPIN, eventually, free_ports
 from .service import Refused, Service
 
@@ -16,4 +17,6 @@ __all__ = [
     "eventually",
     "frames",
     "free_ports",
+    "outside_data",
+    "program",
 ]

@@ -11,6 +11,25 @@ from .processes import LAKEPIN, Processes, eventually, free_ports
 ACCESS_KEY, SECRET_KEY, REGION = "testkey", "testsecret123", "us-east-1"
 
 
+def aws_variables(endpoint):
+    return {
+        "AWS_ENDPOINT_URL": endpoint,
+        "AWS_REGION": REGION,
+        "AWS_ACCESS_KEY_ID": ACCESS_KEY,
+        "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+        "AWS_EC2_METADATA_DISABLED": "true",
+    }
+
+
+def s3_settings(endpoint, access_key=ACCESS_KEY):
+    return {
+        "s3.endpoint": endpoint,
+        "s3.region": REGION,
+        "s3.access-key-id": access_key,
+        "s3.secret-access-key": SECRET_KEY,
+    }
+
+
 class Lake(Processes):
     """By default the sandbox's store, without its delays, and a SQLite catalog.
 
@@ -23,22 +42,9 @@ class Lake(Processes):
         super().__init__(folder, inherited)
         self.endpoint = endpoint or self._start_store()
         self.catalog_uri = catalog_uri or f"sqlite:///{self.folder}/catalog.db"
-        self.environment |= {
-            "AWS_ENDPOINT_URL": self.endpoint,
-            "AWS_REGION": REGION,
-            "AWS_ACCESS_KEY_ID": ACCESS_KEY,
-            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "LAKEPIN_CATALOG": self.catalog_uri,
-        }
-        settings = {
-            "s3.endpoint": self.endpoint,
-            "s3.region": REGION,
-            "s3.access-key-id": ACCESS_KEY,
-            "s3.secret-access-key": SECRET_KEY,
-        }
+        self.environment |= aws_variables(self.endpoint) | {"LAKEPIN_CATALOG": self.catalog_uri}
         self.catalog = load_catalog(
-            "default", uri=self.catalog_uri, warehouse=warehouse, **settings
+            "default", uri=self.catalog_uri, warehouse=warehouse, **s3_settings(self.endpoint)
         )
 
     def _start_store(self):
