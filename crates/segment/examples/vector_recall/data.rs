@@ -1,6 +1,7 @@
 //! The data sets: generated ones, and embeddings from a NumPy file.
 
 use fastrand::Rng;
+use lakepin_segment::vector::Metric;
 use rayon::prelude::*;
 
 const TRAJECTORY_TERMS: usize = 24;
@@ -97,6 +98,18 @@ impl Data {
         )
     }
 
+    /// Tight clusters whose rows arrive in no order.
+    pub fn mixture(rows: usize, cluster_rows: usize, dimensions: usize, queries: usize) -> Self {
+        let mut data = Self::gaussian(rows, dimensions, queries);
+        let mut rng = Rng::with_seed(3);
+        let all = data.values.chunks_mut(dimensions);
+        for row in all.chain(data.held_out.iter_mut().map(Vec::as_mut_slice)) {
+            let mut cluster = Rng::with_seed(!rng.u64(..(rows / cluster_rows) as u64));
+            row.iter_mut().for_each(|value| *value = 0.4 * *value + bell(&mut cluster));
+        }
+        data
+    }
+
     /// A two-dimensional array of little-endian `float32`. Runs of 25 rows count as episodes.
     pub fn npy(path: &str, queries: usize) -> Self {
         let bytes = std::fs::read(path).expect("the file can be read");
@@ -121,6 +134,14 @@ impl Data {
             let (before, from) = self.values.split_at_mut(row * width);
             before[other * width..][..width].swap_with_slice(&mut from[..width]);
             self.episodes.swap(row, other);
+        }
+    }
+
+    pub fn normalise(&mut self) {
+        let rows = self.values.chunks_mut(self.dimensions);
+        for row in rows.chain(self.held_out.iter_mut().map(Vec::as_mut_slice)) {
+            let length = (-Metric::Dot.distance(row, row)).sqrt() as f32;
+            row.iter_mut().for_each(|value| *value /= length);
         }
     }
 

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::data::{Data, bell};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Source {
+pub enum Source {
     /// A row of an episode that is not indexed.
     HeldOut,
     /// An indexed row, known by its code and left out of the hits.
@@ -24,13 +24,15 @@ enum Filter {
     Rows(f64),
     /// This share of the episodes, at random.
     Episodes(f64),
-    /// One in four of the rows whose distance lies between these quantiles.
+    /// The episodes whose first row's distance lies between these quantiles.
     Distant(f64, f64),
+    /// The rows whose own distance is beyond this quantile, so that thousands nearly tie.
+    Beyond(f64),
 }
 
 pub struct Kind {
     pub name: &'static str,
-    source: Source,
+    pub source: Source,
     filter: Filter,
     /// Only the best row counts of the episodes that are equal modulo this.
     groups: Option<u32>,
@@ -51,6 +53,7 @@ pub const KINDS: &[Kind] = {
         kind("episodes 2%", HeldOut, Episodes(0.02)),
         kind("correlated", HeldOut, Distant(0.0, 0.04)),
         kind("anti-correlated", HeldOut, Distant(0.75, 1.0)),
+        kind("beyond a distance", HeldOut, Beyond(0.99)),
         Kind { groups: Some(u32::MAX), ..kind("distinct episodes", HeldOut, Rows(1.0)) },
         Kind { groups: Some(4), ..kind("distinct of 4", HeldOut, Rows(0.1)) },
         kind("like", Like, Rows(1.0)),
@@ -89,26 +92,32 @@ impl Case {
     }
 }
 
-/// For each kind, a case for each held-out row. Kinds with one source share their exact scan.
+/// For each of `kinds`, which have one source, a case for each held-out row.
 pub fn cases(data: &Data, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<Vec<Case>> {
-    let of_query = |index: usize| -> Vec<Case> {
-        let mut scanned = None;
-        let case = |kind: &&Kind| {
-            let (query, like) = query_of(data, kind.source, index);
-            scanned.take_if(|(source, _)| *source != kind.source);
-            let scan =
-                || (0..data.rows()).map(|row| metric.distance(&query, data.row(row))).collect_vec();
-            let (_, scores) = scanned.get_or_insert_with(|| (kind.source, scan()));
-            let matches = matches(data, kind.filter, scores, index as u64, like);
-            let mut case = Case { query, like, matches, groups: kind.groups, best: Vec::new() };
-            let scored = case.matches.iter().map(|row| (scores[row as usize], row as usize));
-            case.best = case.best_of(data, scored, limit);
-            case
+    const QUERIES_A_SCAN: usize = 10;
+    let of_queries = |seeds: Vec<usize>| {
+        let queries = seeds.iter().map(|&seed| query_of(data, kinds[0].source, seed)).collect_vec();
+        let mut scores = vec![Vec::new(); queries.len()];
+        for row in 0..data.rows() {
+            for (scores, (query, _)) in scores.iter_mut().zip(&queries) {
+                scores.push(metric.distance(query, data.row(row)));
+            }
+        }
+        let of_query = |(seed, (query, like), scores): (usize, (Vec<f32>, _), Vec<f64>)| {
+            let case = |kind: &&Kind| {
+                let matches = matches(data, kind.filter, &scores, seed as u64, like);
+                let (query, groups) = (query.clone(), kind.groups);
+                let mut case = Case { query, like, matches, groups, best: Vec::new() };
+                let scored = case.matches.iter().map(|row| (scores[row as usize], row as usize));
+                case.best = case.best_of(data, scored, limit);
+                case
+            };
+            kinds.iter().map(case).collect_vec().into_iter()
         };
-        kinds.iter().map(case).collect()
+        itertools::izip!(seeds, queries, scores).map(of_query).collect_vec()
     };
-    let by_query: Vec<_> = (0..data.held_out.len()).into_par_iter().map(of_query).collect();
-    let mut by_query = by_query.into_iter().map(Vec::into_iter).collect_vec();
+    let seeds = (0..data.held_out.len()).into_par_iter().chunks(QUERIES_A_SCAN);
+    let mut by_query: Vec<_> = seeds.flat_map_iter(of_queries).collect();
     kinds.iter().map(|_| by_query.iter_mut().filter_map(Iterator::next).collect()).collect()
 }
 
@@ -149,13 +158,20 @@ fn matches(
         0.0 => f64::MIN,
         _ => sample.get((share * sample.len() as f64) as usize).copied().unwrap_or(f64::MAX),
     };
+    let (from, to) = match filter {
+        Filter::Distant(from, to) => (quantile(from), quantile(to)),
+        Filter::Beyond(from) => (quantile(from), f64::MAX),
+        _ => (f64::MIN, f64::MAX),
+    };
+    let mut first_scores =
+        vec![None; data.episodes.iter().max().map_or(0, |&last| last as usize + 1)];
     let is_match = |&row: &usize| match filter {
         _ if Some(row) == left_out => false,
         Filter::Rows(share) => chance(row) < share,
         Filter::Episodes(share) => chance(data.episodes[row] as usize) < share,
-        Filter::Distant(from, to) => {
-            chance(row) < 0.25 && (quantile(from)..quantile(to)).contains(&scores[row])
-        }
+        Filter::Distant(..) => (from..to)
+            .contains(first_scores[data.episodes[row] as usize].get_or_insert(scores[row])),
+        Filter::Beyond(_) => scores[row] >= from,
     };
     RowSet::from_sorted((0..data.rows()).filter(is_match).map(|row| row as u32))
 }

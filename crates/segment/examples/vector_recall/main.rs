@@ -21,11 +21,11 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 
 use data::Data;
-use kinds::{Case, KINDS};
+use kinds::{Case, KINDS, Kind};
 
 #[derive(Parser)]
 struct Options {
-    /// `episodes`, `gaussian`, or the path of a `.npy` file.
+    /// `episodes`, `gaussian`, `mixture`, or the path of a `.npy` file.
     data: String,
     #[arg(long, default_value_t = 1_000_000)]
     rows: usize,
@@ -34,6 +34,9 @@ struct Options {
     /// How fast the variance of episodes falls from one dimension to the next. 0 is hardest.
     #[arg(long, default_value_t = 0.8)]
     decay: f32,
+    /// The rows of each cluster of a mixture.
+    #[arg(long, default_value_t = 40)]
+    cluster_rows: usize,
     #[arg(long, default_value_t = 1_000_000)]
     segment_rows: usize,
     #[arg(long, default_value = "cosine")]
@@ -44,9 +47,9 @@ struct Options {
     limit: usize,
     #[arg(long, default_value_t = 100)]
     queries: usize,
-    /// Only the kinds of query whose names hold this.
-    #[arg(long, default_value = "")]
-    only: String,
+    /// Only these kinds of query. May repeat.
+    #[arg(long)]
+    only: Vec<String>,
 }
 
 struct Built {
@@ -122,6 +125,10 @@ struct Prepared {
 }
 
 impl Index {
+    /// A metric that ranks the rows as the index's does, and is quicker to compute.
+    fn exact_metric(&self) -> Metric {
+        if self.metric == Metric::Cosine { Metric::Dot } else { self.metric }
+    }
     fn prepare(&self, case: Case) -> Prepared {
         let matches = |segment: &Built| {
             let mut rows = RowBits::new(segment.rows.len() as u32);
@@ -177,8 +184,9 @@ impl Index {
         }
         let found = self.search(&Reads::new(self.cache.clone()), prepared).unwrap();
         let rows = found.candidates.iter().map(|row| self.arrival(row.scope, row.row));
-        let scored =
-            rows.map(|row| (self.metric.distance(&prepared.case.query, self.data.row(row)), row));
+        let scored = rows.map(|row| {
+            (self.exact_metric().distance(&prepared.case.query, self.data.row(row)), row)
+        });
         let (hits, best) =
             (prepared.case.best_of(&self.data, scored, self.limit), &prepared.case.best);
         assert_eq!(hits.len(), best.len());
@@ -211,13 +219,18 @@ fn main() {
             Data::episodes(options.rows, options.dimensions, options.decay, options.queries)
         }
         "gaussian" => Data::gaussian(options.rows, options.dimensions, options.queries),
+        "mixture" => {
+            Data::mixture(options.rows, options.cluster_rows, options.dimensions, options.queries)
+        }
         path => Data::npy(path, options.queries),
     };
     if options.shuffle {
         data.shuffle();
     }
-    if options.metric == Metric::Dot {
-        data.vary_lengths();
+    match options.metric {
+        Metric::Cosine => data.normalise(),
+        Metric::Dot => data.vary_lengths(),
+        Metric::L2 => {}
     }
     let (rows, count) =
         (data.rows(), (data.rows() as f64 / options.segment_rows as f64).round().max(1.0) as usize);
@@ -238,23 +251,29 @@ fn main() {
     let index = Index { data, segments, cache, metric: options.metric, limit: options.limit };
 
     println!("{:24} recall candidates   cells warm ms | second wave requests      MB", "kind");
-    let kinds = KINDS.iter().filter(|kind| kind.name.contains(&options.only)).collect_vec();
-    for (kind, cases) in
-        kinds.iter().zip(kinds::cases(&index.data, index.metric, index.limit, &kinds))
+    let is_wanted =
+        |kind: &&Kind| options.only.is_empty() || options.only.iter().any(|name| name == kind.name);
+    for kinds in KINDS.iter().filter(is_wanted).collect_vec().chunk_by(|a, b| a.source == b.source)
     {
-        let prepared: Vec<_> = cases.into_par_iter().map(|case| index.prepare(case)).collect();
-        let measured: Vec<_> = prepared.par_iter().map(|case| index.measure(case)).collect();
-        let start = Instant::now();
-        for case in &prepared {
-            index.search(&Reads::new(index.cache.clone()), case).unwrap();
+        let cases = kinds::cases(&index.data, index.exact_metric(), index.limit, kinds);
+        for (kind, cases) in kinds.iter().zip(cases) {
+            let prepared: Vec<_> = cases.into_par_iter().map(|case| index.prepare(case)).collect();
+            report(&index, kind.name, &prepared);
         }
-        let warm_ms = start.elapsed().as_secs_f64() * 1e3 / prepared.len() as f64;
-        let mean =
-            |column| measured.iter().map(|row| row[column]).sum::<f64>() / measured.len() as f64;
-        let [recall, candidates, cells, second, requests, megabytes] = std::array::from_fn(mean);
-        let name = kind.name;
-        println!(
-            "{name:24} {recall:6.3} {candidates:10.1} {cells:7.0} {warm_ms:7.3} | {second:11.2} {requests:8.0} {megabytes:7.1}"
-        );
     }
+}
+
+fn report(index: &Index, name: &str, cases: &[Prepared]) {
+    let measured: Vec<_> = cases.par_iter().map(|case| index.measure(case)).collect();
+
+    let start = Instant::now();
+    for case in cases {
+        index.search(&Reads::new(index.cache.clone()), case).unwrap();
+    }
+    let warm_ms = start.elapsed().as_secs_f64() * 1e3 / cases.len() as f64;
+    let mean = |column| measured.iter().map(|row| row[column]).sum::<f64>() / cases.len() as f64;
+    let [recall, candidates, cells, second, requests, megabytes] = std::array::from_fn(mean);
+    println!(
+        "{name:24} {recall:6.3} {candidates:10.1} {cells:7.0} {warm_ms:7.3} | {second:11.2} {requests:8.0} {megabytes:7.1}"
+    );
 }

@@ -18,13 +18,12 @@ pub(super) fn magnitude(values: &[f32]) -> f32 {
 }
 
 #[inline(always)]
-pub(super) fn add_lanes(mut lanes: [f32; LANES]) -> f32 {
-    for half in [8, 4, 2, 1] {
-        for lane in 0..half {
-            lanes[lane] += lanes[lane + half];
-        }
-    }
-    lanes[0]
+pub(super) fn add_lanes<T: Copy + std::ops::Add<Output = T>>(lanes: [T; LANES]) -> T {
+    // Seeing the lanes added up, the compiler would stop keeping them in one register.
+    let lanes = std::hint::black_box(lanes);
+    let four =
+        |first: usize| (lanes[first] + lanes[first + 4]) + (lanes[first + 8] + lanes[first + 12]);
+    (four(0) + four(2)) + (four(1) + four(3))
 }
 
 /// The sum of `term` over the pairs of `a` and `b`.
@@ -99,4 +98,10 @@ vectorised! {
         let product = sum_pairs(values, bytes, |value, byte| value * per_unit * f32::from(byte));
         f64::from(product) * f64::from(unit)
     }
+}
+
+/// The middle of `values`, which are not empty.
+pub(super) fn median(mut values: Vec<f32>) -> f32 {
+    let middle = values.len() / 2;
+    *values.select_nth_unstable_by(middle, f32::total_cmp).1
 }

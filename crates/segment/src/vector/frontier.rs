@@ -1,59 +1,35 @@
 //! Which cells to scan next, and when to stop.
 //!
-//! To beat the last of the best scores so far, a row's residual must point towards the query with
-//! at least some cosine, which the header gives. The spread of cosines turns that into a *risk*:
-//! the number of better rows that the cell is expected to hold. Cells are scanned, riskiest first,
-//! until the risk of all the others together is small.
+//! Cells are *admitted* from the rough ranking, which means that their centroids are compared with
+//! the query. They are scanned riskiest first, until the risk of all the others together is small.
 
 use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::query::{Pivot, Query};
+use super::query::{Query, Target};
 use super::ranking::Ranking;
+use super::risk::Prospects;
 use super::shortlist::Cuts;
-use super::spread::{Spread, tail};
-use super::tune;
+use super::spread::Spread;
 
 const FIRST_ADMITTED: usize = 256;
 /// So many cells are admitted for each that is scanned, since the ranking is rough.
-const ADMITTED_A_SCANNED: usize = 6;
+const ADMITTED_A_SCANNED: usize = 4;
+/// Risk falls fast along the ranking. Once that of the fringe is within this many tolerances, what
+/// lies beyond it has a small part of one.
+const FRINGE_TOLERANCES: f64 = 1.5;
+/// The best rows' cells are no surprise if this share of them was to be expected.
+const EXPLAINED_SHARE: f64 = 0.6;
 /// The groups of a cell's rows are looked at once this many cells were scanned.
-const GROUPS_FROM_CELLS: usize = 64;
+const GROUPS_FROM_CELLS: usize = 192;
 
-/// A cell that holds a match, and whose centroid was compared with the query.
+/// An admitted cell. It holds a match.
+#[derive(Clone, Copy)]
 pub(super) struct Near {
     pub target: u32,
     pub cell: u32,
-    pub matches: u32,
-    pub pivot: Pivot,
-    radii: [f32; 3],
     is_scanned: bool,
-    /// The distinct groups of its matches, once they are needed.
-    groups: Option<Box<[u64]>>,
-}
-
-impl Near {
-    /// The least cosine with which any of its rows could score within `cut`.
-    #[inline]
-    fn needed_cosine(&self, query: &Query, cut: f64) -> f64 {
-        let [inner, _, outer] = self.radii.map(f64::from);
-        let excess = self.pivot.base - cut;
-        let best_radius = match query.is_dot {
-            true if excess > 0.0 => outer,
-            true => inner,
-            false if excess >= outer * outer => outer,
-            false => excess.max(0.0).sqrt().max(inner),
-        };
-        self.cosine_at(query, best_radius, cut)
-    }
-
-    #[inline]
-    fn cosine_at(&self, query: &Query, radius: f64, cut: f64) -> f64 {
-        let shortfall = query.score(self.pivot, radius, 0.0) - cut;
-        // A row that ties without leaning at all has to be seen.
-        (shortfall / (query.leverage() * self.pivot.arm_length * radius)).max(f64::NEG_INFINITY)
-    }
 }
 
 /// What a choice of cells rests on.
@@ -70,6 +46,9 @@ pub(super) struct Frontier<'a> {
     query: &'a Query<'a>,
     ranking: Ranking,
     pub cells: Vec<Near>,
+    prospects: Prospects,
+    /// The distinct groups of each cell's matches, once they are needed.
+    groups: Vec<Option<Box<[u64]>>>,
     /// The cells that were admitted last, which show what to expect of those that were not.
     fringe: Range<usize>,
     pub scanned: usize,
@@ -77,14 +56,50 @@ pub(super) struct Frontier<'a> {
 
 impl<'a> Frontier<'a> {
     pub fn new(query: &'a Query<'a>) -> Self {
-        let ranking = Ranking::new(query);
-        let mut frontier = Self { query, ranking, cells: Vec::new(), fringe: 0..0, scanned: 0 };
+        let mut frontier = Self {
+            query,
+            ranking: Ranking::new(query),
+            cells: Vec::new(),
+            prospects: Prospects::new(query.is_dot),
+            groups: Vec::new(),
+            fringe: 0..0,
+            scanned: 0,
+        };
         while frontier.admit() && query.search.exhaustive {}
         frontier
     }
 
     pub fn expected_spread(&self) -> Spread {
         self.ranking.spread
+    }
+
+    /// The deviation of the cosines, from the headers alone.
+    pub fn expected_deviation(&self) -> f64 {
+        let along_query = self.ranking.spread.deviation();
+        if self.query.is_dot {
+            return along_query;
+        }
+        // An arm is the query less a centroid, and residuals may spread more along the latter.
+        let variance = |target: &Target| {
+            let centroid = f64::from(target.part.typical_length()).powi(2);
+            let share = centroid / (centroid + target.base + f64::MIN_POSITIVE);
+            share * f64::from(target.part.header.lean).powi(2) + (1.0 - share) * along_query.powi(2)
+        };
+        let targets = &self.query.targets;
+        (targets.iter().map(variance).sum::<f64>() / targets.len() as f64).sqrt().max(along_query)
+    }
+
+    pub fn arm_length(&self, index: usize) -> f64 {
+        self.prospects.pivot(index).arm_length
+    }
+
+    /// All cells that hold a match, if there are surely at most `count`.
+    pub fn all_if_at_most(&mut self, count: usize) -> Range<usize> {
+        if self.ranking.cells() > count {
+            return 0..0;
+        }
+        while self.admit() {}
+        0..self.cells.len()
     }
 
     pub fn mark_scanned(&mut self, cells: &[usize]) {
@@ -96,196 +111,190 @@ impl<'a> Frontier<'a> {
         self.cells.iter().positions(|near| near.is_scanned)
     }
 
-    /// Doubles the cells, if the ranking has more.
+    /// Admits about two thirds as many cells again, if the ranking has more.
     fn admit(&mut self) -> bool {
         const AHEAD: usize = 8;
-        let (before, targets) = (self.cells.len(), &self.query.targets);
-        let wanted = before.max(FIRST_ADMITTED);
+        let before = self.cells.len();
+        let wanted = (before * 2 / 3).max(FIRST_ADMITTED);
         let mut count = wanted;
-        self.cells.reserve(wanted);
-        while self.cells.len() - before < wanted / 2 && !self.ranking.is_used_up() {
-            let taken = self.ranking.take(count);
-            for (index, &(target_index, cell)) in taken.iter().enumerate() {
-                if let Some(&(target, cell)) = taken.get(index + AHEAD) {
-                    targets[target as usize].part.prefetch(cell);
+        while self.cells.len() - before < wanted * 2 / 3 && !self.ranking.is_used_up() {
+            self.ranking.take(count, |index, cells| {
+                let target = &self.query.targets[index];
+                cells.iter().take(AHEAD).for_each(|&cell| target.part.prefetch(cell));
+                for (&cell, next) in cells.iter().zip(AHEAD..) {
+                    if let Some(&next) = cells.get(next) {
+                        target.part.prefetch(next);
+                    }
+                    let matches = target.matches_in(cell);
+                    if matches > 0 {
+                        let stored = &target.part.header.cells[cell as usize];
+                        self.prospects.push(self.query.pivot(target, cell), stored, matches);
+                        self.cells.push(Near { target: index as u32, cell, is_scanned: false });
+                    }
                 }
-                let target = &targets[target_index as usize];
-                let matches = target.places.count_range(target.part.places(cell));
-                if matches > 0 {
-                    let stored = target.part.header.cells[cell as usize];
-                    self.cells.push(Near {
-                        target: target_index,
-                        cell,
-                        matches,
-                        pivot: self.query.pivot(target, cell),
-                        radii: [stored.inner, stored.typical, stored.outer],
-                        is_scanned: false,
-                        groups: None,
-                    });
-                }
+            });
+            // Where few cells held a match, a filter has emptied the query's surroundings.
+            if self.cells.len() - before < wanted / 4 {
+                count *= 2;
             }
-            count *= 2;
         }
-        self.fringe = before..self.cells.len();
-        !self.fringe.is_empty()
+        if self.cells.len() > before {
+            self.fringe = before..self.cells.len();
+        }
+        self.cells.len() > before
     }
 
-    /// The unscanned cells with the best centroids: at least `count` of them, with `matches` rows.
+    /// Admits cells until they hold `wanted` matches, if no cell counts for more than `most`.
+    fn admit_matches(&mut self, wanted: usize, most: u32) {
+        let held =
+            |matches: &[u32]| matches.iter().map(|&rows| rows.min(most) as usize).sum::<usize>();
+        while held(&self.prospects.matches) < wanted && self.admit() {}
+    }
+
+    /// The cells with the best centroids, best first: at least `count`, with at least `matches`.
     pub fn nearest(&mut self, count: usize, matches: usize) -> Vec<usize> {
-        let held = |cells: &[Near]| cells.iter().map(|near| near.matches as usize).sum::<usize>();
-        while (self.cells.len() < ADMITTED_A_SCANNED * (self.scanned + count)
-            || held(&self.cells) < 2 * matches)
-            && self.admit()
-        {}
-        let unscanned = self.cells.iter().enumerate().filter(|(_, near)| !near.is_scanned);
-        let mut order = unscanned.map(|(index, near)| (near.pivot.base, index)).collect_vec();
-        let by_base = |a: &(f64, usize), b: &(f64, usize)| a.0.total_cmp(&b.0);
-        let at_most = count.max(matches);
-        if at_most < order.len() {
-            order.select_nth_unstable_by(at_most, by_base);
-            order.truncate(at_most);
-        }
-        order.sort_unstable_by(by_base);
+        self.admit_matches(matches.saturating_mul(2), u32::MAX);
+        let Prospects { bases, matches: matches_in, .. } = &self.prospects;
+        let by_base = |a: &usize, b: &usize| bases[*a].total_cmp(&bases[*b]);
         let (mut chosen, mut held) = (Vec::new(), 0);
-        for (_, index) in order {
+        for index in
+            (0..bases.len()).k_smallest_relaxed_by(count.max(matches).min(bases.len()), by_base)
+        {
             if chosen.len() >= count && held >= matches {
                 break;
             }
             chosen.push(index);
-            held += self.cells[index].matches as usize;
+            held += matches_in[index] as usize;
         }
         chosen
+    }
+
+    /// A score that the best rows will likely be within, from the headers alone.
+    pub fn expected_cut(&mut self, deviation: f64) -> f64 {
+        let limit = self.query.limit;
+        // A group may fill several cells.
+        let (wanted, most) = match self.query.search.group_of {
+            Some(_) => (limit.saturating_mul(3), 1),
+            None => (limit.saturating_add(3 + limit / 8), u32::MAX),
+        };
+        self.admit_matches(wanted.saturating_mul(4), most);
+        self.prospects.expected_cut(wanted as f64, most.into(), deviation)
+    }
+
+    /// The least deviation from `measured` up under which it is no surprise that the best rows so
+    /// far lie in the cells that are `winners`.
+    ///
+    /// Where small clusters are scattered over many cells, the few rows that matter lean far more
+    /// than all the others. Only finding them shows that, and then more are likely to be about.
+    pub fn explaining(&self, winners: &[usize], cut: f64, measured: f64) -> f64 {
+        let cosine = |index: usize| self.prospects.needed_cosine(index, cut);
+        let cosines =
+            winners.iter().map(|&index| cosine(index)).sorted_by(f64::total_cmp).collect_vec();
+        let unlikely = &cosines[cosines.len() / 2..];
+        if unlikely.len() < 2 || unlikely[0] <= 0.0 {
+            return measured;
+        }
+        let alike =
+            self.scanned_cells().filter(|&index| cosine(index) >= unlikely[0]).collect_vec();
+        let expected = |deviation: f64| -> f64 {
+            alike.iter().map(|&index| self.prospects.risk(index, cut, deviation).min(1.0)).sum()
+        };
+        let mut deviation = measured;
+        while deviation < 1.0 && expected(deviation) < (unlikely.len() - 1) as f64 * EXPLAINED_SHARE
+        {
+            deviation *= 1.05;
+        }
+        deviation
     }
 
     /// At most `count` of the cells that have yet to be scanned, riskiest first.
     pub fn needed(&mut self, outlook: Outlook, count: usize) -> Vec<usize> {
         let mut risks = Vec::new();
-        let mut assessed = 0;
         loop {
-            let fringe_risk = self.assess(assessed, outlook, &mut risks);
-            assessed = self.cells.len();
-            drop_safest(&mut risks, outlook.tolerance);
-            let is_crowded =
-                assessed < ADMITTED_A_SCANNED * (self.scanned + risks.len().min(count));
-            let is_last = risks.len() <= count;
-            let wants_more = is_crowded && !risks.is_empty() && count < usize::MAX
-                || is_last && fringe_risk > outlook.tolerance * tune!("FRINGE", 1.0);
+            let fringe_risk = self.assess(outlook, &mut risks);
+            let (needed, is_all) =
+                riskiest(&risks, &self.prospects.bases, outlook.tolerance, count);
+            let wants_more = match is_all {
+                true => fringe_risk > outlook.tolerance * FRINGE_TOLERANCES,
+                false => self.cells.len() < ADMITTED_A_SCANNED * (self.scanned + count),
+            };
             if !(wants_more && self.admit()) {
-                return risks.iter().take(count).map(|risk| risk.index).collect();
+                return needed;
             }
         }
     }
 
-    /// Adds the risks of the unscanned cells from `first` on. Returns the risk of the whole fringe.
-    fn assess(&mut self, first: usize, outlook: Outlook, risks: &mut Vec<Risk>) -> f64 {
-        let mut fringe_risk = 0.0;
-        let (query, per_deviation) = (self.query, 1.0 / outlook.deviation);
-        for (index, near) in self.cells.iter_mut().enumerate().skip(first) {
-            let mut rows = risk(query, near, outlook.cuts.overall, per_deviation);
-            if rows == 0.0 {
-                continue;
+    /// Extends `risks` to all cells, with none for scanned ones. Returns that of the whole fringe.
+    fn assess(&mut self, outlook: Outlook, risks: &mut Vec<f64>) -> f64 {
+        let (search, first) = (self.query.search, risks.len());
+        if search.exhaustive {
+            let cells = first..self.cells.len();
+            risks.extend(
+                cells.map(|index| self.risk(index, outlook.cuts.overall, outlook.deviation)),
+            );
+        } else {
+            self.prospects.extend_risks(outlook.cuts.overall, outlook.deviation, risks);
+        }
+        let fringe_risk = risks[self.fringe.clone()].iter().sum();
+        let by_group = search.group_of.is_some() && self.scanned >= GROUPS_FROM_CELLS;
+        for (index, risk) in risks.iter_mut().enumerate().skip(first) {
+            if self.cells[index].is_scanned {
+                *risk = 0.0;
+            } else if by_group && *risk > outlook.tolerance * 1e-4 {
+                let cut = self.loosest_cut(index, outlook.cuts);
+                *risk = self.risk(index, cut, outlook.deviation);
             }
-            if index >= self.fringe.start {
-                fringe_risk += rows;
-            }
-            if near.is_scanned {
-                continue;
-            }
-            if self.scanned >= GROUPS_FROM_CELLS && query.search.group_of.is_some() {
-                let cut = loosest_cut(query, near, outlook.cuts);
-                rows = risk(query, near, cut, per_deviation);
-            }
-            risks.push(Risk { rows, base: near.pivot.base, index });
         }
         fringe_risk
     }
 
-    /// A score that the best rows will very likely be within, from the headers alone.
-    pub fn expected_cut(&mut self, deviation: f64) -> f64 {
-        const STEPS: usize = 12;
-        let (query, limit) = (self.query, self.query.search.limit as f64);
-        // Near-duplicates rise and fall together, so a cell counts for a few rows at most.
-        let (most, wanted) = match query.search.group_of {
-            Some(_) => (1.0, 2.0 * limit + 4.0),
-            None => ((limit / tune!("SHARE", 3.0)).max(1.0), tune!("WANT", 1.5) * limit + 4.0),
-        };
-        let held = |cells: &[Near]| {
-            cells.iter().map(|near| f64::from(near.matches).min(most)).sum::<f64>()
-        };
-        while (self.cells.len() < 4 * FIRST_ADMITTED || held(&self.cells) < 4.0 * wanted)
-            && self.admit()
-        {}
-        let expected_rows = |cut: f64| -> f64 {
-            let rows = |near: &Near| {
-                let cosine = near.cosine_at(query, near.radii[1].into(), cut);
-                let (chance, matches) = (tail(cosine / deviation), f64::from(near.matches));
-                (chance * matches.min(tune!("INDEP", 8.0)).min(most))
-                    .max((matches * (2.0 * chance - 1.0)).min(most))
-                    .max((chance * matches.min(tune!("INDEP", 8.0))).min(most))
-            };
-            self.cells.iter().map(rows).sum()
-        };
-        let mut cuts = self
-            .cells
-            .iter()
-            .flat_map(|near| {
-                let radius = f64::from(near.radii[1]);
-                [3.0, 0.0, -3.0].map(|lean| {
-                    query.score(
-                        near.pivot,
-                        radius,
-                        lean * deviation * near.pivot.arm_length * radius,
-                    )
-                })
-            })
-            .collect_vec();
-        let _ = STEPS;
-        cuts.sort_unstable_by(f64::total_cmp);
-        let enough = cuts.partition_point(|&cut| expected_rows(cut) < wanted);
-        cuts.get(enough).copied().unwrap_or(f64::INFINITY)
+    /// In an exhaustive search, every cell that could hold a row within `cut` has a risk.
+    fn risk(&self, index: usize, cut: f64, deviation: f64) -> f64 {
+        if !self.query.search.exhaustive {
+            return self.prospects.risk(index, cut, deviation);
+        }
+        let Near { target, cell, .. } = self.cells[index];
+        let target = &self.query.targets[target as usize];
+        let cut = self.query.widened(target, cell, self.prospects.pivot(index), cut);
+        let cosine = self.prospects.needed_cosine(index, cut);
+        if cosine > 1.0 { 0.0 } else { 2.0 - cosine.max(-1.0) }
+    }
+
+    /// The worst score with which a row of a cell could still be the best of its group.
+    fn loosest_cut(&mut self, index: usize, cuts: &Cuts) -> f64 {
+        let Near { target, cell, .. } = self.cells[index];
+        let target: &Target = &self.query.targets[target as usize];
+        self.groups.resize(self.cells.len(), None);
+        let groups = self.groups[index].get_or_insert_with(|| {
+            let places = target.places.iter_range(target.part.places(cell));
+            let groups = places.filter_map(|place| self.query.group_at(target, place));
+            groups.dedup().sorted_unstable().dedup().collect()
+        });
+        groups.iter().map(|&group| cuts.for_group(Some(group))).fold(f64::NEG_INFINITY, f64::max)
     }
 }
 
-struct Risk {
-    rows: f64,
-    base: f64,
-    index: usize,
-}
-
-/// The number of rows of a cell that are expected to score within `cut`.
-#[inline]
-fn risk(query: &Query, near: &Near, cut: f64, per_deviation: f64) -> f64 {
-    if query.search.exhaustive {
-        let cut = query.widened(&query.targets[near.target as usize], near.cell, near.pivot, cut);
-        let cosine = near.needed_cosine(query, if cut.is_nan() { f64::INFINITY } else { cut });
-        return if cosine > 1.0 { 0.0 } else { 2.0 - cosine.max(-1.0) };
+/// The indexes of the greatest `risks`: as few as leave no more than `tolerance`, and at most
+/// `count`. Also tells whether they do leave that little.
+fn riskiest(risks: &[f64], bases: &[f64], tolerance: f64, count: usize) -> (Vec<usize>, bool) {
+    let slight = tolerance / risks.len() as f64;
+    let (mut chosen, mut kept, mut left) = (vec![(0.0, 0); risks.len()], 0, 0.0);
+    for (index, &risk) in risks.iter().enumerate() {
+        chosen[kept] = (risk, index);
+        kept += usize::from(risk > slight);
+        left += if risk > slight { 0.0 } else { risk };
     }
-    let cosine = near.needed_cosine(query, cut);
-    if cosine > 1.0 { 0.0 } else { f64::from(near.matches) * tail(cosine * per_deviation) }
-}
-
-/// The worst score with which a row of the cell could still be the best of its group.
-fn loosest_cut(query: &Query, near: &mut Near, cuts: &Cuts) -> f64 {
-    let target = &query.targets[near.target as usize];
-    let groups = near.groups.get_or_insert_with(|| {
-        let places = target.places.iter_range(target.part.places(near.cell));
-        let mut groups =
-            places.filter_map(|place| query.group_at(target, place)).dedup().collect_vec();
-        groups.sort_unstable();
-        groups.into_iter().dedup().collect()
-    });
-    groups.iter().map(|&group| cuts.for_group(Some(group))).fold(f64::NEG_INFINITY, f64::max)
-}
-
-/// Sorts `risks`, riskiest first, and drops the last ones as far as they add up to `tolerance`.
-fn drop_safest(risks: &mut Vec<Risk>, tolerance: f64) {
-    let (slight, mut dropped) = (tolerance / risks.len() as f64, 0.0);
-    risks.retain(|risk| {
-        dropped += if risk.rows <= slight { risk.rows } else { 0.0 };
-        risk.rows > slight
-    });
-    risks.sort_unstable_by(|a, b| b.rows.total_cmp(&a.rows).then(a.base.total_cmp(&b.base)));
-    while let Some(risk) = risks.pop_if(|risk| dropped + risk.rows <= tolerance) {
-        dropped += risk.rows;
+    chosen.truncate(kept);
+    let by_risk = |a: &(f64, usize), b: &(f64, usize)| {
+        b.0.total_cmp(&a.0).then_with(|| bases[a.1].total_cmp(&bases[b.1]))
+    };
+    if count < chosen.len() {
+        chosen.select_nth_unstable_by(count, by_risk);
+        left += chosen.drain(count..).map(|(risk, _)| risk).sum::<f64>();
     }
+    chosen.sort_unstable_by(by_risk);
+    while let Some((risk, _)) = chosen.pop_if(|(risk, _)| left + *risk <= tolerance) {
+        left += risk;
+    }
+    (chosen.into_iter().map(|(_, index)| index).collect(), left <= tolerance)
 }

@@ -35,6 +35,8 @@ pub(super) struct Header {
     pub centroids: Vec<i8>,
     /// The signs of a sample of residuals, which show how they spread in a query's direction.
     pub probes: Vec<u8>,
+    /// The root mean square of the cosines between residuals and their centroids.
+    pub lean: f32,
     /// Where the first cell starts.
     pub offset: u64,
     /// The permutation, if the segment's rows are not numbered in the order of these cells.
@@ -224,6 +226,15 @@ impl VectorPart {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
         prefetch(&self.header.cells[cell as usize..][..1]);
         prefetch(&self.bounds[cell as usize..][..1]);
+    }
+
+    /// About how far rows lie from the centre.
+    pub(super) fn typical_length(&self) -> f32 {
+        let sampled = [1, 3, 5].map(|sixths| self.cells() * sixths / 6);
+        let mut lengths =
+            sampled.map(|cell| self.sketch.lengths[cell].max(self.header.cells[cell].typical));
+        lengths.sort_unstable_by(f32::total_cmp);
+        lengths[1]
     }
 
     /// No vector on the way to a residual of `cell` is longer than this.

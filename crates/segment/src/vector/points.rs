@@ -44,6 +44,10 @@ impl Points {
         (&self.bytes[point as usize * self.width..][..self.width], self.steps[point as usize])
     }
 
+    pub fn squared_norm(&self, point: u32) -> f32 {
+        self.squared_norms[point as usize]
+    }
+
     /// Adds `values` divided by `unit`.
     pub fn push(&mut self, values: &[f32], unit: f32) {
         let start = self.bytes.len();
@@ -114,6 +118,18 @@ impl Points {
         &scratch.distances
     }
 
+    /// The squared distances from one point to two more.
+    pub fn distances_within(&self, point: u32, others: [u32; 2]) -> [f32; 2] {
+        let ((bytes, step), mut products) = (self.get(point), [0; 2]);
+        let rows = Rows { bytes: bytemuck::cast_slice(&self.bytes), stride: self.width };
+        byte_products(bytes, rows, &others, &mut products);
+        [0, 1].map(|index| {
+            let other = others[index] as usize;
+            let norms = self.squared_norms[point as usize] + self.squared_norms[other];
+            (norms - 2.0 * step * self.steps[other] * products[index] as f32).abs()
+        })
+    }
+
     /// The index of the nearest of `others` to one point, and its squared distance.
     pub fn nearest(&self, point: u32, others: &Self, scratch: &mut Scratch) -> (usize, f32) {
         least(self.distances(point, others, scratch))
@@ -137,8 +153,7 @@ impl Points {
         }
         let branches = self.k_means(&points, (points.len() / aim).clamp(2, BRANCHES));
         if branches.len() == 1 || depth == 0 {
-            let even = points.len().div_ceil(points.len().div_ceil(most));
-            return points.chunks(even).map(<[u32]>::to_vec).collect();
+            return cut_evenly(&points, most).collect();
         }
         let split = |branch| self.split_below(branch, aim, most, depth - 1);
         if points.len() < POINTS_A_TASK {
@@ -181,6 +196,11 @@ impl Points {
         points.for_each(|point| selected.push_from(self, point));
         selected
     }
+}
+
+/// The fewest pieces of `points` that have at most `most` each.
+pub(super) fn cut_evenly(points: &[u32], most: usize) -> impl Iterator<Item = Vec<u32>> {
+    points.chunks(points.len().div_ceil(points.len().div_ceil(most))).map(<[u32]>::to_vec)
 }
 
 vectorised! {

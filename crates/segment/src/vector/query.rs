@@ -27,8 +27,13 @@ const USUAL_ROUNDING: f64 = 0.1;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
+/// With fewer best rows than this, where they were found would say little about where others are.
+const MIN_TRACKED: usize = 8;
+
 pub(super) struct Query<'a> {
     pub search: &'a Search<'a>,
+    /// How many of the best rows are tracked.
+    pub limit: usize,
     pub width: usize,
     pub is_dot: bool,
     pub targets: Vec<Target<'a>>,
@@ -46,6 +51,8 @@ pub(super) struct Target<'a> {
     pub order: Order,
     /// The places of the scope's rows.
     pub places: RowSet,
+    /// All places below this are among them.
+    all_below: u32,
     /// The arm and base of a cell at the part's centre.
     pub arm: Vec<f32>,
     pub arm_length: f64,
@@ -59,6 +66,25 @@ pub(super) struct Pivot {
     pub arm_length: f64,
 }
 
+impl Pivot {
+    /// The score of a row whose residual has `radius` and the inner `product` with the arm.
+    #[inline(always)]
+    pub fn score(self, is_dot: bool, radius: f64, product: f64) -> f64 {
+        if is_dot { self.base - product } else { self.base + radius * radius - 2.0 * product }
+    }
+}
+
+impl Target<'_> {
+    pub fn matches_in(&self, cell: u32) -> u32 {
+        let places = self.part.places(cell);
+        if places.end <= self.all_below {
+            places.len() as u32
+        } else {
+            self.places.count_range(places)
+        }
+    }
+}
+
 impl<'a> Query<'a> {
     pub fn new(reads: &Reads, search: &'a Search<'a>, scopes: &'a [Scope<'a>]) -> Result<Self> {
         let (dimensions, is_dot) = (search.query.len(), search.metric == Metric::Dot);
@@ -68,6 +94,7 @@ impl<'a> Query<'a> {
         Rotation::new(dimensions).apply(search.query, scale, &mut rotated);
         let mut query = Self {
             search,
+            limit: search.limit.max(MIN_TRACKED),
             width: rotated.len(),
             is_dot,
             targets: Vec::new(),
@@ -99,23 +126,26 @@ impl<'a> Query<'a> {
             (squared.sqrt(), squared)
         };
         let places = order.places_of(rows);
-        Ok(Target { scope: index, object, part, order, places, arm, arm_length, base })
+        let all_below = if places.len() == places.end() { places.len() } else { 0 };
+        Ok(Target { scope: index, object, part, order, places, all_below, arm, arm_length, base })
     }
 
-    /// A cell's pivot, in single precision.
+    /// A cell's pivot in single precision, whose base errs only on the low side.
     pub fn pivot(&self, target: &Target, cell: u32) -> Pivot {
         let (centroid, step) = target.part.centroid(cell);
+        // A sum's rounding grows with the terms in each of its lanes.
+        let rounding = ROUNDING + self.width as f64 * 1e-8;
         if self.is_dot {
             let product =
                 product_with_bytes(&target.arm, centroid, (self.length as f32).max(1e-35));
-            return Pivot {
-                base: target.base - product * f64::from(step),
-                arm_length: self.length,
-            };
+            let doubt =
+                rounding * self.length * f64::from(target.part.sketch.lengths[cell as usize]);
+            let base = target.base - product * f64::from(step) - doubt;
+            return Pivot { base, arm_length: self.length };
         }
         let unit = (target.arm_length as f32).max(step).max(1e-35);
         let arm_length = distance_to_bytes(&target.arm, centroid, step, unit);
-        Pivot { base: arm_length * arm_length, arm_length }
+        Pivot { base: arm_length * arm_length * (1.0 - rounding), arm_length }
     }
 
     /// Writes a cell's arm.
@@ -152,16 +182,6 @@ impl<'a> Query<'a> {
         if self.is_dot { 1.0 } else { 2.0 }
     }
 
-    /// The score of a row whose residual has `radius` and the inner `product` with the arm.
-    #[inline]
-    pub fn score(&self, pivot: Pivot, radius: f64, product: f64) -> f64 {
-        if self.is_dot {
-            pivot.base - product
-        } else {
-            pivot.base + radius * radius - 2.0 * product
-        }
-    }
-
     /// The length of the part of the arm that a code's error can act on, if the row has `score`.
     /// That error is at right angles to the residual, so only `q - c - r` counts.
     pub fn exposed_length(&self, pivot: Pivot, score: f64) -> f64 {
@@ -184,15 +204,13 @@ impl<'a> Query<'a> {
     /// The score that the single-precision steps must let through so that an exhaustive search
     /// loses no row of `cell` whose true score is within `cut`.
     pub fn widened(&self, target: &Target, cell: u32, pivot: Pivot, cut: f64) -> f64 {
+        if cut.is_infinite() {
+            return cut;
+        }
         let outer = f64::from(target.part.header.cells[cell as usize].outer);
         let (through_product, beyond) = self.drift(target, cell, cut);
-        let size = match self.is_dot {
-            true => self.length * (target.part.reach(cell) - target.part.centre_length),
-            false => (pivot.arm_length + outer).powi(2),
-        };
-        // A sum's rounding grows with the terms in each of its lanes.
-        let summing = ROUNDING + self.width as f64 * 1e-8;
-        cut + through_product + beyond + summing * size
+        let lever = self.leverage() * pivot.arm_length + if self.is_dot { 0.0 } else { outer };
+        cut + through_product + beyond + 10.0 * ROUNDING * lever * outer
     }
 
     /// A score in the API's units.

@@ -1,5 +1,7 @@
 //! A rough order of all cells that may hold a match, from their centroids' signs alone.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 
 use super::codes::SIGN_NOISE;
@@ -17,11 +19,11 @@ const HOPE_DEVIATIONS: f64 = 3.0;
 const MAX_HOPED_COSINE: f64 = 0.5;
 /// A centroid is taken to be this many deviations of its sketch's error nearer than it seems.
 const DOUBT_DEVIATIONS: f64 = 1.0;
-const SAMPLED_KEYS: usize = 512;
+const SAMPLED_KEYS: usize = 2048;
 
 /// The cells of one target that have keys.
 struct Listed {
-    first_key: usize,
+    keys: Range<u32>,
     /// Absent if all have.
     cells: Option<Vec<u32>>,
 }
@@ -32,10 +34,10 @@ pub(super) struct Ranking {
     listed: Vec<Listed>,
     /// Smaller is better.
     keys: Vec<f32>,
-    /// The cells whose keys are within `reached` and that were not handed out: key, then index.
-    pool: Vec<(f32, u32)>,
+    /// Some of the keys that are beyond `reached`.
+    sample: Vec<f32>,
+    /// The cells whose keys are within this were handed out.
     reached: f32,
-    pooled: usize,
 }
 
 impl Ranking {
@@ -50,69 +52,66 @@ impl Ranking {
         let hoped_cosine = (HOPE_DEVIATIONS * spread.deviation()).min(MAX_HOPED_COSINE) as f32;
         let mut scorer = Scorer::new(query, hoped_cosine);
         let list = |(target, cells): (&Target, Option<Vec<u32>>)| {
-            let first_key = keys.len();
+            let first = keys.len() as u32;
             scorer.score(target, cells.as_deref(), &mut keys);
-            Listed { first_key, cells }
+            Listed { keys: first..keys.len() as u32, cells }
         };
         let listed = query.targets.iter().zip(listed).map(list).collect();
-        Self { spread, listed, keys, pool: Vec::new(), reached: f32::NEG_INFINITY, pooled: 0 }
+        let sample = keys.iter().step_by(keys.len() / SAMPLED_KEYS + 1).copied().collect();
+        Self { spread, listed, keys, sample, reached: f32::NEG_INFINITY }
+    }
+
+    pub fn cells(&self) -> usize {
+        self.keys.len()
     }
 
     pub fn is_used_up(&self) -> bool {
-        self.pool.is_empty() && self.pooled == self.keys.len()
+        self.reached == f32::INFINITY
     }
 
-    /// The best `count` cells that were not handed out yet, as target and cell.
-    pub fn take(&mut self, count: usize) -> Vec<(u32, u32)> {
-        while self.pool.len() < count && self.pooled < self.keys.len() {
-            self.fill_pool(self.pooled.saturating_add(count).saturating_mul(4));
+    /// Shows `visit` about `count` of the best cells that it has not handed out yet: the index of
+    /// a target, and some of its cells, ascending.
+    pub fn take(&mut self, count: usize, mut visit: impl FnMut(usize, &[u32])) {
+        let rank = count / (self.keys.len() / SAMPLED_KEYS + 1);
+        let mut next = f32::INFINITY;
+        if rank < self.sample.len() {
+            next = *self.sample.select_nth_unstable_by(rank, f32::total_cmp).1;
+            self.sample.retain(|&key| key > next);
         }
-        let kept = self.pool.len().saturating_sub(count);
-        if kept > 0 && count > 0 {
-            self.pool.select_nth_unstable_by(kept, |a, b| b.0.total_cmp(&a.0));
-        }
-        let locate = |(_, index): (f32, u32)| {
-            let target =
-                self.listed.partition_point(|listed| listed.first_key <= index as usize) - 1;
-            let Listed { first_key, cells } = &self.listed[target];
-            let within = index as usize - first_key;
-            (target as u32, cells.as_ref().map_or(within as u32, |cells| cells[within]))
-        };
-        self.pool.drain(kept..).map(locate).collect()
-    }
-
-    /// Raises `reached` until about `total` keys are within it.
-    fn fill_pool(&mut self, total: usize) {
-        let stride = self.keys.len().div_ceil(SAMPLED_KEYS);
-        let sampled = self.keys.iter().step_by(stride).copied();
-        let mut beyond = sampled.filter(|&key| key > self.reached).collect_vec();
-        let (rank, before) = ((total - self.pooled) / stride, self.pool.len());
-        let next = match rank < beyond.len() {
-            true => *beyond.select_nth_unstable_by(rank, f32::total_cmp).1,
-            false => f32::INFINITY,
-        };
-        gather_between(&self.keys, self.reached, next, &mut self.pool);
-        self.pooled += self.pool.len() - before;
+        let mut taken = indexes_between(&self.keys, self.reached, next);
+        let mut rest = &mut taken[..];
         self.reached = next;
+        while let Some(&first) = rest.first() {
+            let target = self.listed.partition_point(|listed| listed.keys.end <= first);
+            let Listed { keys, cells } = &self.listed[target];
+            let count = rest.partition_point(|&index| index < keys.end);
+            let of_target = rest.split_off_mut(..count).unwrap_or_default();
+            for index in of_target.iter_mut() {
+                let within = *index - keys.start;
+                *index = cells.as_ref().map_or(within, |cells| cells[within as usize]);
+            }
+            visit(target, of_target);
+        }
     }
 }
 
 vectorised! {
-    fn gather_between(keys: &[f32], above: f32, within: f32, pool: &mut Vec<(f32, u32)>) {
+    fn indexes_between(keys: &[f32], above: f32, within: f32) -> Vec<u32> {
         let is_between = |key: f32| (key > above) & (key <= within);
-        let (chunks, rest) = keys.as_chunks::<32>();
-        for (first, chunk) in (0..).step_by(32).zip(chunks) {
+        let ((chunks, rest), mut indexes) = (keys.as_chunks::<32>(), Vec::new());
+        for (index, chunk) in chunks.iter().enumerate() {
             let mut hits = 0u32;
             for (lane, &key) in chunk.iter().enumerate() {
                 hits |= u32::from(is_between(key)) << lane;
             }
             while hits != 0 {
-                pool.push((chunk[hits.trailing_zeros() as usize], first + hits.trailing_zeros()));
+                indexes.push(index as u32 * 32 + hits.trailing_zeros());
                 hits &= hits - 1;
             }
         }
-        let rest = rest.iter().copied().zip(chunks.len() as u32 * 32..);
-        pool.extend(rest.filter(|&(key, _)| is_between(key)));
+        let rest = (chunks.len() as u32 * 32..).zip(rest);
+        indexes.extend(rest.filter(|(_, key)| is_between(**key)).map(|(index, _)| index));
+        indexes
     }
 }
 
@@ -183,9 +182,7 @@ struct Terms {
 impl Scorer {
     fn new(query: &Query, hoped_cosine: f32) -> Self {
         let (unit, origin) = query.targets.first().map_or((1.0, 0.0), |first| {
-            let lengths = &first.part.sketch.lengths;
-            let cell = first.part.header.cells[lengths.len() / 2];
-            let typical = f64::from(lengths[lengths.len() / 2] + cell.typical);
+            let typical = f64::from(first.part.typical_length());
             (if query.is_dot { typical } else { typical + first.arm_length }, first.base)
         });
         let doubt = (DOUBT_DEVIATIONS * (SIGN_NOISE / query.width as f64).sqrt()) as f32;

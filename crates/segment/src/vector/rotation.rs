@@ -105,18 +105,27 @@ vectorised! {
 
 vectorised! {
     fn hadamard(values: &mut [f32]) {
-        let chunks = values.as_chunks_mut::<LANES>().0;
-        for chunk in chunks.iter_mut() {
-            // Hiding the address keeps the compiler from vectorising across chunks, with gathers.
-            let chunk = std::hint::black_box(chunk);
-            *chunk = within::<8>(within::<4>(within::<2>(within::<1>(*chunk))));
+        for block in values.as_chunks_mut::<WIDTH_STEP>().0 {
+            for chunk in block.as_chunks_mut::<LANES>().0 {
+                // Hiding the address keeps the compiler from vectorising across chunks, with gathers.
+                let chunk = std::hint::black_box(chunk);
+                *chunk = within::<8>(within::<4>(within::<2>(within::<1>(*chunk))));
+            }
+            for lane in 0..LANES {
+                let (a, b) = (block[lane], block[lane + LANES]);
+                let (c, d) = (block[lane + 2 * LANES], block[lane + 3 * LANES]);
+                (block[lane], block[lane + LANES]) = ((a + b) + (c + d), (a - b) + (c - d));
+                block[lane + 2 * LANES] = (a + b) - (c + d);
+                block[lane + 3 * LANES] = (a - b) - (c - d);
+            }
         }
-        let mut half = 1;
-        while half < chunks.len() {
-            for low in (0..chunks.len()).filter(|low| low & half == 0) {
-                let (a, b) = (chunks[low], chunks[low + half]);
-                chunks[low] = std::array::from_fn(|lane| a[lane] + b[lane]);
-                chunks[low + half] = std::array::from_fn(|lane| a[lane] - b[lane]);
+        let mut half = WIDTH_STEP;
+        while half < values.len() {
+            for pair in values.chunks_exact_mut(2 * half) {
+                let (low, high) = pair.split_at_mut(half);
+                for (low, high) in low.iter_mut().zip(high) {
+                    (*low, *high) = (*low + *high, *low - *high);
+                }
             }
             half *= 2;
         }

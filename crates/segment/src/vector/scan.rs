@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use itertools::Itertools;
 use lakepin_blocks::{Reads, Result, all};
 
 use super::codes::{self, Coarse};
@@ -12,15 +13,20 @@ use super::floats::quantise;
 use super::frontier::Near;
 use super::metric::dot;
 use super::part::FINE_BLOCK_ROWS;
-use super::query::{Pivot, Query, ROUNDING};
+use super::query::{Pivot, Query, ROUNDING, Target};
 use super::search::Candidate;
-use super::shortlist::Cuts;
+use super::shortlist::{Cuts, shortlist};
 use super::simd::{masked_sums, prefetch};
 use super::spread::Spread;
-use super::tune;
 
 /// A cell's rows tell no more about the spread than this many rows of different cells.
 const INDEPENDENT_ROWS: usize = 8;
+/// A row survives if its signs put it within this many deviations of their error from the cut.
+const SIGN_DEVIATIONS: f64 = 2.3;
+/// Candidates' bounds cover this many deviations, and more each time that their number doubles.
+const MIN_CAUTION: f64 = 1.1;
+const CAUTION_A_DOUBLING: f64 = 0.35;
+const MAX_CAUTION: f64 = 3.5;
 
 /// A row that its signs did not rule out.
 struct Survivor {
@@ -32,9 +38,32 @@ struct Survivor {
     index: u32,
 }
 
+/// A row that both layers did not rule out.
+struct Contender {
+    /// Its cell, among those admitted.
+    near: usize,
+    scope: usize,
+    row: u32,
+    group: Option<u64>,
+    estimate: f64,
+    /// The estimate's error is a part that is at most `certain`, and one with this `deviation`.
+    certain: f64,
+    deviation: f64,
+}
+
+impl Contender {
+    fn margin(&self, caution: f64) -> f64 {
+        self.certain + caution * self.deviation
+    }
+}
+
 /// A cell that is being scanned.
 struct Open<'a> {
-    near: &'a Near,
+    near: usize,
+    target: &'a Target<'a>,
+    cell: u32,
+    matches: u32,
+    pivot: Pivot,
     layer: Arc<Vec<u8>>,
     /// What rounding may add to its rows' estimates, as well as their codes' errors.
     slack: f64,
@@ -44,9 +73,14 @@ pub(super) struct Scan<'a> {
     query: &'a Query<'a>,
     reads: &'a Reads,
     /// The rows that may be among the best so far.
-    pub candidates: Vec<Candidate>,
+    contenders: Vec<Contender>,
+    /// How many deviations of their errors the contenders' bounds cover.
+    caution: f64,
     pub cuts: Cuts,
     pub spread: Spread,
+    /// Cells with shorter arms are the query's own surroundings. Their rows lean towards it far
+    /// more than those of any cell that is left, so they do not count in the spread.
+    pub least_telling_arm: f64,
     pub rows: u64,
     survivors: Vec<Survivor>,
     arm: Vec<f32>,
@@ -61,9 +95,11 @@ impl<'a> Scan<'a> {
         Self {
             query,
             reads,
-            candidates: Vec::new(),
-            cuts: Cuts::of(std::iter::empty(), query.search.limit),
+            contenders: Vec::new(),
+            caution: MIN_CAUTION,
+            cuts: Cuts::of(std::iter::empty(), query.limit),
             spread: Spread::new(query.width),
+            least_telling_arm: 0.0,
             rows: 0,
             survivors: Vec::new(),
             arm: vec![0.0; query.width],
@@ -74,15 +110,17 @@ impl<'a> Scan<'a> {
         }
     }
 
-    pub fn scan<'b>(&mut self, cells: impl Iterator<Item = &'b Near>) -> Result<()> {
-        let mut cells = all(cells.map(|near| {
-            let target = &self.query.targets[near.target as usize];
-            let layer = target.part.coarse_layer(self.reads, target.object, near.cell)?;
-            Ok(Open { near, layer, slack: 0.0 })
+    pub fn scan(&mut self, admitted: &[Near], chosen: &[usize]) -> Result<()> {
+        let mut cells = all(chosen.iter().map(|&near| {
+            let Near { target, cell, .. } = admitted[near];
+            let target = &self.query.targets[target as usize];
+            let layer = target.part.coarse_layer(self.reads, target.object, cell)?;
+            let (matches, pivot) = (target.matches_in(cell), self.query.pivot(target, cell));
+            Ok(Open { near, target, cell, matches, pivot, layer, slack: 0.0 })
         }))?;
         self.survivors.clear();
         for index in 0..cells.len() {
-            if let Some(next) = cells.get(index + 1).filter(|next| next.near.matches > 32) {
+            if let Some(next) = cells.get(index + 1).filter(|next| next.matches > 32) {
                 prefetch(&next.layer);
             }
             self.scan_signs(index as u32, &mut cells[index]);
@@ -91,13 +129,12 @@ impl<'a> Scan<'a> {
     }
 
     fn scan_signs(&mut self, cell: u32, open: &mut Open) {
-        let (query, pivot) = (self.query, open.near.pivot);
-        let target = &query.targets[open.near.target as usize];
-        let (places, rows) =
-            (target.part.places(open.near.cell), target.part.coarse_rows(&open.layer));
+        let (query, pivot) = (self.query, open.pivot);
+        let target = open.target;
+        let (places, rows) = (target.part.places(open.cell), target.part.coarse_rows(&open.layer));
         self.picks.clear();
-        if open.near.matches as usize == places.len() {
-            self.picks.extend(0..open.near.matches);
+        if open.matches as usize == places.len() {
+            self.picks.extend(0..open.matches);
         } else {
             target
                 .places
@@ -105,19 +142,21 @@ impl<'a> Scan<'a> {
                 .for_each(|place| self.picks.push(place - places.start));
             self.picks.iter().take(32).for_each(|&pick| prefetch(rows.get(pick)));
         }
-        query.arm(target, open.near.cell, &mut self.arm);
+        query.arm(target, open.cell, &mut self.arm);
         let arm = quantise(&self.arm, &mut self.arm_bytes);
         self.sums.resize(self.picks.len(), 0);
         masked_sums(&self.arm_bytes, rows, &self.picks, &mut self.sums);
-        self.spread.observe(arm, &self.sums, self.sums.len().min(INDEPENDENT_ROWS));
+        if pivot.arm_length >= self.least_telling_arm {
+            self.spread.observe(arm, &self.sums, self.sums.len().min(INDEPENDENT_ROWS));
+        }
         self.rows += self.picks.len() as u64;
 
         let (width, step, cut) = (query.width as f64, f64::from(arm.step), self.cuts.overall);
-        let outer = f64::from(target.part.header.cells[open.near.cell as usize].outer);
+        let outer = f64::from(target.part.header.cells[open.cell as usize].outer);
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
         let (deviations, rounded) = match query.search.exhaustive {
             true => (1.0, 0.51 * step * width * outer),
-            false => (tune!("Z1", 2.5) / width.sqrt(), step * outer),
+            false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
         open.slack = query.leverage() * rounded;
         let reach = query.leverage() * query.exposed_length(pivot, cut) * deviations;
@@ -125,7 +164,8 @@ impl<'a> Scan<'a> {
         for (&index, &sum) in self.picks.iter().zip(&self.sums) {
             let Coarse { radius, scale } = Coarse::of(rows.get(index));
             let (radius, scale) = (f64::from(radius), f64::from(scale));
-            let estimate = query.score(pivot, radius, f64::from(2 * sum - arm.sum) * step * scale);
+            let estimate =
+                pivot.score(query.is_dot, radius, f64::from(2 * sum - arm.sum) * step * scale);
             let (gap, squared_error) = (estimate - bar, width * scale * scale - radius * radius);
             if gap * gap.abs() <= reach * reach * squared_error.abs() {
                 let doubt = squared_error.abs().sqrt() * deviations;
@@ -136,11 +176,7 @@ impl<'a> Scan<'a> {
 
     /// The estimate that a row of a cell must reach, but for its code's error, to be within `cut`.
     fn bar(&self, open: &Open, cut: f64) -> f64 {
-        let Near { target, cell, pivot, .. } = *open.near;
-        if cut.is_infinite() {
-            return cut;
-        }
-        let target = &self.query.targets[target as usize];
+        let &Open { target, cell, pivot, .. } = open;
         open.slack
             + if self.query.search.exhaustive {
                 self.query.widened(target, cell, pivot, cut)
@@ -152,22 +188,18 @@ impl<'a> Scan<'a> {
     /// Takes the survivors in growing steps, best first, so that the early ones rule out the rest.
     fn refine_survivors(&mut self, cells: &[Open]) -> Result<()> {
         let mut survivors = std::mem::take(&mut self.survivors);
-        let (mut blocks, mut step) = (HashMap::default(), self.query.search.limit.max(8));
+        let (mut blocks, mut step) = (HashMap::default(), self.query.limit);
         while !survivors.is_empty() {
             let kept = survivors.len().saturating_sub(step);
             survivors.select_nth_unstable_by(kept, |a, b| b.estimate.total_cmp(&a.estimate));
             survivors[kept..].sort_unstable_by_key(|survivor| (survivor.cell, survivor.index));
-            let before = self.candidates.len();
+            let before = self.contenders.len();
             for of_cell in survivors[kept..].chunk_by(|a, b| a.cell == b.cell) {
                 self.refine(&cells[of_cell[0].cell as usize], of_cell, &mut blocks)?;
             }
             survivors.truncate(kept);
-            if self.candidates.len() > before {
-                self.cuts = Cuts::of(
-                    self.candidates.iter().map(|row| (row.upper, row.group)),
-                    self.query.search.limit,
-                );
-                self.candidates.retain(|row| row.lower <= self.cuts.for_group(row.group));
+            if self.contenders.len() > before {
+                self.update_cuts();
                 let bars: Vec<_> =
                     cells.iter().map(|open| self.bar_and_reach(open, self.cuts.overall)).collect();
                 survivors.retain(|survivor| survivor.is_within(bars[survivor.cell as usize]));
@@ -178,9 +210,52 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
+    /// The best of many estimates are the lucky ones. So the more rows nearly tie, the wider their
+    /// bounds have to be.
+    fn update_cuts(&mut self) {
+        let (limit, caution) = (self.query.limit, self.caution);
+        let uppers =
+            self.contenders.iter().map(|row| (row.estimate + row.margin(caution), row.group));
+        self.cuts = Cuts::of(uppers, limit);
+        let may_win = |row: &Contender, caution| {
+            row.estimate - row.margin(caution) <= self.cuts.for_group(row.group)
+        };
+        self.contenders.retain(|row| may_win(row, MAX_CAUTION));
+        let crowd = self.contenders.iter().filter(|row| may_win(row, caution)).count();
+        let doublings = (crowd / limit).max(1).ilog2();
+        self.caution = (MIN_CAUTION + CAUTION_A_DOUBLING * f64::from(doublings)).min(MAX_CAUTION);
+    }
+
+    /// The cells that hold the best rows so far.
+    pub fn winning_cells(&self) -> Vec<usize> {
+        let best =
+            self.contenders.iter().filter(|row| row.estimate <= self.cuts.for_group(row.group));
+        best.map(|row| row.near).sorted_unstable().dedup().collect()
+    }
+
+    /// The rows that may be among the best, by ascending estimate.
+    pub fn finish(mut self) -> Vec<Candidate> {
+        self.update_cuts();
+        let candidate = |contender: &Contender| {
+            let &Contender { scope, row, group, estimate, .. } = contender;
+            let margin = contender.margin(self.caution);
+            let [estimate, lower, upper] =
+                [0.0, -margin, margin].map(|off| self.query.published(estimate + off));
+            Candidate { scope, row, estimate, lower, upper, group }
+        };
+        let mut candidates: Vec<Candidate> = self.contenders.iter().map(candidate).collect();
+        shortlist(&mut candidates, self.query.search.limit, |row| {
+            (row.lower, row.upper, row.group)
+        });
+        candidates.sort_unstable_by(|a, b| {
+            a.estimate.total_cmp(&b.estimate).then((a.scope, a.row).cmp(&(b.scope, b.row)))
+        });
+        candidates
+    }
+
     fn bar_and_reach(&self, open: &Open, cut: f64) -> (f64, f64) {
         let bar = self.bar(open, cut);
-        (bar, self.query.leverage() * self.query.exposed_length(open.near.pivot, bar))
+        (bar, self.query.leverage() * self.query.exposed_length(open.pivot, bar))
     }
 
     /// Scores some `survivors` of one cell by both layers.
@@ -190,8 +265,8 @@ impl<'a> Scan<'a> {
         survivors: &[Survivor],
         blocks: &mut HashMap<(u32, u32), Bytes>,
     ) -> Result<()> {
-        let (query, cell) = (self.query, open.near.cell);
-        let target = &query.targets[open.near.target as usize];
+        let (query, cell) = (self.query, open.cell);
+        let target = open.target;
         let (part, pivot) = (target.part, query.exact_pivot(target, cell, &mut self.arm));
         for survivor in survivors {
             let place = part.places(cell).start + survivor.index;
@@ -211,34 +286,39 @@ impl<'a> Scan<'a> {
             let fine = part.fine_rows(block).get(survivor.index % FINE_BLOCK_ROWS);
             let error = codes::decode(coarse, fine, &mut self.residual).into();
             let radius = Coarse::of(coarse).radius.into();
-            let estimate = query.score(pivot, radius, dot(&self.arm, &self.residual));
-            let margin = self.margin(open.near, pivot, radius, error, estimate);
-            let (lower, upper) = (estimate - margin, estimate + margin);
-            if lower <= cut {
-                let (scope, row) = (target.scope, target.order.number_at(place));
-                self.candidates.push(Candidate { scope, row, estimate, lower, upper, group });
+            let estimate = pivot.score(query.is_dot, radius, dot(&self.arm, &self.residual));
+            let (certain, deviation) = self.error(open, pivot, radius, error, estimate);
+            let (scope, row) = (target.scope, target.order.number_at(place));
+            let contender =
+                Contender { near: open.near, scope, row, group, estimate, certain, deviation };
+            if estimate - contender.margin(MAX_CAUTION) <= cut {
+                self.contenders.push(contender);
             }
         }
         Ok(())
     }
 
-    /// How far a row's true score may lie from the `estimate` by a code that is `error` off.
-    fn margin(&self, near: &Near, pivot: Pivot, radius: f64, error: f64, estimate: f64) -> f64 {
+    /// The error of an `estimate` by a code that is `error` off, as [`Contender`] holds it.
+    fn error(
+        &self,
+        open: &Open,
+        pivot: Pivot,
+        radius: f64,
+        error: f64,
+        estimate: f64,
+    ) -> (f64, f64) {
         let query = self.query;
         let worst = ((estimate.max(0.0) + error * error).sqrt() + error).powi(2);
         let coding = query.leverage() * query.exposed_length(pivot, worst) * error;
-        let (drift, beyond) = query.drift(&query.targets[near.target as usize], near.cell, worst);
+        let (drift, beyond) = query.drift(open.target, open.cell, worst);
         let rounding = ROUNDING
             * radius
             * (query.leverage() * pivot.arm_length + if query.is_dot { 0.0 } else { radius });
-        let leaning = match query.search.exhaustive {
-            true => coding + drift,
-            false => {
-                (coding * coding + drift * drift).sqrt() * tune!("Z2", 1.3)
-                    / (query.width as f64).sqrt()
-            }
-        };
-        leaning + beyond + rounding
+        if query.search.exhaustive {
+            return (coding + drift + beyond + rounding, 0.0);
+        }
+        // The query's error moves near rows alike, so only part of it changes their order.
+        (beyond + rounding, ((coding * coding + drift * drift / 2.0) / query.width as f64).sqrt())
     }
 }
 

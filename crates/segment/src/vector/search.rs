@@ -6,22 +6,34 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use lakepin_blocks::{Error, ObjectId, Reads, Result};
 
-use super::frontier::{Frontier, Outlook};
+use super::frontier::{Frontier, Near, Outlook};
 use super::query::Query;
 use super::scan::Scan;
 use super::shortlist::Cuts;
-use super::spread::Spread;
-use super::{Metric, VectorPart, tune};
+
+use super::{Metric, VectorPart};
 use crate::RowSet;
 
 /// The first round scans this many cells, those with the best centroids.
 const FIRST_CELLS: usize = 12;
 /// With no more cells than this that hold a match, it scans them all.
 const FEW_CELLS: usize = 32;
-/// The cut is brought up to date after this many cells.
-const CELLS_A_STEP: usize = 64;
+/// The cut is brought up to date after this many cells, and sooner at first.
+const MAX_STEP_CELLS: usize = 64;
+/// The spread that the headers suggest counts for this many scanned rows.
+const EXPECTED_WEIGHT: f64 = 32.0;
+
+/// The share of the best rows that a search may expect to miss: at first, and after many cells.
+const TOLERANCE: (f64, f64) = (0.005, 0.025);
+/// After this many cells, the tolerance has gone half of the way.
+const HALF_TOLERANCE_CELLS: f64 = 64.0;
+/// A wave holds three times the cells that seem needed, with spare ones between these numbers.
+const SPARE_CELLS: (usize, usize) = (192, 1536);
+/// It also holds this many that would be needed if residuals pointed along few directions.
+const WILD_CELLS: usize = 128;
 
 /// What to look for.
 #[derive(Clone, Copy)]
@@ -54,7 +66,7 @@ pub struct Scope<'a> {
     pub rows: &'a RowSet,
 }
 
-/// A row that may be among the best. Identical vectors of one segment have identical scores here.
+/// A row that may be among the best. Identical vectors that were clustered together have one estimate.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Candidate {
     /// The index of its scope.
@@ -63,7 +75,7 @@ pub struct Candidate {
     pub row: u32,
     /// Its likely score.
     pub estimate: f64,
-    /// Its least score: for certain in an exhaustive search, and otherwise nine times in ten.
+    /// Its least score: for certain in an exhaustive search, and otherwise about nine times in ten.
     pub lower: f64,
     /// Its greatest score, likewise.
     pub upper: f64,
@@ -90,99 +102,87 @@ pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found>
     let query = Query::new(reads, search, scopes)?;
     let (mut frontier, mut scan) = (Frontier::new(&query), Scan::new(reads, &query));
     let first_cells = if frontier.cells.len() <= FEW_CELLS { FEW_CELLS } else { FIRST_CELLS };
-    let mut round = frontier.nearest(first_cells, search.limit.saturating_mul(2));
-    let (mut spread, mut deviation) = (frontier.expected_spread(), None);
+    let mut round = frontier.nearest(first_cells, query.limit.saturating_mul(2));
+    scan.spread = frontier.expected_spread().at_most(EXPECTED_WEIGHT);
+    scan.least_telling_arm = round.last().map_or(0.0, |&last| 0.75 * frontier.arm_length(last));
+    let mut measured_deviation = None;
     while !round.is_empty() {
-        scan.spread = Spread::new(query.width);
-        for step in round.chunks(CELLS_A_STEP) {
-            match scan.scan(step.iter().map(|&index| &frontier.cells[index])) {
-                Err(Error::Pending) => {
-                    ask_for_cells(reads, &query, &mut frontier, &scan.cuts, deviation, &round);
-                    return Err(Error::Pending);
-                }
-                other => other?,
-            }
+        let outcome = scan_round(&mut scan, &frontier, &round);
+        if outcome == Err(Error::Pending) {
+            round.extend(foresee(&query, &mut frontier, &scan.cuts, measured_deviation));
+            round.extend(frontier.scanned_cells());
+            ask_for(
+                reads,
+                &query,
+                round.iter().sorted_unstable().dedup().map(|&index| frontier.cells[index]),
+            );
         }
+        outcome?;
         frontier.mark_scanned(&round);
-        spread = scan.spread.with(spread, tune!("PRIOR", 32.0));
-        let deviation = *deviation.insert(spread.deviation() * tune!("INFLATE", 1.0));
-        let tolerance = tolerance(&query, &scan.cuts);
-        let count = frontier.scanned;
-        round = frontier.needed(Outlook { cuts: &scan.cuts, deviation, tolerance }, count);
+        let deviation =
+            frontier.explaining(&scan.winning_cells(), scan.cuts.overall, scan.spread.deviation());
+        let tolerance = tolerance(&query, scan.cuts.contenders, frontier.scanned);
+        round =
+            frontier.needed(Outlook { cuts: &scan.cuts, deviation, tolerance }, frontier.scanned);
+        measured_deviation = Some(deviation);
+        // The next cells are more like the last than like the first.
+        scan.spread = scan.spread.scaled(0.5);
     }
-    let mut candidates = scan.candidates;
-    for row in &mut candidates {
-        for score in [&mut row.estimate, &mut row.lower, &mut row.upper] {
-            *score = query.published(*score);
-        }
-    }
-    candidates.sort_unstable_by(|a, b| {
-        a.estimate.total_cmp(&b.estimate).then((a.scope, a.row).cmp(&(b.scope, b.row)))
-    });
-    if tune!("DEBUG", 0.0) > 0.0 {
-        eprintln!(
-            "admitted {} scanned {} prior {:.3} last {:.3?} cut {:.4}",
-            frontier.cells.len(),
-            frontier.scanned,
-            frontier.expected_spread().deviation(),
-            deviation,
-            query.published(scan.cuts.overall)
-        );
-    }
-    Ok(Found { candidates, cells: frontier.scanned as u32, rows_scanned: scan.rows })
+    Ok(Found { cells: frontier.scanned as u32, rows_scanned: scan.rows, candidates: scan.finish() })
 }
 
-/// The number of better rows that a search may expect to miss.
-fn tolerance(query: &Query, cuts: &Cuts) -> f64 {
-    let is_certain = query.search.exhaustive;
-    if is_certain {
-        0.0
-    } else {
-        tune!("TOL", 0.02) * cuts.contenders.min(query.search.limit) as f64
+fn scan_round(scan: &mut Scan, frontier: &Frontier, mut cells: &[usize]) -> Result<()> {
+    let mut scanned = frontier.scanned;
+    while !cells.is_empty() {
+        let (step, rest) = cells.split_at(scanned.clamp(2, MAX_STEP_CELLS).min(cells.len()));
+        scan.scan(&frontier.cells, step)?;
+        (cells, scanned) = (rest, scanned + step.len());
     }
+    Ok(())
 }
 
-/// Puts the cells of `round` in the next wave, with all that later rounds may come to.
-fn ask_for_cells(
-    reads: &Reads,
+/// The number of better rows that a search may expect to miss. Recall is cheap while few cells
+/// were scanned, so it is held higher then.
+fn tolerance(query: &Query, contenders: usize, scanned: usize) -> f64 {
+    if query.search.exhaustive {
+        return 0.0;
+    }
+    let effort = scanned as f64 / (scanned as f64 + HALF_TOLERANCE_CELLS);
+    (TOLERANCE.0 + (TOLERANCE.1 - TOLERANCE.0) * effort) * contenders.min(query.limit) as f64
+}
+
+/// The cells that later rounds may come to. Before the first round ends, only the headers tell.
+fn foresee(
     query: &Query,
     frontier: &mut Frontier,
     cuts: &Cuts,
     measured_deviation: Option<f64>,
-    round: &[usize],
-) {
-    let expected_deviation = frontier.expected_spread().deviation();
+) -> Vec<usize> {
+    let deviation = measured_deviation.unwrap_or_else(|| frontier.expected_deviation());
     let mut cuts = cuts.clone();
     if measured_deviation.is_none() {
-        cuts.overall = frontier.expected_cut(expected_deviation);
-        cuts.contenders = query.search.limit;
+        cuts.overall = cuts.overall.min(frontier.expected_cut(deviation));
+        cuts.contenders = query.limit;
     }
-    let deviation = measured_deviation.unwrap_or(expected_deviation) * tune!("COLD", 1.25);
-    let outlook = Outlook {
-        cuts: &cuts,
-        deviation,
-        tolerance: tolerance(query, &cuts) * tune!("COLDTOL", 0.5),
-    };
-    let mut cells = frontier.needed(outlook, usize::MAX);
-    if tune!("DEBUG", 0.0) > 0.0 {
-        eprintln!(
-            "  cold: needed {} deviation {deviation:.3} cut {:.4} after {}",
-            cells.len(),
-            query.published(cuts.overall),
-            frontier.scanned
-        );
-    }
-    cells.extend(frontier.nearest(tune!("FLOOR", 64.0) as usize, 0));
-    cells.extend(round);
-    cells.extend(frontier.scanned_cells());
-    cells.sort_unstable();
-    cells.dedup();
-    for near in cells.into_iter().map(|index| &frontier.cells[index]) {
-        let target = &query.targets[near.target as usize];
-        if reads.bytes(target.object, target.part.coarse_block(near.cell)).is_err() {
-            reads.hint(target.object, target.part.whole_cell(near.cell));
+    let tolerance = tolerance(query, cuts.contenders, SPARE_CELLS.0);
+    let outlook = |deviation| Outlook { cuts: &cuts, deviation, tolerance };
+    let mut cells = frontier.needed(outlook(deviation), usize::MAX);
+    let spare = (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
+    cells.extend(frontier.needed(outlook(1.3 * deviation), cells.len() + spare));
+    cells.extend(frontier.needed(outlook(0.4), WILD_CELLS));
+    // Reads that are near each other are joined, so most of the cells cost as much as all.
+    cells.extend(frontier.all_if_at_most(2 * cells.len()));
+    cells
+}
+
+/// Puts both layers of `cells` in the next wave, unless they are at hand.
+fn ask_for(reads: &Reads, query: &Query, cells: impl Iterator<Item = Near>) {
+    for Near { target, cell, .. } in cells {
+        let target = &query.targets[target as usize];
+        if reads.bytes(target.object, target.part.coarse_block(cell)).is_err() {
+            reads.hint(target.object, target.part.whole_cell(cell));
         }
         let will_need = |rows| (query.search.will_need)(target.scope, rows);
-        target.order.cover(&target.places, target.part.places(near.cell), will_need);
+        target.order.cover(&target.places, target.part.places(cell), will_need);
     }
 }

@@ -53,3 +53,40 @@ impl Cuts {
         best.map_or(self.overall, |best| best.min(self.overall))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    struct Item {
+        id: u64,
+        score: f64,
+        bounds: (f64, f64, Option<u64>),
+    }
+
+    fn best(items: &[Item], limit: usize) -> Vec<u64> {
+        let sorted = items.iter().sorted_by(|a, b| a.score.total_cmp(&b.score));
+        let distinct = sorted.unique_by(|item| item.bounds.2.unwrap_or(item.id));
+        distinct.map(|item| item.id).take(limit).collect()
+    }
+
+    #[test]
+    fn keeps_the_best_whatever_the_true_scores() {
+        let mut rng = fastrand::Rng::with_seed(8);
+        for round in 0..500 {
+            let item = |id| {
+                let (score, group) =
+                    (f64::from(rng.u8(..40)), (round % 2 == 0).then(|| rng.u64(..12)));
+                let [below, above] = [rng.u8(..3), rng.u8(..3)].map(f64::from);
+                Item { id, score, bounds: (score - below, score + above, group) }
+            };
+            let (mut items, limit) = ((0..60).map(item).collect_vec(), rng.usize(0..15));
+            let expected = best(&items, limit);
+            shortlist(&mut items, limit, |item| item.bounds);
+            assert_eq!(best(&items, limit), expected);
+            assert!(items.len() < 45);
+        }
+    }
+}

@@ -108,14 +108,16 @@ mod x86 {
 
     #[target_feature(enable = "avx512bw,avx512vnni")]
     pub fn masked_sums_avx512(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
+        check(rows, picks, query.len() / 8);
         let query = query.as_chunks::<64>().0;
         for (picks, sums) in picks.chunks(TOGETHER).zip(sums.chunks_mut(TOGETHER)) {
-            let words = group::<8>(rows, picks, query.len());
+            let starts = group(rows, picks);
             let mut totals = [_mm512_setzero_si512(); TOGETHER];
             for (step, &values) in query.iter().enumerate() {
-                for (total, words) in totals.iter_mut().zip(words) {
-                    let ones =
-                        _mm512_maskz_mov_epi8(u64::from_le_bytes(words[step]), _mm512_set1_epi8(1));
+                for (total, start) in totals.iter_mut().zip(starts) {
+                    // SAFETY: `check` showed that each picked row has a word for each step.
+                    let bits = unsafe { start.cast::<u64>().add(step).read_unaligned() };
+                    let ones = _mm512_maskz_mov_epi8(bits, _mm512_set1_epi8(1));
                     *total = _mm512_dpbusd_epi32(*total, ones, cast(values));
                 }
             }
@@ -125,38 +127,47 @@ mod x86 {
 
     #[target_feature(enable = "avx512bw,avx512vnni")]
     pub fn byte_products_avx512(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
+        check(rows, picks, query.len());
         // One side of the instruction is unsigned, so rows are raised by 128 and the sums lowered.
         let (query, raise) = (query.as_chunks::<64>().0, _mm512_set1_epi8(i8::MIN));
         let add_excess = |excess, &values| _mm512_dpbusd_epi32(excess, raise, cast(values));
         let excess = query.iter().fold(_mm512_setzero_si512(), add_excess);
         let start = _mm512_sub_epi32(_mm512_setzero_si512(), excess);
         for (picks, products) in picks.chunks(TOGETHER).zip(products.chunks_mut(TOGETHER)) {
-            let rows = group::<64>(rows, picks, query.len());
+            let starts = group(rows, picks);
             let mut totals = [start; TOGETHER];
             for (step, &values) in query.iter().enumerate() {
-                for (total, row) in totals.iter_mut().zip(rows) {
-                    let raised = _mm512_xor_si512(cast(row[step]), raise);
-                    *total = _mm512_dpbusd_epi32(*total, raised, cast(values));
+                for (total, start) in totals.iter_mut().zip(starts) {
+                    // SAFETY: `check` showed that each picked row has a register for each step.
+                    let row = unsafe { start.cast::<__m512i>().add(step).read_unaligned() };
+                    *total =
+                        _mm512_dpbusd_epi32(*total, _mm512_xor_si512(row, raise), cast(values));
                 }
             }
             store(add_lanes(totals), products);
         }
     }
 
-    /// The first `steps` chunks of each picked row. A short group repeats its first row.
+    /// Checks once that every picked row is there and has `bytes`, so that the loops need not.
     #[inline(always)]
-    fn group<'a, const BYTES: usize>(
-        rows: Rows<'a>,
-        picks: &[u32],
-        steps: usize,
-    ) -> [&'a [[u8; BYTES]]; TOGETHER] {
-        let mut group = [&rows.get(picks[0]).as_chunks().0[..steps]; TOGETHER];
-        for index in 1..TOGETHER {
-            if let Some(&pick) = picks.get(index) {
-                group[index] = &rows.get(pick).as_chunks().0[..steps];
+    fn check(rows: Rows, picks: &[u32], bytes: usize) {
+        let last = picks.iter().copied().fold(0, u32::max);
+        assert!(picks.is_empty() || rows.get(last).len() >= bytes);
+    }
+
+    /// Where each picked row starts. A short group repeats its last row.
+    #[inline(always)]
+    fn group(rows: Rows, picks: &[u32]) -> [*const u8; TOGETHER] {
+        let start = |pick: u32| rows.bytes.as_ptr().wrapping_add(pick as usize * rows.stride);
+        let mut starts = [start(picks[picks.len() - 1]); TOGETHER];
+        if let Some(picks) = picks.first_chunk::<TOGETHER>() {
+            for index in 0..TOGETHER {
+                starts[index] = start(picks[index]);
             }
+        } else {
+            starts.iter_mut().zip(picks).for_each(|(to, &pick)| *to = start(pick));
         }
-        group
+        starts
     }
 
     #[inline(always)]
