@@ -2,9 +2,11 @@
 
 import os
 import subprocess
+from contextlib import suppress
 
 import requests
 from pyiceberg.catalog import load_catalog
+from pyiceberg.exceptions import CommitFailedException
 
 from .processes import LAKEPIN, Processes, eventually, free_ports
 
@@ -46,6 +48,7 @@ class Lake(Processes):
         self.catalog = load_catalog(
             "default", uri=self.catalog_uri, warehouse=warehouse, **s3_settings(self.endpoint)
         )
+        self.catalog.commit_table = patient(self.catalog.commit_table)
 
     def _start_store(self):
         address = f"127.0.0.1:{free_ports()}"
@@ -77,3 +80,15 @@ class Lake(Processes):
         done = subprocess.run(command, env=self.environment, **options)
         assert done.returncode == 0 or not check, done.stderr
         return done
+
+
+def patient(commit_table):
+    """Repeats a commit that lost a race with an indexer's. PyIceberg repeats only its appends."""
+
+    def commit(*arguments):
+        for _ in range(10):
+            with suppress(CommitFailedException):
+                return commit_table(*arguments)
+        return commit_table(*arguments)
+
+    return commit

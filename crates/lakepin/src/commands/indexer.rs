@@ -22,6 +22,9 @@ pub struct Args {
     /// How long superseded versions are kept. Less than the default can fail slow queries: for tests
     #[arg(long, value_name = "SECONDS", hide = true)]
     hold_seconds: Option<u64>,
+    /// The least time between two commits to a table. Less than the default crowds writers: for tests
+    #[arg(long, value_name = "MS", hide = true)]
+    commit_gap_ms: Option<u64>,
 }
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
@@ -35,6 +38,8 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut config = settings.threads.map(IndexerConfig::with_cores).unwrap_or_default();
     config.memory_bytes = args.memory.map_or(config.memory_bytes, |memory| memory.0);
     config.timing.hold = args.hold_seconds.map_or(config.timing.hold, Duration::from_secs);
+    config.timing.commit_gap =
+        args.commit_gap_ms.map_or(config.timing.commit_gap, Duration::from_millis);
     announce(format_args!("indexing"));
     Ok(lakepin_indexer::run(catalog, config, stop.cancelled_owned()).await?)
 }
