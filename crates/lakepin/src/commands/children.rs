@@ -3,6 +3,7 @@
 //! Each child reads a pipe from this process and stops when that closes.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -29,9 +30,26 @@ pub struct Child {
 impl Child {
     /// Starts this program with `args`, and appends its logs to `log`.
     pub fn start(args: Vec<String>, log: &Path) -> anyhow::Result<Self> {
-        let program = std::env::current_exe()?;
+        Self::spawn(Command::new(std::env::current_exe()?), args, log)
+    }
+
+    /// Like [`Child::start`], but in `dir`, without the variables that name the user's own lake, and
+    /// out of reach of the terminal's Ctrl-C.
+    pub fn start_apart(args: Vec<String>, log: &Path, dir: &Path) -> anyhow::Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        for (name, _) in std::env::vars_os() {
+            if name.to_str().is_some_and(|n| n.starts_with("AWS_") || n.starts_with("LAKEPIN_")) {
+                command.env_remove(name);
+            }
+        }
+        command.current_dir(dir).process_group(0);
+        Self::spawn(command, args, log)
+    }
+
+    fn spawn(mut command: Command, args: Vec<String>, log: &Path) -> anyhow::Result<Self> {
+        let program = command.as_std().get_program().to_owned();
         let log_file = File::options().create(true).append(true).open(log);
-        let mut process = Command::new(&program)
+        let mut process = command
             .args(&args)
             .env(crate::process::LIFELINE_VARIABLE, "true")
             .stdin(Stdio::piped())
@@ -43,6 +61,13 @@ impl Child {
         let pid = process.id().context("a new process has no id")?;
         let command = [program.display().to_string()].into_iter().chain(args).collect();
         Ok(Self { pid, command, lifeline: process.stdin.take(), process, log: log.to_owned() })
+    }
+
+    /// Reads and drops what the child prints, so that it never waits for a reader.
+    pub fn ignore_output(&mut self) {
+        if let Some(mut stdout) = self.process.stdout.take() {
+            tokio::spawn(async move { tokio::io::copy(&mut stdout, &mut tokio::io::sink()).await });
+        }
     }
 
     /// Waits for the line that the child prints once it is up.
@@ -78,4 +103,18 @@ pub async fn stop_all(mut children: Vec<Child>) {
         }
     });
     futures::future::join_all(stops).await;
+}
+
+/// Ends the children at once, and waits until they are gone.
+pub async fn kill_all(mut children: Vec<Child>) {
+    futures::future::join_all(children.iter_mut().map(|child| child.process.kill())).await;
+}
+
+/// Writes a line of an `--env-file`.
+pub fn write_variable(file: &mut impl Write, name: &str, value: &str) -> io::Result<()> {
+    let escaped: String = value
+        .chars()
+        .flat_map(|c| "\\\"$".contains(c).then_some('\\').into_iter().chain([c]))
+        .collect();
+    writeln!(file, "{name}=\"{}\"", escaped.replace('\n', "\\n"))
 }

@@ -1,7 +1,6 @@
 //! `lakepin cluster`: query nodes and indexers on this machine.
 
 use std::fs::File;
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -153,11 +152,7 @@ fn write_env_file(dir: &Path, settings: &Settings) -> anyhow::Result<NamedTempFi
     for (name, value) in
         inherited.filter(|(name, _)| name.starts_with("AWS_")).chain(settings.variables()?)
     {
-        let escaped: String = value
-            .chars()
-            .flat_map(|c| "\\\"$".contains(c).then_some('\\').into_iter().chain([c]))
-            .collect();
-        writeln!(file, "{name}=\"{}\"", escaped.replace('\n', "\\n"))?;
+        children::write_variable(&mut file, &name, &value)?;
     }
     Ok(file)
 }

@@ -2,6 +2,7 @@
 
 mod children;
 mod cluster;
+mod demo;
 mod index;
 mod indexer;
 mod search;
@@ -18,6 +19,8 @@ const DEFAULT_ADDRESS: &str = "127.0.0.1:7470";
 #[derive(clap::Parser)]
 #[command(name = "lakepin", version, max_term_width = 100)]
 pub enum Command {
+    /// Try it: a local store, a robot table with live ingest, an indexer and three query nodes
+    Demo(demo::Args),
     /// Declare, inspect, change or drop a table's index
     #[command(subcommand)]
     Index(index::Command),
@@ -39,6 +42,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, settings: &Settings) -> anyhow::Result<()> {
         match self {
+            Self::Demo(args) => demo::run(args, settings).await,
             Self::Index(command) => index::run(command, settings).await,
             Self::Serve(args) => serve::run(args, settings).await,
             Self::Indexer(args) => indexer::run(args, settings).await,

@@ -15,7 +15,7 @@ use lakepin_query::api::{AnswerBody, SearchRequest};
 
 use crate::exit;
 use crate::settings::Settings;
-use client::Client;
+pub use client::Client;
 use output::{Format, Output};
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
@@ -51,10 +51,24 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         request.limit.get_or_insert(EXPORT_PAGE_HITS);
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     }
-    let mut output = Output::create(args.format, args.output, request.select.clone())?;
-    let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    let output = Output::create(args.format, args.output, request.select.clone())?;
+    let client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    write_answer(request, client, output, args.all).await
+}
+
+/// Prints one page as a table.
+pub async fn print_table(request: SearchRequest, client: Client) -> anyhow::Result<()> {
+    write_answer(request, client, Output::create(None, None, None)?, false).await
+}
+
+async fn write_answer(
+    mut request: SearchRequest,
+    mut client: Client,
+    mut output: Output,
+    all_pages: bool,
+) -> anyhow::Result<()> {
     let progress =
-        if args.all && !output.is_terminal() { progress_bar() } else { ProgressBar::hidden() };
+        if all_pages && !output.is_terminal() { progress_bar() } else { ProgressBar::hidden() };
 
     let mut whole = AnswerBody::default();
     let mut hit_count = 0;
@@ -66,7 +80,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         whole.skipped.append(&mut page.skipped);
         whole = AnswerBody { skipped: whole.skipped, ..page };
         match &whole.next_cursor {
-            Some(cursor) if args.all => {
+            Some(cursor) if all_pages => {
                 request = SearchRequest { cursor: Some(cursor.clone()), ..request }
             }
             _ => break,

@@ -1,0 +1,175 @@
+//! `lakepin demo`: a whole lake and its search service, in a temporary folder.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use lakepin_query::api::{AnswerBody, SearchRequest};
+use serde_json::json;
+
+use super::children::{self, Child};
+use super::search::{self, Client};
+use super::{DEFAULT_ADDRESS, announce};
+use crate::process;
+use crate::settings::Settings;
+
+const TABLE: &str = "robots.frames";
+const QUERY_NODES: usize = 3;
+const ANY_PORT: &str = "127.0.0.1:0";
+const COLUMNS: &str = "--vector embedding --metric cosine --text notes \
+    --filter frame_id,episode_id,captured_at,model,reviewed,outcome,site,robot_id";
+/// The ingest ends, so that a forgotten demo takes about 1 GB of disk and no more.
+const CHANGES: &str = "--rate 200 --commit-every 2s --relabel-every 30s --relabel-rows 200 \
+    --compact-every 1m --expire-every 1m --retain 3m --duration 1h";
+const NODE_FLAGS: &str = "--cache-memory 128MiB --cache-disk 1GiB --threads 4 --drain-ms 0";
+const TYPICAL_FILTER: &str = "model = 'v7' AND reviewed";
+/// With these, the first query outlasts the first indexing on a slow machine.
+const RETRIES: u32 = 50;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The rows that the table starts with
+    #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(1..))]
+    rows: u64,
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let stop = process::stop_request()?;
+    let folder = tempfile::Builder::new().prefix("lakepin-demo-").tempdir();
+    let folder = folder.context("cannot make a temporary folder: set TMPDIR")?;
+    let mut demo = Demo { folder: std::path::absolute(folder.path())?, children: Vec::new() };
+    let show = async {
+        let url = demo.start(args.rows).await?;
+        show_typical_query(&url, settings).await?;
+        let env_file = demo.env_file();
+        announce(format_args!(
+            "\nOther commands:  lakepin doctor {TABLE} --env-file {}\nThe web page:    {url}/\n\n\
+             Rows keep arriving. Ctrl-C ends every process and removes the demo's files.",
+            env_file.display()
+        ));
+        children::report_exits(&mut demo.children).await;
+        anyhow::Ok(())
+    };
+    let outcome = stop.run_until_cancelled(show).await;
+    children::kill_all(demo.children).await;
+    folder.close().context("cannot remove the demo's folder")?;
+    outcome.unwrap_or(Ok(()))
+}
+
+struct Demo {
+    folder: PathBuf,
+    children: Vec<Child>,
+}
+
+impl Demo {
+    /// Starts every process, and returns the first query node's URL.
+    async fn start(&mut self, rows: u64) -> anyhow::Result<String> {
+        announce(format_args!("Starting an object store that takes 30 to 120 ms a read"));
+        std::fs::write(self.env_file(), "")?;
+        let store = format!("sandbox store --dir store --bucket lake --listen {ANY_PORT}");
+        let endpoint = self.listen("store", &store).await?;
+        self.add_variables(&[
+            ("LAKEPIN_CATALOG", &format!("sqlite:///{}/catalog.db", self.folder.display())),
+            ("AWS_ENDPOINT_URL", &endpoint),
+            ("AWS_REGION", "us-east-1"),
+            ("AWS_ACCESS_KEY_ID", "demo"),
+            ("AWS_SECRET_ACCESS_KEY", "demo"),
+            ("AWS_EC2_METADATA_DISABLED", "true"),
+            ("NO_PROXY", "127.0.0.1"),
+        ])?;
+
+        announce(format_args!("Writing {rows} robot frames to the Iceberg table {TABLE}"));
+        let write = format!("sandbox write {TABLE} --location s3://lake/robots/frames");
+        self.child("writer", &format!("{write} --rows {rows}"))?.announcement().await?;
+
+        announce(format_args!("Indexing them, and starting {QUERY_NODES} query nodes"));
+        self.child("index", &format!("index create {TABLE} {COLUMNS}"))?.announcement().await?;
+        self.keep("indexer", "indexer")?.announcement().await?;
+        let url = self.start_nodes().await?;
+        self.add_variables(&[("LAKEPIN_URL", &url)])?;
+        self.keep("writer", &format!("{write} {CHANGES}"))?.ignore_output();
+        Ok(url)
+    }
+
+    /// The first node takes the default address if it can, where `lakepin search` looks.
+    async fn start_nodes(&mut self) -> anyhow::Result<String> {
+        let serve = |node: usize| format!("serve {NODE_FLAGS} --cache-dir cache-{node} --listen");
+        let url = match self.listen("query-0", &format!("{} {DEFAULT_ADDRESS}", serve(0))).await {
+            Ok(url) => url,
+            Err(_) => self.listen("query-0", &format!("{} {ANY_PORT}", serve(0))).await?,
+        };
+        for node in 1..QUERY_NODES {
+            let first = url.trim_start_matches("http://");
+            let command = format!("{} {ANY_PORT} --join {first}", serve(node));
+            self.listen(&format!("query-{node}"), &command).await?;
+        }
+        Ok(url)
+    }
+
+    /// Starts a server, and returns its URL.
+    async fn listen(&mut self, name: &str, command: &str) -> anyhow::Result<String> {
+        let mut child = self.child(name, command)?;
+        let line = child.announcement().await?;
+        self.children.push(child);
+        let url = line.strip_prefix("listening on ");
+        Ok(url.with_context(|| format!("{name} did not say where it listens: {line}"))?.to_owned())
+    }
+
+    /// Starts a child that lasts as long as the demo.
+    fn keep(&mut self, name: &str, command: &str) -> anyhow::Result<&mut Child> {
+        let child = self.child(name, command)?;
+        self.children.push(child);
+        Ok(self.children.last_mut().expect("one was just added"))
+    }
+
+    fn child(&self, name: &str, command: &str) -> anyhow::Result<Child> {
+        let words = command.split_whitespace().chain(["--env-file", "demo.env"]);
+        let log = self.folder.join(format!("{name}.log"));
+        Child::start_apart(words.map(str::to_owned).collect(), &log, &self.folder)
+    }
+
+    fn env_file(&self) -> PathBuf {
+        self.folder.join("demo.env")
+    }
+
+    fn add_variables(&self, variables: &[(&str, &str)]) -> std::io::Result<()> {
+        let mut file = std::fs::File::options().append(true).open(self.env_file())?;
+        variables
+            .iter()
+            .try_for_each(|(name, value)| children::write_variable(&mut file, name, value))
+    }
+}
+
+async fn show_typical_query(url: &str, settings: &Settings) -> anyhow::Result<()> {
+    let mut client = Client::new(&[url.to_owned()], &TABLE.parse()?, RETRIES, settings)?;
+    let like = format!("frame_id = {}", failed_grasp(&mut client).await?);
+    let body = format!(
+        r#"{{
+  "vector": {{"column": "embedding", "like": "{like}"}},
+  "text": {{"column": "notes", "query": "slipped"}},
+  "filter": "{TYPICAL_FILTER}",
+  "select": ["frame_id", "episode_id", "notes"],
+  "limit": 10
+}}"#
+    );
+    announce(format_args!(
+        "\nFrames like this failed grasp, whose notes mention \"slipped\", model v7, reviewed:\n\n\
+         curl {url}/v1/tables/{TABLE}/search -d '{}'\n",
+        body.replace('\'', r"'\''")
+    ));
+    search::print_table(serde_json::from_str(&body)?, client).await
+}
+
+/// The id of a frame to search by, once the table is served. A tiny table may have no failed grasp.
+async fn failed_grasp(client: &mut Client) -> anyhow::Result<u64> {
+    let request: SearchRequest = serde_json::from_value(json!({
+        "text": {"query": "slipped"},
+        "filter": format!("{TYPICAL_FILTER} AND outcome = 'failure'"),
+        "select": ["frame_id"],
+        "limit": 1,
+    }))?;
+    let answer = client.search(&request, "application/json").await?;
+    let answer: AnswerBody = serde_json::from_slice(&answer)?;
+    let Some(hit) = answer.hits.first() else { return Ok(0) };
+    let row: serde_json::Value = serde_json::from_str(hit.row.get())?;
+    row["frame_id"].as_u64().context("a frame has no id")
+}

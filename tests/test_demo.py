@@ -1,0 +1,48 @@
+"""`lakepin demo`, as a newcomer runs it."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import requests
+from harness import LAKEPIN, eventually
+from harness.processes import Processes
+
+
+def test_the_demo_answers_keeps_ingesting_and_leaves_nothing(tmp_path):
+    temporary = tmp_path / "a folder"
+    temporary.mkdir()
+    own_lake = {"LAKEPIN_CATALOG": "sqlite:///missing.db", "LAKEPIN_TOKEN": "not the demo's"}
+    with Processes(tmp_path, os.environ | own_lake | {"TMPDIR": str(temporary)}) as processes:
+        demo = processes.start("demo", [LAKEPIN, "demo", "--rows=20000"])
+        log = tmp_path / "demo.log"
+        eventually(lambda: "Ctrl-C" in log.read_text() or demo.poll() is not None, timeout=300)
+        printed = log.read_text()
+        assert demo.poll() is None, printed
+
+        curl = re.search(r"^curl .*?^}'$", printed, re.MULTILINE | re.DOTALL)[0]
+        answer = json.loads(subprocess.run(curl, shell=True, capture_output=True).stdout)
+        assert len(answer["hits"]) == 10
+        assert all("slipped" in hit["row"]["notes"] for hit in answer["hits"])
+        assert "hits: 10, from snapshot" in printed
+
+        url = re.search(r"The web page: +(\S+)", printed)[1]
+
+        def status():
+            return requests.get(f"{url}v1/tables/robots.frames").json()
+
+        eventually(lambda: status()["rows"] > 20_000 and status()["nodes"] == 3)
+        env_file = re.search(r"--env-file (.+)", printed)[1]
+        search = [LAKEPIN, "search", "robots.frames", "--text=slipped", "--env-file", env_file]
+        assert "slipped" in subprocess.run(search, capture_output=True, text=True).stdout
+
+        tasks = Path(f"/proc/{demo.pid}/task").glob("*/children")
+        children = [pid for task in tasks for pid in task.read_text().split()]
+        assert len(children) == 6
+        demo.send_signal(signal.SIGINT)
+        assert demo.wait() == 0, log.read_text()
+    assert not [pid for pid in children if Path(f"/proc/{pid}").exists()]
+    assert not list(temporary.iterdir())
