@@ -24,6 +24,11 @@ pub trait Cache: Send + Sync {
     /// A range of an object, if the disk holds all of it. The caller verifies it.
     fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes>;
 
+    /// Whether [`Cache::stored`] would find a range. It only saves reads, so it may say no.
+    fn holds(&self, _object: ObjectId, _range: Range<u64>) -> bool {
+        false
+    }
+
     /// Keeps `bytes` on disk as the part of `object` that starts at `offset`.
     fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes);
 

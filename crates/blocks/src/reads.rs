@@ -93,7 +93,9 @@ impl Reads {
     /// Adds a block to the next wave, should there be one, because a later step may need it. A hint
     /// may span several adjacent blocks.
     pub fn hint(&self, object: ObjectId, block: Block) {
-        self.wanted.lock().push((object, block));
+        if !self.cache.holds(object, block.range()) {
+            self.wanted.lock().push((object, block));
+        }
     }
 
     /// The ranges to fetch after a computation returned [`Error::Pending`]: what was missed or

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +21,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(10);
 /// A queue must stand through this many probes, so that one pause sheds nothing.
 const PROBES_PER_VERDICT: usize = 4;
 const TOLERATED_DELAY: Duration = Duration::from_millis(5);
+const HEDGE_SPACING: Duration = Duration::from_millis(50);
 
 /// A node's bound on the queries that it coordinates at once.
 pub struct Admission {
@@ -28,6 +30,7 @@ pub struct Admission {
     congested: AtomicBool,
     peer_congested: AtomicBool,
     busy: Notify,
+    hedged_at: Mutex<Option<Instant>>,
 }
 
 /// One admitted query.
@@ -41,6 +44,7 @@ impl Admission {
             congested: AtomicBool::new(false),
             peer_congested: AtomicBool::new(false),
             busy: Notify::new(),
+            hedged_at: Mutex::default(),
         });
         tokio::spawn(admission.clone().steer());
         admission
@@ -60,6 +64,16 @@ impl Admission {
     pub fn is_congested(&self) -> bool {
         self.busy.notify_one();
         self.congested.load(Relaxed)
+    }
+
+    /// Whether a slow call may be doubled. When all are slow, that would only add to the cause.
+    pub fn may_hedge(&self) -> bool {
+        let mut hedged_at = self.hedged_at.lock();
+        let may = !self.is_congested() && hedged_at.is_none_or(|at| at.elapsed() > HEDGE_SPACING);
+        if may {
+            *hedged_at = Some(Instant::now());
+        }
+        may
     }
 
     /// Peers never shed a query that is under way, so their congestion counts as this node's.

@@ -111,8 +111,12 @@ impl Node {
                 self.version_named(&version).await?.prepare(self).await;
                 Ok(reply(()))
             }
-            Call::Search { version, segments, step } => {
-                self.search_segments(&*self.version_named(&version).await?, segments, &step).await
+            Call::Search { version, segments, step, spare } => {
+                let version = self.version_named(&version).await?;
+                if spare && version.objects.standing.is_warming() {
+                    return Err(ErrorCode::Overloaded.because("the node is warming up").into());
+                }
+                self.search_segments(&version, segments, &step).await
             }
             Call::Rows { version, columns, files } => {
                 self.fetch_rows(&*self.version_named(&version).await?, &columns, &files).await

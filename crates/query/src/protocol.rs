@@ -25,8 +25,9 @@ pub enum Call {
     Relay { table: Arc<str>, object: ObjectRef },
     /// Nothing, once the node has mounted and warmed its share of the version.
     Prepare(VersionName),
-    /// A [`Reply`] with the outcome of `step` on some of the version's segments.
-    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step> },
+    /// A [`Reply`] with the outcome of `step` on some of the version's segments. A node that has just
+    /// started declines a `spare` call, which another owner can take.
+    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, spare: bool },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
     Rows { version: VersionName, columns: Selection, files: Vec<FileRows> },
 }

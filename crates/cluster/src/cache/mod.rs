@@ -94,11 +94,6 @@ impl NodeCache {
         Self { memory, disk }
     }
 
-    /// Whether the disk holds all of a range.
-    pub fn holds(&self, object: ObjectId, range: Range<u64>) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.holds(object, range))
-    }
-
     /// Like [`Cache::keep_stored`], but waits for the disk instead of dropping `bytes` when it is
     /// behind. Returns once they are written.
     pub async fn warm(&self, object: ObjectId, offset: u64, bytes: Bytes) {
@@ -150,6 +145,10 @@ impl NodeCache {
 }
 
 impl Cache for NodeCache {
+    fn holds(&self, object: ObjectId, range: Range<u64>) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.holds(object, range))
+    }
+
     fn value(&self, key: CacheKey) -> Option<Value> {
         self.memory.get(&key).map(|(value, _)| value)
     }

@@ -117,10 +117,12 @@ impl<'a> Query<'a> {
         let scatter = Scatter {
             node: self.node,
             owners: &self.version.segment_owners(&self.node.cluster.members()),
-            call: &|segments| Call::Search {
+            call: &|segments, spare| Call::Search {
                 version: self.version.name.clone(),
                 segments: segments.to_vec(),
                 step: step.clone(),
+                // While this node is warming up, so probably are the other owners.
+                spare: spare && !self.version.objects.standing.is_warming(),
             },
             light,
             isolate: partial,

@@ -87,7 +87,7 @@ impl Query<'_> {
         let scatter = Scatter {
             node: self.node,
             owners: &files.iter().map(|rows| file_owners(&members, &rows[0].file)).collect_vec(),
-            call: &|files| Call::Rows {
+            call: &|files, _| Call::Rows {
                 version: self.version.name.clone(),
                 columns: columns.clone(),
                 files: files.iter().map(of_file).map(rows_of).collect(),

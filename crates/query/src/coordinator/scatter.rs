@@ -23,7 +23,8 @@ pub struct Scatter<'a> {
     pub node: &'a Node,
     /// Each item's owners, in order of preference. Any node can stand in for them.
     pub owners: &'a [Vec<NodeId>],
-    pub call: &'a (dyn Fn(&[u32]) -> Call + Sync),
+    /// The call for some items, given whether their other owners are yet to be tried.
+    pub call: &'a (dyn Fn(&[u32], bool) -> Call + Sync),
     /// Whether the work is small enough to do twice when a live owner is slow.
     pub light: bool,
     /// Whether to find out which items fail, where a call for several does.
@@ -69,7 +70,7 @@ impl Scatter<'_> {
     ) -> Vec<Outcome<T>> {
         let tried = [tried, &[owner]].concat();
         let has_backup = || items.iter().all(|item| self.next_owner(*item, &tried).is_some());
-        let mut first = pin!(self.attempt(owner, items.clone()));
+        let mut first = pin!(self.attempt(owner, items.clone(), tried.len() == 1 && has_backup()));
         let finished = tokio::select! {
             biased;
             outcome = &mut first => Some(outcome),
@@ -89,26 +90,31 @@ impl Scatter<'_> {
         match &outcome.reply {
             Err(failure) if failure.is_local() && has_backup() => self.ask(items, tried).await,
             Err(_) if self.isolate && items.len() > 1 && Instant::now() < self.until => {
-                join_all(items.iter().map(|item| self.attempt(owner, vec![*item]))).await
+                join_all(items.iter().map(|item| self.attempt(owner, vec![*item], false))).await
             }
             _ => vec![outcome],
         }
     }
 
-    async fn attempt<T: DeserializeOwned>(&self, node: NodeId, items: Vec<u32>) -> Outcome<T> {
+    async fn attempt<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        items: Vec<u32>,
+        spare: bool,
+    ) -> Outcome<T> {
         let late = || {
             ErrorCode::DeadlineExceeded
                 .because(format!("node {node} did not answer within the deadline"))
         };
-        let reply = timeout_at(self.until, self.node.call(node, &(self.call)(&items))).await;
+        let reply = timeout_at(self.until, self.node.call(node, &(self.call)(&items, spare))).await;
         Outcome { items, node, reply: reply.unwrap_or_else(|_| Err(late().into())) }
     }
 
-    /// Resolves when `owner` has gone silent, or is slow while there are cores to spare.
+    /// Resolves when `owner` has gone silent, or is slow while the node can afford a second call.
     async fn stalled(&self, owner: NodeId) {
         let slow = async {
             sleep(HEDGE_AFTER).await;
-            if !self.light || self.node.admission.is_congested() {
+            if !self.light || !self.node.admission.may_hedge() {
                 pending::<()>().await;
             }
         };

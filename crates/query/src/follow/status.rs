@@ -14,7 +14,7 @@ impl Table {
     pub fn is_ready(&self) -> bool {
         let state = self.state.borrow();
         let is_broken = state.mount_error.is_some() || state.news.facts.indexer_error.is_some();
-        is_broken || state.served.as_ref().is_some_and(|_| self.objects().has_mounted_a_share())
+        is_broken || (state.served.is_some() && self.objects().standing.is_ready())
     }
 
     pub fn status(&self, node: &Node) -> TableStatus {

@@ -137,7 +137,9 @@ impl Leaf<'_> {
             match outcome {
                 Ok(value) => return Ok(self.node.reply(value, cost)),
                 Err(lakepin_blocks::Error::Pending) => {
-                    session.fetch_wave(&self.version.objects, &mut cost).await?
+                    self.version
+                        .restore(self.node, self.segments.iter().map(|(place, _)| *place as usize));
+                    session.fetch_wave(&self.version.objects, &mut cost).await?;
                 }
                 Err(error) => return Err(self.version.objects.note_damage(&session.reads, error)),
             }

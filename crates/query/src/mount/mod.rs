@@ -2,6 +2,7 @@
 
 mod files;
 mod objects;
+mod ranges;
 mod share;
 
 use std::collections::VecDeque;

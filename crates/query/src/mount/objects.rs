@@ -1,56 +1,43 @@
-//! Reads one table's index objects. Loads of the same bytes merge, and parsed headers are shared.
+//! One table's index objects on a node. Their parsed headers are shared between versions.
 
 use std::any::Any;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use futures::future::{BoxFuture, Shared, try_join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{Cache, ObjectId, ObjectRef, Reads};
+use futures::future::try_join_all;
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
 
-use super::share::OWNERS;
+use super::ranges::Ranges;
+use super::share::{OWNERS, Standing};
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::node::Node;
 use crate::protocol::Call;
 
-/// Each read under way takes a connection.
-const READS_AT_ONCE: usize = 4096;
-const COPY_CHUNK_BYTES: u64 = 4 << 20;
-const COPY_CHUNKS_AT_ONCE: usize = 12;
 /// An object that was relayed is kept this long, for the nodes that ask later.
 const RELAYED_KEPT: Duration = Duration::from_secs(30);
 const RELAY_WAIT: Duration = Duration::from_secs(2);
 const LARGEST_RELAYED_BYTES: u64 = 64 << 20;
 
-type Load = Shared<BoxFuture<'static, Result<Bytes>>>;
 type Parse<T> = fn(&Reads, ObjectRef) -> lakepin_blocks::Result<T>;
 
 pub struct Objects {
     table: Arc<str>,
-    store: IndexStore,
     data_files: Storage,
-    cache: Arc<NodeCache>,
-    loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
-    read_turns: Semaphore,
-    copy_turns: Semaphore,
+    pub(super) ranges: Arc<Ranges>,
+    pub standing: Standing,
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
-    copied: Mutex<HashMap<ObjectId, Arc<OnceCell<()>>>>,
+    relayed: Mutex<HashMap<ObjectRef, (Instant, Arc<OnceCell<Bytes>>)>>,
     reported: Mutex<HashSet<ObjectId>>,
-    /// How much of the disk cache this table's share asks for.
-    pub(super) claimed_bytes: AtomicU64,
-    pub(super) mounted_a_share: AtomicBool,
 }
 
 impl Objects {
@@ -62,30 +49,21 @@ impl Objects {
     ) -> Arc<Self> {
         Arc::new(Self {
             table,
-            store,
             data_files,
-            cache,
-            loads: Mutex::default(),
-            read_turns: Semaphore::new(READS_AT_ONCE),
-            copy_turns: Semaphore::new(COPY_CHUNKS_AT_ONCE),
+            ranges: Ranges::new(store, cache),
+            standing: Standing::default(),
             opened: Mutex::default(),
-            copied: Mutex::default(),
+            relayed: Mutex::default(),
             reported: Mutex::default(),
-            claimed_bytes: AtomicU64::new(0),
-            mounted_a_share: AtomicBool::new(false),
         })
     }
 
     pub fn store(&self) -> &IndexStore {
-        &self.store
+        &self.ranges.store
     }
 
     pub fn data_files(&self) -> &Storage {
         &self.data_files
-    }
-
-    pub fn has_mounted_a_share(&self) -> bool {
-        self.mounted_a_share.load(Relaxed)
     }
 
     /// Fetches the ranges of `wave` side by side, for `reads` and for the disk cache.
@@ -95,11 +73,11 @@ impl Objects {
         wave: Vec<(ObjectId, Range<u64>)>,
     ) -> Result<()> {
         try_join_all(wave.into_iter().map(async |(object, range)| {
-            let bytes = self.load(object, range.clone(), Duration::ZERO).await;
+            let bytes = self.ranges.load(object, range.clone()).await;
             if let Err(Failure::Vanished(_)) = bytes {
                 self.report_damage(object);
             }
-            reads.supply(object, range.start, bytes?);
+            bytes?.into_iter().for_each(|bytes| reads.supply(object, range.start, bytes));
             Ok(())
         }))
         .await
@@ -112,7 +90,7 @@ impl Objects {
         object: ObjectRef,
         parse: Parse<T>,
     ) -> Result<Arc<T>> {
-        self.open_with(Reads::new(self.cache.clone()), object, parse).await
+        self.open_with(Reads::new(self.ranges.cache.clone()), object, parse).await
     }
 
     /// Opens a small object that every node needs. Only its owners read it from the store.
@@ -150,36 +128,17 @@ impl Objects {
                 .because(format!("{} is too large for a root or a file list", object.id))
                 .into());
         }
-        self.load(object.id, 0..object.size(), RELAYED_KEPT).await
+        let bytes = {
+            let mut relayed = self.relayed.lock();
+            relayed.retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
+            relayed.entry(object).or_insert_with(|| (Instant::now(), Arc::default())).1.clone()
+        };
+        bytes.get_or_try_init(|| self.ranges.read(object.id, 0..object.size())).await.cloned()
     }
 
-    /// Copies an object's blocks to the disk cache, once.
-    pub async fn copy_to_disk(self: &Arc<Self>, object: ObjectRef) -> Result<()> {
-        let end = object.header.offset;
-        let chunks = (0..end)
-            .step_by(COPY_CHUNK_BYTES as usize)
-            .map(|start| start..end.min(start + COPY_CHUNK_BYTES));
-        let copy = stream::iter(chunks).map(Ok).try_for_each_concurrent(
-            COPY_CHUNKS_AT_ONCE,
-            |chunk| async move {
-                if !self.cache.holds(object.id, chunk.clone()) {
-                    let _turn = self.copy_turns.acquire().await;
-                    self.cache
-                        .warm(object.id, chunk.start, self.read(object.id, chunk).await?)
-                        .await;
-                }
-                Ok(())
-            },
-        );
-        let copied = self.copied.lock().entry(object.id).or_default().clone();
-        copied.get_or_try_init(|| copy).await.copied()
-    }
-
-    /// Frees the disk of the copied objects that are not `needed`.
+    /// Lets go of the objects that are not `needed`.
     pub fn retire(&self, needed: &HashSet<ObjectId>) {
-        let retired: Vec<_> =
-            self.copied.lock().extract_if(|id, _| !needed.contains(id)).map(|(id, _)| id).collect();
-        self.cache.forget_objects(retired);
+        self.ranges.retire(needed);
         self.opened.lock().retain(|_, opened| opened.strong_count() > 0);
         self.reported.lock().clear();
     }
@@ -194,7 +153,7 @@ impl Objects {
         if self.reported.lock().insert(object) {
             let objects = self.clone();
             tokio::spawn(async move {
-                if let Err(error) = lakepin_version::report_damage(&objects.store, object).await {
+                if let Err(error) = lakepin_version::report_damage(objects.store(), object).await {
                     tracing::warn!(%object, %error, "cannot report a damaged index file");
                 }
             });
@@ -226,41 +185,5 @@ impl Objects {
                 Err(error) => return Err(self.note_damage(&reads, error)),
             }
         }
-    }
-
-    /// Joins or starts the read of a range, whose bytes are then `kept` for others. It finishes even
-    /// if its query does not, so that the next one finds it cached.
-    fn load(self: &Arc<Self>, object: ObjectId, range: Range<u64>, kept: Duration) -> Load {
-        let start = || {
-            let (objects, range) = (self.clone(), range.clone());
-            let (send, loaded) = tokio::sync::oneshot::channel();
-            tokio::spawn(async move {
-                let read = objects.read(object, range.clone()).await;
-                _ = send.send(read.clone());
-                if let Ok(bytes) = read {
-                    objects.cache.keep_stored(object, range.start, bytes);
-                    if !kept.is_zero() {
-                        sleep(kept).await;
-                    }
-                }
-                objects.loads.lock().remove(&(object, range));
-            });
-            let stopped =
-                |_| Err(ErrorCode::StoreUnavailable.because("the node is stopping").into());
-            loaded.map(move |read| read.unwrap_or_else(stopped)).boxed().shared()
-        };
-        self.loads.lock().entry((object, range.clone())).or_insert_with(start).clone()
-    }
-
-    async fn read(&self, object: ObjectId, range: Range<u64>) -> Result<Bytes> {
-        let _turn = self.read_turns.acquire().await;
-        let length = range.end - range.start;
-        metrics::counter!("lakepin_index_reads_total").increment(1);
-        metrics::counter!("lakepin_index_read_bytes_total").increment(length);
-        let bytes = self.store.get(object, range).await?;
-        if bytes.len() as u64 != length {
-            return Err(Failure::Vanished(format!("index file {object} is cut short")));
-        }
-        Ok(bytes)
     }
 }

@@ -1,7 +1,9 @@
 //! A node's share of a version: what it owns, mounts ahead of time and copies to its disk.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::{BoxFuture, Shared, join_all};
@@ -10,8 +12,9 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
 use lakepin_cluster::{Members, NodeId};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use super::files::Files;
+use super::files::{File, Files};
 use super::{Objects, Version, file_owners};
 use crate::failure::Result;
 use crate::node::Node;
@@ -20,12 +23,38 @@ use crate::protocol::Selection;
 /// The first owner answers, and the second stands by.
 pub const OWNERS: usize = 2;
 const OBJECTS_AT_ONCE: usize = 16;
-const FILES_AT_ONCE: usize = 4;
-/// How much of the disk cache is filled ahead of time with index objects. The rest is for narrow
-/// columns, and for what queries turn out to need.
-const INDEX_DISK_PERCENT: u64 = 75;
+const FILES_AT_ONCE: usize = 8;
+/// How much of the disk cache is filled ahead of time. The rest is for what queries turn out to need.
+const PLANNED_DISK_PERCENT: u64 = 96;
+const NARROW_DISK_PERCENT: u64 = 25;
+/// A segment that queries miss on is copied again no more often than this.
+const RECOPY_AFTER: Duration = Duration::from_secs(10);
+/// A node with a large share is ready after this long, and goes on warming.
+const LONGEST_FIRST_WARM_UP: Duration = Duration::from_secs(10);
 /// What a row's narrow columns are taken to need on disk.
 const NARROW_BYTES_PER_ROW: u64 = 50;
+
+/// How far a node has come with one table.
+#[derive(Default)]
+pub struct Standing {
+    first_mounted_at: OnceLock<Instant>,
+    has_warmed: AtomicBool,
+    /// How much of the disk cache the table's first share takes.
+    claimed_bytes: AtomicU64,
+}
+
+impl Standing {
+    /// Whether the node has yet to copy a share of the table to its disk.
+    pub fn is_warming(&self) -> bool {
+        !self.has_warmed.load(Relaxed)
+    }
+
+    /// Whether the node has mounted a share, and has warmed it or had time to.
+    pub fn is_ready(&self) -> bool {
+        !self.is_warming()
+            || self.first_mounted_at.get().is_some_and(|at| at.elapsed() > LONGEST_FIRST_WARM_UP)
+    }
+}
 
 /// A value that is computed anew when the members change.
 pub struct ByMembers<T>(Mutex<Option<(Arc<Members>, T)>>);
@@ -116,41 +145,62 @@ impl Version {
                 .collect_vec(),
         );
         tokio::join!(segments, page_maps);
-        self.objects.mounted_a_share.store(true, Relaxed);
+        let standing = &self.objects.standing;
+        standing.first_mounted_at.get_or_init(Instant::now);
 
-        let (first, second) = self.objects_that_fit(&node, &first, &second);
-        tokio::join!(copy_to_disk(self.objects.clone(), first), self.warm_files(&node, &members));
-        tokio::spawn(copy_to_disk(self.objects.clone(), second));
+        let tables = node.tables.read().values().cloned().collect_vec();
+        let others = tables.iter().filter(|table| table.name != self.name.table);
+        let claimed: u64 =
+            others.map(|table| table.objects().standing.claimed_bytes.load(Relaxed)).sum();
+        let planned =
+            (node.cache.disk_capacity() / 100 * PLANNED_DISK_PERCENT).saturating_sub(claimed);
+        let mut narrow_room = planned / 100 * NARROW_DISK_PERCENT;
+        let mut room = planned - narrow_room;
+        let files = fitting(self.first_files(me, &members), &mut narrow_room, |file| {
+            file.entry.rows * NARROW_BYTES_PER_ROW
+        });
+        room += narrow_room;
+        let first = fitting(self.objects_of(first), &mut room, |object| object.size());
+        standing.claimed_bytes.store(planned - room, Relaxed);
+        let second =
+            fitting(self.objects_of(second), &mut (room / tables.len().max(1) as u64), |object| {
+                object.size()
+            });
+
+        let copy = |share| copy_to_disk(self.objects.clone(), share, Duration::MAX);
+        tokio::join!(copy(first), self.warm_files(&node, files));
+        standing.has_warmed.store(true, Relaxed);
+        tokio::spawn(copy(second));
     }
 
-    /// The objects of the `first` segments, and then of the `second`, that the disk has room for.
-    fn objects_that_fit(
-        &self,
-        node: &Node,
-        first: &[usize],
-        second: &[usize],
-    ) -> (Vec<ObjectRef>, Vec<ObjectRef>) {
-        let tables = node.tables.read();
-        let others = tables.values().filter(|table| table.name != self.name.table);
-        let claimed: u64 = others.map(|table| table.objects().claimed_bytes.load(Relaxed)).sum();
-        let capacity = node.cache.disk_capacity();
-        let mut used = 0;
-        let mut fitting = |places: &[usize], room: u64| {
-            let objects = places
-                .iter()
-                .map(|place| &self.root.segments[*place])
-                .flat_map(|entry| [entry.row_map, entry.segment]);
-            let fits = |object: &ObjectRef| {
-                let fits = used + object.size() <= room;
-                used += if fits { object.size() } else { 0 };
-                fits
-            };
-            objects.filter(fits).collect_vec()
-        };
-        let room = (capacity / 100 * INDEX_DISK_PERCENT).saturating_sub(claimed);
-        let first = fitting(first, room);
-        self.objects.claimed_bytes.store(first.iter().map(|object| object.size()).sum(), Relaxed);
-        (first, fitting(second, room / tables.len().max(1) as u64))
+    /// Queries have missed on the segments at these `places`. If the disk can hold them all, it gets
+    /// what it lacks of those that this node owns: parts that were evicted, or all of a segment for
+    /// which the node now stands in.
+    pub fn restore(&self, node: &Node, places: impl Iterator<Item = usize> + Clone) {
+        let bytes: u64 = self.objects_of(places.clone()).iter().map(|object| object.size()).sum();
+        if bytes > node.cache.disk_capacity() / 100 * (PLANNED_DISK_PERCENT - NARROW_DISK_PERCENT) {
+            return;
+        }
+        let owners = self.segment_owners(&node.cluster.members());
+        let mut share =
+            self.objects_of(places.filter(|place| owners[*place].contains(&node.cluster.me())));
+        share.retain(|object| !self.objects.ranges.has_copied(object.id, RECOPY_AFTER));
+        if !share.is_empty() {
+            tokio::spawn(copy_to_disk(self.objects.clone(), share, RECOPY_AFTER));
+        }
+    }
+
+    fn objects_of(&self, places: impl IntoIterator<Item = usize>) -> Vec<ObjectRef> {
+        let entries = places.into_iter().map(|place| &self.root.segments[place]);
+        entries.flat_map(|entry| [entry.row_map, entry.segment]).collect()
+    }
+
+    /// The mounted files that this node owns first, newest first.
+    fn first_files(&self, me: NodeId, members: &Members) -> Vec<&File> {
+        let files = self.file_lists.iter().rev().flat_map(|list| list.iter());
+        let is_first =
+            |file: &File| file_owners(members, &file.entry.location).first() == Some(&me);
+        files.filter(|file| file.is_open() && is_first(file)).collect()
     }
 
     async fn mount_files(self: Arc<Self>, list: Arc<Files>, me: NodeId, members: Arc<Members>) {
@@ -159,29 +209,25 @@ impl Version {
         join_all(owned.map(async |file| log(file.open(&self.objects).await)).collect_vec()).await;
     }
 
-    /// Loads the narrow columns of the newest files that this node owns first.
-    async fn warm_files(&self, node: &Node, members: &Members) {
+    async fn warm_files(&self, node: &Node, files: Vec<&File>) {
         let columns = Selection { fields: self.default_fields(false), as_written: false };
         let Ok(projection) = self.projection(&columns) else { return };
-        let mut room = node.cache.disk_capacity() / 100 * (100 - INDEX_DISK_PERCENT);
-        let mounted =
-            self.file_lists.iter().rev().flat_map(|list| list.iter()).filter(|file| file.is_open());
-        let owned = mounted.filter(|file| {
-            file_owners(members, &file.entry.location).first() == Some(&node.cluster.me())
-        });
-        let fitting = owned.take_while(|file| {
-            room = room.saturating_sub(file.entry.rows * NARROW_BYTES_PER_ROW);
-            room > 0
-        });
-        let warmed = fitting
-            .map(|file| file.warm(node, &self.objects, &projection).map(log).boxed())
-            .collect_vec();
-        stream::iter(warmed).buffer_unordered(FILES_AT_ONCE).collect::<()>().await;
+        let warm = files
+            .into_iter()
+            .map(|file| file.warm(node, &self.objects, &projection).map(log).boxed());
+        stream::iter(warm.collect_vec()).buffer_unordered(FILES_AT_ONCE).collect::<()>().await;
     }
 }
 
-async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>) {
-    let copies = share.into_iter().map(|object| objects.copy_to_disk(object).map(log).boxed());
+/// Those of `items` that each fit in what is left of `room`.
+fn fitting<T>(mut items: Vec<T>, room: &mut u64, bytes_of: fn(&T) -> u64) -> Vec<T> {
+    items.retain(|item| room.checked_sub(bytes_of(item)).map(|left| *room = left).is_some());
+    items
+}
+
+async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>, unless_within: Duration) {
+    let copies =
+        share.into_iter().map(|object| objects.ranges.copy(object, unless_within).map(log).boxed());
     stream::iter(copies.collect_vec()).buffer_unordered(OBJECTS_AT_ONCE).collect::<()>().await;
 }
 

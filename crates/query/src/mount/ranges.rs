@@ -1,0 +1,141 @@
+//! Reads ranges of one table's index objects: for queries, and to fill the disk cache.
+//!
+//! A cold search asks for far more than a warm one reads. Queries therefore share a budget of bytes
+//! under way, so that a burst of them cannot starve the copies that would make them warm.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use futures::future::{BoxFuture, WeakShared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use lakepin_blocks::{Cache, ObjectId, ObjectRef};
+use lakepin_cluster::NodeCache;
+use lakepin_version::IndexStore;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::failure::{Failure, Result};
+
+const LOADING_KIB: u32 = 128 << 10;
+/// A small read counts for this much, since it still takes a connection.
+const LEAST_LOAD_KIB: u32 = 32;
+const COPY_CHUNK_BYTES: u64 = 4 << 20;
+const COPY_CHUNKS_AT_ONCE: usize = 16;
+
+type Loaded = Result<Option<Bytes>>;
+
+pub struct Ranges {
+    pub store: IndexStore,
+    pub cache: Arc<NodeCache>,
+    loads: Mutex<HashMap<(ObjectId, Range<u64>), WeakShared<BoxFuture<'static, Loaded>>>>,
+    loading_kib: Semaphore,
+    /// When each object's last copy ended. The lock is held while one is under way.
+    copies: Mutex<HashMap<ObjectId, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
+    copy_turns: Semaphore,
+}
+
+/// Takes a load off the list when it ends, or when its last query gives up.
+struct Listed(Arc<Ranges>, (ObjectId, Range<u64>));
+
+impl Ranges {
+    pub fn new(store: IndexStore, cache: Arc<NodeCache>) -> Arc<Self> {
+        Arc::new(Self {
+            store,
+            cache,
+            loads: Mutex::default(),
+            loading_kib: Semaphore::new(LOADING_KIB as usize),
+            copies: Mutex::default(),
+            copy_turns: Semaphore::new(COPY_CHUNKS_AT_ONCE),
+        })
+    }
+
+    /// Joins or starts the read of a range. Gives none if the disk holds it by the time its turn comes.
+    pub async fn load(self: &Arc<Self>, object: ObjectId, range: Range<u64>) -> Loaded {
+        let key = (object, range);
+        let load = {
+            let mut loads = self.loads.lock();
+            loads.get(&key).and_then(WeakShared::upgrade).unwrap_or_else(|| {
+                let load = Listed(self.clone(), key.clone()).load().boxed().shared();
+                loads.extend(load.downgrade().map(|load| (key, load)));
+                load
+            })
+        };
+        load.await
+    }
+
+    /// Copies to the disk cache what it lacks of an object's blocks, unless that was done `within`
+    /// the given time.
+    pub async fn copy(&self, object: ObjectRef, within: Duration) -> Result<()> {
+        let copy = self.copies.lock().entry(object.id).or_default().clone();
+        let mut copied_at = copy.lock().await;
+        if copied_at.is_some_and(|at| at.elapsed() < within) {
+            return Ok(());
+        }
+        let end = object.header.offset;
+        let starts = stream::iter((0..end).step_by(COPY_CHUNK_BYTES as usize));
+        let copy_chunk = |start: u64| async move {
+            let chunk = start..end.min(start + COPY_CHUNK_BYTES);
+            if !self.cache.holds(object.id, chunk.clone()) {
+                let _turn = self.copy_turns.acquire().await;
+                self.cache.warm(object.id, start, self.read(object.id, chunk).await?).await;
+            }
+            Result::Ok(())
+        };
+        starts.map(Ok).try_for_each_concurrent(COPY_CHUNKS_AT_ONCE, copy_chunk).await?;
+        *copied_at = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Whether an object is being copied, or was `within` the given time.
+    pub fn has_copied(&self, object: ObjectId, within: Duration) -> bool {
+        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < within);
+        self.copies
+            .lock()
+            .get(&object)
+            .is_some_and(|copy| copy.try_lock().map_or(true, |at| is_recent(&at)))
+    }
+
+    /// Frees the disk of the copied objects that are not `needed`.
+    pub fn retire(&self, needed: &HashSet<ObjectId>) {
+        let mut copies = self.copies.lock();
+        self.cache
+            .forget_objects(copies.extract_if(|id, _| !needed.contains(id)).map(|(id, _)| id));
+    }
+
+    /// One request to the store.
+    pub async fn read(&self, object: ObjectId, range: Range<u64>) -> Result<Bytes> {
+        let length = range.end - range.start;
+        metrics::counter!("lakepin_index_reads_total").increment(1);
+        metrics::counter!("lakepin_index_read_bytes_total").increment(length);
+        let bytes = self.store.get(object, range).await?;
+        if bytes.len() as u64 != length {
+            return Err(Failure::Vanished(format!("index file {object} is cut short")));
+        }
+        Ok(bytes)
+    }
+}
+
+impl Listed {
+    async fn load(self) -> Loaded {
+        let Self(ranges, (object, range)) = &self;
+        let kib =
+            ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
+        let _turn = ranges.loading_kib.acquire_many(kib as u32).await;
+        if ranges.cache.holds(*object, range.clone()) {
+            return Ok(None);
+        }
+        let bytes = ranges.read(*object, range.clone()).await?;
+        ranges.cache.keep_stored(*object, range.start, bytes.clone());
+        Ok(Some(bytes))
+    }
+}
+
+impl Drop for Listed {
+    fn drop(&mut self) {
+        self.0.loads.lock().remove(&self.1);
+    }
+}
