@@ -16,6 +16,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from deployment import FILTERS, TEXT, VECTOR, Json, say
 from lance.query import (
     BooleanQuery,
     FullTextOperator,
@@ -24,8 +25,6 @@ from lance.query import (
     Occur,
     PhraseQuery,
 )
-
-from deployment import FILTERS, TEXT, VECTOR, Json, say
 
 URI = "s3://lake/frames.lance"
 
@@ -188,7 +187,7 @@ def cheapest(
     too_few, probes, recall = 0, 2, 0.0
     while probes <= MAX_PROBES:
         nearest = {option: probes, **extra}
-        found = measure(table, queries, nearest) | {"nearest": nearest}
+        found: Json = {**measure(table, queries, nearest), "nearest": nearest}
         if found["recall"] >= TUNING_RECALL:
             best = found
         elif not best and probes > 64 and found["recall"] < recall + 0.002:
