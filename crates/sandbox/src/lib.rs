@@ -12,6 +12,7 @@ pub mod store;
 mod table;
 #[cfg(test)]
 mod testing;
+mod turn;
 mod world;
 mod write;
 
@@ -22,6 +23,8 @@ use lakepin_lake::{CatalogConfig, TableName};
 pub enum Command {
     /// Serve a directory as an S3 store that is slow on purpose and counts what it serves
     Store(store::StoreArgs),
+    /// Spread an S3 store's keys over several stores
+    Gateway(store::gateway::GatewayArgs),
     /// Create a generated table of robot frames, fill it, and keep changing it
     Write(Box<write::WriteArgs>),
     /// Print the sizes of a generated table's columns, as JSON
@@ -31,6 +34,8 @@ pub enum Command {
     },
     /// Send the reference queries to a generated table's nodes, time them and check the answers
     Load(Box<load::LoadArgs>),
+    /// Take a share of the full scan that checks a load's answers
+    Scan(check::ScanArgs),
     /// Print the reference queries as JSON Lines, with exact answers on request
     Queries(Box<queries::QueriesArgs>),
 }
@@ -42,7 +47,9 @@ pub async fn run(
     token: Option<&str>,
 ) -> anyhow::Result<()> {
     match command {
-        Command::Store(args) => store::run(args).await,
+        Command::Store(args) => store::run(store::start(args)).await,
+        Command::Gateway(args) => store::run(store::gateway::start(args)).await,
+        Command::Scan(args) => check::run(args, catalog).await,
         Command::Write(args) => write::run(*args, catalog).await,
         Command::Describe { table } => describe::run(&table, catalog).await,
         Command::Load(args) => load::run(*args, catalog, token).await,

@@ -1,6 +1,7 @@
 //! The independent check: one pass over the Parquet files answers many queries on many snapshots.
 
 mod rows;
+mod spread;
 #[cfg(test)]
 mod tests;
 mod truth;
@@ -19,14 +20,17 @@ use lakepin_lake::Table;
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use roaring::RoaringTreemap;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::rows::Rows;
+pub use self::spread::{Samples, ScanArgs, run};
 use self::truth::Address;
 pub use self::truth::Truth;
 pub use self::verdict::judge;
 use crate::mix::Query;
 use crate::table::{GeneratedTable, read_columns};
+use crate::turn::Turn;
 
 /// Each is held in memory while it is scanned.
 const CONCURRENT_FILES: usize = 6;
@@ -39,7 +43,7 @@ pub struct Case {
     pub hits: Vec<Hit>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hit {
     pub score: Option<f64>,
     pub row: serde_json::Value,
@@ -60,6 +64,16 @@ struct Scan {
 
 /// Finds the truth for each case, in order. `table` must still have their snapshots.
 pub async fn scan(generated: &GeneratedTable, table: &Table, cases: &[Case]) -> Result<Vec<Truth>> {
+    scan_share(generated, table, cases, Turn::ALONE).await
+}
+
+/// The same for a share of the files. The truths of all shares merge into the whole.
+async fn scan_share(
+    generated: &GeneratedTable,
+    table: &Table,
+    cases: &[Case],
+    turn: Turn,
+) -> Result<Vec<Truth>> {
     let alternatives = cases.iter().flat_map(|case| &case.query.text);
     let words =
         alternatives.flat_map(|words| words.required.iter().flatten().chain(&words.excluded));
@@ -82,7 +96,7 @@ pub async fn scan(generated: &GeneratedTable, table: &Table, cases: &[Case]) -> 
         }
     };
     let snapshot_ids = cases.iter().map(|case| case.snapshot_id).unique().collect();
-    let files = stream::iter(files_of(generated, table, snapshot_ids).await?);
+    let files = stream::iter(files_of(generated, table, snapshot_ids, turn).await?);
     files.map(scan_file).buffer_unordered(CONCURRENT_FILES).try_collect::<()>().await?;
     Ok(scan.cases.iter().map(|(_, truth)| std::mem::take(&mut *truth.lock())).collect())
 }
@@ -91,12 +105,16 @@ async fn files_of(
     generated: &GeneratedTable,
     table: &Table,
     snapshot_ids: Vec<i64>,
+    turn: Turn,
 ) -> Result<Vec<ScannedFile>> {
     let mut files = BTreeMap::new();
     for id in snapshot_ids {
         let snapshot = table.metadata.snapshot_by_id(id);
         let snapshot = snapshot.with_context(|| format!("the table has no snapshot {id}"))?;
         for (location, live) in generated.live_files(table, snapshot).await? {
+            if !turn.takes(xxh3_64(location.as_bytes())) {
+                continue;
+            }
             let deleted = generated.deleted(table, &live).await?;
             let unseen = ScannedFile { data: live.data, deleted: HashMap::new() };
             files.entry(location).or_insert(unseen).deleted.insert(id, deleted);

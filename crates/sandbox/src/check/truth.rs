@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::Case;
@@ -14,7 +15,7 @@ use crate::mix::{LIMIT, Query};
 pub type Address = (Arc<str>, u64);
 
 /// All that a row's score depends on, apart from the snapshot's statistics.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Basis {
     /// The bits of a distance.
     Distance(u64),
@@ -22,19 +23,19 @@ pub enum Basis {
     Words { length: usize, frequencies: Vec<usize> },
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Row {
     pub address: Address,
     pub frame_id: i64,
     pub basis: Basis,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Truth {
     /// The rows that may be among the best.
     contenders: Vec<Row>,
     /// Those of the service's hits that are live and match, with their fields.
-    pub hits: HashMap<Address, (Basis, Value)>,
+    hits: Vec<(Address, Basis, Value)>,
     /// BM25's statistics.
     live_rows: usize,
     live_tokens: usize,
@@ -72,7 +73,7 @@ impl Truth {
         for hit in case.hits.iter().filter(|hit| *hit.file == *start.0) {
             let row = hit.position.wrapping_sub(start.1) as usize;
             if row < matching.len() && matching.value(row) {
-                truth.hits.insert(address(row), (basis(row), rows.fields(row)));
+                truth.hits.push((address(row), basis(row), rows.fields(row)));
             }
         }
         truth
@@ -92,6 +93,12 @@ impl Truth {
             self.contenders.sort_by(|a, b| a.address.cmp(&b.address));
             keep_contenders(&mut self.contenders, |row| &row.basis);
         }
+    }
+
+    /// The row of one of the service's hits, if it is live and matches.
+    pub fn hit(&self, address: &Address) -> Option<(&Basis, &Value)> {
+        let (_, basis, fields) = self.hits.iter().find(|hit| hit.0 == *address)?;
+        Some((basis, fields))
     }
 
     /// The distance, or BM25, which is 0 for a query without words.

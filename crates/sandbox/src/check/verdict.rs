@@ -22,7 +22,7 @@ pub fn judge(case: &Case, truth: &Truth) -> Result<Option<f64>> {
     let is_scored = query.vector.is_some() || !query.text.is_empty();
     let mut scores = Vec::new();
     for (hit, address, expected) in itertools::izip!(hits, &addresses, &best) {
-        let found = truth.hits.get(address);
+        let found = truth.hit(address);
         let (basis, fields) = found.with_context(|| format!("{hit:?} is not a live match"))?;
         ensure!(hit.row == *fields, "{hit:?} should have the fields {fields}");
         let score = truth.score(basis);

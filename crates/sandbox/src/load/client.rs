@@ -12,6 +12,7 @@ use crate::check::Hit;
 
 /// How long past its deadline an answer is waited for.
 const GRACE: Duration = Duration::from_secs(1);
+const CONNECTION: &str = "connection";
 
 #[derive(Deserialize)]
 pub struct Answer {
@@ -46,11 +47,15 @@ impl Failure {
     fn new(code: &str, message: impl ToString) -> Self {
         Self { code: code.into(), message: message.to_string() }
     }
+
+    pub fn is_of_connection(&self) -> bool {
+        self.code == CONNECTION
+    }
 }
 
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        let code = if error.is_timeout() { "no_answer" } else { "connection" };
+        let code = if error.is_timeout() { "no_answer" } else { CONNECTION };
         Self::new(code, format!("{:#}", anyhow::Error::from(error)))
     }
 }
@@ -70,6 +75,11 @@ impl Client {
 
     pub fn nodes(&self) -> usize {
         self.search_urls.len()
+    }
+
+    pub async fn is_ready(&self, node: usize, limit: Duration) -> bool {
+        let url = self.search_urls[node].join("/readyz").expect("a valid path");
+        self.http.get(url).timeout(limit).send().await.is_ok_and(|r| r.status().is_success())
     }
 
     pub async fn search(

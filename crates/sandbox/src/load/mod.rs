@@ -1,6 +1,7 @@
 //! Open-loop load: queries leave at random times whether or not earlier ones were answered, and
 //! each is timed from when it was due.
 
+mod balancer;
 mod client;
 mod freshness;
 mod report;
@@ -18,10 +19,11 @@ use reqwest::Url;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use self::balancer::Balancer;
 use self::client::{Answer, Client, Explain, Failure};
 use self::report::Report;
 use self::usage::UsageArgs;
-use crate::check::{self, Case};
+use crate::check::{self, Samples};
 use crate::mix::{Kind, MixArgs};
 use crate::table::{GeneratedTable, head};
 use crate::world::Stream;
@@ -52,6 +54,15 @@ pub struct LoadArgs {
     /// About how many answers of each kind to check against a full scan
     #[arg(long, default_value_t = 100)]
     check: u32,
+    /// Leave the scan to this many `sandbox scan` processes, and wait for them
+    #[arg(long, requires = "scan_folder")]
+    scanners: Option<NonZeroU32>,
+    /// A new folder in the table's store, through which the scanners get their work
+    #[arg(long, requires = "scanners")]
+    scan_folder: Option<String>,
+    /// Act as a load balancer does: check the nodes' health, and pass over those that fail
+    #[arg(long)]
+    balance: bool,
     /// Also write the report to this file, as JSON
     #[arg(long)]
     json: Option<PathBuf>,
@@ -64,7 +75,8 @@ pub struct LoadArgs {
 struct Load {
     args: LoadArgs,
     generated: Arc<GeneratedTable>,
-    client: Client,
+    client: Arc<Client>,
+    balancer: Option<Balancer>,
     frames: u64,
 }
 
@@ -94,9 +106,10 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let generated = GeneratedTable::open(catalog, &args.table).await?;
     let table = generated.load().await?;
-    let client = Client::new(&args.nodes, &table.name, token.map(String::from))?;
+    let client = Arc::new(Client::new(&args.nodes, &table.name, token.map(String::from))?);
+    let balancer = args.balance.then(|| Balancer::start(client.clone()));
     let (snapshot_id, frames) = head(&table)?;
-    let load = Arc::new(Load { args, generated, client, frames });
+    let load = Arc::new(Load { args, generated, client, balancer, frames });
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
     // Any frame may be an example, so every node must serve them all.
     for (node, url) in load.args.nodes.iter().enumerate() {
@@ -168,7 +181,11 @@ impl Load {
         let node = number as usize % self.client.nodes();
         let since_due_ms = || due.elapsed().as_secs_f64() * 1e3;
         let send_delay_ms = since_due_ms();
-        let (answer, failure) = match self.client.search(node, request, *deadline).await {
+        let (node, outcome) = match &self.balancer {
+            Some(balancer) => balancer.search(number, request, *deadline).await,
+            None => (node, self.client.search(node, request, *deadline).await),
+        };
+        let (answer, failure) = match outcome {
             Ok(answer) => (Some(answer), None),
             Err(failure) => (None, Some(failure)),
         };
@@ -189,7 +206,7 @@ impl Load {
     /// Gives each sampled outcome its verdict.
     async fn check(&self, outcomes: &mut [Outcome]) -> Result<()> {
         let table = self.generated.load().await?;
-        let (mut cases, mut verdicts) = (Vec::new(), Vec::new());
+        let (mut answers, mut verdicts) = (Vec::new(), Vec::new());
         for Outcome { number, sample, verdict, .. } in outcomes {
             let Some(answer) = sample.take() else { continue };
             let named = &answer.snapshot;
@@ -198,12 +215,7 @@ impl Load {
                 table.metadata.snapshots().any(|s| s.sequence_number() == named.sequence_number);
             match snapshot {
                 Some(snapshot) if snapshot.sequence_number() == named.sequence_number => {
-                    let query = self.args.mix.query(&self.generated.world, self.frames, *number).1;
-                    cases.push(Case {
-                        query,
-                        snapshot_id: snapshot.snapshot_id(),
-                        hits: answer.hits,
-                    });
+                    answers.push((*number, snapshot.snapshot_id(), answer.hits));
                     verdicts.push(verdict);
                 }
                 None if !is_taken
@@ -214,7 +226,12 @@ impl Load {
                 _ => *verdict = Some(Verdict::Wrong(format!("no such snapshot: {}", named.id))),
             }
         }
-        let truths = check::scan(&self.generated, &table, &cases).await?;
+        let samples = Samples { mix: self.args.mix.clone(), frames: self.frames, answers };
+        let cases = samples.cases(&self.generated);
+        let truths = match self.args.scan_folder.as_ref().zip(self.args.scanners) {
+            Some((folder, by)) => samples.have_scanned(&table, folder, by.get().into()).await?,
+            None => check::scan(&self.generated, &table, &cases).await?,
+        };
         for (case, truth, verdict) in itertools::izip!(cases, truths, verdicts) {
             *verdict = Some(match check::judge(&case, &truth) {
                 Ok(recall) => Verdict::Right { recall },

@@ -6,6 +6,7 @@ use std::fmt;
 
 use clap::ValueEnum;
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 pub use self::query::{Condition, LIMIT, Query, SELECTED, Target, Words};
 use crate::world::words::{VOCABULARY_WORDS, word};
@@ -19,7 +20,7 @@ const POPULAR_QUERIES: usize = 10_000;
 const UNSEEN_FRAMES: std::ops::Range<u64> = 1 << 40..1 << 41;
 
 /// A kind of query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
 pub enum Kind {
     /// Like an example row, with a word, a model and `reviewed`
     TypicalLike,
@@ -70,7 +71,7 @@ impl fmt::Display for Kind {
 }
 
 /// The flags that choose queries.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct MixArgs {
     /// Send only these kinds, in equal shares, instead of the reference mix
     #[arg(long = "kind", value_delimiter = ',')]

@@ -1,5 +1,6 @@
 //! The `/_` routes. A request to any process reaches all that serve its directory.
 
+use std::io;
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
@@ -12,7 +13,6 @@ use axum::{Json, Router};
 use super::Store;
 use super::counters::{Selector, Statistics};
 use super::pace::{Speed, SpeedChange};
-use super::siblings::Siblings;
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 
@@ -53,22 +53,29 @@ fn bad_request(error: impl ToString) -> (StatusCode, String) {
 }
 
 /// Sends a request to every process. Statistics are summed; other answers are all alike.
-pub async fn relay(siblings: &Siblings, request: Request<Body>) -> Response {
-    try_relay(siblings, request)
+pub async fn relay(
+    http: &reqwest::Client,
+    origins: io::Result<Vec<String>>,
+    request: Request<Body>,
+) -> Response {
+    try_relay(http, origins, request)
         .await
         .unwrap_or_else(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")).into_response())
 }
 
-async fn try_relay(siblings: &Siblings, request: Request<Body>) -> anyhow::Result<Response> {
+async fn try_relay(
+    http: &reqwest::Client,
+    origins: io::Result<Vec<String>>,
+    request: Request<Body>,
+) -> anyhow::Result<Response> {
     let (head, body) = request.into_parts();
     let body = axum::body::to_bytes(body, MAX_BODY_BYTES).await?;
     let target = head.uri.path_and_query().map_or("", |target| target.as_str());
     let (mut sum, mut last) = (Statistics::default(), Bytes::new());
     let is_statistics = head.uri.path() == "/_stats";
-    for port in siblings.ports()? {
-        let url = format!("http://127.0.0.1:{port}{target}");
-        let answer =
-            siblings.client.request(head.method.clone(), url).body(body.clone()).send().await?;
+    for origin in origins? {
+        let url = format!("{origin}{target}");
+        let answer = http.request(head.method.clone(), url).body(body.clone()).send().await?;
         let status = answer.status();
         last = answer.bytes().await?;
         if !status.is_success() {

@@ -2,9 +2,11 @@
 
 use std::fs::Metadata;
 
-use axum::response::Response;
+use axum::Json;
+use axum::response::{IntoResponse, Response};
 use chrono::{DateTime, SecondsFormat, Utc};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
 
 use super::call::{Call, decode};
 use super::error::{Result, element, xml};
@@ -13,9 +15,38 @@ use super::objects::{Objects, etag};
 const MAX_KEYS: usize = 1000;
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
+/// A gateway accepts this type, and gets a page's entries and one more.
+pub const ENTRIES_TYPE: &str = "application/x-entries+json";
+
+/// A key, or a common prefix.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    /// The XML that describes a key's object.
+    details: Option<String>,
+}
+
 pub fn list(objects: &Objects, call: &Call) -> Result<Response> {
+    let entry = |(name, metadata): (String, Option<Metadata>)| {
+        Ok(Entry { name, details: metadata.as_ref().map(details).transpose()? })
+    };
+    let first = entries(objects, call)?.into_iter().take(MAX_KEYS + 1).map(entry);
+    let first = first.collect::<Result<Vec<_>>>()?;
+    let is_for_gateway = call.header("accept") == Some(ENTRIES_TYPE);
+    Ok(if is_for_gateway { Json(first).into_response() } else { page(call, first) })
+}
+
+fn details(metadata: &Metadata) -> Result<String> {
+    let modified = DateTime::<Utc>::from(metadata.modified()?);
+    Ok(element("LastModified", modified.to_rfc3339_opts(SecondsFormat::Millis, true))
+        + &element("ETag", etag(metadata))
+        + &element("Size", metadata.len())
+        + &element("StorageClass", "STANDARD"))
+}
+
+/// The answer to a request, from the sorted entries that follow its marker.
+pub fn page(call: &Call, mut entries: Vec<Entry>) -> Response {
     let max_keys = call.parameter("max-keys").parse().unwrap_or(MAX_KEYS).min(MAX_KEYS);
-    let mut entries = entries(objects, call)?;
     let is_truncated = entries.len() > max_keys && max_keys > 0;
     entries.truncate(max_keys);
 
@@ -30,28 +61,22 @@ pub fn list(objects: &Objects, call: &Call) -> Result<Response> {
     if encodes {
         content += &element("EncodingType", "url");
     }
-    if let Some((last, _)) = entries.last().filter(|_| is_truncated) {
+    if let Some(Entry { name: last, .. }) = entries.last().filter(|_| is_truncated) {
         content += &element("NextContinuationToken", encode(last));
         content += &element("NextMarker", show(last));
     }
     let mut prefixes = String::new();
-    for (name, metadata) in entries {
-        let Some(metadata) = metadata else {
+    for Entry { name, details } in entries {
+        let Some(details) = details else {
             let prefix = element("Prefix", show(&name));
             prefixes += &format!("<CommonPrefixes>{prefix}</CommonPrefixes>");
             continue;
         };
-        let modified = DateTime::<Utc>::from(metadata.modified()?);
-        let fields = element("Key", show(&name))
-            + &element("LastModified", modified.to_rfc3339_opts(SecondsFormat::Millis, true))
-            + &element("ETag", etag(&metadata))
-            + &element("Size", metadata.len())
-            + &element("StorageClass", "STANDARD");
-        content += &format!("<Contents>{fields}</Contents>");
+        content += &format!("<Contents>{}{details}</Contents>", element("Key", show(&name)));
     }
     content += &prefixes;
     call.tally.read(content.len() as u64);
-    Ok(xml("ListBucketResult", &content))
+    xml("ListBucketResult", &content)
 }
 
 /// The keys after the request's marker, and the common prefixes, which have no metadata.

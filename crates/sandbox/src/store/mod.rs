@@ -7,6 +7,7 @@ mod counters;
 mod download;
 mod error;
 mod faults;
+pub mod gateway;
 mod listing;
 mod objects;
 mod operations;
@@ -61,11 +62,12 @@ pub struct StoreArgs {
     pub speed: Speed,
 }
 
-/// Serves until the process ends. The first line printed names the address.
-pub async fn run(args: StoreArgs) -> anyhow::Result<()> {
+/// Starts a store or a gateway, and serves until the process ends. The first line printed names
+/// the address.
+pub async fn run(start: impl Future<Output = anyhow::Result<SocketAddr>>) -> anyhow::Result<()> {
     // Every read in flight takes a socket and a file.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
-    let address = start(args).await?;
+    let address = start.await?;
     println!("listening on http://{address}");
     std::future::pending().await
 }
@@ -77,8 +79,7 @@ pub async fn start(args: StoreArgs) -> anyhow::Result<SocketAddr> {
     for bucket in &args.buckets {
         objects.create_bucket(bucket).with_context(|| format!("cannot create bucket {bucket}"))?;
     }
-    let public = listen(args.listen, args.share_port)
-        .with_context(|| format!("cannot listen on {}", args.listen))?;
+    let public = listen(args.listen, args.share_port)?;
     let private = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let store = Arc::new(Store {
         objects,
@@ -93,13 +94,13 @@ pub async fn start(args: StoreArgs) -> anyhow::Result<SocketAddr> {
     Ok(address)
 }
 
-fn listen(address: SocketAddr, share_port: bool) -> io::Result<TcpListener> {
+fn listen(address: SocketAddr, share_port: bool) -> anyhow::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
     socket.set_reuseport(share_port)?;
     socket.set_nodelay(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+    socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    Ok(socket.listen(BACKLOG)?)
 }
 
 async fn accept(store: Arc<Store>, listener: TcpListener) {
@@ -133,7 +134,9 @@ impl Store {
     async fn handle(self: Arc<Self>, request: hyper::Request<Body>) -> io::Result<Response> {
         let arrived = Instant::now();
         if request.uri().path().starts_with("/_") {
-            return Ok(control::relay(&self.siblings, request).await);
+            return Ok(
+                control::relay(&self.siblings.client, self.siblings.origins(), request).await
+            );
         }
         let (head, body) = request.into_parts();
         let call = Call::parse(head, &self.counters);

@@ -16,7 +16,7 @@ use super::error::{Result, S3Error, element, xml};
 use super::objects::{Condition, Objects};
 use super::{Store, listing};
 
-const MAX_XML_BYTES: usize = 16 << 20;
+pub const MAX_XML_BYTES: usize = 16 << 20;
 
 impl Store {
     pub(super) async fn serve(self: Arc<Self>, call: Call, body: Body) -> Result<Response> {

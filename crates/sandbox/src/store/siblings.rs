@@ -23,15 +23,15 @@ impl Siblings {
         Ok(Self { folder, client: reqwest::Client::builder().no_proxy().build()?, _lock: lock })
     }
 
-    /// The control ports of the running processes, this one included.
-    pub fn ports(&self) -> io::Result<Vec<u16>> {
-        let mut ports = Vec::new();
+    /// The control addresses of the running processes, this one included.
+    pub fn origins(&self) -> io::Result<Vec<String>> {
+        let mut origins = Vec::new();
         for entry in fs::read_dir(&self.folder)? {
             let entry = entry?;
             if File::open(entry.path())?.try_lock_shared().is_err() {
-                ports.extend(entry.file_name().to_string_lossy().parse::<u16>());
+                origins.push(format!("http://127.0.0.1:{}", entry.file_name().display()));
             }
         }
-        Ok(ports)
+        Ok(origins)
     }
 }

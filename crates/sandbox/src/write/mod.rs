@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::parse_duration;
 use iceberg::spec::DataFile;
@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until};
 use self::commit::{Change, Kind};
 pub use self::layout::Layout;
 use crate::table::{GeneratedTable, frames};
+use crate::turn::Turn;
 use crate::world::Stream;
 
 const BATCH_ROWS: usize = 4096;
@@ -32,6 +33,7 @@ const BATCH_ROWS: usize = 4096;
 const FILE_BYTES: u64 = 512 << 20;
 /// About what a row takes in memory, apart from its vector.
 const ROW_BYTES: u64 = 500;
+const TURN_POLL_PAUSE: Duration = Duration::from_millis(20);
 
 /// The flags of `sandbox write`. The steps run in the order of their flags.
 #[derive(Debug, clap::Args)]
@@ -59,6 +61,9 @@ pub struct WriteArgs {
     /// Files written at once. Each takes up to 1 GB of memory
     #[arg(long, default_value = "8")]
     parallel_files: NonZeroUsize,
+    /// Take turns with other writers that have the same flags: 3/8 makes appends 3, 11, 19, ...
+    #[arg(long, default_value = "0/1")]
+    turn: Turn,
 
     /// Append this many rows in one commit
     #[arg(long, default_value_t = 0)]
@@ -134,9 +139,9 @@ impl Writer {
         let args = &self.args;
         if args.rows > 0 {
             let table = self.generated.load().await?;
-            let first = frames(&table)?;
-            let added = self.write_range(&table, first..first + args.rows).await?;
-            self.commit(Change { kind: Kind::Append(first..first + args.rows), added }).await?;
+            let (_, new) = self.own_appends(&table, args.rows)?.next().expect("they never end");
+            let added = self.write_range(&table, new.clone()).await?;
+            self.append(new, added).await?;
         }
         if args.relabel {
             self.relabel(args.relabel_rows).await?;
@@ -156,32 +161,47 @@ impl Writer {
         let Some(rate) = self.args.rate else { return Ok(()) };
         let (period, table) = (self.args.commit_every, self.generated.load().await?);
         let rows = (rate.get() as f64 * period.as_secs_f64()).ceil().max(1.0) as u64;
-        let (start, first) = (Instant::now(), frames(&table)?);
-        let is_in_time = |step: &u32| self.args.duration.is_none_or(|end| period * *step < end);
-        let write = |step: u32| {
+        let start = Instant::now();
+        let write = |(step, new): (u32, Range<u64>)| {
             let (writer, table) = (self.clone(), table.clone());
-            let new = first + u64::from(step) * rows..first + (u64::from(step) + 1) * rows;
             tokio::spawn(async move {
                 sleep_until(start + period * step).await;
                 anyhow::Ok((writer.write_range(&table, new.clone()).await?, new))
             })
         };
-        let steps = stream::iter((0..).take_while(is_in_time)).map(write);
-        let mut written = steps
-            .buffered(self.args.parallel_files.get())
-            .ready_chunks(self.args.parallel_files.get());
-        let mut committed = first..first;
+        let is_in_time = |step: u32| self.args.duration.is_none_or(|end| period * step < end);
+        let steps = self.own_appends(&table, rows)?.take_while(|(step, _)| is_in_time(*step));
+        let at_once = self.args.parallel_files.get();
+        let per_commit = if self.args.turn.of == 1 { at_once } else { 1 };
+        let mut written = stream::iter(steps).map(write).buffered(at_once).ready_chunks(per_commit);
         while let Some(ready) = written.next().await {
-            let mut added = Vec::new();
-            committed.start = committed.end;
-            for step in ready {
-                let (files, new) = step??;
-                added.extend(files);
-                committed.end = new.end;
-            }
-            self.commit(Change { kind: Kind::Append(committed.clone()), added }).await?;
+            let ready: Vec<_> = ready.into_iter().map(|step| step?).collect::<Result<_>>()?;
+            let new = ready[0].1.start..ready[ready.len() - 1].1.end;
+            self.append(new, ready.into_iter().flat_map(|(files, _)| files).collect()).await?;
         }
         Ok(())
+    }
+
+    /// Those of the table's next appends that fall to this writer: their numbers and frames.
+    fn own_appends(
+        &self,
+        table: &Table,
+        rows: u64,
+    ) -> Result<impl Iterator<Item = (u32, Range<u64>)> + use<>> {
+        let (first, turn) = (frames(table)?, self.args.turn);
+        // Only then do writers that started at different times agree on whose turn it is.
+        ensure!(turn.of == 1 || first % rows == 0, "turns of {rows} rows must divide {first}");
+        let starts = (0..).zip((first..).step_by(rows as usize));
+        let own = starts.filter(move |(_, start)| turn.takes(start / rows));
+        Ok(own.map(move |(step, start)| (step, start..start + rows)))
+    }
+
+    /// Commits new frames, once those before them are in the table.
+    async fn append(&self, new: Range<u64>, added: Vec<DataFile>) -> Result<()> {
+        while self.args.turn.of > 1 && frames(&self.generated.load().await?)? < new.start {
+            tokio::time::sleep(TURN_POLL_PAUSE).await;
+        }
+        self.commit(Change { kind: Kind::Append(new), added }).await
     }
 
     /// Runs one kind of upkeep at a time, since they would conflict.

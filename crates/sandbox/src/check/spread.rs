@@ -1,0 +1,85 @@
+//! A scan that several machines share. Its cases and its findings pass through the store.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use lakepin_lake::{CatalogConfig, Table, TableName};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Case, Hit, Truth};
+use crate::mix::MixArgs;
+use crate::table::GeneratedTable;
+use crate::turn::Turn;
+
+const POLL_PAUSE: Duration = Duration::from_secs(2);
+
+/// The flags of `sandbox scan`.
+#[derive(Debug, clap::Args)]
+pub struct ScanArgs {
+    /// The table, as namespace.table
+    table: TableName,
+    /// The load's --scan-folder
+    #[arg(long)]
+    scan_folder: String,
+    /// This scanner's number, from 0, and the load's --scanners, as in 3/8
+    #[arg(long)]
+    turn: Turn,
+}
+
+/// Answers to check. A query is named by its number in the mix.
+#[derive(Serialize, Deserialize)]
+pub struct Samples {
+    pub mix: MixArgs,
+    pub frames: u64,
+    /// The query's number, the snapshot's id and the hits.
+    pub answers: Vec<(u64, i64, Vec<Hit>)>,
+}
+
+impl Samples {
+    pub fn cases(&self, generated: &GeneratedTable) -> Vec<Case> {
+        let case = |(number, snapshot_id, hits): &(u64, i64, Vec<Hit>)| Case {
+            query: self.mix.query(&generated.world, self.frames, *number).1,
+            snapshot_id: *snapshot_id,
+            hits: hits.clone(),
+        };
+        self.answers.iter().map(case).collect()
+    }
+
+    /// Hands the samples to the scanners, and waits for the truth of each.
+    pub async fn have_scanned(&self, table: &Table, folder: &str, by: u64) -> Result<Vec<Truth>> {
+        let (location, bytes) = (format!("{folder}/samples"), serde_json::to_vec(self)?);
+        let is_new = table.storage.put_if_absent(&location, bytes.into()).await?;
+        anyhow::ensure!(is_new, "{folder} was used by another load");
+        let parts = (0..by).map(|number| wait_for(table, format!("{folder}/truths-{number}")));
+        let mut truths: Vec<_> = self.answers.iter().map(|_| Truth::default()).collect();
+        for part in try_join_all(parts).await? {
+            let part: Result<Vec<Truth>, String> = part;
+            let part = part.map_err(anyhow::Error::msg).context("a scanner failed")?;
+            truths.iter_mut().zip(part).for_each(|(truth, found)| truth.merge(found));
+        }
+        Ok(truths)
+    }
+}
+
+/// Waits for a load's samples, scans a share of the files for them, and hands back what it found.
+pub async fn run(args: ScanArgs, catalog: &CatalogConfig) -> Result<()> {
+    let ScanArgs { table, scan_folder: folder, turn } = args;
+    let generated = GeneratedTable::open(catalog, &table).await?;
+    let samples: Samples = wait_for(&generated.load().await?, format!("{folder}/samples")).await?;
+    let table = generated.load().await?;
+    let truths = super::scan_share(&generated, &table, &samples.cases(&generated), turn).await;
+    let bytes = serde_json::to_vec(&truths.as_ref().map_err(|error| format!("{error:#}")))?;
+    table.storage.put(&format!("{folder}/truths-{}", turn.number), bytes.into()).await?;
+    truths.map(drop)
+}
+
+async fn wait_for<T: DeserializeOwned>(table: &Table, location: String) -> Result<T> {
+    loop {
+        match table.storage.get(&location).await {
+            Err(lakepin_lake::Error::Missing(_)) => tokio::time::sleep(POLL_PAUSE).await,
+            bytes => return Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+}
