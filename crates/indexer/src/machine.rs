@@ -1,13 +1,15 @@
 //! This process's cores and memory, which the tasks of all tables share.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
+use lakepin_blocks::ObjectId;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle};
-use tokio::sync::Notify;
-use tokio::sync::futures::Notified;
+use tokio::time::Instant;
 
 use crate::{Error, IndexerConfig, Result};
 
@@ -15,6 +17,8 @@ use crate::{Error, IndexerConfig, Result};
 const BUSY_TASK_ROWS: u64 = 20_000;
 /// How many small tasks count as one busy task.
 const SHARES_PER_CORE: u64 = 4;
+/// A table counts as waiting for this long after one of its tasks found no room.
+const WAITING_TIME: Duration = Duration::from_secs(1);
 const LOWEST_PRIORITY: i32 = 19;
 /// Each task and each file that it has opened ahead holds a thread, so none may wait for one.
 const MOST_BLOCKING_THREADS: usize = 1 << 16;
@@ -86,10 +90,23 @@ impl Demand {
     }
 }
 
-#[derive(Default, Clone, Copy)]
+/// The running tasks of one urgency.
+#[derive(Default)]
 struct Load {
-    shares: u64,
     memory_bytes: u64,
+    tables: HashMap<ObjectId, TableLoad>,
+}
+
+#[derive(Default)]
+struct TableLoad {
+    shares: u64,
+    refused_at: Option<Instant>,
+}
+
+impl TableLoad {
+    fn is_waiting(&self) -> bool {
+        self.refused_at.is_some_and(|at| at.elapsed() < WAITING_TIME)
+    }
 }
 
 /// Admits tasks while they fit, and runs them off the async threads.
@@ -99,7 +116,6 @@ pub struct Machine {
     /// By urgency, as are the threads.
     loads: Mutex<[Load; 2]>,
     threads: [Threads; 2],
-    freed: Notify,
 }
 
 impl Machine {
@@ -111,12 +127,12 @@ impl Machine {
                 .map_err(|error| Error::Unavailable(format!("cannot start threads: {error}")))
         };
         Ok(Arc::new(Self {
-            // One task more than cores, so that none idles while a task waits for the store.
-            most_shares: (cores as u64 + 1) * SHARES_PER_CORE,
+            // One task more than cores, so that none idles while a task waits for the store, and
+            // a share that only a small task can take.
+            most_shares: (cores as u64 + 1) * SHARES_PER_CORE + 1,
             memory_bytes: config.memory_bytes,
             loads: Mutex::default(),
             threads: [start(Urgency::Fresh)?, start(Urgency::Background)?],
-            freed: Notify::new(),
         }))
     }
 
@@ -125,8 +141,9 @@ impl Machine {
         self.memory_bytes / 2
     }
 
-    /// Room for a task, if there is any now. A task that is alone in its urgency always fits.
-    pub fn try_admit(self: &Arc<Self>, demand: Demand) -> Option<Permit> {
+    /// Room for a task of `table`, if there is any now. A task that is alone in its urgency always
+    /// fits. Room that comes free goes to the waiting table that has the least.
+    pub fn try_admit(self: &Arc<Self>, table: ObjectId, demand: Demand) -> Option<Permit> {
         let mut loads = self.loads.lock();
         let used_bytes: u64 = loads.iter().map(|load| load.memory_bytes).sum();
         let load = &mut loads[demand.urgency as usize];
@@ -134,36 +151,37 @@ impl Machine {
         if demand.urgency == Urgency::Background {
             free_bytes = free_bytes.min(self.task_memory_bytes().saturating_sub(load.memory_bytes));
         }
+        load.tables.retain(|_, one| one.shares > 0 || one.is_waiting());
+        let shares: u64 = load.tables.values().map(|one| one.shares).sum();
+        let neediest =
+            load.tables.values().filter(|one| one.is_waiting()).map(|one| one.shares).min();
+        let own = load.tables.entry(table).or_default();
         let fits =
-            load.shares + demand.shares() <= self.most_shares && demand.memory_bytes <= free_bytes;
-        if !fits && load.shares > 0 {
+            shares + demand.shares() <= self.most_shares && demand.memory_bytes <= free_bytes;
+        if shares > 0 && (!fits || neediest.is_some_and(|least| least < own.shares)) {
+            own.refused_at = Some(Instant::now());
             return None;
         }
-        load.shares += demand.shares();
+        *own = TableLoad { shares: own.shares + demand.shares(), refused_at: None };
         load.memory_bytes += demand.memory_bytes;
-        Some(Permit { machine: self.clone(), demand })
+        Some(Permit { machine: self.clone(), table, demand })
     }
 
-    /// Waits for room for a task.
-    pub async fn admit(self: &Arc<Self>, demand: Demand) -> Permit {
+    /// Waits for room for a task of `table`.
+    pub async fn admit(self: &Arc<Self>, table: ObjectId, demand: Demand) -> Permit {
         loop {
-            let freed = self.freed();
-            match self.try_admit(demand) {
+            match self.try_admit(table, demand) {
                 Some(permit) => return permit,
-                None => freed.await,
+                None => tokio::time::sleep(WAITING_TIME / 10).await,
             }
         }
-    }
-
-    /// Resolves when the next task ends.
-    pub fn freed(&self) -> Notified<'_> {
-        self.freed.notified()
     }
 }
 
 /// The room of one task, given back when this is dropped.
 pub struct Permit {
     machine: Arc<Machine>,
+    table: ObjectId,
     demand: Demand,
 }
 
@@ -196,9 +214,8 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut loads = self.machine.loads.lock();
         let load = &mut loads[self.demand.urgency as usize];
-        load.shares -= self.demand.shares();
+        load.tables.entry(self.table).and_modify(|own| own.shares -= self.demand.shares());
         load.memory_bytes -= self.demand.memory_bytes;
-        self.machine.freed.notify_waiters();
     }
 }
 
@@ -208,21 +225,42 @@ mod tests {
 
     use super::*;
 
+    const TABLES: [ObjectId; 2] = [ObjectId([0; 16]), ObjectId([1; 16])];
+
+    fn two_cores() -> Arc<Machine> {
+        let config = IndexerConfig::with_cores(NonZero::new(2).unwrap());
+        Machine::new(&IndexerConfig { memory_bytes: 100, ..config }).unwrap()
+    }
+
+    fn fill(
+        machine: &Arc<Machine>,
+        table: usize,
+        urgency: Urgency,
+        memory_bytes: u64,
+    ) -> Vec<Permit> {
+        let demand = Demand { urgency, rows: BUSY_TASK_ROWS, memory_bytes };
+        std::iter::from_fn(|| machine.try_admit(TABLES[table], demand)).collect()
+    }
+
     #[test]
     fn background_work_leaves_room_for_fresh_work() {
-        let config = IndexerConfig {
-            memory_bytes: 100,
-            ..IndexerConfig::with_cores(NonZero::new(2).unwrap())
-        };
-        let machine = Machine::new(&config).unwrap();
-        let fill = |urgency, memory_bytes| {
-            let demand = Demand { urgency, rows: BUSY_TASK_ROWS, memory_bytes };
-            std::iter::from_fn(|| machine.try_admit(demand)).collect::<Vec<_>>()
-        };
-        let background = fill(Urgency::Background, 20);
+        let machine = two_cores();
+        let background = fill(&machine, 0, Urgency::Background, 20);
         assert_eq!(background.len(), 2, "half the memory");
-        assert_eq!(fill(Urgency::Fresh, 30).len(), 2, "the rest of the memory");
-        assert_eq!(fill(Urgency::Fresh, 1).len(), 3, "one more than the cores");
-        assert_eq!(fill(Urgency::Fresh, 500).len(), 1, "too large, but alone");
+        assert_eq!(fill(&machine, 0, Urgency::Fresh, 30).len(), 2, "the rest of the memory");
+        assert_eq!(fill(&machine, 0, Urgency::Fresh, 1).len(), 3, "one more than the cores");
+        assert_eq!(fill(&machine, 0, Urgency::Fresh, 500).len(), 1, "too large, but alone");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_table_cannot_keep_the_machine_to_itself() {
+        let machine = two_cores();
+        let mut busy = fill(&machine, 0, Urgency::Fresh, 1);
+        assert!(fill(&machine, 1, Urgency::Fresh, 1).is_empty());
+        busy.pop();
+        assert!(fill(&machine, 0, Urgency::Fresh, 1).is_empty());
+        assert_eq!(fill(&machine, 1, Urgency::Fresh, 1).len(), 1);
+        tokio::time::advance(WAITING_TIME).await;
+        assert_eq!(fill(&machine, 0, Urgency::Fresh, 1).len(), 1);
     }
 }

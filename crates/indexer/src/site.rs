@@ -26,7 +26,7 @@ const CATALOG_SILENCE: Duration = Duration::from_secs(6);
 
 /// One index, for as long as it exists.
 pub struct Site {
-    /// Tells this indexer from the others.
+    /// Tells this site from those of other indexers and other tables.
     pub me: ObjectId,
     /// The table's catalog.
     pub catalog: Catalog,

@@ -86,6 +86,7 @@ impl Merger {
         };
         let mut batches = vec![finished.tasks.batch.clone()];
         if inputs != finished.inputs {
+            tracing::debug!(again = finished.was_rebased, "rows died or moved during a merge");
             let job = Job::Rebase(Rebase { merged, inputs: inputs.clone() });
             if !finished.was_rebased {
                 let tasks = finished.tasks.clone();

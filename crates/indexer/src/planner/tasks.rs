@@ -56,7 +56,7 @@ impl Tasks {
         self.is_first = step.is_first;
         if let Some(file) = step.diff.added.first()
             && step.is_first
-            && self.table_rows > self.largest_task_rows()
+            && self.largest_task_rows() < self.table_rows.min(sizes::segment_rows(self.table_rows))
         {
             self.dimensions = self.probe(file).await?;
         }

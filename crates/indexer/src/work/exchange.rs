@@ -163,7 +163,7 @@ impl Batch {
         let found = listing.tasks.get(&name).copied();
         if found.is_none() && !is_queued(&listing, offer) {
             // The common case, a commit that this machine has room for, takes no round trip.
-            if let Some(permit) = site.machine.try_admit(offer.demand) {
+            if let Some(permit) = site.machine.try_admit(site.me, offer.demand) {
                 return self.run_here(task, name, offer, permit).await;
             }
         }
@@ -189,7 +189,10 @@ impl Batch {
         match outcome {
             Some(outcome) => Ok(outcome),
             // The fault may be the worker's own. If it is not, this yields the reason.
-            None => self.run_here(task, name, offer, site.machine.admit(offer.demand).await).await,
+            None => {
+                self.run_here(task, name, offer, site.machine.admit(site.me, offer.demand).await)
+                    .await
+            }
         }
     }
 

@@ -89,7 +89,7 @@ impl Worker<'_> {
             if full == Some(offer.demand.urgency) {
                 continue;
             }
-            let Some(permit) = self.site.machine.try_admit(offer.demand) else {
+            let Some(permit) = self.site.machine.try_admit(self.site.me, offer.demand) else {
                 full = Some(offer.demand.urgency);
                 continue;
             };

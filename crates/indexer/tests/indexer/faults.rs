@@ -1,5 +1,7 @@
 //! Bad tables, damaged index files and indexers that die.
 
+use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -148,33 +150,71 @@ async fn another_indexer_takes_over_from_one_that_stops_or_dies() {
     writer.checked_head().await;
 }
 
+/// A data file whose readers wait, because a named pipe stands in its place.
+struct Stalled {
+    path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+impl Stalled {
+    fn new(writer: &Writer, file: usize) -> Self {
+        let path = PathBuf::from(&writer.state().0[file].listed.file_path()["file://".len()..]);
+        let bytes = std::fs::read(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        Self { path, bytes }
+    }
+
+    /// Fails the reads that wait, and puts the file back.
+    fn release(self) {
+        let _pipe = std::fs::File::options().read(true).write(true).open(&self.path).unwrap();
+        std::fs::write(self.path.with_extension("new"), self.bytes).unwrap();
+        std::fs::rename(self.path.with_extension("new"), self.path).unwrap();
+    }
+}
+
+/// Waits for a file in the work folder whose name holds `part`, and returns its location up to there.
+async fn task_file(writer: &Writer, part: &str) -> String {
+    let store = Index::of(&writer.catalog, &writer.name).await.store;
+    let find = async || {
+        let files = store.storage().list(&store.work_location()).await.unwrap();
+        files.iter().find_map(|file| Some(file.name.split_once(part)?.0.to_owned()))
+    };
+    format!("{}/{}", store.work_location(), eventually(part, find).await)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_indexing_resumes_with_the_tasks_that_were_done() {
     let lake = Lake::new().await;
     let mut writer = lake.table("t").await;
     writer.append(0..500_000).await;
     writer.append(500_000..500_100).await;
-    // The second task cannot finish while its file is away.
-    let storage = writer.table().await.storage;
-    let away = writer.state().0[1].listed.file_path().to_owned();
-    let bytes = storage.get(&away).await.unwrap();
-    let fifo = away.strip_prefix("file://").unwrap();
-    storage.delete(&away).await.unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(fifo).status().unwrap().success());
+    let stalled = Stalled::new(&writer, 1);
     let indexer = lake.indexer().await;
-    let store = Index::of(&lake.catalog, &writer.name).await.store;
-    eventually("an outcome", async || {
-        let files = storage.list(&store.work_location()).await.unwrap();
-        files.iter().any(|file| file.name.ends_with(".done")).then_some(())
-    })
-    .await;
+    task_file(&writer, ".done").await;
     indexer.kill().await;
+    stalled.release();
+    let built_before = Index::of(&lake.catalog, &writer.name).await.store.list().await.unwrap();
 
-    let built_before = store.list().await.unwrap();
-    drop(std::fs::File::create(fifo));
-    storage.put(&away, bytes).await.unwrap();
     let _indexer = lake.indexer().await;
     let root = Index::at_head(&lake.catalog, &writer.name).await.root().await;
     assert_eq!(root.segments.iter().map(|entry| entry.live).collect::<Vec<_>>(), [500_000, 100]);
     assert!(built_before.iter().any(|(object, _)| *object == root.segments[0].segment.id));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_whose_worker_falls_silent_is_taken_again() {
+    let mut lake = Lake::new().await;
+    let mut writer = lake.table("t").await;
+    writer.append(0..200_000).await;
+    writer.append(200_000..200_100).await;
+    // With room for one task, which stalls, the planner must offer the other.
+    lake.config.memory_bytes = 1;
+    let stalled = Stalled::new(&writer, 0);
+    let _indexer = lake.indexer().await;
+    let claim = task_file(&writer, ".task.").await + ".claim";
+    writer.table().await.storage.put(&claim, Bytes::new()).await.unwrap();
+    stalled.release();
+    let index = Index::at_head(&lake.catalog, &writer.name).await;
+    assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems, [""; 0]);
 }

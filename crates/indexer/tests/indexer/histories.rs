@@ -6,7 +6,7 @@ use fastrand::Rng;
 use futures::future::join_all;
 use lakepin_segment::Address;
 
-use crate::harness::Lake;
+use crate::harness::{Index, Lake};
 use crate::writer::{Content, File, LABELS, Row, Writer};
 
 const CHANGES: usize = 40;
@@ -106,6 +106,12 @@ impl History {
         self.writer.commit(kept, vec![Content::Positions(addresses)]).await;
     }
 
+    /// Without the lease, another indexer starts to plan before the planner learns of it.
+    async fn depose_planner(&self) {
+        let store = Index::of(&self.writer.catalog, &self.writer.name).await.store;
+        store.storage().delete(&format!("{}/planner", store.work_location())).await.unwrap();
+    }
+
     fn other_snapshot(&mut self) -> Option<i64> {
         let others = self.writer.states.keys().copied().filter(|id| Some(*id) != self.writer.head);
         self.random.choice(others.collect::<Vec<_>>())
@@ -131,7 +137,8 @@ async fn run(lake: &Lake, seed: u64) {
         history.change().await;
         match history.random.u8(..10) {
             0 => drop(history.writer.checked_head().await),
-            1..5 => tokio::time::sleep(Duration::from_millis(history.random.u64(..300))).await,
+            1 => history.depose_planner().await,
+            2..6 => tokio::time::sleep(Duration::from_millis(history.random.u64(..300))).await,
             _ => {}
         }
     }
