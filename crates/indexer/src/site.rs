@@ -128,8 +128,8 @@ impl Site {
         }
     }
 
-    /// Removes what this indexer wrote after `index drop` had cleared the folder. The files of a table
-    /// that was renamed or dropped as a whole are left, since it may be registered again.
+    /// Removes what this indexer wrote after `index drop` had cleared the folder. The files of a
+    /// table that was renamed or dropped as a whole are left, since it may be registered again.
     pub async fn remove_late_files(&self) -> Result<()> {
         let known = self.table();
         let Ok(table) = self.catalog.load(&known.name).await else { return Ok(()) };
@@ -144,7 +144,8 @@ impl Site {
         self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE
     }
 
-    /// Whether the served version is not yet that of the head, the schema and the latest definition.
+    /// Whether the served version is not yet that of the head, the schema and the latest
+    /// definition.
     pub fn is_behind(&self) -> bool {
         let table = self.table();
         let Ok(state) = self.state_of(&table) else { return false };
@@ -182,10 +183,11 @@ impl Site {
     /// Records objects as lost or corrupt.
     pub fn note_damage(&self, objects: impl IntoIterator<Item = ObjectId>) {
         self.damaged.send_if_modified(|damaged| {
-            let new = objects.into_iter().filter(|object| damaged.insert(*object));
-            new.inspect(|object| tracing::warn!(%object, "an index file is lost or corrupt"))
-                .count()
-                > 0
+            let known = damaged.len();
+            for object in objects.into_iter().filter(|object| damaged.insert(*object)) {
+                tracing::warn!(%object, "an index file is lost or corrupt");
+            }
+            damaged.len() > known
         });
     }
 }

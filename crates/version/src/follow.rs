@@ -7,8 +7,8 @@ use lakepin_segment::{Columns, SegmentBuilder, TextColumn, VectorColumn};
 use crate::Definition;
 
 impl Definition {
-    /// The indexed columns in one of the table's schemas. A column is followed by its field id. Once it
-    /// is dropped, a column that takes its last name takes its place, if its type allows.
+    /// The indexed columns in one of the table's schemas. A column is followed by its field id.
+    /// Once it is dropped, a column that takes its last name takes its place, if its type allows.
     pub fn columns_in(&self, table: &TableMetadata, schema: &Schema) -> Columns {
         let follow = |field| self.follow(table, schema, field);
         let fits = |columns: Columns| SegmentBuilder::new(&columns, schema).is_ok();

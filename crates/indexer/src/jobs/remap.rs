@@ -67,8 +67,8 @@ impl Layout {
         positions
     }
 
-    /// Gives each live row in a file that `has_gone` one of the `unclaimed` places in `new_files`. A
-    /// row that finds none dies if these are the `last` places. Returns how many found one.
+    /// Gives each live row in a file that `has_gone` one of the `unclaimed` places in `new_files`.
+    /// A row that finds none dies if these are the `last` places. Returns how many found one.
     fn move_rows(
         &mut self,
         fingerprints: &[Fingerprint],
@@ -159,7 +159,7 @@ impl Kill {
             }
             let deaths = layout.files.iter().cloned().zip(deaths);
             killed.deaths.extend(deaths.filter(|(_, rows)| *rows > 0));
-            let entry = self.segments[killed.segments.len()].clone();
+            let entry = self.segments[killed.segments.len()];
             killed.segments.push(layout.write(context, entry, false).await?);
         }
         Ok(killed)
@@ -200,7 +200,7 @@ impl Remap {
             let has_gone = |file: &Arc<str>| self.gone.contains(file);
             let places = (&mut unclaimed, &new_files[..]);
             let moved = layout.move_rows(&fingerprints, has_gone, places, self.last);
-            let donor = self.donors[segments.len()].clone();
+            let donor = self.donors[segments.len()];
             segments.push(layout.write(context, donor, moved > 0).await?);
         }
         Ok(Remapped { segments, unmatched: unclaimed.into_rest(new_files.len()) })

@@ -11,7 +11,7 @@ const LARGEST_SEGMENT_ROWS: u64 = 16_000_000;
 /// Segments grow only when the table would have more full ones than this.
 const FULL_SEGMENTS: u64 = 24;
 /// The largest task for an ordinary commit, which one core builds in a few seconds.
-const FRESH_TASK_ROWS: u64 = 250_000;
+pub const FRESH_TASK_ROWS: u64 = 250_000;
 /// Tasks grow only when a commit would have more than this.
 const FRESH_TASKS: u64 = 16;
 /// How many segments of one tier make one of the next.

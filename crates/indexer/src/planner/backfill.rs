@@ -85,8 +85,9 @@ impl Planner {
                     last = Some(base);
                 }
                 Err(error) => {
-                    tracing::warn!(snapshot = snapshot.snapshot_id(), %error, "cannot index a snapshot");
-                    failed_at.insert(snapshot.snapshot_id(), Instant::now());
+                    let snapshot = snapshot.snapshot_id();
+                    tracing::warn!(snapshot, %error, "cannot index a snapshot");
+                    failed_at.insert(snapshot, Instant::now());
                 }
             }
         }

@@ -1,5 +1,5 @@
-//! Finds the published version that is the cheapest start for a snapshot, and works around any of its
-//! objects that are damaged.
+//! Finds the published version that is the cheapest start for a snapshot, and works around any of
+//! its objects that are damaged.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -53,7 +53,8 @@ pub struct Target<'a> {
 
 impl Planner {
     /// The start from which the fewest rows must be read to reach `target`. It is the first such of
-    /// `at_hand`, a `later` version, and that of the nearest ancestor; or else it is empty.
+    /// `at_hand`, the snapshot's own version, a `later` one, and that of the nearest ancestor. If
+    /// none can be reused, it is empty.
     pub(super) async fn choose_base(
         &self,
         target: &Target<'_>,
@@ -68,15 +69,16 @@ impl Planner {
         let ancestors: Vec<Entry> = lineage(&target.table.metadata, target.snapshot)
             .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
             .collect();
-        let later = later.filter(|entry| Some(entry) != ancestors.first());
+        let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());
+        let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
         let mut best = at_hand.and_then(priced);
-        for entry in later.into_iter().chain(ancestors) {
+        for entry in own.into_iter().chain(later).chain(ancestors).unique() {
             if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
                 break;
             }
             let Some(other) = self.load(entry.root).await? else { continue };
             best = best.into_iter().chain(priced(other)).min_by_key(|(rows, _)| *rows);
-            if Some(entry) != later {
+            if ![own, later].contains(&Some(entry)) {
                 break;
             }
         }

@@ -1,4 +1,5 @@
-//! Runs merges beside the fresh work, and puts their results into whatever version is newest by then.
+//! Runs merges beside the fresh work, and puts their results into whatever version is newest by
+//! then.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -52,7 +53,7 @@ impl Merger {
             |entry: &&SegmentEntry| Size { rows: entry.rows.into(), live: entry.live.into() };
         let groups = sizes::merges(&free.iter().map(size).collect_vec(), most_rows);
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.running.len())) {
-            let inputs = group.into_iter().map(|index| free[index].clone()).collect_vec();
+            let inputs = group.into_iter().map(|index| *free[index]).collect_vec();
             let (contents, tasks) = (contents.clone(), new_tasks());
             let work = merge(inputs.clone(), contents, tasks.clone());
             self.spawn(Finished { inputs, merged: None, was_rebased: false, tasks }, work);
@@ -67,8 +68,8 @@ impl Merger {
     /// Returns `contents` with a merged segment in place of its inputs, and the batch to publish it
     /// with. Returns `None` if the merge is of no use, or not yet.
     ///
-    /// If rows of the inputs died or moved during the merge, it is rebased in the background. If they
-    /// do so again, it is rebased while the versions wait, or a busy table would never merge.
+    /// If rows of the inputs died or moved during the merge, it is rebased in the background. If
+    /// they do so again, it is rebased while the versions wait, or a busy table would never merge.
     pub async fn adopt(
         &mut self,
         finished: Finished,
@@ -79,9 +80,9 @@ impl Merger {
         self.busy.retain(|id| !ids.contains(id));
         let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
         let inputs =
-            contents.segments.iter().filter(|entry| is_input(entry)).cloned().collect_vec();
-        let first = contents.segments.iter().position(is_input);
-        let (Some(mut merged), Some(first)) = (finished.merged.clone(), first) else {
+            contents.segments.iter().filter(|entry| is_input(entry)).copied().collect_vec();
+ let first = contents.segments.iter().position(is_input);
+        let (Some(mut merged), Some(first)) = (finished.merged, first) else {
             return Ok(None);
         };
         let mut batches = vec![finished.tasks.batch.clone()];

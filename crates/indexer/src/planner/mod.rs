@@ -1,7 +1,8 @@
 //! What the one planner of a table does.
 //!
-//! It keeps no state that it could not read again, so its answer to every surprise (a rollback, a new
-//! schema, another planner, a damaged file, an error) is the same: choose a base and start over.
+//! It keeps no state that it could not read again, so its answer to every surprise (a rollback, a
+//! new schema, another planner, a damaged file, an error) is the same: choose a base and start
+//! over.
 
 mod alter;
 mod backfill;

@@ -149,7 +149,8 @@ impl Pipeline {
                 }
                 Some(finished) = merger.next() => {
                     let fresh = || tasks(&version, Urgency::Fresh);
-                    if let Some((contents, work)) = merger.adopt(finished?, &version.contents, fresh).await? {
+                    let adopted = merger.adopt(finished?, &version.contents, fresh).await?;
+                    if let Some((contents, work)) = adopted {
                         version.contents = Arc::new(contents);
                         batches.extend(work);
                     }

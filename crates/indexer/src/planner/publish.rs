@@ -11,7 +11,8 @@ use super::Planner;
 use super::version::Sealed;
 use crate::Result;
 
-/// Versions of earlier snapshots. They ride on the next commit, so that they take none of its turns.
+/// Versions of earlier snapshots. They ride on the next commit, so that they take none of its
+/// turns.
 pub struct Older {
     /// The versions.
     pub versions: Vec<Sealed>,

@@ -1,5 +1,5 @@
-//! Keeps the served definition fresh: starts the pipeline, publishes what comes out of it, and starts
-//! it again whenever it ends.
+//! Keeps the served definition fresh: starts the pipeline, publishes what comes out of it, and
+//! starts it again whenever it ends.
 
 use std::sync::Arc;
 
@@ -16,8 +16,8 @@ use crate::machine::Urgency;
 use crate::plan::shape::Shape;
 use crate::{Error, Result};
 
-/// After this many failures of the store or the catalog in a row, they are recorded in the table and
-/// the planner steps down.
+/// After this many failures of the store or the catalog in a row, they are recorded in the table
+/// and the planner steps down.
 const MOST_FAILURES: u32 = 4;
 
 /// An altered definition that is built up to a recent snapshot, and is to be served from now on.

@@ -1,7 +1,8 @@
 //! Takes an index from one set of files to another.
 //!
 //! A step has two halves. [`Step::prepare`] does all that depends only on the snapshot's files, so
-//! many steps prepare at once. [`Prepared::apply`] needs the version before, so steps apply in order.
+//! many steps prepare at once. [`Prepared::apply`] needs the version before, so steps apply in
+//! order.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;

@@ -56,7 +56,7 @@ impl Tasks {
         self.is_first = step.is_first;
         if let Some(file) = step.diff.added.first()
             && step.is_first
-            && self.largest_task_rows() < self.table_rows.min(sizes::segment_rows(self.table_rows))
+            && self.table_rows > sizes::FRESH_TASK_ROWS
         {
             self.dimensions = self.probe(file).await?;
         }
@@ -161,7 +161,7 @@ impl Tasks {
     ) -> Result<Vec<SegmentEntry>> {
         let files = self.planner.files_of(segments).await?;
         let holders = segments.iter().zip(files).filter(|(_, files)| files.iter().any(&is_wanted));
-        Ok(holders.map(|(entry, _)| entry.clone()).collect())
+        Ok(holders.map(|(entry, _)| *entry).collect())
     }
 
     /// The lengths of the vectors in `segments`, read from their headers.

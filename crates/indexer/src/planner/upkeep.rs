@@ -55,8 +55,8 @@ impl Planner {
         Ok(())
     }
 
-    /// Checks the reported objects, and finds the versions that name any damaged object which is not
-    /// `handled` yet. A report is believed only if reading the whole object bears it out.
+    /// Checks the reported objects, and finds the versions that name any damaged object which is
+    /// not `handled` yet. A report is believed only if reading the whole object bears it out.
     async fn investigate(&self, handled: &mut HashSet<ObjectId>) -> Result<()> {
         let reported = self.site.first_listing().await.damaged.clone();
         let mut suspects: HashSet<ObjectId> = &*self.site.damaged.borrow() - &*handled;

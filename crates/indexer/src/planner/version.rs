@@ -60,7 +60,8 @@ impl Version {
         if root.schema.schema_id() != shape.schema.schema_id() {
             root.schema = shape.schema.clone();
         }
-        // A column that was dropped after the snapshot still serves `exact`, if all segments have it.
+        // A column that was dropped after the snapshot still serves `exact`, if all segments have
+        // it.
         let ids =
             |contents: &Contents| contents.segments.iter().map(|s| s.segment.id).collect_vec();
         let old_segments: HashSet<_> = ids(&self.contents).into_iter().collect();
@@ -99,8 +100,8 @@ impl Version {
         Sealed { root, batches, stored }
     }
 
-    /// Keeps the lists whose files are all unchanged and returns new ones for the other files. These
-    /// swallow the last lists while those are no larger, so that there are few small ones.
+    /// Keeps the lists whose files are all unchanged and returns new ones for the other files.
+    /// These swallow the last lists while those are no larger, so that there are few small ones.
     fn list_files(&mut self) -> Vec<(ObjectRef, bytes::Bytes)> {
         let files = &self.contents.files;
         let is_unchanged = |entry: &Arc<FileEntry>| files.get(&entry.location) == Some(entry);

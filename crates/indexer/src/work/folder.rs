@@ -79,7 +79,8 @@ impl File {
     }
 }
 
-/// One write of a file that is rewritten as a sign of life. Only this process's clock judges its age.
+/// One write of a file that is rewritten as a sign of life. Only this process's clock judges its
+/// age.
 #[derive(Debug, Clone, Copy)]
 pub struct Beat {
     /// By the store's clock, so it is only compared for equality.

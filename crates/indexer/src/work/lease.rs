@@ -52,7 +52,8 @@ struct Record {
 pub struct Lease<'a>(pub &'a Site);
 
 impl Lease<'_> {
-    /// Returns once this indexer has written the lease, because it was free or its holder is silent.
+    /// Returns once this indexer has written the lease, because it was free or its holder is
+    /// silent.
     pub async fn acquire(&self) -> Result<()> {
         let mut listings = self.0.listing.subscribe();
         let mut needed_since = None;

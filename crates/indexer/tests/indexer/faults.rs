@@ -173,7 +173,8 @@ impl Stalled {
     }
 }
 
-/// Waits for a file in the work folder whose name holds `part`, and returns its location up to there.
+/// Waits for a file in the work folder whose name holds `part`, and returns its location up to
+/// there.
 async fn task_file(writer: &Writer, part: &str) -> String {
     let store = Index::of(&writer.catalog, &writer.name).await.store;
     let find = async || {

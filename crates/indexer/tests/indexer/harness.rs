@@ -1,4 +1,5 @@
-//! A catalog in a temporary folder, indexers in this process, and checks of versions against the model.
+//! A catalog in a temporary folder, indexers in this process, and checks of versions against the
+//! model.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;

@@ -1,5 +1,5 @@
-//! Runs real indexers on real Iceberg tables in a temporary folder, and compares each version that they
-//! publish with a plain model of its snapshot.
+//! Runs real indexers on real Iceberg tables in a temporary folder, and compares each version that
+//! they publish with a plain model of its snapshot.
 
 mod changes;
 mod faults;

@@ -163,8 +163,8 @@ impl Writer {
         self.head = Some(snapshot_id);
     }
 
-    /// Expires a snapshot that is not the head, whatever tags it has, and deletes the files that only
-    /// it had.
+    /// Expires a snapshot that is not the head, whatever tags it has, and deletes the files that
+    /// only it had.
     pub async fn expire(&mut self, snapshot_id: i64) {
         self.update(vec![TableUpdate::RemoveSnapshots { snapshot_ids: vec![snapshot_id] }]).await;
         let storage = self.table().await.storage;

@@ -19,7 +19,8 @@ pub struct Args {
     /// Serve /metrics and /healthz here. An indexer needs no port otherwise
     #[arg(long, value_name = "ADDR", value_parser = parse_address)]
     metrics_listen: Option<SocketAddr>,
-    /// How long superseded versions are kept. Less than the default can fail slow queries: for tests
+    /// How long superseded versions are kept. Less than the default can fail slow queries: for
+    /// tests
     #[arg(long, value_name = "SECONDS", hide = true)]
     hold_seconds: Option<u64>,
     /// The least time between two commits to a table. Less than the default crowds writers: for tests
