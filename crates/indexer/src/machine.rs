@@ -111,7 +111,8 @@ impl TableLoad {
 
 /// Admits tasks while they fit, and runs them off the async threads.
 pub struct Machine {
-    most_shares: u64,
+    /// How many cores its tasks keep busy.
+    pub cores: usize,
     memory_bytes: u64,
     /// By urgency, as are the threads.
     loads: Mutex<[Load; 2]>,
@@ -127,9 +128,7 @@ impl Machine {
                 .map_err(|error| Error::Unavailable(format!("cannot start threads: {error}")))
         };
         Ok(Arc::new(Self {
-            // One task more than cores, so that none idles while a task waits for the store, and
-            // a share that only a small task can take.
-            most_shares: (cores as u64 + 1) * SHARES_PER_CORE + 1,
+            cores,
             memory_bytes: config.memory_bytes,
             loads: Mutex::default(),
             threads: [start(Urgency::Fresh)?, start(Urgency::Background)?],
@@ -156,8 +155,10 @@ impl Machine {
         let neediest =
             load.tables.values().filter(|one| one.is_waiting()).map(|one| one.shares).min();
         let own = load.tables.entry(table).or_default();
-        let fits =
-            shares + demand.shares() <= self.most_shares && demand.memory_bytes <= free_bytes;
+        // One task more than cores, so that none idles while a task waits for the store, and a
+        // share that only a small task can take.
+        let most_shares = (self.cores as u64 + 1) * SHARES_PER_CORE + 1;
+        let fits = shares + demand.shares() <= most_shares && demand.memory_bytes <= free_bytes;
         if shares > 0 && (!fits || neediest.is_some_and(|least| least < own.shares)) {
             own.refused_at = Some(Instant::now());
             return None;

@@ -7,7 +7,6 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{Error, NoCache, ObjectId, Reads, Result, run_in_memory};
 use lakepin_segment::{Address, RowMap, RowSet};
-use roaring::RoaringTreemap;
 
 type Place = Option<(u32, u64)>;
 
@@ -89,14 +88,6 @@ fn addresses_equal_the_list() {
         let refusal =
             run_in_memory(&fixture.objects, |reads| map.addresses(reads, dead.as_slice()));
         assert!(matches!(refusal, Err(Error::Corrupt(_))));
-
-        let Address { file, position } = random_address(rng);
-        let positions: RoaringTreemap =
-            (position.saturating_sub(2_000)..=position).filter(|_| rng.bool()).collect();
-        let wanted =
-            live.iter().filter(|(_, at)| at.file == file && positions.contains(at.position));
-        let found = fixture.in_one_wave(|reads| map.numbers_of(reads, &file, &positions));
-        assert_eq!(found, wanted.map(|(row, _)| *row).collect());
     }
 }
 

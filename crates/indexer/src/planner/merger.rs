@@ -81,7 +81,7 @@ impl Merger {
         let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
         let inputs =
             contents.segments.iter().filter(|entry| is_input(entry)).copied().collect_vec();
- let first = contents.segments.iter().position(is_input);
+        let first = contents.segments.iter().position(is_input);
         let (Some(mut merged), Some(first)) = (finished.merged, first) else {
             return Ok(None);
         };

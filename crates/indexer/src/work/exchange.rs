@@ -18,6 +18,7 @@ use super::folder::{File, Listing, Offer, TaskName, TaskState};
 use crate::Result;
 use crate::jobs::{Outcome, Task};
 use crate::machine::{Permit, Urgency};
+use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::site::Site;
 
 /// How long a task that this planner has not asked for stays on offer. A planner that starts over
@@ -161,7 +162,8 @@ impl Batch {
         let site = &self.exchange.site;
         let listing = site.first_listing().await;
         let found = listing.tasks.get(&name).copied();
-        if found.is_none() && !is_queued(&listing, offer) {
+        let is_short = offer.demand.rows <= FRESH_TASK_ROWS;
+        if is_short && found.is_none() && !is_queued(&listing, offer) {
             // The common case, a commit that this machine has room for, takes no round trip.
             if let Some(permit) = site.machine.try_admit(site.me, offer.demand) {
                 return self.run_here(task, name, offer, permit).await;

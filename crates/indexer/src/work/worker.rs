@@ -26,6 +26,11 @@ const STALLED_PAUSE: Duration = Duration::from_secs(1);
 /// How long after a commit tasks are likely.
 const LIKELY_FOR: Duration = Duration::from_secs(3);
 
+/// After one listing a worker claims a large task for every so many of its cores,
+const CORES_PER_CLAIM: usize = 4;
+/// or for every so many open offers if that is more.
+const OFFERS_PER_CLAIM: usize = 32;
+
 /// Keeps the site's listing up to date, and runs as many of its tasks as the machine admits.
 pub async fn serve(site: Arc<Site>) -> Infallible {
     let site = &site;
@@ -84,15 +89,20 @@ impl Worker<'_> {
         let rank = |(name, offer): &(TaskName, Offer)| {
             (offer.demand.urgency, offer.order, ObjectId::derived((self.site.me, name)))
         };
+        let open = open.sorted_by_cached_key(rank);
+        // A few at a time, or the first workers to look would take all and the others would idle.
+        let mut quota =
+            (self.site.machine.cores / CORES_PER_CLAIM).max(open.len() / OFFERS_PER_CLAIM).max(1);
         let mut full = None;
-        for (name, offer) in open.sorted_by_cached_key(rank) {
-            if full == Some(offer.demand.urgency) {
+        for (name, offer) in open {
+            if full == Some(offer.demand.urgency) || (quota == 0 && offer.demand.is_busy()) {
                 continue;
             }
             let Some(permit) = self.site.machine.try_admit(self.site.me, offer.demand) else {
                 full = Some(offer.demand.urgency);
                 continue;
             };
+            quota -= usize::from(offer.demand.is_busy());
             let site = self.site.clone();
             let thread = self.threads.spawn(async move {
                 if let Err(error) = claim_and_run(&site, name, offer, permit).await {

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
-use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_SEGMENT_ROWS, RowSet};
@@ -186,31 +185,6 @@ impl RowMap {
         }
         let found = lowest.kept.into_sorted_vec().into_iter();
         found.map(|(ordinal, row)| Ok((row, self.address(ordinal)?))).collect()
-    }
-
-    /// The rows that lie at `positions` of `file`. Takes one wave.
-    pub fn numbers_of(
-        &self,
-        reads: &Reads,
-        file: &str,
-        positions: &RoaringTreemap,
-    ) -> Result<RowSet> {
-        let file = self.files().binary_search_by(|other| (**other).cmp(file));
-        let (Ok(file), Some(lowest), Some(highest)) = (file, positions.min(), positions.max())
-        else {
-            return Ok(RowSet::empty());
-        };
-        let (start, end) = (self.header.file_starts[file], self.header.file_starts[file + 1]);
-        let wanted =
-            start.saturating_add(lowest)..end.min(start.saturating_add(highest).saturating_add(1));
-        let overlaps = |other: &Range<u64>| other.start < wanted.end && wanted.start < other.end;
-        let blocks = (0..).zip(&self.header.blocks).filter(|(_, entry)| overlaps(&entry.ordinals));
-        let blocks = all(blocks.map(|(index, _)| Ok((index, self.runs(reads, index)?))))?;
-        let is_wanted = |ordinal| wanted.contains(&ordinal) && positions.contains(ordinal - start);
-        Ok(RowSet::from_sorted(blocks.iter().flat_map(|(index, runs)| {
-            let mut cursor = runs.cursor();
-            self.rows_of(*index).filter(move |&row| cursor.ordinal(row).is_some_and(is_wanted))
-        })))
     }
 
     /// For each row number, an index into [`RowMap::files`] and a position. Takes one wave.
