@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the indexers alone: from a commit to its version, and what an idle table or a compaction costs."""
+"""Times the indexers alone: commit to version, a compaction, and an idle table."""
 
 import argparse
 import json

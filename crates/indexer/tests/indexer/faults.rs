@@ -103,7 +103,9 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
         eventually(kind, async || is_repaired(&writer, object).await).await;
         let after = segment_ids(&writer.checked_head().await);
         assert!(after.contains(&before.segments[1].segment.id), "{kind}");
-        assert!(kind == "root" || after.contains(&before.segments[2].segment.id), "a false report");
+        // Without its root or its list of files, the parent's version is the cheaper start.
+        let from_parent = ["root", "list"].contains(&kind);
+        assert!(from_parent || after.contains(&before.segments[2].segment.id), "a false report");
         writer.check_history().await;
     };
     let kinds = ["segment", "row_map", "mask", "fingerprints", "page_map", "list", "root"];
