@@ -8,19 +8,26 @@ mod convert;
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use foldhash::HashMap;
 use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::metadata_columns::get_metadata_field;
-use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, Schema, StructType, Type};
+use iceberg::spec::{
+    MappedField, NameMapping, NestedFieldRef, PrimitiveType, Schema, StructType, Type,
+};
 use lakepin_blocks::ObjectId;
 use parking_lot::RwLock;
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 pub(crate) use bind::Plan;
 pub use constant::{Constant, FileFacts};
 
 use crate::error::{Error, Parsed, Result};
 use crate::format::FileSchema;
+
+/// The name of Arrow's extension type for UUIDs.
+pub const UUID_EXTENSION: &str = "arrow.uuid";
+const EXTENSION_TYPE_NAME_KEY: &str = "ARROW:extension:name";
 
 /// The fields to read. Build it once and share it: it remembers how it fits each file schema.
 #[derive(Debug, Clone)]
@@ -86,8 +93,25 @@ fn path_to(parent: &StructType, id: i32) -> Option<Vec<NestedFieldRef>> {
 fn column(path: &[NestedFieldRef]) -> iceberg::Result<Field> {
     let alone = Schema::builder().with_fields(path.last().cloned()).build()?;
     let names: Vec<&str> = path.iter().map(|field| field.name.as_str()).collect();
-    let column = schema_to_arrow_schema(&alone)?.field(0).clone();
+    let column = with_uuids(schema_to_arrow_schema(&alone)?.field(0), &alone);
     Ok(column.with_name(names.join(".")).with_nullable(true))
+}
+
+/// Marks the UUIDs in `field` with Arrow's extension type, which tells them from other 16 bytes.
+fn with_uuids(field: &Field, schema: &Schema) -> Field {
+    let child = |field: &FieldRef| Arc::new(with_uuids(field, schema));
+    let mut marked = field.clone().with_data_type(match field.data_type() {
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(child).collect()),
+        DataType::List(element) => DataType::List(child(element)),
+        DataType::Map(entries, sorted) => DataType::Map(child(entries), *sorted),
+        scalar => scalar.clone(),
+    });
+    let id = field.metadata().get(PARQUET_FIELD_ID_META_KEY).and_then(|id| id.parse().ok());
+    let declared = id.and_then(|id| schema.field_by_id(id));
+    if declared.is_some_and(|declared| *declared.field_type == PrimitiveType::Uuid.into()) {
+        marked.metadata_mut().insert(EXTENSION_TYPE_NAME_KEY.into(), UUID_EXTENSION.into());
+    }
+    marked
 }
 
 fn collect_names(field: &MappedField, names: &mut HashMap<i32, Vec<String>>) {

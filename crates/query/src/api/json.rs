@@ -10,8 +10,10 @@ use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncod
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use lakepin_pages::UUID_EXTENSION;
 use serde::Serialize;
 use serde_json::value::RawValue;
+use uuid::Uuid;
 
 /// Each row of `batch` as an object.
 pub fn rows(batch: &RecordBatch) -> Result<Vec<Box<RawValue>>, ArrowError> {
@@ -39,7 +41,7 @@ struct Values;
 impl EncoderFactory for Values {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         array: &'a dyn Array,
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
@@ -57,6 +59,14 @@ impl EncoderFactory for Values {
             }
             DataType::LargeBinary => {
                 by(|row, out| write_base64(array.as_binary::<i64>().value(row), out))
+            }
+            DataType::FixedSizeBinary(16)
+                if field.extension_type_name() == Some(UUID_EXTENSION) =>
+            {
+                by(|row, out| {
+                    let uuid = Uuid::from_slice(array.as_fixed_size_binary().value(row));
+                    write_json(&uuid.expect("any 16 bytes are a UUID"), out)
+                })
             }
             DataType::FixedSizeBinary(_) => {
                 by(|row, out| write_base64(array.as_fixed_size_binary().value(row), out))
