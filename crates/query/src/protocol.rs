@@ -61,6 +61,8 @@ pub struct Step {
     pub session: u64,
     pub matching: Matching,
     pub task: Task,
+    /// The column that this step or the next will group by. It is read along with the postings.
+    pub grouped: Option<i32>,
     /// Whether it takes about a millisecond.
     pub light: bool,
 }

@@ -113,7 +113,8 @@ impl<'a> Query<'a> {
             self.request.allow_partial && matches!(task, Task::Nearest { .. } | Task::First { .. });
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
         let light = task.is_light() && is_short(self.request);
-        let step = Arc::new(Step { session, matching, task, light });
+        let grouped = self.plan.distinct_by.filter(|_| !matches!(task, Task::Tally { .. }));
+        let step = Arc::new(Step { session, matching, task, grouped, light });
         let scatter = Scatter {
             node: self.node,
             owners: &self.version.segment_owners(&self.node.cluster.members()),

@@ -77,6 +77,10 @@ fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
     {
         part.hint(reads, segment.id(), query);
     }
+    if let Some(part) = step.grouped.and_then(|field| segment.filter(field)) {
+        // Any error but a miss comes again when the column is needed.
+        let _ = part.column(reads, segment.id());
+    }
 }
 
 /// The value of `distinct_by` in each row of some scopes.

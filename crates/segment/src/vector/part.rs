@@ -278,7 +278,9 @@ impl VectorPart {
         let offset =
             self.coarse_block(cell).range().end + u64::from(block * stored_bytes(FINE_BLOCK_ROWS));
         let block = Block { offset, len: stored_bytes(rows) };
-        let bytes = reads.bytes(object, block)?;
+        // A search takes a cell whose first layer is at hand to be whole, so none is fetched in part.
+        let ask_for_all = |_: &_| reads.hint(object, self.whole_cell(cell));
+        let bytes = reads.bytes(object, block).inspect_err(ask_for_all)?;
         check_length(block, &bytes)?;
         Ok(bytes)
     }

@@ -1,0 +1,69 @@
+"""With nothing cached, a query's dependent reads do not grow with the number of segments."""
+
+import numpy as np
+import pytest
+from harness import FRAME_INDEX, Oracle, Service, frames
+
+VALUES = {"values": np.random.default_rng(1).normal(size=32).tolist()}
+LIKE = {"like": "frame_id = 12345"}
+RESTRICTIONS = {
+    "nothing": {},
+    "broad filter": {"filter": "reviewed"},
+    "narrow filter": {"filter": "force > 2.5"},
+    "time window": {"filter": "captured_at < TIMESTAMP '2027-01-15 08:01:00'"},
+    "word and filter": {"text": {"query": "slipped"}, "filter": "model = 'v7' AND reviewed"},
+    "phrase": {"text": {"query": '"the cup" OR lid -blue'}},
+}
+
+
+@pytest.fixture(scope="module")
+def service(lake):
+    return Service(lake, memory="0", disk="0")
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    table = lake.create_table("robots.frames", frames(0, 20_000))
+    table.append(frames(20_000, 20_000))
+    table.delete("episode_id >= 700 AND model = 'v6'")
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=150")
+    return table
+
+
+@pytest.fixture(scope="module")
+def oracle(table):
+    return Oracle.of(table)
+
+
+@pytest.mark.parametrize("restriction", RESTRICTIONS)
+@pytest.mark.parametrize(
+    ("ranking", "most_waves"),
+    [
+        pytest.param({}, 3, id="BM25 or none"),
+        pytest.param({"vector": VALUES}, 3, id="vector"),
+        pytest.param({"vector": VALUES, "count": True, "facets": ["model"]}, 3, id="facets"),
+        pytest.param({"vector": VALUES, "distinct_by": "episode_id"}, 3, id="distinct"),
+        pytest.param({"vector": LIKE}, 4, id="like"),
+        pytest.param({"vector": LIKE, "distinct_by": "episode_id"}, 4, id="distinct like"),
+        pytest.param({"order_by": "force DESC"}, 3, id="order_by"),
+    ],
+)
+def test_waves_are_few(service, table, oracle, ranking, most_waves, restriction):
+    request = ranking | RESTRICTIONS[restriction]
+    answers = [service.search(table, **request, explain=True) for _ in range(5)]
+    for answer in answers:
+        oracle.check(request, answer)
+    # The runs differ only where a stalled step lost its session, and so read again.
+    explain = min((answer["explain"] for answer in answers), key=lambda explain: explain["waves"])
+    assert explain["segments"] >= 250
+    assert 2 <= explain["waves"] <= most_waves, [(s["name"], s["waves"]) for s in explain["stages"]]
+
+
+def test_the_reads_that_explain_counts_reach_the_store(lake, service, table):
+    request = {"vector": VALUES} | RESTRICTIONS["word and filter"]
+    lake.store("reset")
+    explain = service.search(table, **request, explain=True)["explain"]
+    # The store also sees the reads of hedged calls and of the indexer.
+    read = lake.store_stats()
+    assert 0 < explain["store_requests"] <= read["requests"]
+    assert 0 < explain["store_bytes"] <= read["bytes_read"]
