@@ -31,3 +31,26 @@ def lake(request, tmp_path_factory):
 def service(lake):
     """Three query nodes and an indexer on the module's lake."""
     return Service(lake)
+
+
+@pytest.fixture(scope="session")
+def encoder():
+    """sentence-transformers/all-MiniLM-L6-v2, from Hugging Face."""
+    from encoder import Encoder
+
+    try:
+        return Encoder()
+    except OSError as error:
+        pytest.skip(f"the embedding model cannot be downloaded: {error}")
+
+
+@pytest.fixture
+def report_figure(record_property):
+    """Prints a line at the end of the run."""
+    return lambda line: record_property("figure", line)
+
+
+def pytest_terminal_summary(terminalreporter):
+    for report in terminalreporter.getreports("passed") + terminalreporter.getreports("failed"):
+        for _, line in getattr(report, "user_properties", []):
+            terminalreporter.write_line(line)

@@ -1,0 +1,45 @@
+"""A client for lakepin, which searches Apache Iceberg tables by vector, text and filter."""
+
+from .client import Client, Table
+from .errors import (
+    BadRequest,
+    CatalogUnavailable,
+    DeadlineExceeded,
+    Error,
+    IndexBehind,
+    NotFound,
+    Overloaded,
+    SnapshotAbandoned,
+    SnapshotExpired,
+    StoreUnavailable,
+    TemporaryError,
+    TooLarge,
+    Unauthorized,
+    Unreachable,
+)
+from .query import Query
+from .result import Export, Result
+from .snapshots import Snapshot
+
+__all__ = [
+    "BadRequest",
+    "CatalogUnavailable",
+    "Client",
+    "DeadlineExceeded",
+    "Error",
+    "Export",
+    "IndexBehind",
+    "NotFound",
+    "Overloaded",
+    "Query",
+    "Result",
+    "Snapshot",
+    "SnapshotAbandoned",
+    "SnapshotExpired",
+    "StoreUnavailable",
+    "Table",
+    "TemporaryError",
+    "TooLarge",
+    "Unauthorized",
+    "Unreachable",
+]

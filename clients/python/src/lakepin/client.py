@@ -1,0 +1,177 @@
+"""The client, and its handle on one table."""
+
+import os
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Self, Unpack, cast
+from urllib.parse import quote
+from uuid import uuid4
+
+from pyarrow import ArrowException
+
+from . import snapshots
+from .errors import Error, IndexBehind, SnapshotAbandoned
+from .nodes import Attempt, Node, Nodes
+from .query import Query, request_for
+from .result import Export, Result
+
+DEFAULT_URL = "http://127.0.0.1:7470"
+MAX_PAGE_ROWS = 10_000
+
+
+class Client:
+    """Connections to a cluster's query nodes. Threads may share it.
+
+    `nodes` is a URL or several, and defaults to `LAKEPIN_URL`. `token` defaults to
+    `LAKEPIN_TOKEN`. A call retries temporary errors on other nodes for `timeout_s`. `ca_file` holds
+    the certificates to trust in place of the system's.
+    """
+
+    def __init__(
+        self,
+        nodes: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        timeout_s: float = 60,
+        ca_file: str | None = None,
+    ) -> None:
+        nodes = nodes or os.environ.get("LAKEPIN_URL") or DEFAULT_URL
+        urls = nodes.split(",") if isinstance(nodes, str) else nodes
+        token = token or os.environ.get("LAKEPIN_TOKEN")
+        self._nodes = Nodes([Node(url.strip(), token, ca_file) for url in urls], timeout_s)
+        self._tables: dict[str, Table] = {}
+
+    def table(self, name: str) -> "Table":
+        """The table `namespace.table`. Nothing is sent until it is used."""
+        return self._tables.setdefault(name, Table(name, self._nodes))
+
+    def tables(self) -> list[dict[str, Any]]:
+        """The status of each indexed table."""
+        listing = self._nodes.retrying(lambda attempt: attempt.get("/v1/tables"))
+        return cast(list[dict[str, Any]], listing["tables"])
+
+    def close(self) -> None:
+        self._nodes.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Table:
+    """An indexed table, from `Client.table`.
+
+    Unless a query names its snapshot, the answer is never from an older one than an earlier answer
+    was, except after a rollback that abandoned that one.
+    """
+
+    def __init__(self, name: str, nodes: Nodes) -> None:
+        self.name = name
+        self._nodes, self._seen = nodes, snapshots.Seen()
+        self._path = f"/v1/tables/{quote(name, safe='')}"
+
+    def status(self) -> dict[str, Any]:
+        """Its schema, index, served snapshot and lag."""
+        return cast(dict[str, Any], self._nodes.retrying(lambda attempt: attempt.get(self._path)))
+
+    def search(self, **query: Unpack[Query]) -> Result:
+        """The best `limit` hits. `Query` describes the arguments."""
+        request = request_for(query)
+        return self._nodes.retrying(lambda attempt: self._search(attempt, request))
+
+    def pages(self, **query: Unpack[Query]) -> Iterator[Result]:
+        """The whole ranking from one snapshot, `limit` hits a page.
+
+        Only the first page has `count` and `facets`.
+        """
+        page = self.search(**query)
+        query = query | {"count": None, "facets": None}
+        while page.next_cursor:
+            yield page
+            page = self.search(**query | {"cursor": page.next_cursor})
+        yield page
+
+    def export(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        page_rows: int = MAX_PAGE_ROWS,
+        **query: Unpack[Query],
+    ) -> Export:
+        """Writes the hits of one snapshot to a Parquet file: all of them, or the best `limit`.
+
+        Two pages are in memory at a time. The file appears only when it is whole.
+        """
+        import pyarrow.parquet
+
+        limit = query.get("limit")
+        page_rows = page_rows if limit is None else min(page_rows, limit)
+        pages = self.pages(**query | {"limit": page_rows, "allow_partial": False})
+        first = next(pages)
+        schema = first.to_arrow().schema
+        schema = schema.with_metadata({"snapshot": schema.metadata[b"snapshot"]})
+        unfinished, rows = Path(f"{os.fspath(path)}.{uuid4().hex}.tmp"), 0
+        try:
+            with (
+                pyarrow.parquet.ParquetWriter(unfinished, schema, compression="zstd") as writer,
+                ThreadPoolExecutor(1) as reader,
+            ):
+                page: Result | None = first
+                while page:
+                    hits = page.to_arrow().slice(0, None if limit is None else limit - rows)
+                    rows += len(hits)
+                    upcoming = reader.submit(next, pages if rows != limit else iter(()), None)
+                    writer.write_table(hits)
+                    page = upcoming.result()
+            unfinished.replace(path)
+        finally:
+            unfinished.unlink(missing_ok=True)
+        return Export(rows, first.snapshot)
+
+    def _search(self, attempt: Attempt, request: dict[str, Any]) -> Result:
+        choice = request.get("snapshot")
+        if "cursor" in request or (choice and "at_least" not in choice):
+            return self._post(attempt, request)
+        if not choice:
+            return self._not_going_back(attempt, request)
+        # A request holds one lower bound. The caller's is most often the later one.
+        seen, result = self._seen.newest(), self._post(attempt, request)
+        if seen and result.snapshot and result.snapshot.is_older_than(seen):
+            self._not_going_back(attempt, {"limit": 0, "select": []})
+            result = self._post(attempt, request)
+            seen = self._seen.newest()
+            if seen and result.snapshot and result.snapshot.is_older_than(seen):
+                raise IndexBehind(f"{attempt.node.url} is behind snapshot {seen.snapshot_id}")
+        self._seen.add(result.snapshot)
+        return result
+
+    def _not_going_back(self, attempt: Attempt, request: dict[str, Any]) -> Result:
+        while True:
+            seen = self._seen.newest()
+            bound = {"snapshot": {"at_least": str(seen.snapshot_id)}} if seen else {}
+            try:
+                result = self._post(attempt, request | bound)
+            except SnapshotAbandoned:
+                if not seen:
+                    raise
+                self._seen.discard(seen)
+            except IndexBehind:
+                # A table that was dropped and made again never comes to the snapshots of the old.
+                served = seen and snapshots.parse(attempt.get(self._path)["snapshot"])
+                if not (seen and served and served.committed_at > seen.committed_at):
+                    raise
+                self._seen.clear()
+                self._seen.add(served)
+            else:
+                self._seen.add(result.snapshot)
+                return result
+
+    def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
+        answer = attempt.post(f"{self._path}/search", request)
+        try:
+            return Result(answer)
+        except (ArrowException, OSError) as cause:
+            raise Error(f"{attempt.node.url} did not answer with Arrow: {cause}") from cause

@@ -1,0 +1,85 @@
+"""A class for each of the service's error codes."""
+
+import json
+
+
+class Error(Exception):
+    """A call failed. The message names the cause."""
+
+
+class BadRequest(Error):
+    """The request is wrong."""
+
+
+class Unauthorized(Error):
+    """The token is missing or wrong."""
+
+
+class NotFound(Error):
+    """There is no such indexed table, snapshot or tag."""
+
+
+class TooLarge(Error):
+    """The request or its answer is past a limit."""
+
+
+class SnapshotAbandoned(Error):
+    """A rollback abandoned the snapshot."""
+
+
+class SnapshotExpired(Error):
+    """The lake no longer keeps the snapshot, or the cursor's index version is gone."""
+
+
+class TemporaryError(Error):
+    """Worth a retry. The client raises one only once its own retries have run out of time."""
+
+
+class Overloaded(TemporaryError):
+    """The node has more work than it can finish."""
+
+
+class IndexBehind(TemporaryError):
+    """No index version is new enough."""
+
+
+class CatalogUnavailable(TemporaryError):
+    """The node cannot show that its snapshot is fresh."""
+
+
+class StoreUnavailable(TemporaryError):
+    """A needed file cannot be read."""
+
+
+class DeadlineExceeded(TemporaryError):
+    """The query ran out of time."""
+
+
+class Unreachable(TemporaryError):
+    """The node gave no answer, or a proxy answered in its place."""
+
+
+_BY_CODE: dict[str, type[Error]] = {
+    "bad_request": BadRequest,
+    "unauthorized": Unauthorized,
+    "not_found": NotFound,
+    "too_large": TooLarge,
+    "snapshot_abandoned": SnapshotAbandoned,
+    "snapshot_expired": SnapshotExpired,
+    "overloaded": Overloaded,
+    "index_behind": IndexBehind,
+    "catalog_unavailable": CatalogUnavailable,
+    "store_unavailable": StoreUnavailable,
+    "deadline_exceeded": DeadlineExceeded,
+}
+_TEMPORARY_STATUSES = {429, 502, 503, 504}
+
+
+def error_in(url: str, status: int, body: bytes) -> Error:
+    """The error that a failed response holds."""
+    try:
+        error = json.loads(body)["error"]
+        return _BY_CODE[error["code"]](error["message"])
+    except (ValueError, KeyError, TypeError):
+        kind = Unreachable if status in _TEMPORARY_STATUSES else Error
+        return kind(f"{url} answered {status}: {body[:300].decode(errors='replace')}")

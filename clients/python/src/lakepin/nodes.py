@@ -1,0 +1,125 @@
+"""HTTP to any of a cluster's query nodes, with retries."""
+
+import itertools
+import json
+import random
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import urllib3
+
+from .errors import BadRequest, TemporaryError, Unreachable, error_in
+
+ARROW_STREAM = "application/vnd.apache.arrow.stream"
+DEFAULT_DEADLINE_MS = 5_000
+CONNECT_S = 2.0
+# A node answers by the query's deadline, so one that is silent for this much longer is stuck.
+GRACE_S = 2.0
+AVOID_UNREACHABLE_S = 10.0
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 2.0
+KEPT_CONNECTIONS = 32
+
+T = TypeVar("T")
+
+
+class Node:
+    """One query node, or a load balancer before several."""
+
+    def __init__(self, url: str, token: str | None, ca_file: str | None) -> None:
+        self.url = (url if "://" in url else f"http://{url}").rstrip("/")
+        self.avoid_until = 0.0
+        address = urllib3.util.parse_url(self.url)
+        self._prefix = address.path or ""
+        headers = {"Accept": ARROW_STREAM, "Content-Type": "application/json"}
+        if token:
+            headers["Authorization"] = f"Bearer {token}"
+        tls = {"ca_certs": ca_file} if address.scheme == "https" else {}
+        self.pool = urllib3.connection_from_url(
+            self.url, maxsize=KEPT_CONNECTIONS, headers=headers, retries=False, **tls
+        )
+
+    def call(self, path: str, body: bytes | None, wait_s: float) -> bytes:
+        """Posts `body`, or gets `path` if there is none."""
+        timeout = urllib3.Timeout(connect=CONNECT_S, read=wait_s + GRACE_S)
+        method = "GET" if body is None else "POST"
+        try:
+            reply = self.pool.urlopen(method, self._prefix + path, body, timeout=timeout)
+        except urllib3.exceptions.HTTPError as cause:
+            self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
+            raise Unreachable(f"{self.url}: {cause}") from cause
+        if reply.status != 200:
+            raise error_in(self.url, reply.status, reply.data)
+        return reply.data
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One node's turn at a call that must end by the monotonic time `ends_at`."""
+
+    node: Node
+    ends_at: float
+
+    def get(self, path: str) -> Any:
+        return json.loads(
+            self.node.call(path, None, min(self._left_ms(), DEFAULT_DEADLINE_MS) / 1e3)
+        )
+
+    def post(self, path: str, request: dict[str, Any]) -> bytes:
+        deadline_ms = min(self._left_ms(), request.get("deadline_ms", DEFAULT_DEADLINE_MS))
+        try:
+            body = _ENCODER.encode(request | {"deadline_ms": deadline_ms})
+        except ValueError as cause:
+            raise BadRequest("vector: its values must be finite") from cause
+        return self.node.call(path, body.encode(), deadline_ms / 1e3)
+
+    def _left_ms(self) -> int:
+        return max(1, int((self.ends_at - time.monotonic()) * 1e3))
+
+
+def _plain(value: Any) -> Any:
+    """Arrays and their scalars, as Python's own types."""
+    for method in ("tolist", "as_py"):
+        if hasattr(value, method):
+            return getattr(value, method)()
+    raise TypeError(f"cannot send a {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_plain)
+
+
+class Nodes:
+    """Spreads calls over nodes, and moves on from one that fails."""
+
+    def __init__(self, nodes: Sequence[Node], timeout_s: float) -> None:
+        self._nodes, self._timeout_s = list(nodes), timeout_s
+        self._turns = itertools.count(random.randrange(len(nodes)))
+
+    def retrying(self, call: Callable[[Attempt], T]) -> T:
+        """Tries each node, pauses, and goes round again, until the time is up."""
+        ends_at, pause_s = time.monotonic() + self._timeout_s, FIRST_PAUSE_S
+        failure: TemporaryError | None = None
+        while True:
+            for node in self._in_turn():
+                if failure and time.monotonic() >= ends_at:
+                    raise failure
+                try:
+                    return call(Attempt(node, ends_at))
+                except Unreachable as error:
+                    # What a node said tells more than another's silence.
+                    failure = error if isinstance(failure, Unreachable | None) else failure
+                except TemporaryError as error:
+                    failure = error
+            time.sleep(max(0, min(random.uniform(0.5, 1) * pause_s, ends_at - time.monotonic())))
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def close(self) -> None:
+        for node in self._nodes:
+            node.pool.close()
+
+    def _in_turn(self) -> list[Node]:
+        """All nodes from the next in turn, with the lately unreachable ones last."""
+        now, first = time.monotonic(), next(self._turns) % len(self._nodes)
+        rotated = self._nodes[first:] + self._nodes[:first]
+        return sorted(rotated, key=lambda node: node.avoid_until > now)

@@ -1,0 +1,83 @@
+"""The arguments of a search, and the request that they make."""
+
+from collections.abc import Sequence
+from typing import Any, Literal, Protocol, TypedDict
+
+from .errors import BadRequest
+from .snapshots import SnapshotLike, id_of
+
+
+class Array(Protocol):
+    """A vector of NumPy, PyArrow, PyTorch or the like."""
+
+    def tolist(self) -> Any: ...
+
+
+class Query(TypedDict, total=False):
+    """The keyword arguments of a search. All are optional, and None stands for an absent one."""
+
+    vector: Sequence[float] | Array | None
+    """Ranks by distance to these numbers."""
+    like: str | None
+    """Ranks by distance to the one row that this filter picks."""
+    vector_column: str | None
+    text: str | None
+    """Words that a row must hold. Without a vector, BM25 ranks."""
+    text_column: str | None
+    filter: str | None
+    """A SQL `WHERE` expression."""
+    select: Sequence[str] | None
+    limit: int | None
+    distinct_by: str | None
+    order_by: str | None
+    rank: Literal["fusion"] | None
+    count: bool | None
+    facets: Sequence[str] | None
+    exact: bool | None
+    """Searches vectors exhaustively."""
+    explain: bool | None
+    allow_partial: bool | None
+    deadline_ms: int | None
+    """How long a node may take before the next is tried."""
+    cursor: str | None
+    at_least: SnapshotLike | None
+    """This snapshot or a descendant. Pass a PyIceberg table to read what you wrote to it."""
+    snapshot: SnapshotLike | None
+    """Exactly this snapshot."""
+    ref: str | None
+    """The snapshot that this tag or branch names."""
+
+
+# The arguments that make up one field of the request, and their names there.
+_PARTS = {
+    "vector": ("vector", "values"),
+    "like": ("vector", "like"),
+    "vector_column": ("vector", "column"),
+    "text": ("text", "query"),
+    "text_column": ("text", "column"),
+    "at_least": ("snapshot", "at_least"),
+    "snapshot": ("snapshot", "exact"),
+    "ref": ("snapshot", "ref"),
+}
+
+
+def request_for(query: Query) -> dict[str, Any]:
+    """The body of a search. The service checks it."""
+    request: dict[str, Any] = {}
+    for name, value in query.items():
+        if name not in Query.__optional_keys__:
+            raise TypeError(f"unexpected keyword argument {name!r}")
+        if name in ("at_least", "snapshot") and value is not None:
+            value = id_of(value)
+            if value is None and name == "snapshot":
+                raise BadRequest("snapshot: the table has none")
+        if value is None:
+            continue
+        if name in _PARTS:
+            field, part = _PARTS[name]
+            request.setdefault(field, {})[part] = value
+        else:
+            request[name] = value
+    if len(request.get("snapshot", ())) > 1:
+        raise BadRequest("give only one of `at_least`, `snapshot` and `ref`")
+    return request

@@ -1,0 +1,69 @@
+"""What a search and an export return."""
+
+import json
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, cast
+
+import pyarrow as pa
+
+from . import snapshots
+from .snapshots import Snapshot
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+
+class Result:
+    """One snapshot's hits, best first: the selected columns, `_score`, `_file`, `_position`."""
+
+    def __init__(self, arrow_stream: bytes) -> None:
+        self._hits = pa.ipc.open_stream(arrow_stream).read_all()
+        about = {key.decode(): json.loads(text) for key, text in self._hits.schema.metadata.items()}
+        self.snapshot: Snapshot | None = snapshots.parse(about["snapshot"])
+        """None for a table that has no snapshot."""
+        self.skipped: list[dict[str, str]] = about["skipped"]
+        """What `allow_partial` left out."""
+        self.count: int | None = about.get("count")
+        self.facets: dict[str, list[dict[str, Any]]] | None = about.get("facets")
+        self.explain: dict[str, Any] | None = about.get("explain")
+        self.next_cursor: str | None = about.get("next_cursor")
+
+    def to_arrow(self) -> pa.Table:
+        return self._hits
+
+    def to_list(self) -> list[dict[str, Any]]:
+        """A dictionary for each hit."""
+        return cast(list[dict[str, Any]], self._hits.to_pylist())
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Integers are nullable, since pandas would round a column that holds a null."""
+        import pandas
+
+        exact = {pa.int32(): pandas.Int32Dtype(), pa.int64(): pandas.Int64Dtype()}
+        frame = self._hits.to_pandas(types_mapper=exact.get, integer_object_nulls=True)
+        return cast(pandas.DataFrame, frame)
+
+    def to_polars(self) -> "polars.DataFrame":
+        import polars
+
+        return polars.DataFrame(self._hits)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """Lets DuckDB and other readers of Arrow take the hits as they are."""
+        return self._hits.__arrow_c_stream__(requested_schema)
+
+    def __len__(self) -> int:
+        return len(self._hits)
+
+    def __repr__(self) -> str:
+        snapshot_id = self.snapshot and self.snapshot.snapshot_id
+        return f"<{len(self)} hits of snapshot {snapshot_id}: {', '.join(self._hits.column_names)}>"
+
+
+@dataclass(frozen=True)
+class Export:
+    """What an export wrote."""
+
+    rows: int
+    snapshot: Snapshot | None

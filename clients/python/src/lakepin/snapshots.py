@@ -1,0 +1,87 @@
+"""Names for snapshots, and the memory that keeps a client from going back."""
+
+from collections import deque
+from dataclasses import dataclass
+from datetime import datetime
+from threading import Lock
+from typing import Any, Protocol, TypeAlias
+
+REMEMBERED_SNAPSHOTS = 256
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """A committed snapshot, and the schema that it was read with."""
+
+    snapshot_id: int
+    sequence_number: int
+    schema_id: int
+    committed_at: datetime
+
+    def is_older_than(self, other: "Snapshot") -> bool:
+        # In format version 1, every sequence number is 0.
+        mine, theirs = ((s.sequence_number, s.committed_at) for s in (self, other))
+        return mine < theirs
+
+
+class HasSnapshotId(Protocol):
+    """A snapshot, lakepin's or PyIceberg's."""
+
+    @property
+    def snapshot_id(self) -> int: ...
+
+
+class HasCurrentSnapshot(Protocol):
+    """A PyIceberg table."""
+
+    def current_snapshot(self) -> HasSnapshotId | None: ...
+
+
+SnapshotLike: TypeAlias = int | str | HasSnapshotId | HasCurrentSnapshot
+
+
+def id_of(snapshot: Any) -> str | None:
+    """The id of a `SnapshotLike`, or None for a table that has no snapshot."""
+    if hasattr(snapshot, "current_snapshot"):
+        snapshot = snapshot.current_snapshot()
+    return None if snapshot is None else str(getattr(snapshot, "snapshot_id", snapshot))
+
+
+def parse(named: dict[str, Any] | None) -> Snapshot | None:
+    """The `snapshot` field of an answer."""
+    if named is None:
+        return None
+    committed_at = datetime.fromisoformat(named["committed_at"])
+    return Snapshot(int(named["id"]), named["sequence_number"], named["schema_id"], committed_at)
+
+
+class Seen:
+    """The snapshots of one table that answers came from.
+
+    Older ones are kept because a rollback that abandons the newest may leave them standing.
+    """
+
+    def __init__(self) -> None:
+        self._oldest_first: deque[Snapshot] = deque(maxlen=REMEMBERED_SNAPSHOTS)
+        self._lock = Lock()
+
+    def newest(self) -> Snapshot | None:
+        with self._lock:
+            return self._oldest_first[-1] if self._oldest_first else None
+
+    def add(self, snapshot: Snapshot | None) -> None:
+        with self._lock:
+            known = self._oldest_first
+            if snapshot is None or (known and known[-1].snapshot_id == snapshot.snapshot_id):
+                return
+            if not known or not snapshot.is_older_than(known[-1]):
+                known.append(snapshot)
+
+    def discard(self, snapshot: Snapshot) -> None:
+        with self._lock:
+            if snapshot in self._oldest_first:
+                self._oldest_first.remove(snapshot)
+
+    def clear(self) -> None:
+        with self._lock:
+            self._oldest_first.clear()

@@ -1,0 +1,93 @@
+"""The Python client outlasts failing nodes."""
+
+import signal
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from harness import FRAME_INDEX, frames, free_ports
+
+import lakepin
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    table = lake.create_table("robots.frames", frames(0, 2000))
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=300")
+    return table
+
+
+@contextmanager
+def failing_node(status, body, length=None):
+    """The URL of a server that always gives one reply, and the requests that it has had."""
+    requests = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            requests.append(self.rfile.read(int(self.headers["Content-Length"])))
+            self.send_response(status)
+            self.send_header("Content-Length", str(length or len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", requests
+        finally:
+            server.shutdown()
+
+
+def counts(urls, searches, **options):
+    handle = lakepin.Client(urls, **options).table("robots.frames")
+    return {handle.search(count=True).count for _ in range(searches)}
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        (429, b'{"error": {"code": "overloaded", "message": "busy"}}'),
+        (502, b"<h1>Bad Gateway</h1>"),
+        (200, b"cut short", 1000),
+    ],
+    ids=["overloaded", "proxy", "cut short"],
+)
+def test_a_temporary_failure_moves_on_to_another_node(service, table, reply):
+    with failing_node(*reply) as (url, requests):
+        assert counts([url, service.urls[0]], 4) == {2000}
+    assert requests
+
+
+def test_a_lasting_error_is_not_retried():
+    with failing_node(410, b'{"error": {"code": "snapshot_expired", "message": "gone"}}') as node:
+        with pytest.raises(lakepin.SnapshotExpired, match="gone"):
+            counts(node[0], 1)
+    assert len(node[1]) == 1
+
+
+def test_a_server_that_is_not_lakepin_is_named():
+    with failing_node(200, b"<html>") as (url, _), pytest.raises(lakepin.Error, match=url):
+        counts(url, 1)
+
+
+def test_retries_end_with_the_most_telling_error():
+    nobody = f"http://127.0.0.1:{free_ports()}"
+    with pytest.raises(lakepin.Unreachable, match=nobody):
+        counts(nobody, 1, timeout_s=0.2)
+    with failing_node(429, b'{"error": {"code": "overloaded", "message": "busy"}}') as (url, _):
+        with pytest.raises(lakepin.Overloaded):
+            counts([url, nobody], 1, timeout_s=3)
+
+
+def test_a_paused_node_and_a_killed_one_fail_no_call(service, table):
+    handle = lakepin.Client(service.urls).table("robots.frames")
+    found = []
+    for number, page in enumerate(handle.pages(order_by="frame_id", limit=100)):
+        found += page.to_arrow()["frame_id"].to_pylist()
+        if number == 3:
+            service.nodes[0].send_signal(signal.SIGSTOP)
+        if number == 10:
+            service.nodes[0].send_signal(signal.SIGCONT)
+            service.nodes[1].kill()
+    assert found == list(range(2000))

@@ -1,0 +1,148 @@
+"""The Python client against a healthy cluster."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from uuid import UUID
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import FRAME_INDEX, Oracle, Service, frames
+
+import lakepin
+
+TOKEN = "hush-token"
+VECTOR = np.random.default_rng(0).normal(size=32).astype(np.float32)
+
+
+@pytest.fixture(scope="module")
+def service(lake):
+    service = Service(lake, LAKEPIN_TOKEN=TOKEN)
+    service.http.headers["Authorization"] = f"Bearer {TOKEN}"
+    return service
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    table = lake.create_table("robots.frames", frames(0, 5000))
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=2000")
+    return table
+
+
+@pytest.fixture
+def client(service, table):
+    with lakepin.Client(service.urls, token=TOKEN) as client:
+        yield client
+
+
+@pytest.fixture
+def handle(client):
+    return client.table("robots.frames")
+
+
+def ids(result):
+    return result.to_arrow()["frame_id"].to_pylist()
+
+
+def test_a_search_gives_what_http_gives(service, table, handle):
+    shared = {"filter": "reviewed", "count": True, "facets": ["model"], "distinct_by": "episode_id"}
+    result = handle.search(like="frame_id = 4", text="cup", explain=True, **shared)
+    answer = service.search(table, vector={"like": "frame_id = 4"}, text={"query": "cup"}, **shared)
+    assert [(h["frame_id"], h["_score"], h["_file"], h["_position"]) for h in result.to_list()] == [
+        (h["row"]["frame_id"], h["score"], h["file"], h["position"]) for h in answer["hits"]
+    ]
+    assert (result.count, result.facets, result.skipped) == (answer["count"], answer["facets"], [])
+    assert result.snapshot.snapshot_id == table.current_snapshot().snapshot_id
+    assert result.explain["segments"] >= 3 and "10 hits" in repr(result)
+
+
+@pytest.mark.parametrize(
+    "vector",
+    [VECTOR, VECTOR.astype(float), list(VECTOR), pa.array(VECTOR), pa.scalar(VECTOR.tolist())],
+    ids=["float32", "float64", "list of scalars", "arrow array", "arrow scalar"],
+)
+def test_vectors_come_in_any_form(service, table, handle, vector):
+    answer = service.search(table, vector={"values": VECTOR.tolist()})
+    scores = handle.search(vector=vector, limit=np.int64(10)).to_arrow()["_score"]
+    assert scores.to_pylist() == [hit["score"] for hit in answer["hits"]]
+
+
+def test_data_frames_keep_values_exact(lake, service, client):
+    key = UUID(int=7)
+    rows = {"id": [2**53 + 1, None], "key": pa.array([key.bytes, None], pa.uuid())}
+    service.index(lake.create_table("robots.exact", pa.table(rows)), "--filter=id")
+    result = client.table("robots.exact").search()
+    assert [(hit["id"], hit["key"]) for hit in result.to_list()] == [(2**53 + 1, key), (None, None)]
+    assert int(result.to_pandas()["id"][0]) == 2**53 + 1
+    assert result.to_polars()["id"].to_list() == [2**53 + 1, None]
+    assert duckdb.from_arrow(result).project("id, key").fetchall()[0] == (2**53 + 1, key)
+
+
+def test_pages_stay_on_one_snapshot_while_the_table_changes(service, table, handle):
+    query = {"filter": "model = 'v5'", "order_by": "force DESC"}
+    oracle = Oracle.of(table)
+    pages = handle.pages(**query, limit=300, count=True, at_least=table)
+    first = next(pages)
+    table.delete("model = 'v5' AND frame_id < 500")
+    assert handle.search(at_least=table).snapshot != first.snapshot
+    rest = list(pages)
+    expected = [oracle.rows["frame_id"][row].as_py() for row, _ in oracle.ranking(query)]
+    assert [frame for page in [first, *rest] for frame in ids(page)] == expected
+    assert first.count == len(expected) and {page.snapshot for page in rest} == {first.snapshot}
+
+
+@pytest.mark.parametrize("limit", [None, 0, 700, 1000, 10**9])
+def test_an_export_holds_the_matching_rows(table, handle, tmp_path, limit):
+    path, oracle = tmp_path / "set.parquet", Oracle.of(table)
+    query = {"filter": "reviewed", "select": ["*"], "limit": limit, "at_least": table}
+    export = handle.export(path, page_rows=500, **query)
+    written, expected = pq.read_table(path), oracle.rows.take(oracle.where("reviewed"))[:limit]
+    assert written.drop_columns("_score").to_pylist() == expected.to_pylist()
+    assert export.rows == len(expected) and list(tmp_path.iterdir()) == [path]
+    named = json.loads(written.schema.metadata[b"snapshot"])["id"]
+    assert int(named) == export.snapshot.snapshot_id == table.current_snapshot().snapshot_id
+
+
+def test_a_failed_export_leaves_the_old_file(handle, tmp_path, monkeypatch):
+    (path := tmp_path / "set.parquet").write_text("old")
+    search = handle.search
+    monkeypatch.setattr(
+        handle, "search", lambda **query: search(**query | {"cursor": query.get("cursor") and "?"})
+    )
+    with pytest.raises(lakepin.BadRequest, match="cursor"):
+        handle.export(path, page_rows=100)
+    assert list(tmp_path.iterdir()) == [path] and path.read_text() == "old"
+
+
+@pytest.mark.parametrize(
+    ("query", "error", "cause"),
+    [
+        ({"filter": "modle = 1"}, lakepin.BadRequest, "`model`"),
+        ({"vector": np.full(32, np.nan)}, lakepin.BadRequest, "finite"),
+        ({"vector": np.ones((2, 32))}, lakepin.BadRequest, "vector.values"),
+        ({"ref": "golden", "at_least": 1}, lakepin.BadRequest, "only one"),
+        ({"ref": "golden"}, lakepin.NotFound, "golden"),
+        ({"fliter": "reviewed"}, TypeError, "fliter"),
+    ],
+)
+def test_errors_are_typed(handle, query, error, cause):
+    with pytest.raises(error, match=cause):
+        handle.search(**query)
+
+
+def test_nodes_and_token_come_from_the_environment(service, table, monkeypatch):
+    monkeypatch.setenv("LAKEPIN_URL", ",".join(service.addresses))
+    monkeypatch.setenv("LAKEPIN_TOKEN", "wrong")
+    with pytest.raises(lakepin.Unauthorized):
+        lakepin.Client().tables()
+    monkeypatch.setenv("LAKEPIN_TOKEN", TOKEN)
+    assert "robots.frames" in [status["name"] for status in lakepin.Client().tables()]
+    assert lakepin.Client().table("robots.frames").status()["index"]["text"][0]["column"] == "notes"
+
+
+def test_threads_share_a_client(handle):
+    with ThreadPoolExecutor(8) as pool:
+        results = pool.map(lambda n: handle.search(filter=f"frame_id = {n}"), range(1000, 1200))
+    assert [ids(result) for result in results] == [[n] for n in range(1000, 1200)]

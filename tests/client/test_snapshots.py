@@ -1,0 +1,83 @@
+"""The Python client reads its own writes, and never goes back."""
+
+import shutil
+
+import pytest
+from harness import FRAME_INDEX, Service, frames
+
+import lakepin
+
+
+@pytest.fixture
+def table(lake, service, request):
+    table = lake.create_table(f"robots.{request.node.name}", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    return table
+
+
+def handle_on(urls, table, **options):
+    return lakepin.Client(urls, **options).table(".".join(table.name()))
+
+
+def rows(handle, **query):
+    return handle.search(count=True, **query).count
+
+
+def test_one_argument_reads_a_write(service, table):
+    handle, first = handle_on(service.urls, table), table.current_snapshot()
+    forms = [lambda: table, table.current_snapshot, lambda: table.current_snapshot().snapshot_id]
+    for appends, written in enumerate(forms, 1):
+        table.refresh().append(frames(100 * appends, 100))
+        assert rows(handle, at_least=written()) == 100 * (appends + 1)
+    assert rows(handle, snapshot=first) == 100
+    assert rows(handle) == rows(handle, at_least=first) == 400
+
+
+def test_a_table_without_a_snapshot_answers(lake, service):
+    table = lake.create_table("robots.empty", frames(0, 1)[:0])
+    service.index(table, *FRAME_INDEX)
+    result = handle_on(service.urls, table).search(at_least=table)
+    assert (len(result), result.snapshot) == (0, None)
+
+
+def test_a_node_that_is_behind_is_passed_over(lake, service, table):
+    # A node of its own, on a copy of the catalog that hears of no later commit.
+    shutil.copy(lake.folder / "catalog.db", copy := lake.folder / "stale.db")
+    with Service(lake, nodes=1, indexers=0, LAKEPIN_CATALOG=f"sqlite:///{copy}") as stale:
+        stale.catch_up(table)
+        first = table.current_snapshot()
+        table.append(frames(100, 100))
+        service.catch_up(table)
+        handle = handle_on([*stale.urls, service.urls[0]], table, timeout_s=600)
+        assert rows(handle, at_least=table) == 200
+        for query in [{}, {}, {"at_least": first}, {"at_least": first}]:
+            assert rows(handle, **query) == 200
+        assert rows(handle_on(stale.urls, table)) == 100
+
+
+def test_only_a_rollback_takes_it_back(service, table):
+    handle, first = handle_on(service.urls, table), table.current_snapshot()
+    for appends in (1, 2):
+        table.refresh().append(frames(100 * appends, 100))
+        assert rows(handle, at_least=table) == 100 * (appends + 1)
+    abandoned = table.current_snapshot()
+    table.refresh().manage_snapshots().rollback_to_snapshot(first.snapshot_id).commit()
+    service.catch_up(table)
+    assert rows(handle) == 100
+    with pytest.raises(lakepin.SnapshotAbandoned):
+        handle.search(at_least=abandoned)
+
+
+def test_it_follows_a_table_that_was_made_again(lake, service, table):
+    handle = handle_on(service.urls, table)
+    table.append(frames(100, 100))
+    assert rows(handle, at_least=table) == 200
+    lake.catalog.drop_table(table.name())
+    service.index(lake.create_table(handle.name, frames(0, 7)), *FRAME_INDEX)
+    assert rows(handle) == 7
+
+
+def test_a_write_that_is_never_indexed_is_a_typed_error(service, table):
+    handle = handle_on(service.urls, table, timeout_s=1)
+    with pytest.raises(lakepin.IndexBehind, match="snapshot 5"):
+        handle.search(at_least=5)
