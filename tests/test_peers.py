@@ -1,0 +1,90 @@
+"""The main job on each kind of store and catalog."""
+
+from contextlib import contextmanager
+
+import pytest
+from harness import FRAME_INDEX, Lake, Service, frames
+from harness.lake import ACCESS_KEY, s3_settings
+from harness.outside import minio, postgres
+from harness.queries import check_queries
+from harness.rest import RestCatalog
+from pyiceberg.catalog import load_catalog
+
+CREDENTIAL = "robot:hush-secret"
+
+
+def start_the_job(lake, **variables):
+    service = Service(lake, **variables)
+    table = lake.create_table("robots.frames", frames(0, 3000))
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=1000")
+    check_queries(service, table, seed=1, total=100)
+    return service, table
+
+
+def go_on_writing(service, table):
+    table.refresh().append(frames(3000, 1000))
+    table.refresh().delete("episode_id >= 20 AND episode_id < 70 AND model = 'v6'")
+    check_queries(service, table, seed=2, total=100)
+
+
+@contextmanager
+def behind_rest(lake, **options):
+    """Sends lakepin to the lake's catalog through a REST server."""
+    rest = RestCatalog(lake.catalog, **options)
+    with rest.serving() as uri:
+        lake.environment["LAKEPIN_CATALOG"] = uri
+        yield rest
+
+
+def test_minio(tmp_path):
+    with minio() as endpoint, Lake(tmp_path, endpoint=endpoint) as lake:
+        go_on_writing(*start_the_job(lake))
+
+
+def test_local_files(tmp_path):
+    with Lake(tmp_path, warehouse=f"file://{tmp_path}/tables") as lake:
+        go_on_writing(*start_the_job(lake))
+        assert not any(path.is_file() for path in lake.objects.rglob("*.parquet"))
+
+
+def test_postgres(tmp_path):
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+        go_on_writing(*start_the_job(lake))
+
+
+def test_rest_with_a_bearer_token(tmp_path):
+    with Lake(tmp_path) as lake, behind_rest(lake, tokens=["hush-token"]):
+        uri = lake.environment["LAKEPIN_CATALOG"]
+        settings = s3_settings(lake.endpoint)
+        lake.catalog = load_catalog("rest", uri=uri, token="hush-token", **settings)
+        lake.environment["LAKEPIN_CATALOG_TOKEN"] = "hush-token"
+        go_on_writing(*start_the_job(lake))
+
+
+def test_rest_with_oauth2_outlasts_revoked_tokens(tmp_path):
+    with Lake(tmp_path) as lake, behind_rest(lake, credential=CREDENTIAL) as rest:
+        lake.environment["LAKEPIN_CATALOG_CREDENTIAL"] = CREDENTIAL
+        job = start_the_job(lake)
+        rest.tokens.clear()
+        go_on_writing(*job)
+
+
+def test_rest_with_vended_credentials_reads_the_table_only_with_those(tmp_path):
+    with Lake(tmp_path) as lake, behind_rest(lake, vended=s3_settings(lake.endpoint, "vended")):
+        lake.environment["AWS_ACCESS_KEY_ID"] = "own"
+        go_on_writing(*start_the_job(lake))
+        assert set(lake.store_stats(key="/robots/frames/")["clients"]) == {ACCESS_KEY, "vended"}
+        assert set(lake.store_stats(key="/_lakepin/")["clients"]) == {"own"}
+
+
+@pytest.mark.parametrize(
+    ("flag", "cause"),
+    [
+        ("--catalog-token=hush-wrong", "the token is not valid"),
+        ("--catalog-credential=robot:hush-wrong", "the client is not known"),
+    ],
+)
+def test_rest_refusals_are_quoted_without_the_secret(tmp_path, flag, cause):
+    with Lake(tmp_path) as lake, behind_rest(lake, credential=CREDENTIAL):
+        done = lake.lakepin("index", "status", "robots.frames", flag, check=False)
+    assert done.returncode and cause in done.stderr and "hush" not in done.stderr
