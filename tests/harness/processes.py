@@ -19,7 +19,7 @@ _claims = []
 def free_ports(count=1):
     """The first of `count` adjacent ports that no other test takes while this process lives."""
     while True:
-        first = random.SystemRandom().choice(PORTS[:-count])
+        first = random.SystemRandom().choice(PORTS[: len(PORTS) - count])
         with ExitStack() as claims:
             try:
                 for port in range(first, first + count):

@@ -14,5 +14,5 @@ pub use catalog::{Backend, Catalog, CatalogConfig, Listed, Loaded};
 pub use error::{Error, Result};
 pub use name::TableName;
 pub use snapshot::{DeleteFile, DeleteKind, LiveFile};
-pub use storage::{Properties, Storage, StoredFile};
+pub use storage::{Properties, Storage, StoredFile, is_within};
 pub use table::Table;

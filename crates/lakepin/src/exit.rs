@@ -12,6 +12,7 @@ const NOT_FOUND: u8 = 3;
 const UNAUTHORIZED: u8 = 4;
 const WORTH_A_RETRY: u8 = 5;
 const PARTIAL: u8 = 6;
+const CHECK_FAILED: u8 = 7;
 
 /// A failure with an exit code of its own.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +30,16 @@ pub fn usage(message: impl Display) -> Failure {
 /// The answer was written, but it is not whole.
 pub fn partial(message: impl Display) -> Failure {
     Failure { code: PARTIAL, message: message.to_string() }
+}
+
+/// What the arguments name does not exist.
+pub fn not_found(message: impl Display) -> Failure {
+    Failure { code: NOT_FOUND, message: message.to_string() }
+}
+
+/// The checks ran, and found something wrong.
+pub fn check_failed(message: impl Display) -> Failure {
+    Failure { code: CHECK_FAILED, message: message.to_string() }
 }
 
 /// Prints `error` and returns its code.
@@ -82,7 +93,7 @@ fn of_version(error: &lakepin_version::Error) -> u8 {
     match error {
         Lake(error) => of_lake(error),
         Invalid(_) | AlreadyIndexed(_) => WRONG_USAGE,
-        NotIndexed(_) => NOT_FOUND,
+        NotIndexed(_) | NoSuchSnapshot(_) => NOT_FOUND,
         _ => FAILED,
     }
 }

@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use lakepin_cluster::NodeCache;
+use lakepin_query::api::TableStatus;
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -69,4 +70,22 @@ pub fn record_cache(cache: &NodeCache) {
     }
     counter!("lakepin_cache_dropped_bytes_total", "tier" => "disk")
         .absolute(stats.disk_dropped_bytes);
+}
+
+/// The tables' gauges as text. They have a recorder of their own, so that a dropped table's vanish.
+pub fn render_tables(tables: Vec<TableStatus>) -> String {
+    let recorder = PrometheusBuilder::new().build_recorder();
+    metrics::with_local_recorder(&recorder, || {
+        for table in tables {
+            let label = [("table", table.name)];
+            if let Some(lag_ms) = table.lag_ms {
+                gauge!("lakepin_table_lag_seconds", &label).set(lag_ms as f64 / 1e3);
+            }
+            gauge!("lakepin_table_failing", &label).set(u8::from(table.error.is_some()));
+            gauge!("lakepin_table_rows", &label).set(table.rows as f64);
+            gauge!("lakepin_table_segments", &label).set(table.segments as f64);
+            gauge!("lakepin_table_index_bytes", &label).set(table.index_bytes as f64);
+        }
+    });
+    recorder.handle().render()
 }

@@ -28,6 +28,8 @@ impl FileSource {
         if range.end > self.size {
             return Err(self.corrupt(format!("it has {} bytes, and so lacks {range:?}", self.size)));
         }
+        metrics::counter!("lakepin_data_reads_total").increment(1);
+        metrics::counter!("lakepin_data_read_bytes_total").increment(range.end - range.start);
         let options = GetOptions::new().with_range(Some(range.clone()));
         let reply = self.store.get_opts(&self.path, options).await.map_err(|e| self.failed(e))?;
         if reply.meta.size != self.size || reply.range != range {

@@ -20,6 +20,7 @@ use tokio::task::block_in_place;
 
 use crate::admission::Admission;
 use crate::api::{ErrorCode, QueryError, TableStatus};
+use crate::coordinator::RecallSampler;
 use crate::failure::Result;
 use crate::follow::Table;
 use crate::leaf::Sessions;
@@ -33,6 +34,7 @@ pub struct Node {
     pub(crate) fetcher: Fetcher,
     pub(crate) admission: Arc<Admission>,
     pub(crate) sessions: Arc<Sessions>,
+    pub(crate) recall: RecallSampler,
     /// One for each core, for the tasks that are not light.
     heavy_turns: Semaphore,
     /// The indexed tables, by name.
@@ -52,6 +54,7 @@ impl Node {
             cache,
             admission: Admission::start(),
             sessions: Sessions::start(),
+            recall: RecallSampler::default(),
             heavy_turns: Semaphore::new(Handle::current().metrics().num_workers()),
             tables: RwLock::default(),
             listed: AtomicBool::new(false),

@@ -18,6 +18,9 @@ pub enum Error {
     /// The table has no index, or no longer.
     #[error("table {0} has no index")]
     NotIndexed(TableName),
+    /// The snapshot is unknown, gone or older than the index.
+    #[error("{0}")]
+    NoSuchSnapshot(String),
     /// The table already has another index.
     #[error("table {0} already has another index: alter or drop it")]
     AlreadyIndexed(TableName),

@@ -55,7 +55,7 @@ pub fn tags(table: &Table) -> Vec<Tag> {
         let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
         let is_guard = name.starts_with(GUARD_PREFIX);
         let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
-        (is_guard || name.starts_with(PIN_PREFIX)).then(|| Tag {
+        is_our_name(name).then(|| Tag {
             name: name.clone(),
             snapshot_id: found.snapshot_id,
             is_guard,
@@ -63,6 +63,10 @@ pub fn tags(table: &Table) -> Vec<Tag> {
         })
     };
     table.refs.iter().filter_map(ours).collect()
+}
+
+pub(crate) fn is_our_name(name: &str) -> bool {
+    name.starts_with(GUARD_PREFIX) || name.starts_with(PIN_PREFIX)
 }
 
 /// The snapshot for the guard: the one that the table keeps longest anyway.

@@ -48,7 +48,7 @@ impl<'a> Location<'a> {
 }
 
 /// Whether `location` is `folder` or lies under it, however each is spelled.
-pub(crate) fn is_within(location: &str, folder: &str) -> bool {
+pub fn is_within(location: &str, folder: &str) -> bool {
     match (Location::parse(location), Location::parse(folder)) {
         (Ok(location), Ok(folder)) => {
             location.bucket == folder.bucket && location.path.prefix_matches(&folder.path)

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 
 use self::http::Transport;
 use self::location::Location;
-pub(crate) use self::location::is_within;
+pub use self::location::is_within;
 pub(crate) use self::s3::is_credential;
 use self::vended::Vended;
 pub(crate) use self::vended::{Grants, Renew};

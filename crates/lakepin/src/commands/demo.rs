@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use lakepin_query::api::{AnswerBody, SearchRequest};
+use lakepin_query::api::SearchRequest;
 use serde_json::json;
 
 use super::children::{self, Child};
@@ -167,8 +167,7 @@ async fn failed_grasp(client: &mut Client) -> anyhow::Result<u64> {
         "select": ["frame_id"],
         "limit": 1,
     }))?;
-    let answer = client.search(&request, "application/json").await?;
-    let answer: AnswerBody = serde_json::from_slice(&answer)?;
+    let answer = client.answer(&request).await?;
     let Some(hit) = answer.hits.first() else { return Ok(0) };
     let row: serde_json::Value = serde_json::from_str(hit.row.get())?;
     row["frame_id"].as_u64().context("a frame has no id")

@@ -3,13 +3,21 @@
 mod children;
 mod cluster;
 mod demo;
+mod doctor;
 mod index;
 mod indexer;
+mod keep;
+mod published;
 mod search;
 mod serve;
+mod verify;
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::time::Duration;
+
+use comfy_table::ContentArrangement;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::settings::Settings;
 
@@ -32,6 +40,12 @@ pub enum Command {
     Cluster(cluster::Args),
     /// Send a query to a node
     Search(Box<search::Args>),
+    /// Keep a snapshot under a name, so that its queries can be repeated
+    Keep(keep::Args),
+    /// Find what about a table, its store or its catalog is unsafe or slow, and the remedy
+    Doctor(doctor::Args),
+    /// Check an index's coverage, checksums and recall against a full scan
+    Verify(verify::Args),
     /// A slow store, generated tables and load, for trials and measurements
     #[command(subcommand)]
     Sandbox(Box<lakepin_sandbox::Command>),
@@ -48,6 +62,9 @@ impl Command {
             Self::Indexer(args) => indexer::run(args, settings).await,
             Self::Cluster(args) => cluster::run(args, settings).await,
             Self::Search(args) => search::run(*args, settings).await,
+            Self::Keep(args) => keep::run(args, settings).await,
+            Self::Doctor(args) => doctor::run(args, settings).await,
+            Self::Verify(args) => verify::run(args, settings).await,
             Self::Sandbox(command) => tokio::select! {
                 outcome = lakepin_sandbox::run(*command, &settings.catalog, settings.token()) => outcome,
                 () = crate::process::parent_gone() => Ok(()),
@@ -83,4 +100,21 @@ fn url_of(listen: SocketAddr, settings: &Settings) -> String {
 /// Tells whoever started this process that it is up. Nobody need be reading.
 fn announce(line: std::fmt::Arguments) {
     let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// A table with no lines, which fits the terminal.
+fn plain_table() -> comfy_table::Table {
+    let mut table = comfy_table::Table::new();
+    table
+        .load_style(comfy_table::presets::NOTHING)
+        .set_content_arrangement(ContentArrangement::Dynamic);
+    table
+}
+
+/// Shows on a terminal that long work goes on.
+fn spinner(template: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    let bar = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
 }

@@ -33,6 +33,9 @@ pub struct Args {
     /// How long to go on answering after SIGTERM, while /readyz fails
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     drain_ms: u64,
+    /// The least time between two live queries whose recall is measured. 0 turns that off
+    #[arg(long, value_name = "MS", default_value_t = 30_000)]
+    recall_every_ms: u64,
 }
 
 #[derive(clap::Args)]
@@ -67,6 +70,9 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         );
     }
     let node = Node::start(catalog, cluster.clone(), cache.clone());
+    if args.recall_every_ms > 0 {
+        tokio::spawn(node.clone().sample_recall(Duration::from_millis(args.recall_every_ms)));
+    }
 
     let app = App { node, cache: cache.clone(), metrics, stop: stop.clone() };
     let routes = http::node_routes(app, Access::new(settings.token())).merge(cluster.routes());

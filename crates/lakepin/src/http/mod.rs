@@ -4,6 +4,7 @@ mod access;
 mod error;
 mod openapi;
 mod operations;
+mod page;
 mod request;
 mod server;
 mod tables;
@@ -43,6 +44,7 @@ pub fn node_routes(app: App, access: Access) -> Router {
         .route("/healthz", get(operations::health))
         .route("/readyz", get(operations::readiness))
         .route("/openapi.json", get(openapi::document))
+        .merge(page::routes())
         .fallback(error::no_route)
         .method_not_allowed_fallback(error::wrong_method)
         .with_state(Arc::new(app))
@@ -51,7 +53,10 @@ pub fn node_routes(app: App, access: Access) -> Router {
 /// The routes of an indexer, which takes no requests for work.
 pub fn indexer_routes(metrics: PrometheusHandle, access: Access) -> Router {
     access
-        .guard(Router::new().route("/metrics", get(async move || operations::render(&metrics))))
+        .guard(
+            Router::new()
+                .route("/metrics", get(async move || operations::as_metrics(metrics.render()))),
+        )
         .route("/healthz", get(operations::health))
         .fallback(error::no_route)
         .method_not_allowed_fallback(error::wrong_method)

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use lakepin_query::api::ErrorCode;
-use metrics_exporter_prometheus::PrometheusHandle;
 use serde_json::{Value, json};
 
 use super::{App, ErrorBody};
@@ -38,9 +37,9 @@ pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
 pub(super) async fn metrics(State(app): State<Arc<App>>) -> Response {
     crate::telemetry::record_cache(&app.cache);
-    render(&app.metrics)
+    as_metrics(app.metrics.render() + &crate::telemetry::render_tables(app.node.tables()))
 }
 
-pub(super) fn render(metrics: &PrometheusHandle) -> Response {
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], metrics.render()).into_response()
+pub(super) fn as_metrics(text: String) -> Response {
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text).into_response()
 }

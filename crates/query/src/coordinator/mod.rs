@@ -10,6 +10,7 @@ mod pin;
 mod plan;
 mod query;
 mod rank;
+mod recall;
 mod rows;
 mod scatter;
 mod trace;
@@ -25,6 +26,7 @@ use crate::limits;
 use crate::node::Node;
 use cursor::Cursor;
 use query::{Query, is_short};
+pub use recall::RecallSampler;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
 
@@ -81,7 +83,11 @@ impl Node {
             match query.answer().await {
                 Err(Failure::Vanished(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
-                outcome => return outcome.map_err(|failure| failure.for_client(names_snapshot)),
+                Err(failure) => return Err(failure.for_client(names_snapshot)),
+                Ok(answer) => {
+                    self.recall.offer(&version, request, as_written, &answer.body);
+                    return Ok(answer);
+                }
             }
         }
     }

@@ -10,6 +10,7 @@ use lakepin_version::{Definition, IndexSpec, IndexState};
 use super::announce;
 use crate::settings::Settings;
 use columns::ColumnFlags;
+pub use status::progress;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -87,6 +88,6 @@ impl Declaration {
     }
 }
 
-fn index_of(table: &Table) -> lakepin_version::Result<IndexState> {
+pub fn index_of(table: &Table) -> lakepin_version::Result<IndexState> {
     IndexState::of(table)?.ok_or_else(|| lakepin_version::Error::NotIndexed(table.name.clone()))
 }

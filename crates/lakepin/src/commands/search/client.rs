@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use lakepin_lake::TableName;
-use lakepin_query::api::SearchRequest;
+use lakepin_query::api::{AnswerBody, SearchRequest};
 use reqwest::{Certificate, Url, header};
 
 use crate::exit;
@@ -61,6 +61,12 @@ impl Client {
             .collect::<Option<_>>()
             .context(exit::usage("--url is not an HTTP URL"))?;
         Ok(Self { http: http.build()?, urls, token: settings.token().map(str::to_owned), retries })
+    }
+
+    /// The answer, parsed.
+    pub async fn answer(&mut self, request: &SearchRequest) -> anyhow::Result<AnswerBody> {
+        let body = self.search(request, "application/json").await?;
+        serde_json::from_slice(&body).context("the answer is not lakepin's")
     }
 
     /// The body of the answer, in `media_type`.

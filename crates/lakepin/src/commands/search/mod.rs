@@ -6,12 +6,11 @@ mod query;
 mod vector_file;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::ensure;
-use indicatif::{ProgressBar, ProgressStyle};
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
 use lakepin_lake::TableName;
-use lakepin_query::api::{AnswerBody, SearchRequest};
+use lakepin_query::api::{AnswerBody, SearchRequest, SnapshotChoice};
 
 use crate::exit;
 use crate::settings::Settings;
@@ -41,6 +40,9 @@ pub struct Args {
     /// Write to this file, which appears only when it is whole
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Keep the snapshot that answers under this name, for --ref. It needs --catalog
+    #[arg(long, value_name = "NAME", conflicts_with = "cursor")]
+    keep: Option<String>,
     #[command(flatten)]
     query: query::Query,
 }
@@ -52,8 +54,30 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     }
     let output = Output::create(args.format, args.output, request.select.clone())?;
-    let client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
+    if let Some(name) = args.keep {
+        keep_snapshot(&request, &mut client, &args.table, &name, settings).await?;
+        request.snapshot = Some(SnapshotChoice::Ref(name));
+    }
     write_answer(request, client, output, args.all).await
+}
+
+/// Tags the snapshot that would answer `request`, before an export can outlast it. A request that is
+/// refused leaves no tag.
+async fn keep_snapshot(
+    request: &SearchRequest,
+    client: &mut Client,
+    table: &TableName,
+    name: &str,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    let catalog = settings.connect().await?;
+    let trial = SearchRequest { limit: Some(0), count: false, facets: None, ..request.clone() };
+    let snapshot = client.answer(&trial).await?.snapshot;
+    let id = snapshot.context(exit::not_found("the table has no snapshot to keep"))?.id.0;
+    lakepin_version::keep(&catalog, &catalog.load(table).await?, name, Some(id)).await?;
+    eprintln!("{}", super::keep::confirmation(id, name));
+    Ok(())
 }
 
 /// Prints one page as a table.
@@ -67,8 +91,11 @@ async fn write_answer(
     mut output: Output,
     all_pages: bool,
 ) -> anyhow::Result<()> {
-    let progress =
-        if all_pages && !output.is_terminal() { progress_bar() } else { ProgressBar::hidden() };
+    let progress = if all_pages && !output.is_terminal() {
+        super::spinner("{spinner} {human_pos} rows in {elapsed}")
+    } else {
+        ProgressBar::hidden()
+    };
 
     let mut whole = AnswerBody::default();
     let mut hit_count = 0;
@@ -91,13 +118,6 @@ async fn write_answer(
     eprint!("{}", summary(hit_count, &whole)?);
     ensure!(whole.skipped.is_empty(), exit::partial("the answer is partial"));
     Ok(())
-}
-
-fn progress_bar() -> ProgressBar {
-    let style = ProgressStyle::with_template("{spinner} {human_pos} rows in {elapsed}");
-    let bar = ProgressBar::new_spinner().with_style(style.expect("the template is valid"));
-    bar.enable_steady_tick(Duration::from_millis(100));
-    bar
 }
 
 /// All of an answer but its hits. It goes to standard error, so that pipes get only hits.

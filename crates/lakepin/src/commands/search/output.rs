@@ -11,7 +11,6 @@ use anyhow::{Context, ensure};
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use clap::ValueEnum;
-use comfy_table::{ContentArrangement, Table};
 use indexmap::IndexMap;
 use lakepin_query::api::{AnswerBody, Hit};
 use parquet::arrow::ArrowWriter;
@@ -206,10 +205,7 @@ fn as_csv(hits: &[Hit], selected: Option<&Vec<String>>) -> anyhow::Result<Vec<u8
 
 fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
     let Some(first) = hits.first() else { return Ok(String::new()) };
-    let mut table = Table::new();
-    table
-        .load_style(comfy_table::presets::NOTHING)
-        .set_content_arrangement(ContentArrangement::Dynamic);
+    let mut table = crate::commands::plain_table();
     let names = cells(first)?.into_keys();
     table.set_header(
         first

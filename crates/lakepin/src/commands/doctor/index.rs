@@ -1,0 +1,68 @@
+//! The index: whether it keeps up, and whether its files are safe where they lie.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use indicatif::HumanDuration;
+use lakepin_lake::Table;
+use lakepin_version::{IndexState, IndexStore};
+
+use super::{Check, Finding};
+use crate::commands::index::progress;
+
+const SLOW_LAG: Duration = Duration::from_secs(15);
+/// Past this, nodes refuse queries.
+const REFUSED_LAG: Duration = Duration::from_secs(60);
+
+pub async fn check(table: &Table, state: Option<&IndexState>) -> Vec<Finding> {
+    let Some(state) = state else {
+        let remedy = format!("lakepin index create {} --vector … --text … --filter …", table.name);
+        return vec![Check("indexer").warning("the table has no index", remedy)];
+    };
+    let is_at_work = progress(&IndexStore::new(table, &state.definition)).await.is_some();
+    vec![indexer(table, state, is_at_work), location(table, &state.definition.location)]
+}
+
+fn indexer(table: &Table, state: &IndexState, is_at_work: bool) -> Finding {
+    let check = Check("indexer");
+    if let Some(error) = &state.error {
+        let remedy = "remove that cause, or `lakepin index alter`. Indexers keep trying";
+        return check.fault(format!("failing: {}", error.message), remedy);
+    }
+    let remedy = if is_at_work {
+        "wait, or start more indexers. `lakepin index status` shows whether they make progress"
+    } else {
+        "start `lakepin indexer`, or read its log"
+    };
+    let Some(current) = state.current else {
+        return check.fault("no version is published yet, so queries are refused", remedy);
+    };
+    let lag = lag(table, current.snapshot_id);
+    let behind = format!("a commit has waited {} for its version", HumanDuration(lag));
+    match lag {
+        _ if lag > REFUSED_LAG => check.fault(behind + ", so queries are refused", remedy),
+        _ if lag > SLOW_LAG => check.warning(behind, remedy),
+        Duration::ZERO => check.ok("the table's head is indexed"),
+        _ => check.ok(behind),
+    }
+}
+
+/// How long ago `main` moved on from the `indexed` snapshot, by its writer's clock and this one.
+fn lag(table: &Table, indexed: Option<i64>) -> Duration {
+    let history = table.metadata.history().iter().rev();
+    let first_unindexed = history.take_while(|entry| Some(entry.snapshot_id) != indexed).last();
+    first_unindexed.map_or(Duration::ZERO, |entry| {
+        let moved_at = UNIX_EPOCH + Duration::from_millis(entry.timestamp_ms.max(0) as u64);
+        SystemTime::now().duration_since(moved_at).unwrap_or_default()
+    })
+}
+
+fn location(table: &Table, location: &str) -> Finding {
+    let check = Check("location");
+    if !lakepin_lake::is_within(location, table.metadata.location()) {
+        return check.ok("the index lies outside the table's folder");
+    }
+    check.fault(
+        format!("{location} is inside the table's folder, where orphan removal deletes it"),
+        "drop the index and create it with an --index-location outside, or never remove orphans",
+    )
+}

@@ -1,0 +1,113 @@
+//! `lakepin doctor`: what about a table, its store or its catalog is unsafe or slow.
+
+mod catalog;
+mod files;
+mod index;
+mod store;
+
+use std::fmt::Display;
+use std::io::Write;
+use std::time::Instant;
+
+use anyhow::ensure;
+use lakepin_lake::TableName;
+use lakepin_version::IndexState;
+
+use super::plain_table;
+use crate::exit;
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// namespace.table
+    table: TableName,
+    /// Print one JSON object a finding
+    #[arg(long)]
+    json: bool,
+    /// Fail on warnings too
+    #[arg(long)]
+    strict: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Level {
+    Ok,
+    /// Slow or wasteful.
+    Warning,
+    /// Queries fail or will, or the lake is harmed.
+    Fault,
+}
+
+#[derive(serde::Serialize)]
+struct Finding {
+    level: Level,
+    check: &'static str,
+    finding: String,
+    remedy: Option<String>,
+}
+
+/// A check by its name, before its outcome is known.
+#[derive(Clone, Copy)]
+struct Check(&'static str);
+
+impl Check {
+    fn ok(self, finding: impl Display) -> Finding {
+        Finding { level: Level::Ok, check: self.0, finding: finding.to_string(), remedy: None }
+    }
+
+    fn warning(self, finding: impl Display, remedy: impl Display) -> Finding {
+        Finding { level: Level::Warning, remedy: Some(remedy.to_string()), ..self.ok(finding) }
+    }
+
+    fn fault(self, finding: impl Display, remedy: impl Display) -> Finding {
+        Finding { level: Level::Fault, ..self.warning(finding, remedy) }
+    }
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let catalog = settings.connect().await?;
+    let table = catalog.load(&args.table).await?;
+    let reloading = Instant::now();
+    catalog.load(&args.table).await?;
+    let reload_time = reloading.elapsed();
+    let state = IndexState::of(&table)?;
+    let state = state.as_ref();
+
+    let latency = store::latency(&table).await;
+    let (index, writes, files, row_fetch) = tokio::join!(
+        index::check(&table, state),
+        store::conditional_writes(&table, state),
+        files::check(&table),
+        files::row_fetch(&table, state),
+    );
+    let catalog = catalog::check(&table, state, reload_time);
+    let findings: Vec<_> = (index.into_iter().chain(catalog).chain([latency]))
+        .chain(writes.into_iter().chain(files).chain(row_fetch))
+        .collect();
+    print(&findings, args.json)?;
+
+    let failing = if args.strict { Level::Warning } else { Level::Fault };
+    let failed = findings.iter().filter(|finding| finding.level >= failing).count();
+    ensure!(failed == 0, exit::check_failed(format!("{failed} of the checks failed")));
+    Ok(())
+}
+
+fn print(findings: &[Finding], as_json: bool) -> anyhow::Result<()> {
+    let mut out = std::io::stdout();
+    if as_json {
+        let mut lines = findings.iter().map(serde_json::to_string);
+        return lines.try_for_each(|line| Ok(writeln!(out, "{}", line?)?));
+    }
+    let mut listing = plain_table();
+    for Finding { level, check, finding, remedy } in findings {
+        let level = match level {
+            Level::Ok => "ok",
+            Level::Warning => "WARNING",
+            Level::Fault => "FAULT",
+        };
+        let remedy = remedy.as_ref().map(|remedy| format!("\nremedy: {remedy}"));
+        listing.add_row([level, check, &(finding.clone() + &remedy.unwrap_or_default())]);
+    }
+    Ok(writeln!(out, "{}", listing.trim_fmt())?)
+}

@@ -1,0 +1,73 @@
+//! `lakepin keep`: a snapshot under a name, so that a query repeats for as long as the name lasts.
+
+use std::io::Write;
+
+use anyhow::Context;
+use chrono::{DateTime, SecondsFormat};
+use lakepin_lake::{Catalog, Table, TableName};
+
+use super::{announce, plain_table};
+use crate::exit;
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// namespace.table
+    table: TableName,
+    /// The tag to set, which `search --ref` takes
+    #[arg(required_unless_present = "list")]
+    name: Option<String>,
+    /// The snapshot that an answer named [default: the newest indexed]
+    #[arg(long, value_name = "ID", allow_negative_numbers = true)]
+    snapshot: Option<i64>,
+    /// Show the table's tags
+    #[arg(long, conflicts_with_all = ["name", "snapshot", "release"])]
+    list: bool,
+    /// Remove the tag, so that its snapshot may expire
+    #[arg(long, conflicts_with = "snapshot")]
+    release: bool,
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let catalog = settings.connect().await?;
+    let table = catalog.load(&args.table).await?;
+    match args.name {
+        None => list(&table),
+        Some(name) if args.release => release(&catalog, &table, &name).await,
+        Some(name) => {
+            let id = lakepin_version::keep(&catalog, &table, &name, args.snapshot).await?;
+            announce(format_args!("{}", confirmation(id, &name)));
+            Ok(())
+        }
+    }
+}
+
+pub fn confirmation(snapshot_id: i64, name: &str) -> String {
+    format!("kept snapshot {snapshot_id}: search it with --ref {name}")
+}
+
+async fn release(catalog: &Catalog, table: &Table, name: &str) -> anyhow::Result<()> {
+    let tag = lakepin_version::kept(table).into_iter().find(|tag| tag.name == name);
+    let tag = tag.context(exit::not_found(format!("{} keeps no `{name}`", table.name)))?;
+    lakepin_version::release(catalog, table, &tag).await?;
+    announce(format_args!("released snapshot {}", tag.snapshot_id));
+    Ok(())
+}
+
+fn list(table: &Table) -> anyhow::Result<()> {
+    let time = |ms| {
+        let time = DateTime::from_timestamp_millis(ms)?;
+        Some(time.to_rfc3339_opts(SecondsFormat::Secs, true))
+    };
+    let mut listing = plain_table();
+    listing.set_header(["name", "snapshot", "committed", "kept until"]);
+    for tag in lakepin_version::kept(table) {
+        listing.add_row([
+            tag.name.escape_debug().to_string(),
+            tag.snapshot_id.to_string(),
+            time(tag.committed_at_ms).unwrap_or_default(),
+            tag.expires_at_ms.and_then(time).unwrap_or_else(|| "released".into()),
+        ]);
+    }
+    Ok(writeln!(std::io::stdout(), "{}", listing.trim_fmt())?)
+}

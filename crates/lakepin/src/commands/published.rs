@@ -1,0 +1,61 @@
+//! A table's current index version, read with no node running.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use lakepin_blocks::NoCache;
+use lakepin_lake::Table;
+use lakepin_pages::{Fetched, Fetcher, MappedFile, PageMap, Projection};
+use lakepin_version::{FileEntry, FileList, IndexState, IndexStore, Root};
+
+pub struct Published {
+    pub table: Table,
+    pub root: Root,
+    files: Vec<FileEntry>,
+    store: IndexStore,
+    fetcher: Fetcher,
+}
+
+impl Published {
+    /// `None` until a first version is published.
+    pub async fn open(table: &Table, state: &IndexState) -> anyhow::Result<Option<Self>> {
+        let Some(entry) = state.current else { return Ok(None) };
+        let store = IndexStore::new(table, &state.definition);
+        let root = store.run(|reads| Root::open(reads, entry.root)).await?;
+        let lists = &root.file_lists;
+        let files = store
+            .run(|reads| lakepin_blocks::all(lists.iter().map(|list| FileList::open(reads, *list))))
+            .await?
+            .concat();
+        let fetcher = Fetcher::new(Arc::new(NoCache));
+        Ok(Some(Self { table: table.clone(), root, files, store, fetcher }))
+    }
+
+    /// The rows of its data files, deleted ones included.
+    pub fn stored_rows(&self) -> u64 {
+        self.files.iter().map(|file| file.rows).sum()
+    }
+
+    /// Fetches `count` of those rows, drawn from `seed`, each as a query's hit would be.
+    pub async fn sample(
+        &self,
+        columns: &Projection,
+        count: usize,
+        seed: u64,
+    ) -> anyhow::Result<Vec<Fetched>> {
+        let (mut rng, rows) = (fastrand::Rng::with_seed(seed), self.stored_rows());
+        let draws = (0..count).filter(|_| rows > 0).map(|_| self.fetch(columns, rng.u64(..rows)));
+        futures::future::try_join_all(draws).await
+    }
+
+    async fn fetch(&self, columns: &Projection, mut position: u64) -> anyhow::Result<Fetched> {
+        let holds_it = |file: &&FileEntry| {
+            position.checked_sub(file.rows).map(|later| position = later).is_none()
+        };
+        let file = self.files.iter().find(holds_it).context("no file holds the row")?;
+        let source = self.table.storage.source(&file.location, file.size)?;
+        let map = self.store.run(|reads| PageMap::open(reads, file.page_map)).await?;
+        let file = MappedFile { source: &source, map: &map, facts: &file.facts };
+        Ok(self.fetcher.fetch(file, columns, &[position]).await?)
+    }
+}

@@ -1,0 +1,102 @@
+//! `lakepin verify`: the current version against the table itself. No node need be running.
+
+mod full_scan;
+mod probes;
+mod recall;
+
+use std::io::Write;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use indicatif::HumanCount;
+use lakepin_lake::TableName;
+use lakepin_query::api::{ErrorCode, SnapshotId};
+
+use super::index::index_of;
+use super::published::Published;
+use super::spinner;
+use crate::exit;
+use crate::settings::Settings;
+use recall::Recall;
+
+const PROMISED_RECALL: f64 = 0.95;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// namespace.table
+    table: TableName,
+    /// Queries of each kind on each vector column. 0 leaves recall out
+    #[arg(long, value_name = "N", default_value_t = 30, value_parser = clap::value_parser!(u16).range(..=1000))]
+    queries: u16,
+    /// Draws the queries
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Report {
+    snapshot: Option<SnapshotId>,
+    rows: u64,
+    files: usize,
+    segments: usize,
+    objects: usize,
+    bytes: u64,
+    recall: Vec<Recall>,
+    problems: Vec<String>,
+}
+
+pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
+    let catalog = settings.connect().await?;
+    let table = catalog.load(&args.table).await?;
+    let state = index_of(&table)?;
+    let unpublished = || ErrorCode::IndexBehind.because("no version is published yet");
+    ensure!(state.current.is_some(), unpublished());
+
+    let progress = spinner("{spinner} {msg} ({elapsed})");
+    progress.set_message("checking coverage and checksums");
+    let lakepin_indexer::Report {
+        snapshot_id,
+        files,
+        segments,
+        rows,
+        objects,
+        bytes,
+        mut problems,
+    } = lakepin_indexer::verify(&table).await?;
+    let mut recall = Vec::new();
+    if problems.is_empty() && args.queries > 0 {
+        progress.set_message("comparing searches with a full scan");
+        let version = Published::open(&table, &state).await?.with_context(unpublished)?;
+        recall = recall::measure(catalog, &version, args.queries.into(), args.seed).await?;
+    }
+    progress.finish_and_clear();
+
+    let low = recall.iter().filter(|kind| kind.recall < PROMISED_RECALL);
+    problems.extend(low.map(|kind| format!("recall is under {PROMISED_RECALL}: {kind}")));
+    let snapshot = snapshot_id.map(SnapshotId);
+    let report = Report { snapshot, rows, files, segments, objects, bytes, recall, problems };
+    let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_text() };
+    std::io::stdout().write_all(text.as_bytes())?;
+    ensure!(report.problems.is_empty(), exit::check_failed("the index did not pass"));
+    Ok(())
+}
+
+impl Report {
+    fn to_text(&self) -> String {
+        let Self { files, segments, objects, .. } = self;
+        let (rows, bytes) = (HumanCount(self.rows), ByteSize(self.bytes));
+        let mut lines = vec![
+            ("snapshot", self.snapshot.map_or("none".to_owned(), |id| id.to_string())),
+            ("coverage", format!("{rows} live rows of {files} files, in {segments} segments")),
+            ("checksums", format!("{objects} index files of {bytes}")),
+        ];
+        lines.extend(self.recall.iter().map(|kind| ("recall@10", kind.to_string())));
+        lines.extend(self.problems.iter().map(|problem| ("PROBLEM", problem.clone())));
+        lines.extend(self.problems.is_empty().then(|| ("passed", String::new())));
+        let line = |(label, text)| format!("{label:<9}  {text}").trim_end().to_owned() + "\n";
+        lines.into_iter().map(line).collect()
+    }
+}

@@ -1,0 +1,99 @@
+//! Recall of the default search, on a query node that lives in this process.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
+use lakepin_lake::Catalog;
+use lakepin_query::api::{Hit, SearchRequest, SnapshotChoice, SnapshotId, VectorSearch};
+use lakepin_query::{Node, limits};
+
+use super::full_scan::{self, HITS, Nearest};
+use super::probes::{Probe, Probes};
+use crate::commands::published::Published;
+
+const CACHE_BYTES: u64 = 256 << 20;
+/// Fewer than a node ever sheds.
+const PARALLEL_QUERIES: usize = 8;
+
+/// The share of the exact hits that one kind of query found.
+#[derive(serde::Serialize)]
+pub struct Recall {
+    column: String,
+    kind: &'static str,
+    queries: usize,
+    pub recall: f64,
+}
+
+impl fmt::Display for Recall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { column, kind, queries, recall } = self;
+        write!(f, "{recall:.3} on {column}, {kind} ({queries} queries)")
+    }
+}
+
+pub async fn measure(
+    catalog: Catalog,
+    version: &Published,
+    queries: usize,
+    seed: u64,
+) -> anyhow::Result<Vec<Recall>> {
+    let (root, table) = (&version.root, version.table.name.to_string());
+    let Some(snapshot_id) = root.snapshot_id() else { return Ok(Vec::new()) };
+    let node = lone_node(catalog).await?;
+    let mut measured = Vec::new();
+    for &column in &root.columns.vectors {
+        let Some(name) = root.snapshot_schema.name_by_field_id(column.field) else { continue };
+        let probes = Arc::new(Probes::draw(version, column, queries, seed).await?);
+        let searches = stream::iter(&probes.queries)
+            .map(|probe| node.search(&table, request(probe, name, snapshot_id)))
+            .buffered(PARALLEL_QUERIES);
+        let answers: Vec<_> = searches.try_collect().await?;
+        let exact = full_scan::nearest(&version.table, snapshot_id, &probes).await?;
+
+        let mut by_kind = BTreeMap::<_, Vec<f64>>::new();
+        for ((probe, answer), exact) in probes.queries.iter().zip(answers).zip(exact) {
+            by_kind.entry(probe.kind).or_default().push(share_found(&answer.body.hits, &exact));
+        }
+        measured.extend(by_kind.into_iter().map(|(kind, shares)| {
+            let recall = shares.iter().sum::<f64>() / shares.len() as f64;
+            Recall { column: name.to_owned(), kind, queries: shares.len(), recall }
+        }));
+    }
+    Ok(measured)
+}
+
+/// Its key is random, so no other node can join it.
+async fn lone_node(catalog: Catalog) -> anyhow::Result<Arc<Node>> {
+    let key = Some(ObjectId::random().to_string());
+    let config = ClusterConfig { key, ..ClusterConfig::new((Ipv4Addr::LOCALHOST, 0).into()) };
+    let cache = Arc::new(NodeCache::open(None, CACHE_BYTES, 0));
+    Ok(Node::start(catalog, Cluster::start(config).await?, cache))
+}
+
+fn request(probe: &Probe, column: &str, snapshot_id: i64) -> SearchRequest {
+    let (column, values) = (Some(column.to_owned()), Some(probe.vector.clone()));
+    SearchRequest {
+        vector: Some(VectorSearch { column, values, like: None }),
+        filter: probe.filter.as_ref().map(|filter| filter.sql.clone()),
+        select: Some(Vec::new()),
+        limit: Some(HITS as u64),
+        snapshot: Some(SnapshotChoice::Exact(SnapshotId(snapshot_id))),
+        deadline_ms: Some(limits::DEADLINE_MS),
+        ..SearchRequest::default()
+    }
+}
+
+/// A hit that ties with the last exact one is as good as that.
+fn share_found(hits: &[Hit], Nearest(exact): &Nearest) -> f64 {
+    let Some((last_distance, _)) = exact.last() else { return f64::from(hits.is_empty()) };
+    let is_right = |hit: &&Hit| {
+        hit.score == Some(*last_distance)
+            || exact.iter().any(|(_, row)| (&row.file, row.position) == (&hit.file, hit.position))
+    };
+    hits.iter().filter(is_right).count() as f64 / exact.len().max(hits.len()) as f64
+}

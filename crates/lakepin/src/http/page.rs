@@ -1,0 +1,37 @@
+//! The web page. Its files are part of the binary, and hold no data, so they need no token.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+/// Rows come from the lake, so nothing in them may run or load anything.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 12] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
+    ("/web/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
+    ("/web/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
+    ("/web/api.js", SCRIPT, include_str!("../../web/api.js")),
+    ("/web/app.js", SCRIPT, include_str!("../../web/app.js")),
+    ("/web/dom.js", SCRIPT, include_str!("../../web/dom.js")),
+    ("/web/explain.js", SCRIPT, include_str!("../../web/explain.js")),
+    ("/web/facets.js", SCRIPT, include_str!("../../web/facets.js")),
+    ("/web/form.js", SCRIPT, include_str!("../../web/form.js")),
+    ("/web/hits.js", SCRIPT, include_str!("../../web/hits.js")),
+    ("/web/similar.js", SCRIPT, include_str!("../../web/similar.js")),
+    ("/web/sql.js", SCRIPT, include_str!("../../web/sql.js")),
+];
+
+pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |routes, (path, media_type, text)| {
+        let headers = [
+            (header::CONTENT_TYPE, media_type),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        routes.route(path, get((headers, text)))
+    })
+}

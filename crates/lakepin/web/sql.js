@@ -1,0 +1,35 @@
+// Writes the names and conditions that the page adds to a request.
+
+const KEYWORDS = new Set(
+  `all and any array as asc between case cast check column date default desc distinct else end
+  exists false from group in interval is like limit not null offset on or order select table then
+  time timestamp to true user when where`.split(/\s+/),
+);
+
+const isPlain = (name) => /^[a-z_][a-z0-9_]*$/.test(name) && !KEYWORDS.has(name);
+
+const quoted = (name) => (isPlain(name) ? name : `"${name.replaceAll('"', '""')}"`);
+
+export const typeOf = (table, column) => table.schema.find(({ name }) => name === column)?.type;
+
+/** A dot may be part of a column's own name, or lead into a struct. */
+export function identifier(table, column) {
+  const top = table.schema.find(({ name }) => column.startsWith(`${name}.`));
+  if (typeOf(table, column) || !top) return quoted(column);
+  return [top.name, ...column.slice(top.name.length + 1).split(".")].map(quoted).join(".");
+}
+
+/** The condition that `column` is `value`, or holds it if it is a list. */
+export function equality(table, column, value) {
+  const name = identifier(table, column);
+  const literal = typeof value === "string" ? `'${value.replaceAll("'", "''")}'` : String(value);
+  if (value === null) return `${name} IS NULL`;
+  if (typeOf(table, column)?.startsWith("list<")) return `list_contains(${name}, ${literal})`;
+  if (typeof value === "boolean") return value ? name : `NOT ${name}`;
+  return `${name} = ${literal}`;
+}
+
+export function and(filter, condition) {
+  if (!filter) return condition;
+  return `${/\bor\b/i.test(filter) ? `(${filter})` : filter} AND ${condition}`;
+}

@@ -1,0 +1,96 @@
+//! Snapshots that a user keeps under a name: ordinary tags, which every engine's expiry honours.
+
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::{TableRequirement, TableUpdate};
+use lakepin_lake::{Catalog, Table};
+
+use crate::tags::is_our_name;
+use crate::{Error, IndexState, IndexStore, Resolution, Result, Wanted, resolve};
+
+/// The maximum age of the refs that have none of their own.
+const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
+
+/// A tag that is not an indexer's.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Kept {
+    /// Its name, which a query gives as `ref`.
+    pub name: String,
+    /// The snapshot that it keeps from expiry.
+    pub snapshot_id: i64,
+    /// When that snapshot was committed.
+    pub committed_at_ms: i64,
+    /// When an engine may remove the tag, if ever.
+    pub expires_at_ms: Option<i64>,
+}
+
+/// The tags of `table` that users or engines have set, by name.
+pub fn kept(table: &Table) -> Vec<Kept> {
+    let theirs = |(name, found): (&String, &SnapshotReference)| {
+        let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
+        let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
+        let age_ms = max_ref_age_ms.or(default_age_ms(table));
+        (!is_our_name(name)).then(|| Kept {
+            name: name.clone(),
+            snapshot_id: found.snapshot_id,
+            committed_at_ms,
+            expires_at_ms: age_ms.and_then(|age_ms| committed_at_ms.checked_add(age_ms)),
+        })
+    };
+    table.refs.iter().filter_map(theirs).collect()
+}
+
+/// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
+/// id. A name never moves to another snapshot, and asking twice is fine.
+pub async fn keep(
+    catalog: &Catalog,
+    table: &Table,
+    name: &str,
+    snapshot_id: Option<i64>,
+) -> Result<i64> {
+    if name.is_empty() || name == iceberg::spec::MAIN_BRANCH || is_our_name(name) {
+        return Err(Error::Invalid(format!("{name:?} cannot name a kept snapshot")));
+    }
+    let snapshot_id = servable(table, snapshot_id).await?;
+    let existing = table.refs.get(name);
+    if let Some(taken) = existing.filter(|it| it.is_branch() || it.snapshot_id != snapshot_id) {
+        let id = taken.snapshot_id;
+        return Err(Error::Invalid(format!("`{name}` already names snapshot {id}")));
+    }
+    let max_ref_age_ms = default_age_ms(table).map(|_| i64::MAX);
+    let reference = SnapshotReference::new(snapshot_id, SnapshotRetention::Tag { max_ref_age_ms });
+    if existing != Some(&reference) {
+        let update = TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference };
+        catalog.commit(table, vec![unmoved(table, name)], vec![update]).await?;
+    }
+    Ok(snapshot_id)
+}
+
+/// Removes one of the [`kept`] tags, so that its snapshot may expire.
+pub async fn release(catalog: &Catalog, table: &Table, tag: &Kept) -> Result<()> {
+    let update = TableUpdate::RemoveSnapshotRef { ref_name: tag.name.clone() };
+    catalog.commit(table, vec![unmoved(table, &tag.name)], vec![update]).await?;
+    Ok(())
+}
+
+async fn servable(table: &Table, snapshot_id: Option<i64>) -> Result<i64> {
+    let state = IndexState::of(table)?.ok_or_else(|| Error::NotIndexed(table.name.clone()))?;
+    let id = snapshot_id.or(state.current.and_then(|entry| entry.snapshot_id));
+    let id = id.ok_or_else(|| Error::NoSuchSnapshot("no snapshot is indexed yet".into()))?;
+    let store = IndexStore::new(table, &state.definition);
+    let cause = match resolve(table, &store, &Wanted::Exact(id)).await? {
+        Resolution::Root(_) | Resolution::NotIndexedYet => return Ok(id),
+        Resolution::BeforeIndex => "is older than the index, so it cannot be searched",
+        Resolution::Expired => "has expired",
+        Resolution::Unknown | Resolution::Abandoned => "is not one of the table's",
+    };
+    Err(Error::NoSuchSnapshot(format!("snapshot {id} {cause}")))
+}
+
+fn unmoved(table: &Table, name: &str) -> TableRequirement {
+    let snapshot_id = table.refs.get(name).map(|found| found.snapshot_id);
+    TableRequirement::RefSnapshotIdMatch { r#ref: name.to_owned(), snapshot_id }
+}
+
+fn default_age_ms(table: &Table) -> Option<i64> {
+    table.metadata.properties().get(DEFAULT_AGE_PROPERTY)?.trim().parse().ok()
+}

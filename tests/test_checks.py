@@ -1,0 +1,157 @@
+"""`doctor`, `verify` and `keep`, with no query node unless a test needs answers."""
+
+import json
+from datetime import UTC, datetime
+
+import pyarrow.parquet as pq
+import pytest
+from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames
+
+
+def index_once(lake, name, *flags):
+    """Builds an index, and leaves no indexer running."""
+    with Service(lake, nodes=0):
+        lake.lakepin("index", "create", name, *FRAME_INDEX, *flags, "--wait")
+
+
+def doctor(lake, name, *flags):
+    """The exit code, and the findings that are not ok by the name of their check."""
+    done = lake.lakepin("doctor", name, "--json", *flags, check=False)
+    findings = [json.loads(line) for line in done.stdout.splitlines()]
+    assert findings, done.stderr
+    assert all((it["remedy"] is None) == (it["level"] == "ok") for it in findings)
+    # A busy machine makes these two slow.
+    timed = {("store", "warning"), ("catalog", "warning")}
+    odd = [it for it in findings if it["level"] != "ok" and (it["check"], it["level"]) not in timed]
+    return done.returncode, {it["check"]: it["finding"] for it in odd}
+
+
+@pytest.fixture
+def lake(tmp_path):
+    with Lake(tmp_path) as lake:
+        yield lake
+
+
+def test_doctor_follows_an_index_from_absent_to_healthy(lake):
+    lake.create_table("robots.frames", frames(0, 4000, dimensions=256))
+    assert doctor(lake, "robots.frames") == (0, {"indexer": "the table has no index"})
+    assert doctor(lake, "robots.frames", "--strict")[0] == 7
+    assert lake.lakepin("doctor", "robots.absent", check=False).returncode == 3
+
+    lake.lakepin("index", "create", "robots.frames", *FRAME_INDEX)
+    code, odd = doctor(lake, "robots.frames")
+    assert code == 7 and "no version is published" in odd["indexer"]
+
+    index_once(lake, "robots.frames")
+    assert doctor(lake, "robots.frames") == (0, {})
+    assert not list(lake.objects.rglob("doctor-*"))
+
+    lake.store("config", min_ms=200, max_ms=200)
+    assert "remedy: run the nodes in the store's" in lake.lakepin("doctor", "robots.frames").stdout
+
+
+def test_doctor_finds_an_unsafe_location_and_costly_pages(lake):
+    gzip = {"write.parquet.compression-codec": "gzip"}
+    table = lake.create_table("robots.frames", frames(0, 4000, dimensions=256), properties=gzip)
+    index_once(lake, "robots.frames", f"--index-location={table.location()}/index")
+    code, odd = doctor(lake, "robots.frames")
+    assert (code, set(odd)) == (7, {"location", "pages"})
+
+    lake.store("faults", [{"fault": "forbidden", "methods": ["PUT"]}])
+    assert "cannot write" in doctor(lake, "robots.frames")[1]["writes"]
+
+
+def test_doctor_finds_lost_and_stale_tags_and_a_stopped_indexer(lake):
+    table = lake.create_table("robots.frames", frames(0, 500))
+    index_once(lake, "robots.frames")
+    table.refresh()
+    head = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_tag(head, "lakepin-pin-1-left", max_ref_age_ms=1).commit()
+    assert "lakepin-pin-1-left" in doctor(lake, "robots.frames")[1]["tags"]
+
+    for name in [name for name in table.refs() if name.startswith("lakepin-")]:
+        table.manage_snapshots().remove_tag(name).commit()
+    assert "tag is gone" in doctor(lake, "robots.frames")[1]["tags"]
+
+    table.append(frames(500, 10))
+    assert "has waited" in eventually(
+        lambda: doctor(lake, "robots.frames")[1].get("indexer"), 60, 2
+    )
+
+
+def test_doctor_finds_s3_tables_and_small_files(lake):
+    (lake.objects.parent / "1a2b--table-s3").mkdir()
+    write = ["sandbox", "write", "robots.frames", "--location=s3://1a2b--table-s3/robots/frames"]
+    lake.lakepin(*write, "--rows=2500", "--file-rows=10", "--dimensions=8")
+    code, odd = doctor(lake, "robots.frames")
+    assert code == 7 and "S3 Tables" in odd["catalog"] and "250 have under" in odd["files"]
+
+
+def test_verify_passes_a_sound_index_and_names_a_damaged_one(lake):
+    table = lake.create_table("robots.frames", frames(0, 3000))
+    table.append(frames(3000, 3000))
+    table.delete("episode_id = 7")
+    assert lake.lakepin("verify", "robots.frames", check=False).returncode == 3
+    index_once(lake, "robots.frames")
+
+    report = json.loads(lake.lakepin("verify", "robots.frames", "--json").stdout)
+    assert report["snapshot"] == str(table.current_snapshot().snapshot_id)
+    assert (report["rows"], report["problems"]) == (5950, [])
+    assert {it["kind"] for it in report["recall"]} == {"at a row", "between rows", "filtered"}
+    assert all(it["recall"] >= 0.95 and it["queries"] > 20 for it in report["recall"])
+
+    segment = max(lake.objects.rglob("objects/*"), key=lambda file: file.stat().st_size)
+    damaged = bytearray(segment.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    segment.write_bytes(damaged)
+    done = lake.lakepin("verify", "robots.frames", check=False)
+    assert done.returncode == 7 and segment.name in done.stdout
+
+
+def test_verify_leaves_out_deleted_rows(lake):
+    write = ["sandbox", "write", "robots.frames", "--location=s3://lake/robots/frames"]
+    lake.lakepin(*write, "--rows=4000", "--dimensions=64", "--relabel", "--relabel-rows=2000")
+    with Service(lake, nodes=0):
+        lake.lakepin("index", "create", "robots.frames", "--vector=embedding", "--wait")
+    assert "passed" in lake.lakepin("verify", "robots.frames").stdout
+
+
+def test_a_kept_snapshot_gives_the_same_export_after_changes_and_expiry(lake, tmp_path):
+    short_lived_tags = {"history.expire.max-ref-age-ms": "1"}
+    table = lake.create_table("robots.frames", frames(0, 3000), properties=short_lived_tags)
+    service = Service(lake, nodes=2, LAKEPIN_HOLD_SECONDS="1")
+    service.index(table, *FRAME_INDEX)
+    first = table.current_snapshot().snapshot_id
+
+    def export(*flags):
+        query = ["--filter=reviewed", "--all", "--limit=500", f"--url={service.urls[0]}"]
+        lake.lakepin("search", "robots.frames", *query, "-o", tmp_path / "set.parquet", *flags)
+        return pq.read_table(tmp_path / "set.parquet")
+
+    def keep(*words):
+        return lake.lakepin("keep", "robots.frames", *words, check=False)
+
+    exported = export("--keep=training")
+    assert len(exported) == len(table.scan("reviewed = true").to_arrow())
+    table.refresh().delete("frame_id < 1000")
+    service.catch_up(table)
+    assert keep("training").returncode == 2, "a name never moves"
+    assert keep("training", f"--snapshot={first}").returncode == 0
+    assert keep("other", "--snapshot=1234567").returncode == 3
+    assert keep("main").returncode == keep("lakepin-pin-1").returncode == 2
+
+    def holders():
+        return [name for name, ref in table.refresh().refs().items() if ref.snapshot_id == first]
+
+    eventually(lambda: holders() == ["training"])
+    assert table.refs()["training"].max_ref_age_ms == 2**63 - 1
+    table.maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+    assert export("--ref=training") == exported
+    assert len(export()) < len(exported)
+    listing = keep("--list").stdout
+    assert str(first) in listing and "lakepin-" not in listing
+
+    assert keep("training", "--release").returncode == 0
+    assert keep("training", "--release").returncode == 3
+    with pytest.raises(Refused, match="not_found"):
+        service.search(table, snapshot={"ref": "training"})

@@ -1,0 +1,45 @@
+"""What a node tells Prometheus."""
+
+from harness import FRAME_INDEX, Service, eventually, frames
+
+TABLE = '{table="robots.frames"}'
+
+
+def metrics(service):
+    lines = service.http.get(f"{service.urls[0]}/metrics").text.splitlines()
+    samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
+    return {name: float(value) for name, _, value in samples}
+
+
+def samples(service, table, outcome, **query):
+    """Sends a vector query, and counts the recall samples that have had `outcome`."""
+    service.search(table, node=0, vector={"like": "frame_id = 1001"}, **query)
+    name = f'lakepin_recall_samples_total{{table="robots.frames",outcome="{outcome}"}}'
+    return metrics(service).get(name, 0)
+
+
+def test_latency_lag_caches_reads_and_recall_are_reported(lake):
+    table = lake.create_table("robots.frames", frames(0, 20_000))
+    with Service(lake, nodes=2, LAKEPIN_RECALL_EVERY_MS="1") as service:
+        service.index(table, *FRAME_INDEX)
+        eventually(lambda: samples(service, table, "measured", filter="force > 0"), timeout=300)
+        seen = metrics(service)
+        assert seen[f"lakepin_recall_expected_total{TABLE}"] >= 10
+        found = seen[f"lakepin_recall_found_total{TABLE}"]
+        assert 0.9 <= found / seen[f"lakepin_recall_expected_total{TABLE}"] <= 1
+        assert seen[f"lakepin_table_lag_seconds{TABLE}"] < 60
+        assert seen[f"lakepin_table_rows{TABLE}"] == 20_000
+        assert (
+            seen["lakepin_query_seconds_count"] >= seen['lakepin_queries_total{outcome="ok"}'] > 0
+        )
+        assert seen['lakepin_cache_hits_total{tier="memory"}'] > 0
+
+    with Service(lake, nodes=1, memory="0", disk="0", LAKEPIN_RECALL_EVERY_MS="1") as service:
+        service.catch_up(table)
+        eventually(lambda: samples(service, table, "too_large"), timeout=300)
+        seen = metrics(service)
+        assert f"lakepin_recall_expected_total{TABLE}" not in seen
+        assert seen["lakepin_index_reads_total"] > 0 and seen["lakepin_data_read_bytes_total"] > 0
+
+        lake.lakepin("index", "drop", "robots.frames")
+        eventually(lambda: f"lakepin_table_rows{TABLE}" not in metrics(service))
