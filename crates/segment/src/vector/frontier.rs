@@ -216,7 +216,9 @@ impl<'a> Frontier<'a> {
                 riskiest(&risks, &self.prospects.bases, outlook.tolerance, count);
             let wants_more = match is_all {
                 true => fringe_risk > outlook.tolerance * FRINGE_TOLERANCES,
-                false => self.cells.len() < ADMITTED_A_SCANNED * (self.scanned + count),
+                false => {
+                    self.cells.len() < ADMITTED_A_SCANNED * (self.scanned + count.min(risks.len()))
+                }
             };
             if !(wants_more && self.admit()) {
                 return needed;

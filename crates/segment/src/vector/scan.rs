@@ -160,12 +160,11 @@ impl<'a> Scan<'a> {
         };
         open.slack = query.leverage() * rounded;
         let reach = query.leverage() * query.exposed_length(pivot, cut) * deviations;
-        let bar = self.bar(open, cut);
+        let (bar, is_dot) = (self.bar(open, cut), query.is_dot);
         for (&index, &sum) in self.picks.iter().zip(&self.sums) {
             let Coarse { radius, scale } = Coarse::of(rows.get(index));
             let (radius, scale) = (f64::from(radius), f64::from(scale));
-            let estimate =
-                pivot.score(query.is_dot, radius, f64::from(2 * sum - arm.sum) * step * scale);
+            let estimate = pivot.score(is_dot, radius, f64::from(2 * sum - arm.sum) * step * scale);
             let (gap, squared_error) = (estimate - bar, width * scale * scale - radius * radius);
             if gap * gap.abs() <= reach * reach * squared_error.abs() {
                 let doubt = squared_error.abs().sqrt() * deviations;

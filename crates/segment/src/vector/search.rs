@@ -32,7 +32,10 @@ const TOLERANCE: (f64, f64) = (0.005, 0.025);
 const HALF_TOLERANCE_CELLS: f64 = 64.0;
 /// A wave holds three times the cells that seem needed, with spare ones between these numbers.
 const SPARE_CELLS: (usize, usize) = (192, 1536);
-/// It also holds this many that would be needed if residuals pointed along few directions.
+/// A wave that only the headers chose holds about this many cells at most. They often overstate the
+/// need a hundredfold, and fetching more would take longer than a second wave does.
+const MAX_BLIND_CELLS: usize = 2560;
+/// Every wave holds this many that would be needed if residuals pointed along few directions.
 const WILD_CELLS: usize = 128;
 
 /// What to look for.
@@ -159,19 +162,22 @@ fn foresee(
     measured_deviation: Option<f64>,
 ) -> Vec<usize> {
     let deviation = measured_deviation.unwrap_or_else(|| frontier.expected_deviation());
-    let mut cuts = cuts.clone();
+    let (mut cuts, mut most) = (cuts.clone(), usize::MAX);
     if measured_deviation.is_none() {
+        most = MAX_BLIND_CELLS.max(query.limit);
         cuts.overall = cuts.overall.min(frontier.expected_cut(deviation));
         cuts.contenders = query.limit;
     }
     let tolerance = tolerance(query, cuts.contenders, SPARE_CELLS.0);
     let outlook = |deviation| Outlook { cuts: &cuts, deviation, tolerance };
-    let mut cells = frontier.needed(outlook(deviation), usize::MAX);
+    let mut cells = frontier.needed(outlook(deviation), most);
     let spare = (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
-    cells.extend(frontier.needed(outlook(1.3 * deviation), cells.len() + spare));
+    cells.extend(frontier.needed(outlook(1.3 * deviation), most.min(cells.len() + spare)));
     cells.extend(frontier.needed(outlook(0.4), WILD_CELLS));
-    // Reads that are near each other are joined, so most of the cells cost as much as all.
-    cells.extend(frontier.all_if_at_most(2 * cells.len()));
+    // Reads that are near each other are joined, so a third of the cells cost about as much as all.
+    cells.sort_unstable();
+    cells.dedup();
+    cells.extend(frontier.all_if_at_most(3 * cells.len()));
     cells
 }
 

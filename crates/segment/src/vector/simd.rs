@@ -171,7 +171,7 @@ mod x86 {
     }
 
     #[inline(always)]
-    fn store(sums: [i32; TOGETHER], out: &mut [i32]) {
+    fn store<const ROWS: usize>(sums: [i32; ROWS], out: &mut [i32]) {
         match out.first_chunk_mut() {
             Some(out) => *out = sums,
             None => out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum),
@@ -201,39 +201,63 @@ mod x86 {
     pub fn masked_sums_avx2(query: &[i8], rows: Rows, picks: &[u32], sums: &mut [i32]) {
         let byte_of_lane: __m256i = cast(std::array::from_fn::<u8, 32, _>(|lane| lane as u8 / 8));
         let bit_of_lane: __m256i = cast(std::array::from_fn::<u8, 32, _>(|lane| 1 << (lane % 8)));
-        for (sum, &pick) in sums.iter_mut().zip(picks) {
-            let mut total = _mm256_setzero_si256();
-            for (&values, &bits) in
-                query.as_chunks::<32>().0.iter().zip(rows.get(pick).as_chunks().0)
-            {
-                let bytes = _mm256_set1_epi32(i32::from_le_bytes(bits));
-                let bits = _mm256_and_si256(_mm256_shuffle_epi8(bytes, byte_of_lane), bit_of_lane);
-                let ones = _mm256_min_epu8(bits, _mm256_set1_epi8(1));
-                total = add_products(total, ones, cast(values));
+        let (query, ones) = (query.as_chunks::<32>().0, _mm256_set1_epi8(1));
+        for (picks, sums) in picks.chunks(4).zip(sums.chunks_mut(4)) {
+            let pick = |index: usize| picks[index.min(picks.len() - 1)];
+            let words = |index| &rows.get(pick(index)).as_chunks::<4>().0[..query.len()];
+            let (words, mut totals) =
+                ([words(0), words(1), words(2), words(3)], [_mm256_setzero_si256(); 4]);
+            // This many steps cannot overflow sums of 16 bits.
+            for first in (0..query.len()).step_by(128) {
+                let mut pairs = [_mm256_setzero_si256(); 4];
+                for (step, &values) in query.iter().enumerate().skip(first).take(128) {
+                    for (pairs, words) in pairs.iter_mut().zip(words) {
+                        let bytes = _mm256_set1_epi32(i32::from_le_bytes(words[step]));
+                        let bits =
+                            _mm256_and_si256(_mm256_shuffle_epi8(bytes, byte_of_lane), bit_of_lane);
+                        let masked =
+                            _mm256_maddubs_epi16(_mm256_min_epu8(bits, ones), cast(values));
+                        *pairs = _mm256_add_epi16(*pairs, masked);
+                    }
+                }
+                for (total, pairs) in totals.iter_mut().zip(pairs) {
+                    *total =
+                        _mm256_add_epi32(*total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+                }
             }
-            *sum = cast::<_, [i32; 8]>(total).iter().sum();
+            store(add_lanes_avx2(totals), sums);
         }
     }
 
     /// No value may be -128, whose negation wraps.
     #[target_feature(enable = "avx2")]
     pub fn byte_products_avx2(query: &[i8], rows: Rows, picks: &[u32], products: &mut [i32]) {
-        for (product, &pick) in products.iter_mut().zip(picks) {
-            let mut total = _mm256_setzero_si256();
-            for (&a, &b) in query.as_chunks::<32>().0.iter().zip(rows.get(pick).as_chunks::<32>().0)
-            {
-                let signed = _mm256_sign_epi8(cast(b), cast(a));
-                total = add_products(total, _mm256_abs_epi8(cast(a)), signed);
+        let query = query.as_chunks::<32>().0;
+        for (picks, products) in picks.chunks(4).zip(products.chunks_mut(4)) {
+            let pick = |index: usize| picks[index.min(picks.len() - 1)];
+            let row = |index| &rows.get(pick(index)).as_chunks::<32>().0[..query.len()];
+            let (rows, mut totals) =
+                ([row(0), row(1), row(2), row(3)], [_mm256_setzero_si256(); 4]);
+            for (step, &values) in query.iter().enumerate() {
+                let sizes = _mm256_abs_epi8(cast(values));
+                for (total, row) in totals.iter_mut().zip(rows) {
+                    let pairs = _mm256_maddubs_epi16(
+                        sizes,
+                        _mm256_sign_epi8(cast(row[step]), cast(values)),
+                    );
+                    *total =
+                        _mm256_add_epi32(*total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+                }
             }
-            *product = cast::<_, [i32; 8]>(total).iter().sum();
+            store(add_lanes_avx2(totals), products);
         }
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn add_products(total: __m256i, unsigned: __m256i, signed: __m256i) -> __m256i {
-        let pairs = _mm256_maddubs_epi16(unsigned, signed);
-        _mm256_add_epi32(total, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
+    fn add_lanes_avx2([a, b, c, d]: [__m256i; 4]) -> [i32; 4] {
+        let halves = _mm256_hadd_epi32(_mm256_hadd_epi32(a, b), _mm256_hadd_epi32(c, d));
+        cast(_mm_add_epi32(_mm256_castsi256_si128(halves), _mm256_extracti128_si256::<1>(halves)))
     }
 }
 
