@@ -1,0 +1,68 @@
+# How indexers share a table's work
+
+## The problem
+
+Any number of indexers must speed up one table, survive kills and pauses, and still publish a lone small
+commit in about a second. Each store read takes 30 to 120 ms, indexers have no address, and some S3 servers
+ignore conditional writes.
+
+## Options
+
+None of the losers was built. They were ruled out by counting round trips.
+
+| Option | Why not |
+|---|---|
+| Tasks and leases in table properties | Each change is a catalog commit, which can fail a writer's. |
+| A network between indexers | A second membership, a port and a key to secure, for a few messages a second. |
+| One board object that lists the tasks | Every worker downloads all tasks at each poll, and claims and outcomes still need a listing. |
+| The planner assigns tasks | It must know each worker's free room, which is stale by a round trip and shared by all tables. |
+
+## The choice
+
+One folder, whose listing shows the lease, the offers (urgency, order and memory are in the file's name),
+the claims, the outcomes and damage reports. Nothing in it is needed for correctness, so the lease is "the
+last writer holds it" and needs no compare-and-swap.
+
+- A short task that the planner's own machine has room for never touches the folder.
+- Silence counts only while work is waiting. An idle planner writes every 20 s, and the others list every 10 s.
+- Each snapshot is a step with two halves. Reading new files depends on no earlier version, so it runs
+  ahead; only masks and row maps are applied in order. One commit publishes all finished versions, so
+  under steady load no snapshot is skipped although our commits are 2 s apart.
+- The planner has one recovery for every surprise: choose a base version and start over.
+
+## Measured
+
+On the slow store, 256 dimensions, on a shared 32-core machine under a load of 55 to 120. The times are from
+a commit to the catalog commit of its version (`bench/indexing.py`, two indexers of six threads, one run).
+
+| Case | Median | Longest |
+|---|---|---|
+| A lone commit of 1,000 rows | 0.70 s | 0.94 s |
+| 200,000 rows a second for 32 s, with relabelling and a compaction | 4.4 s | 5.7 s |
+
+An idle table cost the two indexers 12 store requests in 40 s.
+
+A first indexing of 10M rows, in 15 tasks (`bench/scaling.py`):
+
+| Cores an indexer | One indexer | Eight | Gain | CPU s of one, and of the busiest of eight |
+|---|---|---|---|---|
+| 3 | 58.6 s | 11.8 s | 5.0 | 114, 23 |
+| 1 | 108.8 s | 56.4 s | 1.9 | 105, 21 |
+| 1, eight again | | 28.0 s | 3.9 | 105, 16 |
+
+The target of six is not shown. Other programs shared the pinned cores: in the last run those were never
+idle, all tasks were claimed within 2 s, and no claim lapsed. The busiest indexer's share allows 5 to 6.5.
+With so few tasks the gain depends on how evenly they fall, which is the price of segments of 500,000 rows
+or more.
+
+## Wrong guesses
+
+- Workers first claimed all that they had room for. With 14 tasks and five slots an indexer, three indexers
+  would have taken everything. They now claim a few after each listing.
+- Background tasks first ran on plain threads at the lowest priority. A scan starts its decoder on tokio's
+  blocking pool, and a thread inherits the priority of the one that starts it, so fresh work could later
+  have run on such a thread. Each urgency now has its own runtime.
+- Unwanted task files were aged from when they were first listed. A planner that started over would have
+  deleted an hour's outcomes before asking for them again. They now age from when they were last wanted.
+
+These three were found by reading the code, not by a failing run.
