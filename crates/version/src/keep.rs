@@ -81,7 +81,9 @@ async fn servable(table: &Table, snapshot_id: Option<i64>) -> Result<i64> {
         Resolution::Root(_) | Resolution::NotIndexedYet => return Ok(id),
         Resolution::BeforeIndex => "is older than the index, so it cannot be searched",
         Resolution::Expired => "has expired",
-        Resolution::Unknown | Resolution::Abandoned => "is not one of the table's",
+        Resolution::Unknown | Resolution::Abandoned | Resolution::Untraced => {
+            "is not one of the table's"
+        }
     };
     Err(Error::NoSuchSnapshot(format!("snapshot {id} {cause}")))
 }

@@ -24,6 +24,12 @@ impl Link {
         let (id, parent) = (snapshot.snapshot_id(), snapshot.parent_snapshot_id());
         Self { id, parent, sequence_number: snapshot.sequence_number() }
     }
+
+    /// Whether it may have had a parent that it does not name. PyIceberg's expiry clears the
+    /// references to the snapshots that it removes.
+    pub fn may_be_orphan(&self) -> bool {
+        self.parent.is_none() && self.sequence_number != 1
+    }
 }
 
 /// What the table and the log together know of ancestry.
@@ -34,11 +40,9 @@ pub(crate) struct Lineage<'a> {
 }
 
 impl Lineage<'_> {
+    /// The log goes first, since it keeps a parent that the table has forgotten.
     pub fn link(&self, id: i64) -> Option<Link> {
-        self.table
-            .snapshot_by_id(id)
-            .map(|snapshot| Link::of(snapshot))
-            .or_else(|| self.log.link(id))
+        self.log.link(id).or_else(|| Some(Link::of(self.table.snapshot_by_id(id)?)))
     }
 
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.
@@ -78,7 +82,7 @@ pub(crate) async fn new_links(table: &Table, log: &Versions) -> Vec<Link> {
 struct Search<'a> {
     log: &'a Versions,
     found: HashMap<i64, (i64, Link)>,
-    /// Parents that are not known yet.
+    /// Snapshots that are not known yet, or whose parents an earlier file may still name.
     wanted: Vec<i64>,
 }
 
@@ -88,15 +92,22 @@ impl Search<'_> {
         let heads = heads.chain(metadata.current_snapshot_id());
         let mut open = std::mem::take(&mut self.wanted);
         open.extend(heads.filter(|&id| metadata.snapshot_by_id(id).is_some()));
+        let mut visited = HashSet::new();
         while let Some(id) = open.pop() {
-            if self.found.contains_key(&id) || self.log.link(id).is_some() {
+            let found = self.found.get(&id).map(|(_, link)| link);
+            let is_settled = found.is_some_and(|link| !link.may_be_orphan());
+            if is_settled || self.log.link(id).is_some() || !visited.insert(id) {
                 continue;
             }
             match metadata.snapshot_by_id(id) {
                 Some(snapshot) => {
-                    self.found.insert(id, (snapshot.timestamp_ms(), Link::of(snapshot)));
-                    open.extend(snapshot.parent_snapshot_id());
+                    let link = Link::of(snapshot);
+                    self.found.insert(id, (snapshot.timestamp_ms(), link));
+                    open.extend(link.parent);
+                    self.wanted.extend(link.may_be_orphan().then_some(id));
                 }
+                // The file is from before its commit, so it never had a parent.
+                None if found.is_some() => {}
                 None => self.wanted.push(id),
             }
         }

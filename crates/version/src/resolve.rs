@@ -33,6 +33,9 @@ pub enum Resolution {
     /// The table no longer retains it. For `AtLeast`: the history between it and the head expired
     /// unseen, so that nothing shows whether the head descends from it.
     Expired,
+    /// For `AtLeast`: part of the history has expired, and the indexer has yet to look for it in the
+    /// table's earlier metadata files.
+    Untraced,
     /// It is older than the index, and will never have a version.
     BeforeIndex,
 }
@@ -95,11 +98,15 @@ fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) ->
         return Resolution::NotIndexedYet;
     }
     // It is not on the known part of `main`. Could it be further back, beyond a gap?
-    let oldest_known = main.iter().rev().find_map(|&ancestor| lineage.link(ancestor));
-    let is_ruled_out = oldest_known.is_none_or(|oldest| {
-        oldest.parent.is_none()
-            || link.sequence_number > oldest.sequence_number
-            || lineage.chain(Some(id)).last() == main.last()
-    });
-    if is_ruled_out { Resolution::Abandoned } else { Resolution::Expired }
+    let Some(oldest) = main.iter().rev().find_map(|&ancestor| lineage.link(ancestor)) else {
+        return Resolution::Abandoned;
+    };
+    let is_ruled_out = (oldest.parent.is_none() && !oldest.may_be_orphan())
+        || link.sequence_number > oldest.sequence_number
+        || lineage.chain(Some(id)).last() == main.last();
+    match lineage.log.link(oldest.id) {
+        _ if is_ruled_out => Resolution::Abandoned,
+        Some(_) => Resolution::Expired,
+        None => Resolution::Untraced,
+    }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lakepin_version::Resolution::{NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, Wanted};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -81,7 +82,7 @@ impl Node {
                         }
                         continue;
                     }
-                    Ok((resolution @ (Resolution::Unknown | Resolution::NotIndexedYet), _)) => {
+                    Ok((resolution @ (Unknown | NotIndexedYet | Untraced), _)) => {
                         cause = Some(refusal(table, &wanted, resolution));
                     }
                     Ok((resolution, _)) => return Err(refusal(table, &wanted, resolution)),
@@ -99,7 +100,7 @@ impl Node {
         };
         let pinned = timeout_at(deadline, pinned).await;
         pinned.unwrap_or_else(|_| {
-            Err(cause.unwrap_or_else(|| refusal(table, &wanted, Resolution::NotIndexedYet)))
+            Err(cause.unwrap_or_else(|| refusal(table, &wanted, NotIndexedYet)))
         })
     }
 }
@@ -130,16 +131,14 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         Wanted::Ref(tag) => format!("the snapshot of ref `{tag}`"),
     };
     Failure::from(match (resolution, wanted) {
-        (Resolution::Unknown, Wanted::AtLeast(_)) => {
-            behind(format!("the catalog does not have {name} yet"))
-        }
-        (Resolution::Unknown, Wanted::Exact(_)) => {
+        (Unknown, Wanted::AtLeast(_)) => behind(format!("the catalog does not have {name} yet")),
+        (Unknown, Wanted::Exact(_)) => {
             ErrorCode::NotFound.because(format!("the table has no {name}"))
         }
-        (Resolution::Unknown, Wanted::Ref(tag)) => {
+        (Unknown, Wanted::Ref(tag)) => {
             ErrorCode::NotFound.because(format!("the table has no tag or branch `{tag}`"))
         }
-        (Resolution::Root(_) | Resolution::NotIndexedYet, _) => {
+        (Resolution::Root(_) | NotIndexedYet | Untraced, _) => {
             behind(format!("{name} is not indexed yet"))
         }
         (Resolution::Abandoned, _) => {

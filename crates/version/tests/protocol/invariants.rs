@@ -156,6 +156,10 @@ impl Invariants {
             Resolution::NotIndexedYet => lake.main().contains(&id),
             Resolution::Unknown => !is_retained,
             Resolution::Expired => true,
+            Resolution::Untraced => {
+                let current = IndexState::of(table).unwrap().and_then(|state| state.current);
+                current.and_then(|entry| entry.snapshot_id) != lake.metadata.current_snapshot_id()
+            }
             Resolution::BeforeIndex => false,
         };
         require(at_least_is_right, "at_least got a wrong answer")?;
@@ -163,7 +167,7 @@ impl Invariants {
             Resolution::Root(entry) => is_retained && entry.snapshot_id == Some(id),
             Resolution::NotIndexedYet | Resolution::BeforeIndex => is_retained,
             Resolution::Unknown | Resolution::Expired => !is_retained,
-            Resolution::Abandoned => false,
+            Resolution::Abandoned | Resolution::Untraced => false,
         };
         require(exact_is_right, "exact got a wrong answer")
     }

@@ -164,7 +164,9 @@ async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost
         let [s2, _, s4] = [(); 3].map(|()| scene.world.append());
         scene.world.remove_refs(|name| name != "main");
         scene.world.expire();
+        scene.world.forget_expired_parents();
         let mut scene = Scene::new(&scene.world);
+        assert_eq!(scene.ask(AtLeast(s1)), Err(Resolution::Untraced));
         scene.world.add_column();
         scene.planner.step(false).await.unwrap();
         assert_eq!(scene.ask(AtLeast(s4)), Ok(s4));

@@ -179,6 +179,23 @@ impl World {
             ids.filter(|&id| refs.values().all(|found| found.snapshot_id != id)).collect();
         drop(lake);
         self.apply(&[], vec![TableUpdate::RemoveSnapshots { snapshot_ids }]).unwrap();
+        if self.lake.lock().commits.is_multiple_of(2) {
+            self.forget_expired_parents();
+        }
+    }
+
+    /// As PyIceberg's expiry does, and Java's does not.
+    pub fn forget_expired_parents(&self) {
+        let mut lake = self.lake.lock();
+        let mut json: serde_json::Value = serde_json::from_slice(&lake.json).unwrap();
+        for snapshot in json["snapshots"].as_array_mut().into_iter().flatten() {
+            let parent = snapshot["parent-snapshot-id"].as_i64();
+            if parent.is_some_and(|id| lake.metadata.snapshot_by_id(id).is_none()) {
+                snapshot["parent-snapshot-id"].take();
+            }
+        }
+        lake.json = serde_json::to_vec(&json).unwrap().into();
+        lake.metadata = serde_json::from_value(json).unwrap();
     }
 
     pub fn add_column(&self) {
