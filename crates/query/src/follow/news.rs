@@ -6,6 +6,7 @@ use lakepin_blocks::{ObjectId, ObjectRef};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::heads::{Indexed, Proof, Sighting};
 use crate::api::SnapshotName;
 
 /// How long a version serves after it was last known to be the head. The promise is 60 s; the rest
@@ -21,6 +22,8 @@ pub struct Facts {
     pub generation: u64,
     /// The newest version's root.
     pub root: Option<ObjectRef>,
+    /// What that version is of.
+    pub indexed: Option<Indexed>,
     /// Whether that version is of the head.
     pub up_to_date: bool,
     /// The newest snapshots of `main`.
@@ -35,8 +38,8 @@ pub struct News {
     pub facts: Facts,
     /// The catalog read began no earlier.
     pub read_at: Instant,
-    /// The newest version's snapshot was the head at or after this.
-    pub proved_at: Option<Instant>,
+    /// The latest read, on any node, at or after which the newest version's snapshot was the head.
+    pub proof: Option<Proof>,
 }
 
 /// News for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
@@ -44,7 +47,7 @@ pub struct News {
 pub struct Report {
     facts: Facts,
     read_age_us: i64,
-    proof_age_us: Option<i64>,
+    proof_with_age_us: Option<(Sighting, i64)>,
 }
 
 impl News {
@@ -55,13 +58,26 @@ impl News {
         Report {
             facts: self.facts,
             read_age_us: age(self.read_at),
-            proof_age_us: self.proved_at.map(age),
+            proof_with_age_us: self.proof.map(|(sighting, at)| (sighting, age(at))),
         }
     }
 
-    /// Whether it is worth less than `other`, which is about the same index.
-    pub fn is_older_than(&self, other: &Self) -> bool {
-        (self.facts.generation, self.read_at) < (other.facts.generation, other.read_at)
+    /// The newest version's snapshot was the head at or after this.
+    pub fn proved_at(&self) -> Option<Instant> {
+        self.proof.map(|(_, at)| at)
+    }
+
+    /// Keeps the later facts, and the best proof of them that either holds. A node that has just
+    /// begun to read the catalog has the latest facts, but no proof until the indexer catches up.
+    pub fn merge(&mut self, mut other: Self) {
+        if (self.facts.generation, self.read_at) <= (other.facts.generation, other.read_at) {
+            std::mem::swap(self, &mut other);
+        }
+        let indexed = self.facts.indexed;
+        let proofs = self.proof.into_iter().chain(other.proof);
+        self.proof = proofs
+            .filter(|(sighting, _)| indexed.is_some_and(|indexed| sighting.proves(indexed)))
+            .max_by_key(|(_, at)| *at);
     }
 }
 
@@ -77,30 +93,53 @@ impl Report {
         Some(News {
             facts: self.facts,
             read_at: at(self.read_age_us)?,
-            proved_at: self.proof_age_us.and_then(at),
+            proof: self
+                .proof_with_age_us
+                .and_then(|(sighting, age_us)| Some((sighting, at(age_us)?))),
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::heads::Head;
     use super::*;
+
+    /// The news of a version of the snapshot with this sequence number.
+    fn news(sequence_number: i64, read_at: Instant, seen_as_head_at: Option<Instant>) -> News {
+        let head = Head { snapshot_id: Some(sequence_number), schema_id: 0 };
+        let facts = Facts {
+            identity: ObjectId::random(),
+            generation: 1,
+            root: None,
+            indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
+            up_to_date: true,
+            snapshots: Vec::new(),
+            indexer_error: None,
+        };
+        let sighting = Sighting { head, last_sequence_number: sequence_number };
+        News { facts, read_at, proof: seen_as_head_at.map(|at| (sighting, at)) }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_delayed_call_makes_news_look_older() {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
-        let facts = Facts {
-            identity: ObjectId::random(),
-            generation: 1,
-            root: None,
-            up_to_date: true,
-            snapshots: Vec::new(),
-            indexer_error: None,
-        };
-        let news = News { facts, read_at: at(12), proved_at: Some(at(8)) };
         tokio::time::advance(Duration::from_secs(100)).await;
-        let heard = news.report(at(10)).news(at(7)).unwrap();
-        assert_eq!((heard.read_at, heard.proved_at), (at(9), Some(at(5))));
+        let heard = news(1, at(12), Some(at(8))).report(at(10)).news(at(7)).unwrap();
+        assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(5))));
+    }
+
+    #[test]
+    fn a_proof_carries_over_to_later_snapshots_but_not_to_a_rollback() {
+        let start = Instant::now();
+        let at = |second| start + Duration::from_secs(second);
+        for (sequence_number, proved_at) in [(4, None), (5, Some(at(1))), (6, Some(at(1)))] {
+            let (old, new) = (news(5, at(1), Some(at(1))), news(sequence_number, at(2), None));
+            for (mut known, heard) in [(old.clone(), new.clone()), (new, old)] {
+                known.merge(heard);
+                assert_eq!((known.read_at, known.proved_at()), (at(2), proved_at));
+            }
+        }
     }
 }

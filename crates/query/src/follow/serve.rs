@@ -59,7 +59,7 @@ impl Table {
             state.served = Some(Served {
                 version,
                 generation: news.facts.generation,
-                proved_at: news.proved_at,
+                proved_at: news.proved_at(),
             });
             state.mount_error = None;
         });

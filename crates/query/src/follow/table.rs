@@ -161,7 +161,7 @@ impl State {
 
     /// Whether the newest version, once mounted, can be served.
     pub fn has_fresh_news(&self) -> bool {
-        is_fresh(self.news.proved_at) && self.mount_error.is_none() && !self.gone
+        is_fresh(self.news.proved_at()) && self.mount_error.is_none() && !self.gone
     }
 
     /// Whether this node has yet to see the table's index up to date.

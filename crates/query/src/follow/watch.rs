@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use iceberg::spec::SnapshotRef;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::TableName;
 use lakepin_version::{IndexState, IndexStore, Resolution, Wanted};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Table;
-use super::heads::{Head, Heads};
+use super::heads::{Head, Heads, Indexed, Sighting};
 use super::news::{Facts, News, Report};
+use super::{Table, WATCHERS};
 use crate::api::{ErrorCode, SnapshotName};
 use crate::failure::{Failure, Result};
 use crate::node::Node;
@@ -59,15 +60,16 @@ impl Reader {
             snapshot_id: metadata.current_snapshot_id(),
             schema_id: metadata.current_schema_id(),
         };
-        self.heads.note(head, metadata.last_sequence_number(), self.read_at);
-        let indexed = index
-            .current
-            .as_ref()
-            .map(|entry| Head { snapshot_id: entry.snapshot_id, schema_id: entry.schema_id });
-        let proved_at = indexed.and_then(|indexed| {
-            let snapshot = indexed.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
-            self.heads.last_head_at(indexed, snapshot.map(|snapshot| snapshot.sequence_number()))
+        let last_sequence_number = metadata.last_sequence_number();
+        self.heads.note(Sighting { head, last_sequence_number }, self.read_at);
+        let indexed = index.current.map(|entry| {
+            let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
+            Indexed {
+                head: Head { snapshot_id: entry.snapshot_id, schema_id: entry.schema_id },
+                sequence_number: snapshot.map(|snapshot| snapshot.sequence_number()),
+            }
         });
+        let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
         let parent =
             |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
         let snapshots = std::iter::successors(metadata.current_snapshot(), parent)
@@ -85,11 +87,12 @@ impl Reader {
             identity: ObjectId::derived((metadata.uuid(), &index.definition.location)),
             generation: index.generation,
             root: index.current.map(|entry| entry.root),
-            up_to_date: indexed == Some(head),
+            indexed,
+            up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
             snapshots: snapshots.collect(),
             indexer_error: index.error.map(|error| error.message),
         };
-        News { facts, read_at: self.read_at, proved_at }
+        News { facts, read_at: self.read_at, proof }
     }
 }
 
@@ -112,7 +115,8 @@ impl Table {
         loop {
             if !self.hear_from_watcher(node).await {
                 let read = self.read_since(node, Instant::now()).await.map(drop);
-                sleep(if read.is_ok() { READ_EVERY } else { RETRY_AFTER }).await;
+                let pause = if read.is_ok() { READ_EVERY } else { RETRY_AFTER };
+                tokio::join!(sleep(pause), self.hear_from_other_watchers(node, read.is_ok()));
             }
             self.retire_versions();
         }
@@ -133,6 +137,27 @@ impl Table {
             }
         }
         false
+    }
+
+    /// They may know more than a watcher that has lost the catalog, or that started while the index
+    /// was behind and so has seen nothing that proves it fresh.
+    async fn hear_from_other_watchers(&self, node: &Node, reads_catalog: bool) {
+        let lacks_proof = |news: &News| news.facts.root.is_some() && news.proof.is_none();
+        if reads_catalog && !lacks_proof(&self.state.borrow().news) {
+            return;
+        }
+        let call = Call::News { table: self.name.clone(), known: None };
+        let watchers = node.cluster.members().ranked(&*self.name, WATCHERS);
+        let others = watchers.into_iter().filter(|watcher| *watcher != node.cluster.me());
+        join_all(others.map(async |watcher| {
+            let sent_at = Instant::now();
+            if let Ok(Ok(report)) = timeout(NEWS_HELD, node.call::<Report>(watcher, &call)).await
+                && let Some(news) = report.news(sent_at)
+            {
+                self.accept(news);
+            }
+        }))
+        .await;
     }
 
     /// The table as a read that began after `since` showed it.
@@ -161,18 +186,19 @@ impl Table {
     fn accept(&self, news: News) -> bool {
         let same = news.facts.identity == self.state.borrow().news.facts.identity;
         self.state.send_if_modified(|state| {
-            if !same || news.is_older_than(&state.news) {
+            if !same {
                 return false;
             }
+            state.news.merge(news);
+            let news = &state.news;
             if let Some(served) = state
                 .served
                 .as_mut()
                 .filter(|served| Some(served.version.name.root) == news.facts.root)
             {
-                served.proved_at = served.proved_at.max(news.proved_at);
+                served.proved_at = served.proved_at.max(news.proved_at());
                 served.generation = news.facts.generation;
             }
-            state.news = news;
             true
         });
         same
