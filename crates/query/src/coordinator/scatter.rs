@@ -57,9 +57,35 @@ impl Scatter<'_> {
                 .into_group_map_by(|item| self.next_owner(*item, &tried).unwrap_or(me));
             // This node's own share computes as soon as it is polled, so the others leave first.
             let shares = shares.into_iter().sorted_by_key(|(owner, _)| *owner == me);
-            let asked = shares.map(|(owner, items)| self.ask_owner(owner, items, &tried));
+            let asked = shares.map(|(owner, items)| self.ask_share(owner, items, &tried));
             join_all(asked).await.into_iter().flatten().collect()
         })
+    }
+
+    /// Where failures are isolated, the items of a share that is still unanswered at half time are
+    /// also asked one by one, so that one stalled read does not take the others with it.
+    async fn ask_share<T: DeserializeOwned + Send>(
+        &self,
+        owner: NodeId,
+        items: Vec<u32>,
+        tried: &[NodeId],
+    ) -> Vec<Outcome<T>> {
+        if !self.isolate || items.len() == 1 || !tried.is_empty() {
+            return self.ask_owner(owner, items, tried).await;
+        }
+        let mut apart = Box::pin(async {
+            sleep((self.until - Instant::now()) / 2).await;
+            let asked = items.iter().map(|item| self.ask_owner(owner, vec![*item], tried));
+            join_all(asked).await.into_iter().flatten().collect()
+        });
+        tokio::select! {
+            biased;
+            together = self.ask_owner(owner, items.clone(), tried) => {
+                let is_whole = together.iter().all(|outcome| outcome.reply.is_ok());
+                if is_whole || Instant::now() < self.until { together } else { apart.await }
+            }
+            apart = &mut apart => apart,
+        }
     }
 
     async fn ask_owner<T: DeserializeOwned + Send>(
