@@ -1,0 +1,43 @@
+"""A node that cannot show that its snapshot is fresh refuses, and recovers unaided."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import eventually
+from history import faults
+from history.check import FRESH_SECONDS
+
+
+def test_nodes_refuse_without_the_catalog_and_recover(rig):
+    rig.launch()
+    with rig.failing("catalog", fault="reset"):
+        rig.writer.delete()
+        # A clock that is set back must not make the last read of the catalog look recent.
+        rig.set_clock("node-0", -3600)
+        eventually(lambda: {rig.error_code(node) for node in range(3)} == {"catalog_unavailable"})
+    rig.catch_up()
+
+
+def test_no_isolated_node_answers_from_the_past(rig):
+    rig.launch(nodes=4)
+    with (
+        ThreadPoolExecutor() as threads,
+        faults.cut_from_all(rig, "node-0", random.Random(1)),
+        rig.failing("catalog", "node-1", fault="reset"),
+    ):
+        with faults.paused(rig, "node-2"):
+            rig.writer.delete()
+            stale_at = time.monotonic() + FRESH_SECONDS
+            rig.catch_up(nodes=[1, 3])
+            eventually(lambda: rig.error_code(0) == "catalog_unavailable")
+            time.sleep(max(stale_at - time.monotonic(), 0))
+            # These are the first things that the node sees when it wakes.
+            waiting = [threads.submit(rig.ask, 2) for _ in range(8)]
+        for answer in [future.result() for future in waiting]:
+            assert "error" in answer or answer["snapshot"]["id"] == rig.writer.head
+
+        # A node that has lost only the catalog hears from its peers.
+        rig.catch_up(nodes=[1, 2, 3])
+    rig.catch_up()
+    eventually(lambda: all(rig.members(node) == 4 for node in range(4)))

@@ -1,0 +1,71 @@
+"""With no indexer, nodes refuse before they would be stale, and nothing is lost."""
+
+from contextlib import ExitStack, contextmanager
+
+from harness import eventually
+from history import faults
+
+
+@contextmanager
+def no_indexers(rig):
+    with ExitStack() as outage:
+        for name in rig.indexers:
+            outage.enter_context(faults.killed(rig, name))
+        yield
+
+
+def test_nodes_refuse_an_old_index_and_recover(rig):
+    rig.launch()
+    indexed = rig.writer.head
+    with no_indexers(rig):
+        rig.writer.append()
+        newest = {"at_least": rig.writer.head}
+        assert rig.error_code(0, snapshot=newest, deadline_ms=300) == "index_behind"
+        eventually(lambda: {rig.error_code(node) for node in range(3)} == {"index_behind"})
+        assert rig.ask(1, snapshot={"exact": indexed})["snapshot"]["id"] == indexed
+
+        # A node that starts now has never seen the indexed snapshot as the head.
+        with faults.killed(rig, "node-2"):
+            pass
+        assert rig.error_code(2) == "index_behind"
+    rig.catch_up()
+
+
+def test_at_least_outlives_history_that_expired_while_no_indexer_ran(rig):
+    rig.launch()
+    with no_indexers(rig):
+        for _ in range(3):
+            rig.writer.update()
+        rig.writer.expire(retained_seconds=0)
+        for snapshot in rig.writer.committed:
+            code = rig.error_code(0, snapshot={"at_least": snapshot}, deadline_ms=300)
+            assert code in (None, "index_behind", "deadline_exceeded")
+    rig.catch_up()
+    for snapshot in rig.writer.committed:
+        assert rig.ask(0, snapshot={"at_least": snapshot})["snapshot"]["id"] == rig.writer.head
+    assert rig.error_code(0, snapshot={"exact": rig.writer.committed[1]}) == "snapshot_expired"
+
+
+def test_two_planners_publish_only_whole_versions(rig):
+    rig.launch()
+
+    def planners():
+        logs = [(rig.folder / f"{name}.log").read_text() for name in rig.indexers]
+        return sum(
+            log.count("now the planner") > log.count("no longer the planner") for log in logs
+        )
+
+    def two_lead():
+        with faults.two_planners(rig):
+            rig.writer.update()
+            rig.catch_up()
+            if planners() < 2:
+                return False
+            for _ in range(15):
+                rig.writer.change()
+                rig.ask(0, count=True, facets=["model"])
+            rig.catch_up()
+            return True
+
+    eventually(two_lead)
+    assert "hits" in rig.ask(0, limit=10_000)

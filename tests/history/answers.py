@@ -1,0 +1,152 @@
+"""Holds one answer against the full scan of the snapshot that it names."""
+
+from collections import Counter
+
+import numpy as np
+
+CLOSE = 1e-6
+RANK_OFFSET, LEAST_WINDOW = 60, 100
+
+# The promises, as violations name them.
+SNAPSHOT = "1. one snapshot"
+FRESH = "2. fresh"
+EXACT = "3. equal to a full scan"
+COVERED = "4. every file covered"
+WHOLE = "5. never silently partial"
+ERRORS = "only documented errors"
+RESUMES = "service resumes"
+
+
+class Violation(Exception):
+    def __init__(self, promise, what):
+        super().__init__(f"{promise}: {what}")
+        self.promise, self.what = promise, what
+
+
+def require(holds, promise, what):
+    if not holds:
+        raise Violation(promise, what)
+
+
+def check_answer(scan, field_ids, exchange):
+    """Raises `Violation`, or returns the recall if the ranking is approximate and whole."""
+    request, answer = exchange["request"], exchange["answer"]
+    found = rows_of(scan, field_ids, request, answer["hits"])
+    earlier = [scan.row_at(*address) for address in exchange.get("earlier", {}).get("hits", [])]
+    require(len(set(found + earlier)) == len(found + earlier), EXACT, "a row repeats")
+    keys, scores = ranking(scan, request)
+    require(not np.isnan(keys[found]).any(), EXACT, "a hit does not match")
+    check_totals(scan, request, answer, ~np.isnan(keys))
+    check_scores(request, answer["hits"], found, scores)
+    keys[earlier] = np.nan
+    limit = request.get("limit", 10)
+    groups = scan.column(request["distinct_by"]) if "distinct_by" in request else None
+    best = first(keys, limit + 1, groups)
+    best, more = best[:limit], len(best) > limit
+    if groups is not None:
+        require(len(set(groups[found])) == len(found), EXACT, "a group repeats")
+    if answer["skipped"]:
+        return check_partial(scan, request, answer["skipped"], found, best)
+    require(len(found) == len(best), WHOLE, f"{len(found)} hits of {len(best)}")
+    require(("next_cursor" in answer) == more, WHOLE, "`next_cursor` does not say what remains")
+    if "vector" not in request:
+        require(found == best, EXACT, "other hits, or another order")
+        return None
+    recall = float(np.mean(keys[found] <= keys[best[-1]] + 1e-7)) if best else None
+    require(recall in (1, None) or not request.get("exact"), EXACT, "a nearer row is missing")
+    return recall
+
+
+def rows_of(scan, field_ids, request, hits):
+    found = [scan.row_at(hit["file"], hit["position"]) for hit in hits]
+    require(None not in found, SNAPSHOT, "a hit is not in the snapshot")
+    selected = set(request.get("select", field_ids.keys() - {"embedding"}))
+    for row, hit in zip(found, hits, strict=True):
+        require(hit["row"].keys() == selected, SNAPSHOT, "a hit has other columns than the schema")
+        require(scan.holds(row, field_ids, hit["row"]), SNAPSHOT, "a field is not the snapshot's")
+    return found
+
+
+def ranking(scan, request):
+    """For each row a key that ascends with its rank, NaN if it cannot hit, and its true scores."""
+    passes = scan.passes(request.get("filter"))
+    text = scan.bm25(request["text"]["query"]) if "text" in request else None
+    if "like" in request.get("vector", {}):
+        example = scan.example(request["vector"]["like"])
+        require(example is not None, SNAPSHOT, "the example row is not in the snapshot")
+    if request.get("rank") == "fusion":
+        scores = {"vector_score": scan.distances(request["vector"]), "text_score": text}
+        sides = [np.where(passes, keys, np.nan) for keys in [scores["vector_score"], -text]]
+        return -fused(sides, max(request.get("limit", 10), LEAST_WINDOW)), scores
+    if text is not None:
+        passes = passes & ~np.isnan(text)
+    if "vector" in request:
+        keys = score = scan.distances(request["vector"])
+    elif "order_by" in request:
+        column, direction = request["order_by"].split()
+        keys = np.nan_to_num(scan.column(column) * (-1 if direction == "DESC" else 1), nan=np.inf)
+        score = None
+    else:
+        keys, score = (0.0, None) if text is None else (-text, text)
+    return np.where(passes, keys, np.nan), {"score": score}
+
+
+def fused(sides, window):
+    """Reciprocal rank fusion. A row beyond both windows is no hit here, and scores 0."""
+    scores = np.where(np.isnan(sides).all(axis=0), np.nan, 0.0)
+    for keys in sides:
+        best = first(keys, window)
+        scores[best] += 1 / (RANK_OFFSET + np.arange(1, len(best) + 1))
+    return scores
+
+
+def first(keys, count, groups=None):
+    """The rows with the least keys, in order. With `groups`, only the first row of each."""
+    rows = np.flatnonzero(~np.isnan(keys))
+    if groups is None and len(rows) > count:
+        rows = rows[keys[rows] <= np.partition(keys[rows], count - 1)[count - 1]]
+    rows = rows[np.argsort(keys[rows], kind="stable")]
+    if groups is not None:
+        rows = rows[np.sort(np.unique(groups[rows], return_index=True)[1])]
+    return rows[:count].tolist()
+
+
+def check_scores(request, hits, found, scores):
+    for name, true in scores.items():
+        for row, hit in zip(found, hits, strict=True):
+            given = hit.get(name)
+            if given is None:
+                require(true is None or name != "score", SNAPSHOT, "a score is missing")
+            else:
+                same = true is not None and abs(given - true[row]) <= CLOSE * max(1, abs(given))
+                require(same, SNAPSHOT, "a score is not the snapshot's")
+    if "vector" in request:
+        sign = -1 if "rank" in request else 1
+        places = [(sign * hit["score"], row) for row, hit in zip(found, hits, strict=True)]
+        require(places == sorted(places), EXACT, "the hits are out of order")
+
+
+def check_totals(scan, request, answer, matches):
+    """These are whole even in a partial answer."""
+    promise = EXACT if request.keys() & {"vector", "text", "filter"} else COVERED
+    if request.get("count"):
+        require(answer["count"] == matches.sum(), promise, "`count` is wrong")
+    for column in request.get("facets", []):
+        facet = [(entry["value"], entry["count"]) for entry in answer["facets"][column]]
+        true = Counter(scan.column(column)[matches].tolist())
+        require(dict(facet) == true, promise, "a facet is wrong")
+        counts = [count for _, count in facet]
+        require(counts == sorted(true.values(), reverse=True), EXACT, "a facet is out of order")
+
+
+def check_partial(scan, request, skipped, found, best):
+    """A client cannot tell which rows a segment holds, but it can for a file."""
+    require(request.get("allow_partial"), WHOLE, "a partial answer that was not allowed")
+    require(len(found) <= len(best), EXACT, "too many hits")
+    for entry in skipped:
+        named = entry.get("segment") or entry.get("file") in scan.spans
+        require(named and entry["reason"], WHOLE, "`skipped` names no part or no reason")
+    if "vector" not in request and all("file" in entry for entry in skipped):
+        lost = [scan.spans[entry["file"]] for entry in skipped]
+        rest = [row for row in best if not any(row in span for span in lost)]
+        require(found[: len(rest)] == rest, WHOLE, "a row is missing that `skipped` does not cover")

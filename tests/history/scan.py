@@ -1,0 +1,151 @@
+"""Full scans of the recorded snapshots, as arrays. It shares no code with the product."""
+
+import re
+from functools import cache, cached_property, lru_cache
+from pathlib import Path
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import words
+
+from .record import read
+from .writer import DIMENSIONS, SCHEMA, by_field_id
+
+KEY = re.compile(r"frame_id = (\d+)")
+
+
+class Archive:
+    """The rows of every file that any snapshot had, by file and then by position."""
+
+    def __init__(self, folder, field_ids):
+        self.files_of = {entry["snapshot"]: entry["files"] for entry in read(folder / "files.zst")}
+        self.spans, tables, rows = {}, [], 0
+        for location in sorted(set().union(*self.files_of.values())):
+            stored = by_field_id(pq.read_table(folder / "archive" / Path(location).name))
+            tables.append(pa.table({str(id): column for id, column in stored.items()}))
+            self.spans[location] = range(rows, rows := rows + len(tables[-1]))
+        whole = pa.concat_tables(tables, promote_options="permissive")
+        self.named = pa.table({name: whole[str(field_ids[name])] for name in SCHEMA.names})
+        lists = whole[str(field_ids["embedding"])]
+        self.vectors = np.full((rows, DIMENSIONS), np.nan, np.float32)
+        values = lists.combine_chunks().flatten().to_numpy().reshape(-1, DIMENSIONS)
+        self.vectors[lists.is_valid().to_numpy()] = values
+        scalars = whole.drop_columns(str(field_ids["embedding"]))
+        self.values = {int(id): scalars[id].to_pylist() for id in scalars.column_names}
+        self._tokenize(self.named["notes"].to_pylist())
+        self.column, self.passes = cache(self._column), cache(self._passes)
+        self.occurrences = cache(self._occurrences)
+        self.scan = lru_cache(128)(lambda snapshot: Scan(self, snapshot))
+
+    def _tokenize(self, notes):
+        split, self.term_ids = cache(words.tokens), {}
+        self.lengths = np.array([np.nan if text is None else len(split(text)) for text in notes])
+        self.tokens = np.full((len(notes), int(np.nanmax(self.lengths))), -1, np.int16)
+        for row, text in enumerate(notes):
+            ids = [self.term_ids.setdefault(t, len(self.term_ids)) for t in split(text or "")]
+            self.tokens[row, : len(ids)] = ids
+
+    def _column(self, name):
+        return self.named[name].to_numpy()
+
+    def _passes(self, sql):
+        with duckdb.connect(config={"threads": 1}) as connection:
+            connection.register("rows", self.named)
+            query = f"SELECT coalesce({sql}, false) AS passes FROM rows"
+            return connection.execute(query).fetchnumpy()["passes"]
+
+    def _occurrences(self, *phrase):
+        """How often each row holds these tokens in a row."""
+        starts = self.tokens.shape[1] - len(phrase) + 1
+        matches = [
+            self.tokens[:, at : at + starts] == self.term_ids.get(term, -2)
+            for at, term in enumerate(phrase)
+        ]
+        return np.all(matches, axis=0).sum(axis=1).astype(np.uint8)
+
+
+class Scan:
+    """One snapshot. Its rows are numbered by file and then by position, which is how ties go."""
+
+    def __init__(self, archive, snapshot):
+        self.archive, self.spans, rows = archive, {}, 0
+        files = sorted(archive.files_of[snapshot])
+        for file in files:
+            self.spans[file] = range(rows, rows := rows + len(archive.spans[file]))
+        spans = [archive.spans[file] for file in files]
+        self.archived = np.concatenate([np.arange(span.start, span.stop) for span in spans])
+        self.column = cache(lambda name: archive.column(name)[self.archived])
+        self.bm25, self._passes = cache(self._bm25), cache(self._passes)
+
+    def __len__(self):
+        return len(self.archived)
+
+    def row_at(self, file, position):
+        span = self.spans.get(file, ())
+        return span[position] if 0 <= position < len(span) else None
+
+    def holds(self, row, field_ids, fields):
+        """Whether a hit's `fields` are this row's."""
+        archived, values = self.archived[row], self.archive.values
+        for name, value in fields.items():
+            if name == "embedding":
+                stored = self.archive.vectors[archived]
+                same = (stored == np.float32(value)).all() if value else np.isnan(stored[0])
+            else:
+                column = values.get(field_ids[name])
+                same = value == (column and column[archived])
+            if not same:
+                return False
+        return True
+
+    def passes(self, sql):
+        if key := sql and KEY.fullmatch(sql):
+            return self.column("frame_id") == int(key[1])
+        return self._passes(sql or "true")
+
+    def _passes(self, sql):
+        return self.archive.passes(sql)[self.archived]
+
+    def example(self, like):
+        """The row that `like` picks, or None if it picks none that has a vector."""
+        rows = np.flatnonzero(self.passes(like))
+        usable = len(rows) == 1 and not np.isnan(self.archive.vectors[self.archived[rows[0]], 0])
+        return rows[0] if usable else None
+
+    @cached_property
+    def directions(self):
+        vectors = self.archive.vectors[self.archived].astype(float)
+        return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
+
+    def distances(self, search):
+        """Each row's cosine distance, or NaN where it cannot hit."""
+        if "values" in search:
+            query = np.float32(search["values"]).astype(float)
+            return 1 - self.directions @ (query / np.linalg.norm(query))
+        example = self.example(search["like"])
+        distances = 1 - self.directions @ self.directions[example]
+        distances[example] = np.nan
+        return distances
+
+    def _bm25(self, query):
+        """Each row's score, or NaN where it does not match."""
+
+        def count(*phrase):
+            return self.archive.occurrences(*phrase)[self.archived]
+
+        sides, lengths = words.parse(query), self.archive.lengths[self.archived]
+        present = ~np.isnan(lengths)
+        norms = 1.2 * (0.25 + 0.75 * lengths / lengths[present].mean())
+        scores = np.zeros(len(self))
+        for term in {t for side in sides for minus, _, found in side if not minus for t in found}:
+            counts = count(term)
+            holders = np.count_nonzero(counts)
+            rarity = np.log(1 + (present.sum() - holders + 0.5) / (holders + 0.5))
+            scores += rarity * counts * 2.2 / (counts + norms)
+        matches = [
+            np.all([(count(*found) > 0) != minus for minus, _, found in side], axis=0)
+            for side in sides
+        ]
+        return np.where(present & np.any(matches, axis=0), scores, np.nan)
