@@ -10,6 +10,7 @@ import requests
 from harness import eventually
 from history import faults
 from history.catalog import TABLE
+from history.check import RECALL_SAMPLE
 from history.clients import Client
 from history.queries import SHARES, Queries
 
@@ -91,7 +92,7 @@ def test_thousands_of_segments_fit_small_caches_and_survive_a_failure(rig):
     queries = Queries(1)
 
     def ask_every_kind(nodes):
-        for kind in KINDS:
+        for kind in KINDS * RECALL_SAMPLE:
             request = queries.of_kind(kind, rig.view())
             assert rig.error_code(random.choice(nodes), kind=kind, **request) is None
 

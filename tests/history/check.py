@@ -22,6 +22,8 @@ from .rig import FULL_HOLD_SECONDS, SPAWN
 from .scan import Archive
 
 FRESH_SECONDS, LEAST_RECALL, EXAMPLES_KEPT = 60, 0.95, 3
+# Recall is a mean, which fewer answers than this do not measure.
+RECALL_SAMPLE = 20
 STATUSES = {
     "bad_request": 400,
     "not_found": 404,
@@ -181,7 +183,7 @@ class Checker:
         failed = [
             (Violation(EXACT, f"the recall of `{kind}` is too low"), recall)
             for kind, recall in report.recalls().items()
-            if recall < LEAST_RECALL
+            if recall < LEAST_RECALL and report.recall_counts[kind] >= RECALL_SAMPLE
         ]
         failed += [
             (Violation(RESUMES, "a process crashed"), event) for event in self.events["crash"]

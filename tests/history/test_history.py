@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from history.answers import COVERED, ERRORS, EXACT, FRESH, RESUMES, SNAPSHOT, WHOLE
-from history.check import Checker, exchanges_in
+from history.check import RECALL_SAMPLE, Checker, exchanges_in
 from history.run import Settings, record
 
 
@@ -220,7 +220,7 @@ def test_low_recall_in_one_kind_is_caught(checker, exchanges):
     plot = Plot(checker, exchanges, "far")
     plot.exchange["kind"], plot.request["limit"] = "rare", 9
     del plot.hits[0]
-    report = checker.conclude(checker.exchanges([*exchanges, plot.exchange]))
+    report = checker.conclude(checker.exchanges(exchanges + [plot.exchange] * RECALL_SAMPLE))
     assert list(report.violations) == [f"{EXACT}: the recall of `rare` is too low"]
 
 
