@@ -67,9 +67,9 @@ COLUMNS |= {
     "by_number": (pa.map_(pa.int64(), pa.bool_()), ([], {}), ([(-7, True)], {"-7": True})),
     "by_key": (pa.map_(pa.uuid(), pa.int32()), ([], {}), ([(UUID(A_UUID).bytes, 1)], {A_UUID: 1})),
     "deep": (
-        pa.list_(pa.struct([("path", pa.list_(pa.list_(pa.int32())))])),
-        ([None], [None]),
-        ([{"path": [[1], [], None]}], [{"path": [[1], [], None]}]),
+        pa.struct([("paths", pa.list_(pa.list_(pa.int32())))]),
+        ({"paths": [None]},) * 2,
+        ({"paths": [[1, None], [], None]},) * 2,
     ),
 }
 FILTERED = [f"{name}{suffix}" for name in SCALARS for suffix in ("", "_list", "_struct")]
@@ -128,7 +128,8 @@ def test_arrow_holds_what_was_written(service, table):
     assert rows.column_names == [*ROWS.column_names, "_score", "_file", "_position"]
     for name in ROWS.column_names:
         # As text, NaN equals itself.
-        assert str(rows[name].cast(ROWS[name].type)) == str(ROWS[name]), name
+        read, written = rows[name].cast(ROWS[name].type).to_pylist(), ROWS[name].to_pylist()
+        assert repr(read) == repr(written), name
     assert rows["key"].type == rows["key_list"].type.value_type == pa.uuid()
     snapshot = json.loads(rows.schema.metadata[b"snapshot"])
     assert snapshot["id"] == str(table.current_snapshot().snapshot_id)

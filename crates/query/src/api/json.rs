@@ -1,6 +1,7 @@
 //! Rows as JSON. Arrow's encoders write most types; these write the ones where lakepin differs.
 
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
@@ -75,11 +76,27 @@ impl EncoderFactory for Values {
                 let decimals = ArrayFormatter::try_new(array, &FormatOptions::default())?;
                 by(move |row, out| write_json(&decimals.value(row).to_string(), out))
             }
+            DataType::List(element) => list_encoder(element, array, options)?,
             DataType::Map(..) => map_encoder(array, options)?,
             _ => return Ok(None),
         };
         Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
     }
+}
+
+/// Arrow's own does not hand on the element's field, which tells a UUID from other bytes.
+fn list_encoder<'a>(
+    element: &'a FieldRef,
+    array: &'a dyn Array,
+    options: &'a EncoderOptions,
+) -> Result<Box<dyn Encoder + 'a>, ArrowError> {
+    let list = array.as_list::<i32>();
+    let mut values = make_encoder(element, list.values(), options)?;
+    Ok(by(move |row, out| {
+        enclose(b"[]", span(list.value_offsets(), row), out, |item, out| {
+            write_nullable(&mut values, item, out);
+        });
+    }))
 }
 
 /// A map is an object. A key that is not a string is named by its own JSON text.
@@ -92,8 +109,7 @@ fn map_encoder<'a>(
     let mut keys = make_encoder(&fields[0], map.keys(), options)?;
     let mut values = make_encoder(&fields[1], map.values(), options)?;
     Ok(by(move |row, out| {
-        let entries = map.value_offsets()[row] as usize..map.value_offsets()[row + 1] as usize;
-        enclose(b"{}", entries, out, |entry, out| {
+        enclose(b"{}", span(map.value_offsets(), row), out, |entry, out| {
             let start = out.len();
             keys.encode(entry, out);
             if out[start] != b'"' {
@@ -103,6 +119,10 @@ fn map_encoder<'a>(
             write_nullable(&mut values, entry, out);
         });
     }))
+}
+
+fn span(offsets: &[i32], row: usize) -> Range<usize> {
+    offsets[row] as usize..offsets[row + 1] as usize
 }
 
 fn by<'a>(write: impl FnMut(usize, &mut Vec<u8>) + 'a) -> Box<dyn Encoder + 'a> {

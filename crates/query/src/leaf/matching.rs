@@ -7,7 +7,7 @@ use lakepin_segment::RowSet;
 
 use super::Scope;
 use crate::mount::MountedSegment;
-use crate::protocol::{RowId, Step, Task};
+use crate::protocol::{Order, RowId, Step, Task};
 
 /// The matching rows of each of `segments` that has any.
 pub(super) fn scopes(
@@ -15,12 +15,16 @@ pub(super) fn scopes(
     segments: &[(u32, Arc<MountedSegment>)],
     step: &Step,
 ) -> Result<Vec<Scope>> {
-    let mut scopes = all(segments.iter().map(|(index, mounted)| {
-        let rows = matching_rows(reads, mounted, step)?;
-        Ok(Scope { index: *index, mounted: mounted.clone(), rows })
-    }))?;
-    scopes.retain(|scope| !scope.rows.is_empty());
-    Ok(scopes)
+    let mut possible = Vec::new();
+    let scopes = all(segments.iter().filter_map(|(index, mounted)| {
+        let rows = matching_rows(reads, mounted, step);
+        if rows.as_ref().is_ok_and(RowSet::is_empty) {
+            return None;
+        }
+        possible.push(mounted);
+        Some(rows.map(|rows| Scope { index: *index, mounted: mounted.clone(), rows }))
+    }));
+    scopes.inspect_err(|_| possible.iter().for_each(|mounted| hint_ranking(reads, mounted, step)))
 }
 
 /// Removes the example row, which is known only after the other matches are.
@@ -47,8 +51,7 @@ fn matching_rows(reads: &Reads, mounted: &MountedSegment, step: &Step) -> Result
         Some(part) => part.rankable(reads, segment.id()),
         None => Ok(RowSet::empty()),
     });
-    let mut conditions = all([filtered, worded, rankable].into_iter().flatten())
-        .inspect_err(|_| hint_ranking(reads, mounted, step))?;
+    let mut conditions = all([filtered, worded, rankable].into_iter().flatten())?;
     if matching.either
         && let [.., worded, rankable] = conditions.as_mut_slice()
     {
@@ -71,14 +74,21 @@ fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
     if let Some(part) = part {
         part.hint(reads, segment.id());
     }
-    if let Task::Statistics | Task::First { order: crate::protocol::Order::Bm25(_), .. } = step.task
+    if let Task::Statistics | Task::First { order: Order::Bm25(_), .. } = step.task
         && let Some((field, query)) = &step.matching.text
         && let Some(part) = segment.text(*field)
     {
         part.hint(reads, segment.id(), query);
     }
+    // Any error but a miss comes again when these are needed.
+    if let Task::First { order: Order::Column { field, descending }, ref after, depth, .. } =
+        step.task
+        && let Some(part) = segment.filter(field)
+    {
+        let (rows, from) = (RowSet::all(segment.rows()), after.as_ref().map(|at| at.key.value()));
+        let _ = part.in_order(reads, segment.id(), &rows, descending, from.as_ref(), depth);
+    }
     if let Some(part) = step.grouped.and_then(|field| segment.filter(field)) {
-        // Any error but a miss comes again when the column is needed.
         let _ = part.column(reads, segment.id());
     }
 }

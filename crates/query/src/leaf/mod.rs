@@ -96,6 +96,9 @@ impl Leaf<'_> {
         let reply = self
             .drive(&mut session, |session| {
                 let (matched, value) = (self.find_scopes(session), compute(&session.reads));
+                if let (Some(field), Some(scopes)) = (self.step.grouped, &session.scopes) {
+                    matching::Groups::of(&session.reads, scopes, field)?;
+                }
                 matched.and(value)
             })
             .await?;
