@@ -16,7 +16,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-from deployment import FILTERS, TEXT, VECTOR, Json, say
 from lance.query import (
     BooleanQuery,
     FullTextOperator,
@@ -25,6 +24,8 @@ from lance.query import (
     Occur,
     PhraseQuery,
 )
+
+from deployment import FILTERS, TEXT, VECTOR, Json, say
 
 URI = "s3://lake/frames.lance"
 

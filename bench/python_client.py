@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the Python client against plain HTTP and JSON, on a running cluster with a generated table."""
+"""Times the Python client against plain HTTP and JSON, on a cluster with a generated table."""
 
 import argparse
 import http.client
