@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
 use serde::Deserialize;
+use serde_json::{Map, Value};
 
 use crate::snapshot::ParsedFiles;
 use crate::storage::is_within;
@@ -31,18 +32,13 @@ pub struct Table {
 
 impl Table {
     pub(crate) fn parse(name: TableName, loaded: Loaded, parsed: Arc<ParsedFiles>) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Refs {
-            refs: Option<BTreeMap<String, SnapshotReference>>,
-        }
-        let unreadable = |cause| Error::unreadable(&loaded.location, cause);
         let metadata = parse_metadata(&loaded.location, &loaded.json)?;
-        let Refs { refs } = serde_json::from_slice(&loaded.json).map_err(unreadable)?;
+        let refs = parse_refs(&loaded.location, &loaded.json)?;
         Ok(Self {
             name,
             storage: loaded.storage.with_properties(metadata.properties()),
             metadata: Arc::new(metadata),
-            refs: Arc::new(refs.unwrap_or_default()),
+            refs: Arc::new(refs),
             metadata_location: loaded.location.into(),
             parsed,
         })
@@ -71,8 +67,33 @@ impl Table {
     }
 }
 
+/// Metadata to read from. It may claim a later format version than the file does.
 pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadata> {
-    serde_json::from_slice(json).map_err(|cause| Error::unreadable(location, cause))
+    serde_json::from_slice(json)
+        .or_else(|cause| parse_as_version_3(json).ok_or_else(|| Error::unreadable(location, cause)))
+}
+
+/// PyIceberg gives columns initial defaults in version 2 as well. Engines read such tables, but the
+/// `iceberg` crate takes them only in version 3, which holds all of version 2.
+fn parse_as_version_3(json: &[u8]) -> Option<TableMetadata> {
+    let mut document: Map<String, Value> = serde_json::from_slice(json).ok()?;
+    let version = document.insert("format-version".into(), 3.into())?;
+    document.insert("next-row-id".into(), 0.into());
+    serde_json::from_value(document.into()).ok().filter(|_| version == 2)
+}
+
+/// The branches and tags. The `iceberg` crate cannot list them, and forgets those of version 1.
+pub(crate) fn parse_refs(
+    location: &str,
+    json: &[u8],
+) -> Result<BTreeMap<String, SnapshotReference>> {
+    #[derive(Deserialize)]
+    struct Refs {
+        refs: Option<BTreeMap<String, SnapshotReference>>,
+    }
+    let Refs { refs } =
+        serde_json::from_slice(json).map_err(|cause| Error::unreadable(location, cause))?;
+    Ok(refs.unwrap_or_default())
 }
 
 /// Leaves out the metadata, whose properties may hold credentials.

@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
 use super::Loaded;
-use crate::table::parse_metadata;
+use crate::table::{parse_metadata, parse_refs};
 use crate::{Error, Result, Storage};
 
 const DEFAULT_LOG_LENGTH: usize = 100;
@@ -30,12 +30,10 @@ pub(super) async fn stage(
     updates: &[TableUpdate],
 ) -> Result<Staged> {
     let metadata = parse_metadata(&base.location, &base.json)?;
-    for requirement in requirements {
-        requirement.check(Some(&metadata)).map_err(|unmet| Error::Conflict(unmet.to_string()))?;
-    }
+    check(base, &metadata, requirements)?;
     let next = match annotated(base, &metadata, updates) {
         Ok(Some(next)) => Ok(next),
-        Ok(None) => rebuilt(base, metadata.clone(), updates).map_err(|error| error.to_string()),
+        Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),
         Err(cause) => Err(cause.to_string()),
     };
     let (json, mut obsolete) = next.map_err(Error::Conflict)?;
@@ -48,6 +46,19 @@ pub(super) async fn stage(
     Ok(Staged {
         loaded: store(&base.storage, &metadata, number, json).await?,
         obsolete: obsolete.into_iter().map(|entry| entry.metadata_file).collect(),
+    })
+}
+
+fn check(base: &Loaded, metadata: &TableMetadata, requirements: &[TableRequirement]) -> Result<()> {
+    let refs = parse_refs(&base.location, &base.json)?;
+    requirements.iter().try_for_each(|requirement| match requirement {
+        TableRequirement::RefSnapshotIdMatch { r#ref: name, snapshot_id }
+            if name != MAIN_BRANCH =>
+        {
+            let holds = refs.get(name).map(|found| found.snapshot_id) == *snapshot_id;
+            holds.then_some(()).ok_or_else(|| Error::Conflict(format!("ref {name} has changed")))
+        }
+        other => other.check(Some(metadata)).map_err(|unmet| Error::Conflict(unmet.to_string())),
     })
 }
 
@@ -137,11 +148,9 @@ fn field<T: DeserializeOwned + Default>(
     serde_json::from_str::<Option<T>>(json).map(Option::unwrap_or_default)
 }
 
-fn rebuilt(
-    base: &Loaded,
-    metadata: TableMetadata,
-    updates: &[TableUpdate],
-) -> iceberg::Result<Next> {
+fn rebuilt(base: &Loaded, updates: &[TableUpdate]) -> iceberg::Result<Next> {
+    // Not `parse_metadata`, whose format version must never be written.
+    let metadata: TableMetadata = serde_json::from_slice(&base.json)?;
     let builder = metadata.into_builder(Some(base.location.clone()));
     let built = updates.iter().try_fold(builder, |b, update| update.clone().apply(b))?.build()?;
     Ok((serde_json::to_vec(&built.metadata)?, built.expired_metadata_logs))
