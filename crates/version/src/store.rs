@@ -100,10 +100,7 @@ impl IndexStore {
 
     /// An object's header, verified. That is all of a root or a file list.
     pub async fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
-        // Whole, since a range past the end of a truncated object looks like a failing store.
-        let mut stored = self.get_whole(object.id).await?;
-        let start = usize::try_from(object.header.offset).unwrap_or(usize::MAX).min(stored.len());
-        Ok(object.parse_header(stored.split_off(start))?)
+        Ok(object.parse_header(self.get(object.id, object.header.range()).await?)?)
     }
 
     /// Runs `compute` with nothing cached, and fetches what it misses until it finishes.

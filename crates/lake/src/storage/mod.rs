@@ -31,6 +31,8 @@ use crate::{Error, Result};
 
 const PARALLEL_PARTS: usize = 8;
 const MAX_JSON_BYTES: u64 = 1 << 30;
+/// How long a failed read waits to learn whether the file is merely too short.
+const SIZE_CHECK_LIMIT: std::time::Duration = std::time::Duration::from_secs(1);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 /// Settings by their Iceberg names, such as `s3.endpoint`.
@@ -143,10 +145,19 @@ impl Storage {
         read.await.map_err(|error| Error::of_store(location, error))
     }
 
-    /// A range of a file, which is shorter than asked if the file ends within it.
+    /// A range of a file, which is shorter than asked if the file ends within it or before it.
     pub async fn get_range(&self, location: &str, range: Range<u64>) -> Result<Bytes> {
         let (store, path) = self.resolve(location)?;
-        store.get_range(&path, range).await.map_err(|error| Error::of_store(location, error))
+        let read = store.get_range(&path, range.clone()).await;
+        let read = read.map_err(|error| Error::of_store(location, error));
+        // Stores refuse a range that starts past the end, with an error like any other.
+        if matches!(read, Err(Error::Store(_)))
+            && let Ok(Ok(file)) = tokio::time::timeout(SIZE_CHECK_LIMIT, store.head(&path)).await
+            && file.size <= range.start
+        {
+            return Ok(Bytes::new());
+        }
+        read
     }
 
     /// A whole JSON file, unpacked if it is gzip.

@@ -74,10 +74,8 @@ impl Objects {
     ) -> Result<()> {
         try_join_all(wave.into_iter().map(async |(object, range)| {
             let bytes = self.ranges.load(object, range.clone()).await;
-            if let Err(Failure::Vanished(_)) = bytes {
-                self.report_damage(object);
-            }
-            bytes?.into_iter().for_each(|bytes| reads.supply(object, range.start, bytes));
+            let bytes = bytes.inspect_err(|failure| self.note_loss(object, failure))?;
+            bytes.into_iter().for_each(|bytes| reads.supply(object, range.start, bytes));
             Ok(())
         }))
         .await
@@ -133,7 +131,8 @@ impl Objects {
             relayed.retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
             relayed.entry(object).or_insert_with(|| (Instant::now(), Arc::default())).1.clone()
         };
-        bytes.get_or_try_init(|| self.ranges.read(object.id, 0..object.size())).await.cloned()
+        let read = bytes.get_or_try_init(|| self.ranges.read(object.id, 0..object.size())).await;
+        read.inspect_err(|failure| self.note_loss(object.id, failure)).cloned()
     }
 
     /// Lets go of the objects that are not `needed`.
@@ -147,6 +146,12 @@ impl Objects {
     pub fn note_damage(self: &Arc<Self>, reads: &Reads, error: lakepin_blocks::Error) -> Failure {
         reads.damaged().into_iter().for_each(|object| self.report_damage(object));
         error.into()
+    }
+
+    fn note_loss(self: &Arc<Self>, object: ObjectId, failure: &Failure) {
+        if let Failure::Vanished(_) = failure {
+            self.report_damage(object);
+        }
     }
 
     fn report_damage(self: &Arc<Self>, object: ObjectId) {

@@ -111,11 +111,10 @@ impl Ranges {
         let length = range.end - range.start;
         metrics::counter!("lakepin_index_reads_total").increment(1);
         metrics::counter!("lakepin_index_read_bytes_total").increment(length);
-        let bytes = self.store.get(object, range).await?;
-        if bytes.len() as u64 != length {
-            return Err(Failure::Vanished(format!("index file {object} is cut short")));
-        }
-        Ok(bytes)
+        self.store.get(object, range).await.map_err(|error| match error.is_loss() {
+            true => Failure::Vanished(error.to_string()),
+            false => error.into(),
+        })
     }
 }
 
