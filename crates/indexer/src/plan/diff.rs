@@ -153,6 +153,11 @@ impl Diff {
         !self.added.is_empty() && !self.removed.is_empty()
     }
 
+    /// Whether files go, and none come that could hold their rows.
+    pub fn only_removes_files(&self) -> bool {
+        self.added.is_empty() && !self.removed.is_empty()
+    }
+
     /// Whether the version before it is needed for more than to add to.
     pub fn touches_old_rows(&self) -> bool {
         !self.removed.is_empty() || !self.changed.is_empty()

@@ -108,7 +108,9 @@ impl Pipeline {
                 let needed = if step.diff.touches_old_rows() { SLOW_STEP_ROOM } else { 1 };
                 let is_head = snapshot_id == table.metadata.current_snapshot_id();
                 let kept_for_head = if is_head { 0 } else { SLOW_STEP_ROOM };
-                if room.available_permits() < (needed + kept_for_head) as usize {
+                // PyIceberg overwrites with two snapshots, of which the second brings rows back.
+                let may_be_undone = !is_head && step.diff.only_removes_files();
+                if may_be_undone || room.available_permits() < (needed + kept_for_head) as usize {
                     continue;
                 }
                 let _room = room.clone().try_acquire_many_owned(needed).expect("there is room");
