@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
+use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Entry, Versions};
+use lakepin_version::{Definition, Entry, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,13 +34,14 @@ impl Planner {
     /// Builds missing versions, newest first, each from the cheaper of its neighbours.
     pub(super) async fn backfill(self: &Arc<Self>, output: mpsc::Sender<Older>) -> Infallible {
         let mut failed_at: HashMap<i64, Instant> = HashMap::new();
+        let mut checked = HashSet::new();
         let mut tables = self.site.table.subscribe();
         tables.mark_changed();
         loop {
             sleep(ROUND_PAUSE).await;
             timeout(IDLE_PAUSE, tables.changed()).await.ok();
             failed_at.retain(|_, at| at.elapsed() < RETRY_PAUSE);
-            if let Err(error) = self.backfill_round(&mut failed_at, &output).await {
+            if let Err(error) = self.backfill_round(&mut failed_at, &mut checked, &output).await {
                 tracing::warn!(%error, "cannot look for snapshots that lack a version");
             }
         }
@@ -48,6 +50,7 @@ impl Planner {
     async fn backfill_round(
         self: &Arc<Self>,
         failed_at: &mut HashMap<i64, Instant>,
+        checked: &mut HashSet<ObjectId>,
         output: &mpsc::Sender<Older>,
     ) -> Result<()> {
         let (table, started) = (self.site.table(), Instant::now());
@@ -58,6 +61,7 @@ impl Planner {
         let left_alone: HashSet<i64> =
             coming.chain(current.snapshot_id).chain(failed_at.keys().copied()).collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
+        self.note_narrowed(&table, &state.definition, &versions, checked).await?;
         let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
             let spoiled = self.spoiled_roots.lock();
             versions
@@ -95,6 +99,33 @@ impl Planner {
             let (_waiting, tried) = oneshot::channel();
             output.send(Older { versions: built, _waiting }).await.ok();
             tried.await.ok();
+        }
+        Ok(())
+    }
+
+    /// Finds the versions that lack a column of their snapshot, because they were built after it was
+    /// dropped. The roots in `checked` are not read again.
+    async fn note_narrowed(
+        &self,
+        table: &Table,
+        definition: &Definition,
+        versions: &Versions,
+        checked: &mut HashSet<ObjectId>,
+    ) -> Result<()> {
+        for entry in versions.retained(table) {
+            let snapshot = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
+            let schema = snapshot.and_then(|one| table.metadata.schema_by_id(one.schema_id()?));
+            if let Some(schema) = schema.filter(|schema| schema.schema_id() != entry.schema_id)
+                && entry.definition == definition.id
+                && !checked.contains(&entry.root.id)
+            {
+                let held = self.read::<Root>(entry.root).await?.map(|root| root.columns.fields());
+                let wanted = definition.columns_in(&table.metadata, schema).fields();
+                if held.is_some_and(|held| wanted.iter().any(|field| !held.contains(field))) {
+                    self.spoiled_roots.lock().insert(entry.root.id);
+                }
+                checked.insert(entry.root.id);
+            }
         }
         Ok(())
     }

@@ -44,7 +44,7 @@ pub struct Planner {
     publisher: Publisher,
     /// The files that each row map names.
     row_map_files: Mutex<HashMap<ObjectId, Arc<[Arc<str>]>>>,
-    /// The roots of older versions that name a damaged object.
+    /// The roots of older versions that name a damaged object or lack a column.
     spoiled_roots: Mutex<HashSet<ObjectId>>,
 }
 
