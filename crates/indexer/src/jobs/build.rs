@@ -107,7 +107,9 @@ impl Draft {
         let segment = context.pool.install(|| self.builder.finish())?;
         let reads = Reads::of_objects([(segment.object.id, segment.bytes.clone())]);
         let opened = Segment::open(&reads, segment.object)?;
-        built.dimensions.add(&Dimensions::of(&opened, &context.shape.columns), context.shape)?;
+        let dimensions = Dimensions::of(&opened, &context.shape.columns);
+        let last_file = self.places.last().map_or("", |(file, _)| &files[*file as usize]);
+        built.dimensions.add(&dimensions, last_file, context.shape)?;
         let object = context.put((segment.object, segment.bytes)).await?;
 
         let arrivals = || segment.numbering.arrival_of.iter().map(|arrival| *arrival as usize);

@@ -26,14 +26,14 @@ impl Dimensions {
         Self(columns.vectors.iter().filter_map(|column| of_field(column.field)).collect())
     }
 
-    /// Takes in the dimensions of further rows, which must agree.
-    pub fn add(&mut self, other: &Self, shape: &Shape) -> Result<()> {
+    /// Takes in the dimensions of further rows, which must agree. `file` has some of them.
+    pub fn add(&mut self, other: &Self, file: &str, shape: &Shape) -> Result<()> {
         for (&field, &new) in &other.0 {
             let known = *self.0.entry(field).or_insert(new);
             if known != new {
                 let name = shape.schema.name_by_field_id(field).unwrap_or_default();
                 return Err(Error::Refused(format!(
-                    "column {name} holds vectors of {known} and of {new} dimensions; \
+                    "column {name} holds vectors of {known} dimensions, and of {new} in {file}; \
                      delete or rewrite the rows of one kind"
                 )));
             }

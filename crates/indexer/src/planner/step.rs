@@ -187,15 +187,18 @@ fn rounds(
 }
 
 async fn add_segments(contents: &mut Contents, built: Vec<Built>, tasks: &Tasks) -> Result<()> {
-    let mut new = Dimensions::default();
-    for built in &built {
-        new.add(&built.dimensions, &tasks.shape)?;
-    }
-    if contents.segments.is_empty() || contents.dimensions.add(&new, &tasks.shape).is_err() {
+    let with_new = |mut dimensions: Dimensions| -> Result<Dimensions> {
+        for built in &built {
+            let file = built.pieces.last().map_or("", |(location, ..)| location);
+            dimensions.add(&built.dimensions, file, &tasks.shape)?;
+        }
+        Ok(dimensions)
+    };
+    contents.dimensions = match with_new(contents.dimensions.clone()) {
+        Ok(dimensions) if !contents.segments.is_empty() => dimensions,
         // The vectors of the old length may all have been deleted.
-        contents.dimensions = tasks.dimensions_of(&contents.segments).await?;
-        contents.dimensions.add(&new, &tasks.shape)?;
-    }
+        _ => with_new(tasks.dimensions_of(&contents.segments).await?)?,
+    };
     contents.segments.extend(built.into_iter().flat_map(|built| built.segments));
     Ok(())
 }

@@ -172,7 +172,7 @@ impl Tasks {
         let store = &self.planner.site.store;
         let mut dimensions = Dimensions::default();
         for one in store.run(|reads| all(segments.iter().map(|s| of_segment(reads, s)))).await? {
-            dimensions.add(&one, &self.shape)?;
+            dimensions.add(&one, "files that are indexed", &self.shape)?;
         }
         Ok(dimensions)
     }

@@ -38,7 +38,7 @@ async fn vectors_of_two_lengths_are_refused_until_one_kind_is_gone() {
     let longer = || vec![Content::Data(vec![Row { dimensions: 16, ..Row::new(20) }])];
     writer.commit(|_| true, longer()).await;
     let error = writer.recorded_error().await;
-    assert!(error.contains("embedding holds vectors of 8 and of 16 dimensions"), "{error}");
+    assert!(error.contains("embedding holds vectors of 8 dimensions, and of 16 in"), "{error}");
 
     writer.roll_back(first).await;
     let is_clear =
