@@ -1,0 +1,153 @@
+"""An index is altered, dropped and damaged, and a table holds a file that cannot be read."""
+
+import pytest
+from changes import writer
+from changes.checks import (
+    EVERY_ROW,
+    check,
+    check_exact,
+    frame_queries,
+    index_folder,
+    index_objects,
+    index_status,
+    near,
+    outcome,
+    path_of,
+    refusal,
+)
+from changes.scan import live_rows
+from harness import FRAME_INDEX, Oracle, Refused, eventually, frames
+
+
+def test_the_old_definition_serves_until_the_altered_one_is_built(own_service):
+    service = own_service()
+    lake, name = service.lake, "robots.frames"
+    table = lake.create_table(name, frames(0, 600))
+    service.index(table, *FRAME_INDEX)
+    first, (file,) = table.metadata.current_snapshot_id, writer.locations(table)
+    unreadable = {"fault": "unavailable", "key": file.rpartition("/")[2], "client": "^indexer$"}
+    lake.store("faults", [unreadable])
+    flags = ["--vector=embedding", "--metric=l2", "--filter=frame_id,model,reviewed,video_uri"]
+    lake.lakepin("index", "alter", name, *flags)
+    writer.append(table, frames(600, 200))
+    check(service, table)
+    assert index_status(lake, table)["pending"] is not None
+    by_video = {"filter": "video_uri LIKE 's3://videos/1%'", "count": True}
+    assert outcome(service, table, **by_video) == "bad_request"
+
+    lake.store("faults", [])
+    for node in range(len(service.urls)):
+        eventually(lambda node=node: outcome(service, table, node=node, **by_video) == "ok")
+    writer.append(table, frames(800, 100))
+    check(service, table, [by_video, {"vector": near(1)}, {"text": {"query": "cup"}}], metric="l2")
+    assert outcome(service, table, filter="force > 0") == "bad_request"
+    check_exact(service, table, first)
+
+
+def test_dropping_an_index_leaves_the_table_as_it_was(lake, service, name):
+    table = lake.create_table(name, frames(0, 300))
+    properties = dict(table.properties)
+    service.index(table, *FRAME_INDEX)
+    folder = index_folder(lake, table)
+    for first in range(300, 600, 30):
+        writer.append(table, frames(first, 30))
+    lake.lakepin("index", "drop", name)
+    eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
+    eventually(lambda: not any(path.is_file() for path in folder.parent.rglob("*")))
+    assert (table.refresh().properties, list(table.refs())) == (properties, ["main"])
+    service.index(table, "--filter=model")
+    check(service, table, [EVERY_ROW, {"filter": "model = 'v6'"}])
+
+
+def lose(path):
+    path.unlink()
+
+
+def scramble(path):
+    path.write_bytes(bytes(byte ^ 0x55 for byte in path.read_bytes()))
+
+
+def cut_short(path):
+    path.write_bytes(path.read_bytes()[: path.stat().st_size // 2])
+
+
+@pytest.mark.parametrize("damage", [lose, scramble, cut_short])
+@pytest.mark.parametrize("victims", ["largest", "all"])
+def test_a_damaged_index_file_is_noticed_and_rebuilt(own_service, damage, victims):
+    service = own_service(memory="0", disk="0")
+    table = service.lake.create_table("robots.frames", frames(0, 900))
+    service.index(table, *FRAME_INDEX)
+    first, (file,) = table.metadata.current_snapshot_id, writer.locations(table)
+    added = writer.data_file(table, frames(900, 100))
+    writer.commit(table, [added, writer.position_deletes(table, file, range(0, 900, 9))])
+    check(service, table)
+    sizes = index_objects(index_folder(service.lake, table))
+    for path in sizes if victims == "all" else [max(sizes, key=sizes.get)]:
+        damage(path)
+    service.nodes[0].kill()
+    service.nodes[0].wait()
+    service.start_node(0)
+
+    def is_right(oracle, **more):
+        try:
+            for request in frame_queries() * 2:
+                oracle.check(request, service.search(table, **request, **more))
+        except Refused as refused:
+            assert refused.status == 503, refused
+            raise ConnectionError(refused) from refused
+        return True
+
+    eventually(lambda: is_right(Oracle(live_rows(table))))
+    eventually(lambda: is_right(Oracle(live_rows(table, first)), snapshot={"exact": str(first)}))
+    writer.append(table, frames(1000, 100))
+    service.catch_up(table)
+    eventually(lambda: is_right(Oracle(live_rows(table))))
+
+
+def spoil_pages(path):
+    whole = path.read_bytes()
+    footer = int.from_bytes(whole[-8:-4], "little") + 8
+    path.write_bytes(whole[:4] + bytes(len(whole) - 4 - footer) + whole[-footer:])
+
+
+@pytest.mark.parametrize("damage", [lose, scramble, cut_short, spoil_pages])
+def test_an_unreadable_data_file_is_named_and_holds_up_no_other_table(lake, service, name, damage):
+    broken = lake.create_table(name, frames(0, 300))
+    other = lake.create_table(f"{name}_other", frames(0, 300))
+    for table in (broken, other):
+        service.index(table, *FRAME_INDEX)
+    file = writer.data_file(broken, frames(300, 300))
+    damage(path_of(lake, file.file_path))
+    snapshot = writer.commit(broken, [file])
+    assert file.file_path in eventually(lambda: index_status(lake, broken)["error"])
+    at_least = {"snapshot": {"at_least": str(snapshot)}, "deadline_ms": 500}
+    eventually(lambda: file.file_path in refusal(service, broken, **at_least).message)
+    writer.append(other, frames(300, 100))
+    check(service, other)
+    writer.commit(broken, remove={file.file_path})
+    check(service, broken)
+    assert index_status(lake, broken)["error"] is None
+
+
+@pytest.mark.parametrize("damage", [scramble, cut_short, spoil_pages])
+def test_a_data_file_that_rots_after_indexing_gives_no_wrong_row(own_service, damage):
+    service = own_service(memory="0", disk="0")
+    table = service.lake.create_table("robots.frames", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    oracle, (file,) = Oracle.of(table), writer.locations(table)
+    damage(path_of(service.lake, file))
+    for request in frame_queries():
+        try:
+            oracle.check(request, service.search(table, **request))
+        except Refused as refused:
+            assert refused.status == 503 and file in refused.message
+
+
+def test_a_vector_of_the_wrong_length_is_named(lake, service, name):
+    table = lake.create_table(name, frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    writer.append(table, frames(300, 100, dimensions=24))
+    error = eventually(lambda: index_status(lake, table)["error"])
+    assert "of 32" in error and "of 24" in error and ".parquet" in error
+    table.refresh().delete("frame_id >= 300")
+    check(service, table)

@@ -1,0 +1,104 @@
+"""Files go: the lake's by expiry or by accident, and the index's by its own clean-up."""
+
+from changes import writer
+from changes.checks import (
+    EVERY_ROW,
+    check,
+    check_exact,
+    index_folder,
+    index_objects,
+    index_status,
+    path_of,
+    pins,
+    refusal,
+)
+from changes.slow import held_query
+from harness import FRAME_INDEX, Oracle, eventually, frames
+
+UNCACHED = {"memory": "0", "disk": "0"}
+
+
+def indexed_frames(service, rows=300):
+    table = service.lake.create_table("robots.frames", frames(0, rows))
+    service.index(table, *FRAME_INDEX)
+    return table
+
+
+def test_a_pin_keeps_a_slow_query_alive_through_expiry_and_orphan_removal(own_service):
+    service = own_service(**UNCACHED)
+    table = indexed_frames(service)
+    first, oracle = table.metadata.current_snapshot_id, Oracle.of(table)
+    with held_query(service, table, **EVERY_ROW) as answer:
+        writer.compact(table)
+        service.catch_up(table)
+        assert first not in writer.expire(table)
+        writer.remove_orphans(table)
+    assert answer.result()["snapshot"]["id"] == str(first)
+    oracle.check(EVERY_ROW, answer.result())
+    check(service, table)
+
+
+def test_pins_are_released_so_that_the_lake_can_expire(own_service):
+    service = own_service(LAKEPIN_HOLD_SECONDS="2")
+    table = indexed_frames(service)
+    first_files = writer.locations(table)
+    for first in range(300, 400, 25):
+        writer.append(table, frames(first, 25))
+        service.catch_up(table)
+    head = writer.compact(table)
+    eventually(lambda: pins(table) == {head})
+    assert len(writer.expire(table)) == 5
+    assert not any(path_of(service.lake, file).exists() for file in first_files)
+    check(service, table)
+
+
+def test_a_query_whose_file_vanishes_starts_again_on_a_newer_snapshot(own_service):
+    service = own_service(**UNCACHED)
+    table = indexed_frames(service)
+    first, (file,) = table.metadata.current_snapshot_id, writer.locations(table)
+    with held_query(service, table, **EVERY_ROW) as answer:
+        head = writer.compact(table)
+        service.catch_up(table)
+        table.io.delete(file)
+    assert answer.result()["snapshot"]["id"] == str(head)
+    Oracle.of(table).check(EVERY_ROW, answer.result())
+    refused = refusal(service, table, snapshot={"exact": str(first)})
+    assert refused.code == "snapshot_expired" and file in refused.message
+
+
+def test_a_vanished_file_of_the_head_fails_a_query_or_is_listed(own_service):
+    service = own_service(**UNCACHED)
+    table = indexed_frames(service)
+    (file,) = writer.locations(table)
+    table.append(frames(300, 100))
+    service.catch_up(table)
+    table.io.delete(file)
+    refused = refusal(service, table, **EVERY_ROW)
+    assert refused.code == "store_unavailable" and file in refused.message
+    answer = service.search(table, limit=1000, allow_partial=True)
+    assert len(answer["hits"]) == 100 and file in str(answer["skipped"])
+    assert service.search(table, filter="frame_id >= 300", count=True)["count"] == 100
+
+
+def test_clean_up_leaves_what_the_retained_snapshots_need_and_no_more(own_service):
+    service = own_service(LAKEPIN_HOLD_SECONDS="2", **UNCACHED)
+    table = indexed_frames(service, rows=2000)
+    folder, tagged = index_folder(service.lake, table), table.metadata.current_snapshot_id
+    table.manage_snapshots().create_tag(tagged, "train").commit()
+    for seed in range(1, 7):
+        writer.commit(
+            table, writer.files_of(table, frames(0, 2000, seed=seed)), writer.locations(table)
+        )
+        service.catch_up(table)
+    version_bytes = index_status(service.lake, table)["index_bytes"]
+
+    def shrinks_to(versions):
+        eventually(lambda: writer.expire(table) is not None and len(table.snapshots()) == versions)
+        eventually(lambda: sum(index_objects(folder).values()) < (versions + 0.3) * version_bytes)
+        check(service, table)
+
+    shrinks_to(2)
+    check_exact(service, table, tagged, ref="train")
+    table.refresh().manage_snapshots().remove_tag("train").commit()
+    shrinks_to(1)
+    assert len([path for path in (folder / "work").rglob("*") if path.is_file()]) < 5

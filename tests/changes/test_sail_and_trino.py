@@ -1,0 +1,86 @@
+"""Sail and Trino write. Spark's reading of each snapshot is the truth."""
+
+import pytest
+from changes.checks import EVERY_ROW, check, check_exact, pins
+from changes.scan import entries
+from engines import Session, Trino, rest_lake
+from harness import FRAME_INDEX, frames
+
+pytestmark = pytest.mark.engines
+
+
+@pytest.fixture(scope="module")
+def lake(tmp_path_factory):
+    with rest_lake(tmp_path_factory.mktemp("engines")) as lake:
+        yield lake
+
+
+@pytest.fixture(scope="module")
+def spark(lake):
+    return Session(lake, "spark")
+
+
+@pytest.fixture(scope="module")
+def sail(lake):
+    return Session(lake, "sail")
+
+
+@pytest.mark.parametrize(
+    ("version", "mode"), [(2, "copy-on-write"), (2, "merge-on-read"), (3, "merge-on-read")]
+)
+def test_sail_inserts_deletes_and_merges(lake, service, spark, sail, name, version, mode):
+    # In version 2 it would delete by equality of whole rows, which must hold no float.
+    verbs = ("merge", "delete") if version == 3 else ("merge",)
+    modes = {f"write.{verb}.mode": mode for verb in verbs}
+    properties = modes | {"format-version": str(version)}
+    table = lake.create_table(name, frames(0, 0), properties=properties)
+    service.index(table, *FRAME_INDEX)
+    lake.create_table(f"{name}_new", frames(0, 600))
+    lake.create_table(f"{name}_changed", frames(500, 200, seed=1))
+    counts = set()
+    for statement in [
+        f"INSERT INTO {name} SELECT * FROM {name}_new",
+        f"MERGE INTO {name} t USING {name}_changed r ON t.frame_id = r.frame_id "
+        "WHEN MATCHED AND r.force > 1 THEN DELETE WHEN MATCHED THEN UPDATE SET * "
+        "WHEN NOT MATCHED THEN INSERT *",
+        f"DELETE FROM {name} WHERE frame_id % 7 = 0",
+        f"INSERT INTO {name} SELECT * FROM {name}_new WHERE frame_id % 14 = 0",
+    ]:
+        sail.sql(statement)
+        counts.add(check(service, table, rows=spark.scan(name))[0]["count"])
+    assert len(counts) == 4
+
+
+def test_sail_deletes_by_equality(lake, service, spark, sail, name):
+    rows = frames(0, 600).drop_columns(["force", "embedding"])
+    table = lake.create_table(name, rows, properties={"write.delete.mode": "merge-on-read"})
+    service.index(table, "--text=notes", "--filter=model")
+    sail.sql(f"DELETE FROM {name} WHERE frame_id % 3 = 0")
+    assert any(entry.data_file.equality_ids for entry in entries(table.refresh()))
+    requests = [EVERY_ROW, {"text": {"query": "cup"}, "filter": "model IS NULL"}]
+    assert check(service, table, requests, rows=spark.scan(name))[0]["count"] == 400
+
+
+def test_trino_changes_optimizes_expires_and_removes_orphans(lake, service, spark, name):
+    trino, source = Trino(lake), f"{name}_source"
+    lake.create_table(source, frames(0, 900))
+    table = lake.create_table(name, frames(0, 0))
+    trino.sql(f"INSERT INTO {name} SELECT * FROM {source} WHERE frame_id < 300")
+    service.index(table, *FRAME_INDEX)
+    for statement in [
+        f"ALTER TABLE {name} SET PROPERTIES partitioning = ARRAY['model', 'day(captured_at)']",
+        f"INSERT INTO {name} SELECT * FROM {source} WHERE frame_id >= 300",
+        f"DELETE FROM {name} WHERE frame_id % 7 = 0",
+        f"UPDATE {name} SET model = 'v7', notes = 'cup slipped' WHERE frame_id % 5 = 0",
+        f"ALTER TABLE {name} RENAME COLUMN video_uri TO video",
+        f"ALTER TABLE {name} SET PROPERTIES sorted_by = ARRAY['force DESC']",
+        f"ALTER TABLE {name} EXECUTE optimize",
+        f"DELETE FROM {name} WHERE model = 'v5'",
+        f"ALTER TABLE {name} EXECUTE expire_snapshots(retention_threshold => '0s')",
+    ]:
+        trino.sql(statement)
+        check(service, table, rows=spark.scan(name))
+    trino.sql(f"ALTER TABLE {name} EXECUTE remove_orphan_files(retention_threshold => '0s')")
+    check(service, table, rows=spark.scan(name))
+    for snapshot in pins(table):
+        check_exact(service, table, snapshot, rows=spark.scan(name, snapshot))
