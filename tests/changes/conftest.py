@@ -9,6 +9,8 @@ from changes.stages import Stages  # noqa: E402
 
 # The usual pause between the indexer's commits would be most of these tests' time.
 BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_THREADS": "2"}
+# Pins outlast a test however slowly it runs, unless the test asks for shorter ones.
+BRISK["LAKEPIN_HOLD_SECONDS"] = "3600"
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +33,7 @@ def own_service(own_lake):
     """
 
     def start(nodes=2, **options):
-        service = Service(own_lake, nodes, 0, AWS_ACCESS_KEY_ID="node", **BRISK, **options)
+        service = Service(own_lake, nodes, 0, AWS_ACCESS_KEY_ID="node", **(BRISK | options))
         service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
         return service
 

@@ -165,6 +165,10 @@ def test_imported_files_rollback_and_replacement(lake, spark, service, name):
     assert refusal(service, name, snapshot={"at_least": str(abandoned)}).status == 409
     table.change("INSERT INTO {t} SELECT * FROM rows", frames(800, 100))
     table.check_exact(abandoned)
+    replaced = table.head()
+    table.change("REPLACE TABLE {t} USING iceberg AS SELECT * FROM rows", frames(50, 300, seed=1))
+    assert refusal(service, name, snapshot={"at_least": str(replaced)}).status in (409, 410)
+    table.check_exact(replaced)
 
 
 def test_expiry_and_orphan_removal_spare_the_index_and_what_it_pins(spark, service, name):

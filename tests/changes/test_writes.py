@@ -148,6 +148,29 @@ def test_a_table_on_the_file_system(lake, service, name, tmp_path, format_versio
     check(service, table)
 
 
+@pytest.mark.parametrize(
+    "properties",
+    [
+        {
+            "write.metadata.delete-after-commit.enabled": "true",
+            "write.metadata.previous-versions-max": 1,
+        },
+        {"write.object-storage.enabled": "true", "write.data.path": "s3://lake/elsewhere"},
+        {"write.parquet.compression-codec": "snappy", "write.avro.compression-codec": "zstd"},
+        {"write.parquet.compression-codec": "gzip", "write.parquet.row-group-limit": 70},
+        {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": 2},
+    ],
+    ids=lambda properties: next(iter(properties)),
+)
+def test_the_properties_of_a_table_change_no_answer(lake, service, name, properties):
+    table = lake.create_table(name, frames(0, 300), properties=properties)
+    service.index(table, *FRAME_INDEX)
+    for first in (300, 400, 500):
+        writer.append(table, frames(first, 100))
+    table.delete("model = 'v5'")
+    check(service, table)
+
+
 def test_several_vector_and_text_columns_with_every_metric(lake, service, name):
     def rows(first):
         wrist, depth = frames(first, 700, 48, seed=1), frames(first, 700, 5, seed=2)
