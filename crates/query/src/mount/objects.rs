@@ -29,6 +29,7 @@ const RELAY_WAIT: Duration = Duration::from_secs(2);
 const LARGEST_RELAYED_BYTES: u64 = 64 << 20;
 
 type Parse<T> = fn(&Reads, ObjectRef) -> lakepin_blocks::Result<T>;
+type Relayed = (Instant, Arc<OnceCell<Bytes>>);
 
 pub struct Objects {
     table: Arc<str>,
@@ -36,7 +37,7 @@ pub struct Objects {
     pub(super) ranges: Arc<Ranges>,
     pub standing: Standing,
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
-    relayed: Mutex<HashMap<ObjectRef, (Instant, Arc<OnceCell<Bytes>>)>>,
+    relayed: Mutex<HashMap<ObjectRef, Relayed>>,
     reported: Mutex<HashSet<ObjectId>>,
 }
 

@@ -27,11 +27,12 @@ const COPY_CHUNK_BYTES: u64 = 4 << 20;
 const COPY_CHUNKS_AT_ONCE: usize = 16;
 
 type Loaded = Result<Option<Bytes>>;
+type Load = WeakShared<BoxFuture<'static, Loaded>>;
 
 pub struct Ranges {
     pub store: IndexStore,
     pub cache: Arc<NodeCache>,
-    loads: Mutex<HashMap<(ObjectId, Range<u64>), WeakShared<BoxFuture<'static, Loaded>>>>,
+    loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
     loading_kib: Semaphore,
     /// When each object's last copy ended. The lock is held while one is under way.
     copies: Mutex<HashMap<ObjectId, Arc<tokio::sync::Mutex<Option<Instant>>>>>,

@@ -37,7 +37,7 @@ impl Fixture {
         case.hits = truth.best(&case.query).into_iter().map(hit).collect();
         let truth = self.truth(&case).await;
         for hit in &mut case.hits {
-            hit.row = truth.hits[&(hit.file[..].into(), hit.position)].1.clone();
+            hit.row = truth.hit(&(hit.file[..].into(), hit.position)).unwrap().1.clone();
         }
         case
     }
