@@ -8,15 +8,15 @@ import runner
 from deployment import Deployment, Json, say
 
 TARGET_P99_MS = 400
-FIRST_RATE, LOWEST_RATE = 400, 10
+FIRST_RATE_A_CORE, LOWEST_RATE = 20, 10
 RESOLUTION = 0.06
 
 
-def find_peak(trial: Callable[[int], Json]) -> Json:
+def find_peak(trial: Callable[[int], Json], cores: int) -> Json:
     """Raises the rate until a trial fails, then bisects. A trial returns at least `p99_ms`, which
     is None if over 1% of the queries failed. Returns the best trial's figures, and all trials."""
     good: Json = {"rate": 0}
-    trials, bad_rate, rate = [], None, FIRST_RATE
+    trials, bad_rate, rate = [], None, FIRST_RATE_A_CORE * cores
     while rate >= LOWEST_RATE and not (bad_rate and good["rate"] >= (1 - RESOLUTION) * bad_rate):
         trials.append({"rate": rate} | trial(rate))
         p99_ms, cpu_ms = trials[-1]["p99_ms"], trials[-1]["cpu_ms"]
@@ -25,6 +25,8 @@ def find_peak(trial: Callable[[int], Json]) -> Json:
             good = trials[-1]
         else:
             bad_rate = rate
+            # Unmeasured, so that this overload's backlog does not fail the next trial.
+            trial(max(good["rate"], LOWEST_RATE))
         rate = (good["rate"] + bad_rate) // 2 if bad_rate else rate * 2
         if rate == good["rate"]:
             break
@@ -43,8 +45,9 @@ def lakepin_peak(deployment: Deployment, args: argparse.Namespace, kind: str | N
         report = deployment.load(True, kind=kind, check=0, **settings)
         return dict(report["all"] | report["per_query"])
 
-    deployment.load(True, kind=kind, check=0, rate=FIRST_RATE, duration=f"{args.warm_up}s")
-    peak = find_peak(trial)
+    gentle_rate = FIRST_RATE_A_CORE * len(args.cores)
+    deployment.load(True, kind=kind, check=0, rate=gentle_rate, duration=f"{args.warm_up}s")
+    peak = find_peak(trial, len(args.cores))
     rate = max(peak["rate"], LOWEST_RATE)
     checked = deployment.load(kind=kind, check=200, rate=rate, duration=f"{args.seconds}s")
     return peak | {"recall": checked["all"]["recall"], "checked_run": checked}

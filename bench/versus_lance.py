@@ -69,7 +69,7 @@ def lance_peak(deployment: Deployment, setting: Setting, path: Path, seconds: in
     with deployment.fast_store():
         workers = Workers(setting, path, deployment.cores)
     with workers:
-        return find_peak(lambda rate: workers.trial(rate, seconds))
+        return find_peak(lambda rate: workers.trial(rate, seconds), len(deployment.cores))
 
 
 def first_queries(
@@ -122,7 +122,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     for name, pair in figures.items():
         ours, theirs = pair["lakepin"], pair["lance"]
         ratio = shown(ours / theirs if ours and theirs else None, 2)
-        decimals = 3 if (ours or 0) < 100 else 0
+        decimals = 3 if (theirs or 0) < 1 or name.endswith("cpu_ms") else 0
         say(f"{name:<28}{shown(ours, decimals):>12}{shown(theirs, decimals):>12}{ratio:>8}")
     return {"figures": figures, "kinds": kinds, "lance_indexes": built}
 

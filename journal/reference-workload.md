@@ -67,3 +67,10 @@ machine, so that differences under about 20% mean nothing:
 
 Without a filter, 7-bit IVF_RQ with default partitions won (22 against 35 ms). So the benchmark builds
 both with default partitions, and lets Lance use the better for each kind of query.
+
+## Finding the peak rate
+
+The first search began at 400 q/s and halved after a failure. On two busy cores, four of five peaks came
+out just under the last rate that had failed on the way down (48 after 50, 193 after 200), for Lance and
+for lakepin alike, which suggests that an overload spoils the next trial. The search now starts low, and
+an unmeasured trial at a safe rate follows each failure.
