@@ -19,8 +19,9 @@ const FEWEST_IN_FLIGHT: usize = 16;
 const MOST_IN_FLIGHT: usize = 2048;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 /// A queue must stand through this many probes, so that one pause sheds nothing.
-const PROBES_PER_VERDICT: usize = 4;
-const TOLERATED_DELAY: Duration = Duration::from_millis(5);
+const PROBES_PER_VERDICT: usize = 6;
+/// A query waits in about eight such queues, one after another.
+const TOLERATED_DELAY: Duration = Duration::from_millis(12);
 const HEDGE_SPACING: Duration = Duration::from_millis(50);
 
 /// A node's bound on the queries that it coordinates at once.
@@ -91,8 +92,9 @@ impl Admission {
             }
             let congested = least_delay > TOLERATED_DELAY;
             self.congested.store(congested, Relaxed);
-            let full = self.peer_congested.swap(false, Relaxed) || congested;
-            let bound = next_bound(self.bound.load(Relaxed), self.in_flight.load(Relaxed), full);
+            let of_peers = if self.peer_congested.swap(false, Relaxed) { 1.0 } else { 0.0 };
+            let excess = least_delay.div_duration_f64(TOLERATED_DELAY).max(of_peers);
+            let bound = next_bound(self.bound.load(Relaxed), self.in_flight.load(Relaxed), excess);
             self.bound.store(bound, Relaxed);
             if bound == MOST_IN_FLIGHT && !congested {
                 self.busy.notified().await;
@@ -101,8 +103,12 @@ impl Admission {
     }
 }
 
-fn next_bound(bound: usize, in_flight: usize, full: bool) -> usize {
-    let next = if full { bound.min(in_flight) * 7 / 8 } else { bound + bound / 16 + 1 };
+/// `excess` is the standing delay as a multiple of the tolerated one. The longer, the deeper the cut.
+fn next_bound(bound: usize, in_flight: usize, excess: f64) -> usize {
+    let next = match excess {
+        ..1.0 => bound + bound / 16 + 1,
+        _ => (bound.min(in_flight) as f64 * (0.9 / excess.sqrt()).max(0.5)) as usize,
+    };
     next.clamp(FEWEST_IN_FLIGHT, MOST_IN_FLIGHT)
 }
 
@@ -127,9 +133,9 @@ mod tests {
 
     #[test]
     fn the_bound_falls_below_the_load_that_filled_the_cores_and_recovers() {
-        let cut = next_bound(MOST_IN_FLIGHT, 400, true);
-        assert!(cut < 400);
-        assert_eq!((0..100).fold(cut, |bound, _| next_bound(bound, 400, true)), FEWEST_IN_FLIGHT);
-        assert_eq!((0..100).fold(cut, |bound, _| next_bound(bound, 0, false)), MOST_IN_FLIGHT);
+        let cut = next_bound(MOST_IN_FLIGHT, 400, 1.0);
+        assert!(cut < 400 && next_bound(MOST_IN_FLIGHT, 400, 3.0) < cut);
+        assert_eq!((0..100).fold(cut, |bound, _| next_bound(bound, 400, 1.0)), FEWEST_IN_FLIGHT);
+        assert_eq!((0..100).fold(cut, |bound, _| next_bound(bound, 0, 0.1)), MOST_IN_FLIGHT);
     }
 }

@@ -4,11 +4,15 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-/// The largest segment of a small table.
-const SMALL_TABLE_SEGMENT_ROWS: u64 = 1_000_000;
+/// A table that is smaller than this has one segment.
+const SMALLEST_FULL_SEGMENT_ROWS: u64 = 62_500;
+/// A table is cut into about this many segments, so that a few nodes share it and their caches evenly.
+const SHARES: u64 = 12;
+/// Segments stop growing at this size, until the table is large enough for many nodes.
+const USUAL_SEGMENT_ROWS: u64 = 1_000_000;
 /// The largest segment of any table.
 const LARGEST_SEGMENT_ROWS: u64 = 16_000_000;
-/// Segments grow only when the table would have more full ones than this.
+/// Beyond the usual size, segments grow only when the table would have more full ones than this.
 const FULL_SEGMENTS: u64 = 24;
 /// The largest task for an ordinary commit, which one core builds in a few seconds.
 pub const FRESH_TASK_ROWS: u64 = 250_000;
@@ -42,7 +46,8 @@ pub fn within_memory(mut rows: u64, dimensions: u64, memory_bytes: u64) -> u64 {
 
 /// The most rows that a segment of a table of `table_rows` should have.
 pub fn segment_rows(table_rows: u64) -> u64 {
-    doubled_until(SMALL_TABLE_SEGMENT_ROWS, table_rows / FULL_SEGMENTS).min(LARGEST_SEGMENT_ROWS)
+    let wanted = (table_rows / SHARES).min(USUAL_SEGMENT_ROWS).max(table_rows / FULL_SEGMENTS);
+    doubled_until(SMALLEST_FULL_SEGMENT_ROWS, wanted).min(LARGEST_SEGMENT_ROWS)
 }
 
 /// The most rows of one task, when a commit brings `new_rows` that queries are waiting for.

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use lakepin_segment::VectorColumn;
 use lakepin_segment::filter::{Predicate, check_single_valued, resolve_column, resolve_indexed};
 use lakepin_segment::text::TextQuery;
+use lakepin_segment::vector::Metric;
 use lakepin_version::Root;
 
 use crate::api::{ErrorCode, QueryError, SearchRequest, TextSearch, VectorSearch};
@@ -153,6 +154,9 @@ impl Names<'_> {
                 "vector.values",
                 "they must be finite and, under cosine, not all zero",
             ));
+        }
+        if column.metric == Metric::Dot && values.iter().all(|value| *value == 0.0) {
+            return Err(bad("vector.values", "they are all zero, so every row would tie"));
         }
         Ok(values.to_vec())
     }
