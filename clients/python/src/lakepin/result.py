@@ -37,17 +37,14 @@ class Result:
         return cast(list[dict[str, Any]], self._hits.to_pylist())
 
     def to_pandas(self) -> "pandas.DataFrame":
-        """Integers are nullable, since pandas would round a column that holds a null."""
-        import pandas
-
-        exact = {pa.int32(): pandas.Int32Dtype(), pa.int64(): pandas.Int64Dtype()}
-        frame = self._hits.to_pandas(types_mapper=exact.get, integer_object_nulls=True)
-        return cast(pandas.DataFrame, frame)
+        """Integers beside a null stay Python's own, since floats would round them."""
+        frame = self._hits.to_pandas(integer_object_nulls=True, use_threads=False)
+        return cast("pandas.DataFrame", frame)
 
     def to_polars(self) -> "polars.DataFrame":
         import polars
 
-        return polars.DataFrame(self._hits)
+        return polars.DataFrame(self)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """Lets DuckDB and other readers of Arrow take the hits as they are."""
