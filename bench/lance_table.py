@@ -2,14 +2,13 @@
 
 import itertools
 import json
+import math
 import os
 import re
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import lance
 import numpy as np
@@ -51,7 +50,7 @@ VECTOR_INDEXES: dict[str, Json] = {
 
 # A little above 0.95, so that other queries than those of the tuning also reach that.
 TUNING_RECALL = 0.96
-MAX_PROBES = 4096
+FIRST_PROBES, MAX_PROBES = 32, 4096
 # With `minimum_nprobes`, Lance probes on until a filter leaves enough rows.
 PROBE_OPTIONS = ["nprobes", "minimum_nprobes"]
 
@@ -88,48 +87,55 @@ def open_table(version: int, prewarm: bool) -> lance.LanceDataset:
     return table
 
 
-def converted(files: list[Path]) -> Iterator[pa.RecordBatch]:
-    for file in files:
-        for batch in pq.ParquetFile(file).iter_batches():
-            values = batch[VECTOR].flatten()
-            vectors = pa.FixedSizeListArray.from_arrays(values, len(values) // len(batch))
-            words = pc.replace_substring_regex(pc.utf8_lower(batch[TEXT]), "[:,]", "")
-            columns = dict(zip(batch.schema.names, batch.columns, strict=True))
-            yield pa.record_batch(columns | {VECTOR: vectors, TOKENS: pc.split_pattern(words, " ")})
+def converted(file: Path) -> pa.Table:
+    rows = pq.read_table(file)
+    values = rows[VECTOR].combine_chunks().flatten()
+    vectors = pa.FixedSizeListArray.from_arrays(values, len(values) // len(rows))
+    words = pc.replace_substring_regex(pc.utf8_lower(rows[TEXT]), "[:,]", "")
+    columns = dict(zip(rows.schema.names, rows.columns, strict=True))
+    return pa.table(columns | {VECTOR: vectors, TOKENS: pc.split_pattern(words, " ")})
 
 
 def write(files: list[Path]) -> int:
-    schema = next(converted(files)).schema
-    rows = pa.RecordBatchReader.from_batches(schema, converted(files))
-    table = lance.write_dataset(rows, URI, mode="overwrite", storage_options=storage_options())
+    with ThreadPoolExecutor(4) as pool:
+        parts = pool.map(converted, files)
+        first = next(parts)
+        batches = (batch for part in itertools.chain([first], parts) for batch in part.to_batches())
+        rows = pa.RecordBatchReader.from_batches(first.schema, batches)
+        table = lance.write_dataset(rows, URI, mode="overwrite", storage_options=storage_options())
     return int(table.version)
 
 
-def build_indexes(version: int, candidates: list[str]) -> Json:
-    """Builds the text and filter indexes, then each vector index in a version of its own. A
-    candidate such as `sq:2048` has about 2,048 rows a partition."""
+def latest_version() -> int:
+    return int(lance.dataset(URI, storage_options=storage_options()).version)
+
+
+def build_index(version: int, column: str, options: Json) -> Json:
+    """For a process of its own, whose CPU time is then this index's alone."""
     table = open_table(version, prewarm=False)
+    build = table.create_index if column == VECTOR else table.create_scalar_index
+    started = time.process_time()
+    build(column, name=column, replace=True, **options)
+    cpu_seconds = time.process_time() - started
+    size = next(i.total_size_bytes for i in table.describe_indices() if i.name == column)
+    say(f"  {column} {options['index_type']}: {cpu_seconds:.1f} CPU s")
+    return {"cpu_seconds": cpu_seconds, "bytes": size}
 
-    def measured(column: str, build: Any, **options: Any) -> Json:
-        started = time.process_time()
-        build(column, name=column, replace=True, **options)
-        cpu_seconds = time.process_time() - started
-        size = next(i.total_size_bytes for i in table.describe_indices() if i.name == column)
-        say(f"  {column} {options['index_type']}: {cpu_seconds:.1f} CPU s")
-        return {"cpu_seconds": cpu_seconds, "bytes": size, "version": table.version}
 
+def scalar_indexes() -> dict[str, Json]:
     kinds = {name: "BTREE" if name in ORDERED_FILTERS else "BITMAP" for name in FILTERS}
-    scalar: dict[str, Json] = {name: {"index_type": kind} for name, kind in kinds.items()}
-    scalar[TOKENS] = {"index_type": "LABEL_LIST"}
-    scalar[TEXT] = {"index_type": "INVERTED", **TEXT_INDEX}
-    built = {name: measured(name, table.create_scalar_index, **scalar[name]) for name in scalar}
-    vector = {}
-    for candidate in candidates:
-        kind, _, rows = candidate.partition(":")
-        options = VECTOR_INDEXES[kind] | ({"target_partition_size": int(rows)} if rows else {})
-        # The vectors have length 1, so L2 ranks as cosine does, and costs less.
-        vector[candidate] = measured(VECTOR, table.create_index, metric="L2", **options)
-    return {"scalar": built, "vector": vector}
+    return {
+        TOKENS: {"index_type": "LABEL_LIST"},
+        TEXT: {"index_type": "INVERTED", **TEXT_INDEX},
+    } | {name: {"index_type": kind} for name, kind in kinds.items()}
+
+
+def vector_index(candidate: str) -> Json:
+    """A candidate such as `sq:2048` has about 2,048 rows a partition. The vectors have length 1,
+    so L2 ranks as cosine does, and costs less."""
+    kind, _, rows = candidate.partition(":")
+    partitions = {"target_partition_size": int(rows)} if rows else {}
+    return VECTOR_INDEXES[kind] | partitions | {"metric": "L2"}
 
 
 def text_query(query: str) -> FullTextQuery:
@@ -163,7 +169,8 @@ def scan_options(request: Json, nearest: Json) -> Json:
 
 
 def read_queries(path: Path, part: slice) -> list[Json]:
-    return [json.loads(line) for line in path.read_text().splitlines()[part]]
+    with path.open() as lines:
+        return list(map(json.loads, itertools.islice(lines, part.start, part.stop, part.step)))
 
 
 def measure(table: lance.LanceDataset, queries: list[Json], nearest: Json) -> Json:
@@ -180,42 +187,49 @@ def measure(table: lance.LanceDataset, queries: list[Json], nearest: Json) -> Js
     return {"recall": mean, "cpu_ms": (time.process_time() - started) * 1e3 / len(queries)}
 
 
-def cheapest(
-    table: lance.LanceDataset, queries: list[Json], option: str, extra: Json
-) -> Json | None:
-    """The fewest probes that reach the recall, to within a tenth, if any do."""
-    best: Json | None = None
-    too_few, probes, recall = 0, 2, 0.0
+def sweep(
+    table: lance.LanceDataset, queries: list[Json], option: str, extra: Json, to_beat_ms: float
+) -> list[Json]:
+    """Seeks the fewest probes that reach the recall, to within a tenth, and returns every trial.
+    Gives up when the recall stops rising, or when too few probes already cost too much."""
+    trials: list[Json] = []
+    too_few, enough, probes, recall = 0, None, FIRST_PROBES, 0.0
     while probes <= MAX_PROBES:
         nearest = {option: probes, **extra}
         found: Json = {**measure(table, queries, nearest), "nearest": nearest}
+        trials.append(found)
         if found["recall"] >= TUNING_RECALL:
-            best = found
-        elif not best and probes > 64 and found["recall"] < recall + 0.002:
+            enough = probes
+        elif found["cpu_ms"] > to_beat_ms or (not enough and found["recall"] < recall + 0.002):
             break
         else:
             too_few, recall = probes, found["recall"]
-        if best and best["nearest"][option] - too_few <= max(1, too_few // 10):
+        if enough and enough - too_few <= max(1, too_few // 10):
             break
-        probes = (too_few + best["nearest"][option]) // 2 if best else 2 * probes
-    return best
+        probes = (too_few + enough) // 2 if enough else 2 * probes
+    return trials
 
 
-def tune(versions: dict[str, int], path: Path, count: int) -> Setting:
-    """The setting that reaches the recall with the least CPU time."""
-    queries, reaching = read_queries(path, slice(count)), []
+def tune(versions: dict[str, int], path: Path, count: int) -> tuple[Setting, list[Json]]:
+    """The setting that reaches the recall with the least CPU time, and every trial."""
+    queries = read_queries(path, slice(count))
     options = PROBE_OPTIONS if "filter" in queries[0]["request"] else PROBE_OPTIONS[:1]
+    trials: list[Json] = []
+    best, best_ms = None, math.inf
     for index, version in versions.items():
         table = open_table(version, prewarm=True)
+        measure(table, queries, {"nprobes": FIRST_PROBES})
         extras: list[Json] = [{}, {"refine_factor": 10 if index[:2] == "pq" else 2}]
         extras += [{"approx_mode": "accurate"}] if index[:2] == "rq" else []
         for option, extra in itertools.product(options, extras):
-            if found := cheapest(table, queries, option, extra):
-                say(f"  {index}: {found}")
-                reaching.append((found["cpu_ms"], Setting(index, version, found["nearest"])))
-    if not reaching:
+            for trial in sweep(table, queries, option, extra, best_ms):
+                say(f"  {index}: {trial}")
+                trials.append(trial | {"index": index})
+                if trial["recall"] >= TUNING_RECALL and trial["cpu_ms"] < best_ms:
+                    best, best_ms = Setting(index, version, trial["nearest"]), trial["cpu_ms"]
+    if not best:
         raise RuntimeError(f"no setting of Lance reaches a recall of {TUNING_RECALL}")
-    return min(reaching, key=lambda found: found[0])[1]
+    return best, trials
 
 
 def held_out_recall(setting: Setting, path: Path, part: slice) -> float:

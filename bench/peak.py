@@ -8,17 +8,21 @@ import runner
 from deployment import Deployment, Json, say
 
 TARGET_P99_MS = 400
-FIRST_RATE_A_CORE, LOWEST_RATE = 20, 10
-RESOLUTION = 0.06
+LIGHT_RATE, LOWEST_RATE = 100, 5
+STEP, RESOLUTION = 1.4, 0.09
 
 
-def find_peak(trial: Callable[[int], Json], cores: int) -> Json:
-    """Raises the rate until a trial fails, then bisects. A trial returns at least `p99_ms`, which
-    is None if over 1% of the queries failed. Returns the best trial's figures, and all trials."""
+def find_peak(
+    trial: Callable[[int, int], Json], seconds: int, cores: set[int], light_cpu_ms: float | None
+) -> Json:
+    """Starts near the rate that fills the cores, steps until one trial passes and one fails, then
+    bisects. A trial returns at least `p99_ms`, which is None if over 1% of the queries failed.
+    Returns the best trial's figures, and all trials."""
     good: Json = {"rate": 0}
-    trials, bad_rate, rate = [], None, FIRST_RATE_A_CORE * cores
+    trials, bad_rate = [], None
+    rate = max(int(700 * len(cores) / light_cpu_ms), LOWEST_RATE) if light_cpu_ms else LIGHT_RATE
     while rate >= LOWEST_RATE and not (bad_rate and good["rate"] >= (1 - RESOLUTION) * bad_rate):
-        trials.append({"rate": rate} | trial(rate))
+        trials.append({"rate": rate} | trial(rate, seconds))
         p99_ms, cpu_ms = trials[-1]["p99_ms"], trials[-1]["cpu_ms"]
         say(f"  {rate} q/s: p99 {shown(p99_ms, 0)} ms, {shown(cpu_ms, 2)} CPU ms a query")
         if p99_ms is not None and p99_ms < TARGET_P99_MS:
@@ -26,8 +30,11 @@ def find_peak(trial: Callable[[int], Json], cores: int) -> Json:
         else:
             bad_rate = rate
             # Unmeasured, so that this overload's backlog does not fail the next trial.
-            trial(max(good["rate"], LOWEST_RATE))
-        rate = (good["rate"] + bad_rate) // 2 if bad_rate else rate * 2
+            trial(min(rate // 2, LIGHT_RATE), 1)
+        if not bad_rate:
+            rate = int(rate * STEP)
+        else:
+            rate = (good["rate"] + bad_rate) // 2 if good["rate"] else int(rate / STEP)
         if rate == good["rate"]:
             break
     return good | {"trials": trials}
@@ -40,16 +47,17 @@ def shown(figure: float | None, decimals: int) -> str:
 def lakepin_peak(deployment: Deployment, args: argparse.Namespace, kind: str | None) -> Json:
     """The trials are not checked, so a run at the peak is."""
 
-    def trial(rate: int) -> Json:
-        settings = {"rate": rate, "warm_up": "2s", "duration": f"{args.seconds}s"}
+    def trial(rate: int, seconds: int) -> Json:
+        settings = {"rate": rate, "warm_up": "2s", "duration": f"{seconds}s"}
         report = deployment.load(True, kind=kind, check=0, **settings)
         return dict(report["all"] | report["per_query"])
 
-    gentle_rate = FIRST_RATE_A_CORE * len(args.cores)
-    deployment.load(True, kind=kind, check=0, rate=gentle_rate, duration=f"{args.warm_up}s")
-    peak = find_peak(trial, len(args.cores))
+    light = {"rate": LIGHT_RATE, "warm_up": f"{args.warm_up}s", "duration": "2s"}
+    cpu_ms = deployment.load(True, kind=kind, check=0, **light)["per_query"]["cpu_ms"]
+    peak = find_peak(trial, args.seconds, deployment.cores, cpu_ms)
     rate = max(peak["rate"], LOWEST_RATE)
-    checked = deployment.load(kind=kind, check=200, rate=rate, duration=f"{args.seconds}s")
+    check = 200 if kind else 20
+    checked = deployment.load(kind=kind, check=check, rate=rate, duration=f"{args.seconds}s")
     return peak | {"recall": checked["all"]["recall"], "checked_run": checked}
 
 

@@ -8,21 +8,21 @@ import os
 import statistics
 import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
 import lance_table
 import runner
-from deployment import BUCKET, TABLE, Deployment, Json, call, pinned, say
+from deployment import BUCKET, TABLE, VECTOR, Deployment, Json, call, pinned, say
 from lance_load import Workers
 from lance_table import Setting
-from peak import find_peak, lakepin_peak, shown
+from peak import LIGHT_RATE, find_peak, lakepin_peak, shown
 
 # Lance has no search by example, so the combined query is the one with a raw vector.
 COMBINED = "typical-values"
-TUNING_QUERIES, HELD_OUT_QUERIES, ALL_QUERIES = 300, 300, 100_000
-COLD_STARTS = 5
+TUNING_QUERIES, HELD_OUT_QUERIES, ALL_QUERIES = 200, 200, 40_000
+COLD_STARTS = 3
 
 Result = TypeVar("Result")
 
@@ -33,6 +33,25 @@ def in_new_process(cores: set[int], function: Callable[..., Result], *arguments:
         return pool.submit(function, *arguments).result()
 
 
+def build_indexes(cores: set[int], version: int, candidates: list[str]) -> Json:
+    """Each vector index gets a version of its own. The other indexes, which mostly use one core,
+    are built beside the first."""
+
+    def build(column: str, options: Json, version: int = version) -> Json:
+        return in_new_process(cores, lance_table.build_index, version, column, options)
+
+    vector = {}
+    with ThreadPoolExecutor(2) as pool:
+        wanted = lance_table.scalar_indexes()
+        building = {name: pool.submit(build, name, wanted[name]) for name in wanted}
+        for candidate in candidates:
+            figures = build(VECTOR, lance_table.vector_index(candidate), version)
+            scalar = {name: future.result() for name, future in building.items()}
+            version = in_new_process(cores, lance_table.latest_version)
+            vector[candidate] = figures | {"version": version}
+    return {"scalar": scalar, "vector": vector}
+
+
 def build_lance(deployment: Deployment, candidates: list[str]) -> Json:
     """Lance builds with no store delay, which can only lower its CPU time."""
     record = deployment.folder / f"lance-{'-'.join(candidates)}.json"
@@ -41,35 +60,40 @@ def build_lance(deployment: Deployment, candidates: list[str]) -> Json:
         files = sorted((deployment.folder / "store" / BUCKET / "robots/frames/data").iterdir())
         with deployment.fast_store():
             version = in_new_process(deployment.cores, lance_table.write, files)
-            built = in_new_process(deployment.cores, lance_table.build_indexes, version, candidates)
-        record.write_text(json.dumps(built))
+            record.write_text(json.dumps(build_indexes(deployment.cores, version, candidates)))
     return dict(json.loads(record.read_text()))
 
 
-def prepare(deployment: Deployment, kind: str, built: Json) -> tuple[Path, Setting, float | None]:
+def tuned(deployment: Deployment, kind: str, path: Path, built: Json) -> Json:
     """Writes the queries of one kind, and finds Lance's best setting for them and its recall."""
-    path, cores = deployment.folder / f"{kind}.jsonl", deployment.cores
+    record = path.with_suffix(f".{'-'.join(built['vector'])}.json")
+    if record.exists():
+        return dict(json.loads(record.read_text()))
+    cores = deployment.cores | os.sched_getaffinity(0)
     versions = {index: figures["version"] for index, figures in built["vector"].items()}
-    answers = TUNING_QUERIES + HELD_OUT_QUERIES
-    with deployment.fast_store():
+    setting, recall = Setting(*next(iter(versions.items())), nearest={}), None
+    trials: list[Json] = []
+    answers = 0 if kind == "bm25" else TUNING_QUERIES + HELD_OUT_QUERIES
+    with deployment.fast_store(), pinned(cores):
         lines = deployment.run_sandbox("queries", kind=kind, count=ALL_QUERIES, answers=answers)
         path.write_bytes(lines)
-        if kind == "bm25":
-            return path, Setting(*next(iter(versions.items())), nearest={}), None
-        setting = in_new_process(cores, lance_table.tune, versions, path, TUNING_QUERIES)
-        held_out = slice(TUNING_QUERIES, answers)
-        return (
-            path,
-            setting,
-            in_new_process(cores, lance_table.held_out_recall, setting, path, held_out),
-        )
+        if answers:
+            setting, trials = in_new_process(
+                cores, lance_table.tune, versions, path, TUNING_QUERIES
+            )
+            held_out = slice(TUNING_QUERIES, answers)
+            recall = in_new_process(cores, lance_table.held_out_recall, setting, path, held_out)
+    result = {"setting": vars(setting), "recall": recall, "tuning": trials}
+    record.write_text(json.dumps(result))
+    return result
 
 
 def lance_peak(deployment: Deployment, setting: Setting, path: Path, seconds: int) -> Json:
     with deployment.fast_store():
         workers = Workers(setting, path, deployment.cores)
     with workers:
-        return find_peak(lambda rate: workers.trial(rate, seconds), len(deployment.cores))
+        cpu_ms = workers.trial(LIGHT_RATE // 2, 1)["cpu_ms"]
+        return find_peak(workers.trial, seconds, deployment.cores, cpu_ms)
 
 
 def first_queries(
@@ -106,13 +130,15 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     figures: Json = {}
     for kind in args.kinds.split(","):
         say(f"\n{kind}: Lance")
-        path, setting, recall = prepare(deployment, kind, built)
-        theirs = lance_peak(deployment, setting, path, args.seconds) | {"recall": recall}
+        path = deployment.folder / f"{kind}.jsonl"
+        theirs = tuned(deployment, kind, path, built)
+        setting = Setting(**theirs["setting"])
+        theirs |= lance_peak(deployment, setting, path, args.seconds)
         say(f"{kind}: lakepin")
         deployment.start_nodes(args.nodes, args.cache_scale)
         ours = lakepin_peak(deployment, args, kind)
         deployment.stop_nodes()
-        kinds[kind] = {"lakepin": ours, "lance": theirs, "lance_setting": vars(setting)}
+        kinds[kind] = {"lakepin": ours, "lance": theirs}
         for figure in ("rate", "cpu_ms", "recall"):
             figures[f"{kind} {figure}"] = {"lakepin": ours.get(figure), "lance": theirs.get(figure)}
         if kind == COMBINED:
