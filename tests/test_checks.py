@@ -2,9 +2,13 @@
 
 import json
 from datetime import UTC, datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
 from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames
 
 
@@ -61,6 +65,32 @@ def test_doctor_finds_an_unsafe_location_and_costly_pages(lake):
     assert "cannot write" in doctor(lake, "robots.frames")[1]["writes"]
 
 
+def test_doctor_finds_a_store_that_ignores_conditional_writes(lake):
+    class Careless(BaseHTTPRequestHandler):
+        def forward(self):
+            del self.headers["If-None-Match"]
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            url = lake.endpoint + self.path
+            reply = requests.request(self.command, url, headers=self.headers, data=body)
+            self.send_response_only(reply.status_code)
+            for header in reply.headers.items():
+                self.send_header(*header)
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(reply.content)
+
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
+
+    lake.create_table("robots.frames", frames(0, 100))
+    index_once(lake, "robots.frames")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Careless) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        lake.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server_port}"
+        code, odd = doctor(lake, "robots.frames")
+        proxy.shutdown()
+    assert code == 0 and "ignores If-None-Match" in odd["writes"]
+
+
 def test_doctor_finds_lost_and_stale_tags_and_a_stopped_indexer(lake):
     table = lake.create_table("robots.frames", frames(0, 500))
     index_once(lake, "robots.frames")
@@ -114,6 +144,18 @@ def test_verify_leaves_out_deleted_rows(lake):
     with Service(lake, nodes=0):
         lake.lakepin("index", "create", "robots.frames", "--vector=embedding", "--wait")
     assert "passed" in lake.lakepin("verify", "robots.frames").stdout
+
+
+def test_verify_takes_awkward_names_and_values_and_an_empty_table(lake):
+    vectors = pa.array([[n % 7, n % 3 - 1.0] for n in range(300)], pa.list_(pa.float64()))
+    rows = pa.table({"observation.state": vectors, "order": [f"it's {n % 4}" for n in range(300)]})
+    for name, content in [("robots.empty", rows[:0]), ("robots.odd", rows)]:
+        lake.create_table(name, content)
+        with Service(lake, nodes=0):
+            columns = ['--vector="observation.state"', "--metric=dot", '--filter="order"']
+            lake.lakepin("index", "create", name, *columns, "--wait")
+        assert "passed" in lake.lakepin("verify", name).stdout
+        assert doctor(lake, name) == (0, {})
 
 
 def test_a_kept_snapshot_gives_the_same_export_after_changes_and_expiry(lake, tmp_path):

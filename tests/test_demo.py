@@ -8,15 +8,21 @@ import subprocess
 from pathlib import Path
 
 import requests
-from harness import LAKEPIN, eventually
+from harness import LAKEPIN, eventually, free_ports
 from harness.processes import Processes
 
 
 def test_the_demo_answers_keeps_ingesting_and_leaves_nothing(tmp_path):
     temporary = tmp_path / "a folder"
     temporary.mkdir()
-    own_lake = {"LAKEPIN_CATALOG": "sqlite:///missing.db", "LAKEPIN_TOKEN": "not the demo's"}
-    with Processes(tmp_path, os.environ | own_lake | {"TMPDIR": str(temporary)}) as processes:
+    variables = {
+        "TMPDIR": str(temporary),
+        "LAKEPIN_CATALOG": "sqlite:///the-users-own.db",
+        "LAKEPIN_TOKEN": "the user's own",
+        "http_proxy": f"http://127.0.0.1:{free_ports()}",
+    }
+    others = {name: text for name, text in os.environ.items() if "proxy" not in name.lower()}
+    with Processes(tmp_path, others | variables) as processes:
         demo = processes.start("demo", [LAKEPIN, "demo", "--rows=20000"])
         log = tmp_path / "demo.log"
         eventually(lambda: "Ctrl-C" in log.read_text() or demo.poll() is not None, timeout=300)

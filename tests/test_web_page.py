@@ -3,6 +3,8 @@
 import base64
 import json
 import subprocess
+from datetime import UTC, datetime
+from decimal import Decimal
 
 import pyarrow as pa
 import pytest
@@ -159,3 +161,25 @@ def test_the_page_asks_for_the_token_and_keeps_it_out_of_links(page, lake, table
         page.reload()
         expect(page.locator(".hit")).to_have_count(24)
         assert "sesame" not in page.url
+
+
+def test_every_kind_of_facet_narrows_to_its_count(page, lake, service):
+    rows = {
+        "arm": [{"side": "left's", "Force": 0.1}, {"side": None, "Force": 1e300}] * 2,
+        "tags": [["a", "b"], ["a"], [], None],
+        "order": [datetime(2027, 1, day, 8, tzinfo=UTC) for day in (1, 1, 1, 2)],
+        "price": [Decimal("1.50"), Decimal("1.50"), None, Decimal("2.00")],
+        "grip": pa.array([0.1, 0.1, 0.1, float("nan")], pa.float32()),
+        "image": [{"bytes": PIXEL, "path": "a.gif"}] * 4,
+    }
+    table = lake.create_table("robots.kinds", pa.table(rows))
+    service.index(table, '--filter=arm,tags,"order",price,grip')
+    for column in service.status(table)["index"]["filter"]:
+        for place in (0, 1):
+            page.goto("about:blank")
+            page.goto(f"{service.urls[0]}/#table=robots.kinds&facets={column}")
+            expect(page.locator(".hit img")).to_have_count(4)
+            value = page.locator("#facets .value").nth(place)
+            count = int(value.locator("small").inner_text())
+            value.click()
+            expect(page.locator(".hit:visible"), column).to_have_count(count)

@@ -55,11 +55,17 @@ impl Client {
             ]);
             Some(url)
         };
-        let urls = nodes
+        let urls: Vec<Url> = nodes
             .iter()
             .map(url_of)
             .collect::<Option<_>>()
             .context(exit::usage("--url is not an HTTP URL"))?;
+        if urls
+            .iter()
+            .all(|url| matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]")))
+        {
+            http = http.no_proxy();
+        }
         Ok(Self { http: http.build()?, urls, token: settings.token().map(str::to_owned), retries })
     }
 
