@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use fastrand::Rng;
-use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::spec::{ListType, MapType, NestedField, PrimitiveType, Schema, StructType, Type};
 use lakepin_pages::{Fetcher, Projection, Scan, ScanOptions};
 use parquet::arrow::ArrowSchemaConverter;
@@ -42,7 +41,10 @@ pub fn random_table(rng: &mut Rng, rows: usize) -> (Schema, RecordBatch) {
     let fields: Vec<_> =
         (0..4).map(|i| random_field(rng, &mut next_id, &format!("c{i}"), 0).into()).collect();
     let schema = Schema::builder().with_fields(fields).build().unwrap();
-    let arrow = Arc::new(schema_to_arrow_schema(&schema).unwrap());
+    let projection = every_field(&schema);
+    let fields = projection.schema().fields().iter().zip(schema.as_struct().fields());
+    let fields = fields.map(|(read, field)| read.as_ref().clone().with_nullable(!field.required));
+    let arrow = Arc::new(arrow::datatypes::Schema::new(fields.collect::<Vec<_>>()));
     let columns = arrow.fields().iter().map(|field| random_array(rng, field, rows)).collect();
     (schema, RecordBatch::try_new(arrow, columns).unwrap())
 }
