@@ -5,7 +5,7 @@ use arrow::util::display::array_value_to_string;
 use iceberg::spec::{NestedFieldRef, PrimitiveType};
 use lakepin_pages::Projection;
 use lakepin_segment::VectorColumn;
-use lakepin_segment::vector::values;
+use lakepin_segment::vector::{Metric, values};
 
 use crate::commands::published::Published;
 
@@ -59,7 +59,7 @@ impl Probes {
 
         let mut rows = Vec::new();
         for row in version.sample(&projection, count, seed).await? {
-            let vector = values(&row.columns[0], 0).filter(|it| column.metric.can_rank(it));
+            let vector = values(&row.columns[0], 0).filter(|it| is_fit_to_ask(it));
             rows.extend(vector.map(|vector| (vector, row.columns)));
         }
         let mut queries = Vec::new();
@@ -67,7 +67,7 @@ impl Probes {
             let neighbour = |step: usize| &rows[(index + step) % rows.len()];
             queries.push(Probe { kind: "at a row", vector: vector.clone(), filter: None });
             let blend = mean([vector, &neighbour(1).0, &neighbour(2).0, &neighbour(3).0]);
-            if column.metric.can_rank(&blend) {
+            if is_fit_to_ask(&blend) {
                 queries.push(Probe { kind: "between rows", vector: blend, filter: None });
             }
             let Some(label) = index.checked_rem(labels.len()) else { continue };
@@ -80,6 +80,11 @@ impl Probes {
         }
         Ok(Self { column, projection, queries })
     }
+}
+
+/// A zero vector is refused as a query under all but L2.
+fn is_fit_to_ask(vector: &[f32]) -> bool {
+    Metric::Cosine.can_rank(vector)
 }
 
 fn mean<const N: usize>(vectors: [&[f32]; N]) -> Vec<f32> {
