@@ -2,7 +2,7 @@
 //! the same version.
 //!
 //! An exhaustive search reads every cell that holds a match. So a sample is left out if that would
-//! crowd the caches, and the pause after one grows with what it cost.
+//! crowd the caches or hold a core for long, and the pause after one grows with what it cost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const MAX_HITS: usize = 100;
 /// Samples take at most one part in this many of one core, summed over the nodes that they use.
 const PAUSE_PER_SEARCH_TIME: f64 = 500.0;
 const STORE_BYTES_PER_SECOND: f64 = 100e3;
+/// Rows times dimensions. Scanning this many holds a core for a few tenths of a second.
+const MAX_VALUES_PER_NODE: u64 = 1 << 28;
 const USUAL_CELL_ROWS: u64 = 128;
 /// The codes' first layer passes through the memory caches, and may take this share of them.
 const MEMORY_PERCENT: u64 = 25;
@@ -123,7 +125,7 @@ impl Rerun<'_> {
         Ok("measured")
     }
 
-    /// Whether the caches can bear an exhaustive search of this many rows, each in its own cell.
+    /// Whether the nodes can bear an exhaustive search of this many rows, each in its own cell.
     fn is_affordable(&self, matching_rows: u64) -> Result<bool> {
         let Sample { version, request, as_written, .. } = self.sample;
         let Ranking::Nearest(vector) = Plan::new(request, version, *as_written)?.ranking else {
@@ -137,7 +139,8 @@ impl Rerun<'_> {
         let nodes = self.node.cluster.members().nodes().len().min(root.segments.len()) as u64;
         let disk_share =
             nodes * cache.disk_capacity() / 2 / self.node.tables.read().len().max(1) as u64;
-        Ok(rows * dimensions / 8 <= nodes * cache.memory_capacity() / 100 * MEMORY_PERCENT
+        Ok(matching_rows.min(all_rows) * dimensions <= nodes * MAX_VALUES_PER_NODE
+            && rows * dimensions / 8 <= nodes * cache.memory_capacity() / 100 * MEMORY_PERCENT
             && (root.index_bytes <= disk_share || read_bytes <= MAX_UNCACHED_BYTES))
     }
 

@@ -1,0 +1,38 @@
+# Measuring recall on live traffic
+
+## The problem
+
+Recall is the one promise that a node cannot check in each answer, and it can drift with the data and the queries. An
+operator needs a figure from real queries. But the reference for that figure, an exhaustive search, reads every cell that holds a match.
+
+Search time summed over three nodes, on the demo's table of 1M rows of 256 dimensions (release build, a heavily loaded machine):
+
+| Query | Default | `exact` |
+|---|---|---|
+| Vector only | 1.8 to 2.7 ms | 345 to 668 ms |
+| With a word and a filter | 1.6 ms | 45 ms |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rerun a fixed share of queries | Not built. By the table, one in a thousand already adds about 20% CPU at 1M rows, and the cost grows with the table |
+| Rerun one query at a fixed interval | Not built. At 100M rows one sample would take half a minute of CPU and push 3 GB of codes through the memory caches |
+| Search one random segment exhaustively, count the rows that beat the answer, and scale up | Not built. It would cover every query on any table, but a query's neighbours lie in few segments, so most samples would see nothing. It also needs a call that names part of a version. It is the next thing to try for large tables |
+| Rerun when it is affordable, and pause by what it cost | Chosen |
+
+## The choice
+
+A node waits, takes the next vector query that it answers, and reruns it on the version that it pinned. Since scores are
+exact, it keeps only the scores: a hit is right if it is no worse than the last of the exhaustive hits, which also settles ties.
+
+The pause after a sample is 500 times its search time, so the cost is bounded whatever the table: a vector-only sample of
+1M rows earns three minutes. A `count` beforehand tells whether the sample is affordable at all.
+
+The first version bounded only the bytes that pass through the caches. With default caches on three nodes that admitted
+24M rows. The measurement above, made afterwards, puts that at 8 CPU seconds, in steps that each hold a core. So the
+matching rows are bounded too.
+
+The price is a bias: on a large table only selective queries are sampled. `lakepin_recall_samples_total` shows how many
+were left out, and `lakepin verify` measures broad queries against a scan of the Parquet files, away from the serving nodes
+(17 s for the million rows above, checksums and coverage included).
