@@ -111,8 +111,7 @@ impl Node {
                 Ok(reply(self.table_named(&table).await?.objects().whole(object).await?))
             }
             Call::Prepare(version) => {
-                self.version_named(&version).await?.prepare(self).await;
-                Ok(reply(()))
+                Ok(reply(self.version_named(&version).await?.prepare(self).await))
             }
             Call::Search { version, segments, step, spare } => {
                 let version = self.version_named(&version).await?;

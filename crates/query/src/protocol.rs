@@ -23,7 +23,7 @@ pub enum Call {
     Resolve { table: Arc<str>, wanted: Wanted },
     /// The bytes of a small object that every node needs.
     Relay { table: Arc<str>, object: ObjectRef },
-    /// Nothing, once the node has mounted and warmed its share of the version.
+    /// The ids of the segments that it owns first, once the node has mounted and warmed its share of the version.
     Prepare(VersionName),
     /// A [`Reply`] with the outcome of `step` on some of the version's segments. A node that has just
     /// started declines a `spare` call, which another owner can take.

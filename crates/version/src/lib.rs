@@ -33,7 +33,7 @@ pub use keep::{Kept, keep, kept, release};
 pub use log::Versions;
 pub use publish::{Publication, Publisher};
 pub use resolve::{Resolution, Wanted, resolve};
-pub use root::{FileEntry, FileList, Root, SegmentEntry, SnapshotInfo, as_json};
+pub use root::{Coming, FileEntry, FileList, Root, SegmentEntry, SnapshotInfo, as_json};
 pub use state::{Entry, IndexState, IndexerError};
 pub use store::IndexStore;
 pub use tags::{Tag, tags};

@@ -48,6 +48,29 @@ pub struct Root {
     pub file_lists: Vec<ObjectRef>,
     /// The size of all objects that the version names.
     pub index_bytes: u64,
+    /// Large merges that a later version will probably have, so that query nodes can copy them
+    /// first. They are no part of this version, and clean-up does not keep them for it.
+    pub coming: Vec<Coming>,
+}
+
+/// A merged segment, and the ids of the segments that it replaces.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coming {
+    /// The new segment.
+    pub merged: SegmentEntry,
+    /// The old ones.
+    pub inputs: Vec<ObjectId>,
+}
+
+impl Coming {
+    /// Removes the inputs from `segments`, and puts the merged segment where the first one was.
+    pub fn replace_inputs(&self, segments: &mut Vec<SegmentEntry>) {
+        let is_input = |entry: &SegmentEntry| self.inputs.contains(&entry.segment.id);
+        if let Some(first) = segments.iter().position(is_input) {
+            segments.retain(|entry| !is_input(entry));
+            segments.insert(first, self.merged);
+        }
+    }
 }
 
 /// A snapshot, as an answer names it.
@@ -130,6 +153,7 @@ impl Root {
             segments: Vec::new(),
             file_lists: Vec::new(),
             index_bytes: 0,
+            coming: Vec::new(),
         })
     }
 

@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::LiveFile;
-use lakepin_version::{FileEntry, SegmentEntry};
+use lakepin_version::{Coming, FileEntry, SegmentEntry};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -23,6 +24,10 @@ use crate::{Error, Result};
 const MOST_MERGES: usize = 64;
 /// How long the inputs of a merge that failed are left alone.
 const RETRY_PAUSE: Duration = Duration::from_secs(15);
+/// Query nodes copy a segment of up to this size in the time that any new version waits for them.
+const LARGEST_UNANNOUNCED_BYTES: u64 = 128 << 20;
+/// How fast they are taken to copy a larger one, beside their other work.
+const COPY_BYTES_PER_SECOND: f64 = 100e6;
 
 /// The merges under way.
 #[derive(Default)]
@@ -30,6 +35,8 @@ pub struct Merger {
     running: JoinSet<Finished>,
     /// The inputs of those merges.
     busy: HashSet<ObjectId>,
+    /// The merges that are finished, and wait for query nodes to copy them.
+    pub announced: Vec<Coming>,
 }
 
 /// A merge that has ended.
@@ -68,6 +75,8 @@ impl Merger {
     /// Returns `contents` with a merged segment in place of its inputs, and the batch to publish it
     /// with. Returns `None` if the merge is of no use, or not yet.
     ///
+    /// A large segment is first only announced, since queries on it would be cold for too long.
+    ///
     /// If rows of the inputs died or moved during the merge, it is rebased in the background. If
     /// they do so again, it is rebased while the versions wait, or a busy table would never merge.
     pub async fn adopt(
@@ -81,27 +90,37 @@ impl Merger {
         let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
         let inputs =
             contents.segments.iter().filter(|entry| is_input(entry)).copied().collect_vec();
-        let first = contents.segments.iter().position(is_input);
-        let (Some(mut merged), Some(first)) = (finished.merged, first) else {
+        let announcement = self.announced.extract_if(.., |one| ids.contains(&one.inputs[0])).last();
+        let Some(merged) = finished.merged.filter(|_| !inputs.is_empty()) else {
             return Ok(None);
         };
+        let input_ids = finished.inputs.iter().map(|entry| entry.segment.id).collect();
+        let mut coming = Coming { merged, inputs: input_ids };
+        if announcement.is_none() && merged.segment.size() > LARGEST_UNANNOUNCED_BYTES {
+            self.announced.push(coming);
+            let copying = merged.segment.size() as f64 / COPY_BYTES_PER_SECOND;
+            let notice =
+                finished.tasks.planner.site.timing.commit_gap + Duration::from_secs_f64(copying);
+            self.spawn(finished, tokio::time::sleep(notice).map(move |()| Ok(merged)));
+            return Ok(None);
+        }
         let mut batches = vec![finished.tasks.batch.clone()];
         if inputs != finished.inputs {
             tracing::debug!(again = finished.was_rebased, "rows died or moved during a merge");
             let job = Job::Rebase(Rebase { merged, inputs: inputs.clone() });
             if !finished.was_rebased {
+                self.announced.extend(announcement);
                 let tasks = finished.tasks.clone();
                 let again = Finished { inputs, merged: None, was_rebased: true, ..finished };
                 self.spawn(again, async move { tasks.run(job).await });
                 return Ok(None);
             }
             let tasks = fresh_tasks();
-            merged = tasks.run(job).await?;
+            coming.merged = tasks.run(job).await?;
             batches.push(tasks.batch);
         }
         let mut next = contents.clone();
-        next.segments.retain(|entry| !is_input(entry));
-        next.segments.insert(first, merged);
+        coming.replace_inputs(&mut next.segments);
         if next.live_rows() != contents.live_rows() {
             return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
         }

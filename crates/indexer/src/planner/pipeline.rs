@@ -158,6 +158,12 @@ impl Pipeline {
                     }
                 }
             }
+            if version.root.coming != merger.announced {
+                version.root.coming = merger.announced.clone();
+                if batches.is_empty() {
+                    batches.push(tasks(&version, Urgency::Background).batch);
+                }
+            }
             if !batches.is_empty() {
                 self.output.send(version.seal(std::mem::take(&mut batches))).ok();
                 latest.send_replace(version.contents.clone());

@@ -117,7 +117,7 @@ impl<'a> Query<'a> {
         let step = Arc::new(Step { session, matching, task, grouped, light });
         let scatter = Scatter {
             node: self.node,
-            owners: &self.version.segment_owners(&self.node.cluster.members()),
+            owners: &self.version.routes(&self.node.cluster.members()),
             call: &|segments, spare| Call::Search {
                 version: self.version.name.clone(),
                 segments: segments.to_vec(),

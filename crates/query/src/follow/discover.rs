@@ -21,6 +21,7 @@ const LISTING: &str = "";
 
 impl Node {
     pub(crate) async fn discover_tables(self: Arc<Self>) {
+        self.members_settled(&mut self.cluster.watch()).await;
         loop {
             match self.list_tables().await {
                 Ok(names) => {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use lakepin_blocks::ObjectId;
 use tokio::time::{sleep, timeout};
 
 use super::Table;
 use super::news::News;
-use super::table::Served;
+use super::table::{Served, State};
 use crate::failure::Result;
 use crate::mount::Version;
 use crate::node::Node;
@@ -17,10 +18,6 @@ use crate::protocol::Call;
 
 /// No owner, slow or dead, holds a version back for longer.
 const WARM_UP_WAIT: Duration = Duration::from_secs(2);
-/// Shares are taken up only once the members have been the same for this long, so that the first
-/// nodes of a starting cluster do not each fetch everything.
-const MEMBERS_SETTLE: Duration = Duration::from_millis(500);
-const LONGEST_SETTLING: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Table {
@@ -66,38 +63,37 @@ impl Table {
         Ok(())
     }
 
-    /// Takes up this node's share of the served version, and again whenever the members change.
+    /// Takes up this node's share of the served version, and hands each segment over to its owner.
+    /// It does so again for each version, and whenever the members change.
     async fn follow_members(&self, node: &Arc<Node>) {
-        let (mut members, mut state) = (node.cluster.watch(), self.subscribe());
+        let mut members = node.cluster.watch();
         loop {
-            let settled = async {
-                while timeout(MEMBERS_SETTLE, members.changed()).await.is_ok()
-                    || !node.cluster.joined()
-                {}
-            };
-            _ = timeout(LONGEST_SETTLING, settled).await;
+            node.members_settled(&mut members).await;
+            tokio::select! {
+                () = self.take_up_versions(node) => return,
+                Ok(()) = members.changed() => {}
+            }
+        }
+    }
+
+    async fn take_up_versions(&self, node: &Arc<Node>) {
+        let mut state = self.subscribe();
+        let served = |state: &State| state.served.as_ref().map(|served| served.version.clone());
+        loop {
+            let version = served(&state.borrow());
+            let root = version.as_ref().map(|version| version.name.root);
+            let is_other = |state: &State| served(state).map(|version| version.name.root) != root;
             let take_up = async {
-                // A version that was served before its predecessor was taken up has not been either.
-                let mut last = None;
-                loop {
-                    let root = |state: &super::State| {
-                        state.served.as_ref().map(|served| served.version.name.root)
-                    };
-                    let Ok(state) = state.wait_for(|state| root(state) != last).await else {
-                        break;
-                    };
-                    last = root(&state);
-                    state.served.iter().for_each(|served| _ = served.version.prepare(node));
+                if let Some(version) = version {
+                    drop(version.prepare(node));
+                    version.hand_over(node).await;
                 }
-            };
-            let changed = async {
-                if members.changed().await.is_err() {
-                    pending::<()>().await;
-                }
+                pending().await
             };
             tokio::select! {
-                () = take_up => return,
-                () = changed => {}
+                biased;
+                () = take_up => {}
+                moved_on = state.wait_for(is_other) => if moved_on.is_err() { return },
             }
         }
     }
@@ -112,7 +108,7 @@ async fn await_owners(node: &Node, version: &Version, previous: &Version) {
     let call = Call::Prepare(version.name.clone());
     join_all(owners.into_iter().take(OWNERS_ASKED).map(async |owner| {
         tokio::select! {
-            _ = node.call::<()>(owner, &call) => {}
+            _ = node.call::<Vec<ObjectId>>(owner, &call) => {}
             () = node.cluster.suspected(owner) => {}
         }
     }))

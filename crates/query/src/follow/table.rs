@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::ObjectRef;
 use lakepin_lake::TableName;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
@@ -20,6 +20,8 @@ use crate::protocol::VersionName;
 
 /// A version that is not served stays mounted this long after its last use.
 const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
+/// Other nodes hand a segment over a little later than this one does.
+const UNNEEDED_COPY_KEPT: Duration = Duration::from_secs(5);
 const MOST_VERSIONS: usize = 32;
 /// News older than this blames the catalog for a stale version, and not the indexer.
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
@@ -83,7 +85,7 @@ impl Table {
             () = self.serve_newest(&node) => {}
         }
         tracing::info!(table = %self.name, "the table or its index was dropped");
-        self.objects.retire(&HashSet::default());
+        self.objects.retire(&HashSet::default(), Duration::ZERO);
     }
 
     pub fn objects(&self) -> &Arc<Objects> {
@@ -110,8 +112,8 @@ impl Table {
             .cloned()
     }
 
-    /// Unmounts the versions that nobody has used lately, and frees what only they needed.
-    pub(super) fn retire_versions(&self) {
+    /// Unmounts the versions that nobody has used lately, and frees what this node no longer answers for.
+    pub(super) fn retire_versions(&self, node: &Node) {
         let served = self.state.borrow().served.as_ref().map(|served| served.version.name.root);
         let mut versions = self.versions.lock();
         let mut uses: Vec<Instant> = versions.values().map(|mounting| mounting.used_at).collect();
@@ -121,12 +123,11 @@ impl Table {
             Some(*root) == served
                 || (used_at.elapsed() < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
         });
-        if versions.len() < uses.len() {
-            let mounted = versions.values().filter_map(|mounting| mounting.version.get());
-            let needed: HashSet<ObjectId> =
-                mounted.flat_map(|version| version.object_ids()).collect();
-            self.objects.retire(&needed);
-        }
+        let mounted = versions.values().filter_map(|mounting| mounting.version.get().cloned());
+        let mounted: Vec<_> = mounted.collect();
+        drop(versions);
+        let held = mounted.iter().flat_map(|version| version.objects_held_by(node));
+        self.objects.retire(&held.collect(), UNNEEDED_COPY_KEPT);
     }
 
     /// Waits a little for this node to serve another version than `version`.

@@ -118,7 +118,7 @@ impl Table {
                 let pause = if read.is_ok() { READ_EVERY } else { RETRY_AFTER };
                 tokio::join!(sleep(pause), self.hear_from_other_watchers(node, read.is_ok()));
             }
-            self.retire_versions();
+            self.retire_versions(node);
         }
     }
 

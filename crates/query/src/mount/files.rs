@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use futures::future::{BoxFuture, Shared};
 use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_cluster::{Members, NodeId};
 use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap, Projection};
@@ -10,7 +11,7 @@ use lakepin_version::{FileEntry, FileList};
 use tokio::sync::OnceCell;
 
 use super::Objects;
-use super::share::{ByMembers, OWNERS, Preparation};
+use super::placement::{Derived, OWNERS};
 use crate::failure::Result;
 use crate::node::Node;
 
@@ -22,7 +23,8 @@ pub fn file_owners(members: &Members, location: &str) -> Vec<NodeId> {
 /// One of a root's file lists. Versions that share the list share this.
 pub struct Files {
     by_location: HashMap<Arc<str>, File>,
-    pub(super) preparation: ByMembers<Preparation>,
+    /// Ends when the page maps of the files that this node owns are mounted.
+    pub(super) mounting: Derived<Members, Shared<BoxFuture<'static, ()>>>,
 }
 
 pub struct File {
@@ -44,7 +46,7 @@ impl Files {
             (entry.location.clone(), File { entry, open: OnceCell::new(), warmed: OnceCell::new() })
         };
         let by_location = FileList::open(reads, object)?.into_iter().map(file).collect();
-        Ok(Self { by_location, preparation: ByMembers::default() })
+        Ok(Self { by_location, mounting: Derived::default() })
     }
 
     pub fn get(&self, location: &str) -> Option<&File> {

@@ -2,6 +2,7 @@
 
 mod files;
 mod objects;
+mod placement;
 mod ranges;
 mod share;
 
@@ -12,7 +13,7 @@ use foldhash::HashMap;
 use futures::future::try_join_all;
 use iceberg::spec::{PrimitiveType, Schema, Type};
 use lakepin_blocks::{ObjectId, Reads};
-use lakepin_cluster::NodeId;
+use lakepin_cluster::Members;
 use lakepin_pages::Projection;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::{Mask, RowMap, RowSet, Segment};
@@ -28,7 +29,8 @@ use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::{Selection, VersionName};
 use files::{Files, OpenFile};
-use share::{ByMembers, Preparation};
+use placement::{Derived, Placement};
+use share::Preparation;
 
 const KEPT_PROJECTIONS: usize = 256;
 const KEPT_ANCESTORS: usize = 256;
@@ -41,8 +43,8 @@ pub struct Version {
     pub objects: Arc<Objects>,
     segments: Vec<OnceCell<Arc<MountedSegment>>>,
     file_lists: Vec<Arc<Files>>,
-    owners: ByMembers<Arc<[Vec<NodeId>]>>,
-    preparation: ByMembers<Preparation>,
+    placement: Derived<Members, Arc<Placement>>,
+    preparation: Derived<Members, Preparation>,
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
     old_ancestors: Mutex<VecDeque<i64>>,
@@ -64,12 +66,12 @@ impl Version {
         .await?;
         Ok(Arc::new(Self {
             name,
-            segments: root.segments.iter().map(|_| OnceCell::new()).collect(),
+            segments: vec![OnceCell::new(); root.segments.len() + root.coming.len()],
             root,
             objects: objects.clone(),
             file_lists,
-            owners: ByMembers::default(),
-            preparation: ByMembers::default(),
+            placement: Derived::default(),
+            preparation: Derived::default(),
             projections: Mutex::default(),
             old_ancestors: Mutex::default(),
         }))
@@ -138,10 +140,14 @@ impl Version {
         }
     }
 
+    fn entry(&self, place: usize) -> Option<&SegmentEntry> {
+        self.entries().nth(place)
+    }
+
     async fn segment(&self, place: u32) -> Result<Arc<MountedSegment>> {
         let unknown =
             || ErrorCode::BadRequest.because(format!("the version has no segment {place}"));
-        let entry = self.root.segments.get(place as usize).ok_or_else(unknown)?;
+        let entry = self.entry(place as usize).ok_or_else(unknown)?;
         self.segments[place as usize]
             .get_or_try_init(|| MountedSegment::open(&self.objects, entry))
             .await
@@ -175,11 +181,6 @@ impl Version {
         }
         projections.insert(columns.clone(), projection.clone());
         Ok(projection)
-    }
-
-    /// The objects that make up its segments.
-    pub fn object_ids(&self) -> impl Iterator<Item = ObjectId> {
-        self.root.segments.iter().flat_map(|entry| [entry.segment.id, entry.row_map.id])
     }
 }
 

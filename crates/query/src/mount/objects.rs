@@ -16,8 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
+use super::placement::{Holders, OWNERS};
 use super::ranges::Ranges;
-use super::share::{OWNERS, Standing};
+use super::share::Standing;
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::node::Node;
@@ -36,6 +37,7 @@ pub struct Objects {
     data_files: Storage,
     pub(super) ranges: Arc<Ranges>,
     pub standing: Standing,
+    pub(super) holders: Mutex<Holders>,
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
     relayed: Mutex<HashMap<ObjectRef, Relayed>>,
     reported: Mutex<HashSet<ObjectId>>,
@@ -53,6 +55,7 @@ impl Objects {
             data_files,
             ranges: Ranges::new(store, cache),
             standing: Standing::default(),
+            holders: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),
             reported: Mutex::default(),
@@ -137,8 +140,8 @@ impl Objects {
     }
 
     /// Lets go of the objects that are not `needed`.
-    pub fn retire(&self, needed: &HashSet<ObjectId>) {
-        self.ranges.retire(needed);
+    pub fn retire(&self, needed: &HashSet<ObjectId>, after: Duration) {
+        self.ranges.retire(needed, after);
         self.opened.lock().retain(|_, opened| opened.strong_count() > 0);
         self.reported.lock().clear();
     }

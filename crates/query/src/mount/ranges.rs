@@ -34,9 +34,16 @@ pub struct Ranges {
     pub cache: Arc<NodeCache>,
     loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
     loading_kib: Semaphore,
-    /// When each object's last copy ended. The lock is held while one is under way.
-    copies: Mutex<HashMap<ObjectId, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
+    copies: Mutex<HashMap<ObjectId, Copied>>,
     copy_turns: Semaphore,
+}
+
+/// An object that is on the disk, or on its way there.
+#[derive(Default)]
+struct Copied {
+    /// When the last copy ended. The lock is held while one is under way.
+    at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    unneeded_since: Option<Instant>,
 }
 
 /// Takes a load off the list when it ends, or when its last query gives up.
@@ -71,7 +78,7 @@ impl Ranges {
     /// Copies to the disk cache what it lacks of an object's blocks, unless that was done `within`
     /// the given time.
     pub async fn copy(&self, object: ObjectRef, within: Duration) -> Result<()> {
-        let copy = self.copies.lock().entry(object.id).or_default().clone();
+        let copy = self.copies.lock().entry(object.id).or_default().at.clone();
         let mut copied_at = copy.lock().await;
         if copied_at.is_some_and(|at| at.elapsed() < within) {
             return Ok(());
@@ -97,14 +104,18 @@ impl Ranges {
         self.copies
             .lock()
             .get(&object)
-            .is_some_and(|copy| copy.try_lock().map_or(true, |at| is_recent(&at)))
+            .is_some_and(|copy| copy.at.try_lock().map_or(true, |at| is_recent(&at)))
     }
 
-    /// Frees the disk of the copied objects that are not `needed`.
-    pub fn retire(&self, needed: &HashSet<ObjectId>) {
+    /// Frees the disk of the copied objects that have not been `needed` for `after`.
+    pub fn retire(&self, needed: &HashSet<ObjectId>, after: Duration) {
         let mut copies = self.copies.lock();
-        self.cache
-            .forget_objects(copies.extract_if(|id, _| !needed.contains(id)).map(|(id, _)| id));
+        let unneeded = copies.extract_if(|id, copy| {
+            copy.unneeded_since.take_if(|_| needed.contains(id));
+            !needed.contains(id)
+                && copy.unneeded_since.get_or_insert_with(Instant::now).elapsed() >= after
+        });
+        self.cache.forget_objects(unneeded.map(|(id, _)| id));
     }
 
     /// One request to the store.

@@ -5,13 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use foldhash::HashSet;
 use futures::future::{BoxFuture, Shared, join_all};
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::ObjectRef;
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{Members, NodeId};
-use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::files::{File, Files};
@@ -20,8 +19,6 @@ use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::Selection;
 
-/// The first owner answers, and the second stands by.
-pub const OWNERS: usize = 2;
 const OBJECTS_AT_ONCE: usize = 16;
 const FILES_AT_ONCE: usize = 8;
 /// How much of the disk cache is filled ahead of time. The rest is for what queries turn out to need.
@@ -56,98 +53,84 @@ impl Standing {
     }
 }
 
-/// A value that is computed anew when the members change.
-pub struct ByMembers<T>(Mutex<Option<(Arc<Members>, T)>>);
+/// Ends when a share is mounted and cached, as far as the store allows. Queries load the rest. It
+/// names the segments that the node owns first, or none if the members have changed meanwhile.
+pub type Preparation = Shared<BoxFuture<'static, Vec<ObjectId>>>;
 
-/// Ends when a share is mounted and cached, as far as the store allows. Queries load the rest.
-pub type Preparation = Shared<BoxFuture<'static, ()>>;
-
-impl<T> Default for ByMembers<T> {
-    fn default() -> Self {
-        Self(Mutex::new(None))
-    }
-}
-
-impl<T: Clone> ByMembers<T> {
-    fn get(&self, members: &Arc<Members>, compute: impl FnOnce() -> T) -> T {
-        let mut kept = self.0.lock();
-        kept.take_if(|(kept_for, _)| kept_for != members);
-        kept.get_or_insert_with(|| (members.clone(), compute())).1.clone()
-    }
+/// What a node copies to its disk ahead of time.
+struct DiskPlan<'a> {
+    files: Vec<&'a File>,
+    objects: [Vec<ObjectRef>; 4],
 }
 
 impl Version {
-    /// Each segment's owners.
-    pub fn segment_owners(&self, members: &Arc<Members>) -> Arc<[Vec<NodeId>]> {
-        self.owners.get(members, || {
-            let weights =
-                self.root.segments.iter().map(|entry| (entry.segment.id, entry.rows.into()));
-            members.place(&weights.collect_vec(), OWNERS).into()
-        })
-    }
-
-    /// The first owners of the segments and files that `previous` lacks or places elsewhere.
-    pub fn owners_of_additions(&self, previous: &Self, members: &Arc<Members>) -> Vec<NodeId> {
-        let parts = |version: &Self| {
-            let entries = version.root.segments.iter().map(|entry| (entry.row_map.id, entry.mask));
-            entries
-                .zip(version.segment_owners(members).iter().map(|owners| owners.first().copied()))
-                .collect::<HashSet<_>>()
-        };
-        let new_parts = &parts(self) - &parts(previous);
-        let is_old =
-            |list: &Arc<Files>| previous.file_lists.iter().any(|old| Arc::ptr_eq(old, list));
-        let new_files =
-            (self.file_lists.iter().filter(|list| !is_old(list)).flat_map(|list| list.iter()))
-                .filter(|file| {
-                    previous.file_lists.iter().all(|old| old.get(&file.entry.location).is_none())
-                });
-        let of_files = new_files
-            .filter_map(|file| file_owners(members, &file.entry.location).first().copied());
-        new_parts.into_iter().filter_map(|(_, owner)| owner).chain(of_files).unique().collect()
-    }
-
     pub fn is_prepared(&self) -> bool {
-        self.preparation.0.lock().is_some()
+        self.preparation.was_computed()
     }
 
     /// Starts to take up this node's share, unless that is under way.
     pub fn prepare(self: &Arc<Self>, node: &Arc<Node>) -> Preparation {
-        let members = node.cluster.members();
+        let mut changes = node.cluster.watch();
+        let members = changes.borrow_and_update().clone();
         self.preparation.get(&members, || {
-            in_background(self.clone().take_up(node.clone(), members.clone()).boxed())
+            let (version, node, members) = (self.clone(), node.clone(), members.clone());
+            let (send, taken_up) = oneshot::channel();
+            tokio::spawn(async move {
+                tokio::select! {
+                    Ok(()) = changes.changed() => {}
+                    () = version.take_up(&node, &members, send).boxed() => {}
+                }
+            });
+            taken_up.map(|segments| segments.unwrap_or_default()).boxed().shared()
         })
     }
 
-    async fn take_up(self: Arc<Self>, node: Arc<Node>, members: Arc<Members>) {
-        let me = node.cluster.me();
-        let owners = self.segment_owners(&members);
-        let [first, second] = [0, 1].map(|rank| {
+    /// Mounts and copies what queries need of this node, says so, and goes on to the segments that
+    /// it stands by for.
+    async fn take_up(
+        self: &Arc<Self>,
+        node: &Node,
+        members: &Arc<Members>,
+        taken_up: oneshot::Sender<Vec<ObjectId>>,
+    ) {
+        let (me, placement) = (node.cluster.me(), self.placement(members));
+        let (served, announced) = placement.owners.split_at(self.root.segments.len());
+        let owned = |owners: &[Vec<NodeId>], rank| {
             owners.iter().positions(|owners| owners.get(rank) == Some(&me)).rev().collect_vec()
+        };
+        let [first, second] = [0, 1].map(|rank| owned(served, rank));
+        let [coming, coming_second] = [0, 1]
+            .map(|rank| owned(announced, rank).iter().map(|at| at + served.len()).collect_vec());
+        let page_maps = self.file_lists.iter().map(|list| {
+            list.mounting.get(members, || {
+                let mount = self.clone().mount_files(list.clone(), me, members.clone());
+                tokio::spawn(mount.boxed()).map(drop).boxed().shared()
+            })
         });
-        let segments = join_all(
-            first
-                .iter()
-                .chain(&second)
-                .map(|place| self.segment(*place as u32).map(log))
-                .collect_vec(),
-        );
-        let page_maps = join_all(
-            self.file_lists
-                .iter()
-                .map(|list| {
-                    list.preparation.get(&members, || {
-                        in_background(
-                            self.clone().mount_files(list.clone(), me, members.clone()).boxed(),
-                        )
-                    })
-                })
-                .collect_vec(),
-        );
-        tokio::join!(segments, page_maps);
+        let page_maps = join_all(page_maps.collect_vec());
+        tokio::join!(self.mount(&first), self.mount(&second), page_maps);
         let standing = &self.objects.standing;
         standing.first_mounted_at.get_or_init(Instant::now);
 
+        let plan = self.plan_disk(node, members, [&first, &coming, &second, &coming_second]);
+        let [first_objects, later @ ..] = plan.objects;
+        let copy = |share| copy_to_disk(self.objects.clone(), share, Duration::MAX);
+        tokio::join!(copy(first_objects), self.warm_files(node, plan.files));
+        standing.has_warmed.store(true, Relaxed);
+        _ = taken_up.send(first.iter().map(|at| self.root.segments[*at].segment.id).collect());
+        tokio::join!(self.mount(&coming), self.mount(&coming_second));
+        for objects in later {
+            copy(objects).await;
+        }
+    }
+
+    async fn mount(&self, places: &[usize]) {
+        join_all(places.iter().map(|place| self.segment(*place as u32).map(log)).collect_vec())
+            .await;
+    }
+
+    /// Shares out the disk among narrow columns and groups of segments, the most needed first.
+    fn plan_disk(&self, node: &Node, members: &Members, groups: [&[usize]; 4]) -> DiskPlan<'_> {
         let tables = node.tables.read().values().cloned().collect_vec();
         let others = tables.iter().filter(|table| table.name != self.name.table);
         let claimed: u64 =
@@ -156,21 +139,15 @@ impl Version {
             (node.cache.disk_capacity() / 100 * PLANNED_DISK_PERCENT).saturating_sub(claimed);
         let mut narrow_room = planned / 100 * NARROW_DISK_PERCENT;
         let mut room = planned - narrow_room;
-        let files = fitting(self.first_files(me, &members), &mut narrow_room, |file| {
-            file.entry.rows * NARROW_BYTES_PER_ROW
-        });
+        let files = self.first_files(node.cluster.me(), members);
+        let files = fitting(files, &mut narrow_room, |file| file.entry.rows * NARROW_BYTES_PER_ROW);
         room += narrow_room;
-        let first = fitting(self.objects_of(first), &mut room, |object| object.size());
-        standing.claimed_bytes.store(planned - room, Relaxed);
-        let second =
-            fitting(self.objects_of(second), &mut (room / tables.len().max(1) as u64), |object| {
-                object.size()
-            });
-
-        let copy = |share| copy_to_disk(self.objects.clone(), share, Duration::MAX);
-        tokio::join!(copy(first), self.warm_files(&node, files));
-        standing.has_warmed.store(true, Relaxed);
-        tokio::spawn(copy(second));
+        let [first, later @ ..] = groups.map(|places| self.objects_of(places.iter().copied()));
+        let first = fitting(first, &mut room, |object| object.size());
+        self.objects.standing.claimed_bytes.store(planned - room, Relaxed);
+        room /= tables.len().max(1) as u64;
+        let [b, c, d] = later.map(|objects| fitting(objects, &mut room, |object| object.size()));
+        DiskPlan { files, objects: [first, b, c, d] }
     }
 
     /// Queries have missed on the segments at these `places`. If the disk can hold them all, it gets
@@ -181,7 +158,7 @@ impl Version {
         if bytes > node.cache.disk_capacity() / 100 * (PLANNED_DISK_PERCENT - NARROW_DISK_PERCENT) {
             return;
         }
-        let owners = self.segment_owners(&node.cluster.members());
+        let owners = self.routes(&node.cluster.members());
         let mut share =
             self.objects_of(places.filter(|place| owners[*place].contains(&node.cluster.me())));
         share.retain(|object| !self.objects.ranges.has_copied(object.id, RECOPY_AFTER));
@@ -191,7 +168,7 @@ impl Version {
     }
 
     fn objects_of(&self, places: impl IntoIterator<Item = usize>) -> Vec<ObjectRef> {
-        let entries = places.into_iter().map(|place| &self.root.segments[place]);
+        let entries = places.into_iter().filter_map(|place| self.entry(place));
         entries.flat_map(|entry| [entry.row_map, entry.segment]).collect()
     }
 
@@ -229,10 +206,6 @@ async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>, unless_withi
     let copies =
         share.into_iter().map(|object| objects.ranges.copy(object, unless_within).map(log).boxed());
     stream::iter(copies.collect_vec()).buffer_unordered(OBJECTS_AT_ONCE).collect::<()>().await;
-}
-
-fn in_background(work: BoxFuture<'static, ()>) -> Preparation {
-    tokio::spawn(work).map(drop).boxed().shared()
 }
 
 fn log<T>(outcome: Result<T>) {
