@@ -76,9 +76,13 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def peak_memory_bytes(pid: int) -> int:
+def memory_bytes(pid: int, kind: str) -> int:
     status = Path(f"/proc/{pid}/status").read_text()
-    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+    return int(status.partition(f"{kind}:")[2].split()[0]) * 1024
+
+
+def peak_memory_bytes(pid: int) -> int:
+    return memory_bytes(pid, "VmHWM")
 
 
 @contextmanager
@@ -212,15 +216,18 @@ class Deployment(ExitStack):
         record.write_text(json.dumps(result))
         return result
 
-    def start_nodes(self, count: int, cache_scale: float) -> float:
+    def start_nodes(self, count: int, cache_scale: float, threads: int | None = None) -> float:
         """Starts query nodes with empty caches, and returns the seconds until all were ready."""
         share = self.indexed_bytes("parquet_bytes") * cache_scale / count
-        addresses = [free_address() for _ in range(count)]
+        # A free port of one address might go to an outgoing connection before its node starts.
+        port = free_address().rpartition(":")[2]
+        addresses = [f"127.0.{1 + n // 250}.{1 + n % 250}:{port}" for n in range(count)]
         shutil.rmtree(self.folder / "caches", ignore_errors=True)
         started = time.monotonic()
         for number, address in enumerate(addresses):
             settings = flags(
                 listen=address,
+                threads=threads,
                 join=[other for other in addresses[:3] if other != address],
                 cache_dir=self.folder / "caches" / str(number),
                 cache_memory=f"{int(share * MEMORY_SHARE) >> 10}KiB",
@@ -228,7 +235,8 @@ class Deployment(ExitStack):
             )
             process = self.start_under_test(f"node-{number}", "query", "serve", *settings)
             self.nodes.append(Node(f"http://{address}", process))
-        while not all(is_ready(node.url) for node in self.nodes):
+        unready = self.nodes
+        while unready := [node for node in unready if not is_ready(node.url)]:
             self.check_servers()
             if time.monotonic() - started > STARTUP_S:
                 raise TimeoutError(f"the nodes are not ready after {STARTUP_S} s")
@@ -236,10 +244,10 @@ class Deployment(ExitStack):
         return time.monotonic() - started
 
     def stop_nodes(self) -> None:
+        for node in self.nodes:
+            node.process.kill()
         for number in range(len(self.nodes)):
-            process = self.servers.pop(f"node-{number}")
-            process.kill()
-            process.wait()
+            self.servers.pop(f"node-{number}").wait()
         self.nodes.clear()
 
     def index_size(self) -> Json:

@@ -43,6 +43,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--max-segment-rows", type=int, help="of a new index")
     add("--cores", type=parse_cores, help="such as 8-15, for the system under test alone")
     add("--nodes", type=int, default=3, help="query nodes")
+    add("--node-threads", type=int, help="of each query node, if not one a core")
     add("--indexers", type=int, default=1, help="indexers")
     add("--stores", type=int, default=2, help="store processes")
     add("--cache-scale", type=float, default=1, help="times the reference caches; 0 is cold")
@@ -92,7 +93,9 @@ def run_once(scenario: Scenario, args: argparse.Namespace, lakepin: Path, work: 
         deployment.start_store(args.stores)
         table = deployment.describe()
         index = deployment.index(args.indexers, args.max_segment_rows)
-        index["ready_seconds"] = deployment.start_nodes(args.nodes, args.cache_scale)
+        index["ready_seconds"] = deployment.start_nodes(
+            args.nodes, args.cache_scale, args.node_threads
+        )
         index |= deployment.index_size()
         say(
             f"{table['rows']:,} rows of {table['dimensions']} dimensions:"
