@@ -4,6 +4,7 @@ use std::path::Path;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
+use lakepin_sandbox::store::gateway::{self, GatewayArgs};
 use lakepin_sandbox::store::{self, Count, Speed, Statistics, StoreArgs};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
@@ -169,4 +170,32 @@ async fn faults_strike_only_what_their_rule_picks() {
     assert!(stalled.send().await.unwrap_err().is_timeout());
     server.inject(json!([{"fault": "reset", "rate": 0.0}])).await;
     assert_eq!(server.status("GET", "/b/other").await, Some(200));
+}
+
+#[tokio::test]
+async fn a_gateway_makes_one_store_of_several() {
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let shards = join_all(dirs.iter().map(|dir| Server::start(dir.path()))).await;
+    let stores = shards.iter().map(|shard| shard.0.parse().unwrap()).collect();
+    let address = gateway::start(GatewayArgs { stores, listen: "127.0.0.1:0".parse().unwrap() });
+    let gateway = Server(format!("http://{}", address.await.unwrap()));
+    let client = gateway.client("me");
+    let keys: Vec<object_store::path::Path> =
+        (0..1100).map(|number| format!("{}/{number:04}", number / 550).into()).collect();
+    for key in &keys {
+        client.put(key, key.to_string().into()).await.unwrap();
+    }
+    assert_eq!(client.get_range(&keys[7], 2..6).await.unwrap(), "0007");
+    assert!(client.put_opts(&keys[7], "".into(), PutMode::Create.into()).await.is_err());
+    for shard in &shards {
+        assert!((300..450).contains(&shard.statistics("").await.operations["Put"].requests));
+    }
+    assert_eq!(gateway.statistics("").await.operations["Put"].requests, 1101);
+
+    let listed = client.list(None).map_ok(|object| object.location);
+    assert_eq!(listed.try_collect::<Vec<_>>().await.unwrap(), keys);
+    assert_eq!(client.list_with_delimiter(None).await.unwrap().common_prefixes.len(), 2);
+    let doomed = Box::pin(futures::stream::iter(keys[..1000].to_vec().into_iter().map(Ok)));
+    client.delete_stream(doomed).try_collect::<Vec<_>>().await.unwrap();
+    assert_eq!(client.list(None).try_collect::<Vec<_>>().await.unwrap().len(), 100);
 }

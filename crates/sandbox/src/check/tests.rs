@@ -109,3 +109,20 @@ async fn each_answer_is_held_to_the_snapshot_that_it_names() {
     let passed = cases.iter().zip(&truths).map(|(case, truth)| judge(case, truth).is_ok());
     assert_eq!(Vec::from_iter(passed), [true, true, false]);
 }
+
+#[tokio::test]
+async fn the_shares_of_a_scan_merge_into_the_whole() {
+    let fixture = Fixture::new().await;
+    let table = fixture.generated.load().await.unwrap();
+    for query in [fixture.like(77, vec![Condition::Reviewed]), words(&["slipped", "the"])] {
+        let cases = [fixture.answered(query).await];
+        let mut merged = Truth::default();
+        for number in 0..4 {
+            let share = scan_share(&fixture.generated, &table, &cases, Turn { number, of: 4 });
+            let sent = serde_json::to_vec(&share.await.unwrap()[0]).unwrap();
+            merged.merge(serde_json::from_slice(&sent).unwrap());
+        }
+        assert!(judge(&cases[0], &merged).unwrap().is_none_or(|recall| recall == 1.0));
+        assert_eq!(merged.best(&cases[0].query).len(), cases[0].hits.len());
+    }
+}

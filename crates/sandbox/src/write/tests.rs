@@ -98,3 +98,16 @@ async fn the_default_layout_has_the_pages_of_pyiceberg() {
     assert!(pages[1..3].iter().all(|page| page.encoding() == Encoding::RLE_DICTIONARY));
     assert!(pages[3].encoding() == Encoding::PLAIN && is_about(3, 1_056_787));
 }
+
+#[tokio::test]
+async fn writers_that_take_turns_append_each_frame_once() {
+    let lake = TestLake::new();
+    lake.write("--dimensions 5").await;
+    tokio::join!(
+        lake.write("--rows 100 --turn 2/3"),
+        lake.write("--rows 100 --turn 0/3"),
+        lake.write("--rows 100 --turn 1/3")
+    );
+    let generated = lake.open().await;
+    assert!(rows_of(&generated, head_id(&generated).await).await.into_keys().eq(0..300));
+}
