@@ -1,6 +1,6 @@
 //! The membership protocol as a state machine, with no socket and no clock.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
@@ -25,6 +25,9 @@ const DENIAL_TIME: Duration = Duration::from_secs(3);
 const MEMORY_OF_LOST: Duration = Duration::from_secs(3600);
 /// While it has peers, a node seeks the absent in one of this many repairs.
 const REPAIRS_PER_SEARCH: u64 = 4;
+/// While this much gossip is waiting, a newcomer is left to the pulls. When a thousand nodes start at
+/// once, a list carries them all for the cost of gossiping a few.
+const MOST_WAITING_GOSSIP: usize = 16;
 
 type Foca = foca::Foca<Identity, PostcardCodec, SmallRng, NoCustomBroadcast>;
 
@@ -45,6 +48,8 @@ pub(super) struct Protocol {
     timers_made: u64,
     outgoing: Vec<(SocketAddr, Vec<u8>)>,
     members: Arc<Members>,
+    /// The members that were last published. foca searches its whole list for each update.
+    up: HashSet<Identity>,
     digest: u64,
     is_publish_due: bool,
     repairs: u64,
@@ -68,6 +73,7 @@ impl Protocol {
             timers_made: 1,
             outgoing: Vec::new(),
             members: Arc::new(Members::from_iter([me.node])),
+            up: HashSet::from([me]),
             digest: seed(me),
             is_publish_due: false,
             repairs: 0,
@@ -100,7 +106,10 @@ impl Protocol {
             return;
         }
         let is_news = !matches!(body, Body::List(_));
-        self.apply([Member::alive(from)], is_news);
+        if !self.up.contains(&from) {
+            let gossip = is_news && self.foca.updates_backlog() < MOST_WAITING_GOSSIP;
+            self.apply([Member::alive(from)], gossip);
+        }
         if digest != self.digest && is_news {
             self.differing = Some(from.node);
         }
@@ -170,6 +179,8 @@ impl Protocol {
             let (node, is_down) = (member.id().node, member.state() == State::Down);
             if node == self.me().node {
                 self.answer_claim(from, &member);
+            } else if self.up.contains(member.id()) && member == Member::alive(*member.id()) {
+                continue;
             } else if !is_down || !self.members.contains(node) {
                 self.apply([member], false);
             } else if self.doubted.insert(node) {
@@ -215,9 +226,9 @@ impl Protocol {
 
     fn publish(&mut self, now: Instant) {
         self.is_publish_due = false;
-        let up = || self.foca.iter_members().map(|peer| *peer.id()).chain([self.me()]);
-        let members: Members = up().map(|identity| identity.node).collect();
-        self.digest = up().map(seed).fold(0, u64::wrapping_add);
+        self.up = self.foca.iter_members().map(|peer| *peer.id()).chain([self.me()]).collect();
+        let members: Members = self.up.iter().map(|identity| identity.node).collect();
+        self.digest = self.up.iter().map(seed).fold(0, u64::wrapping_add);
         if members == *self.members {
             return;
         }
