@@ -17,7 +17,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// on a large segment takes tens of megabytes, which by default come as new pages every time.
 // SAFETY: jemalloc declares this symbol weak, as a pointer to a C string, for programs to define.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 74] = b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728\0";
+static ALLOCATOR_OPTIONS: &[u8; 74] =
+    b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728\0";
 
 fn main() -> ExitCode {
     run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
