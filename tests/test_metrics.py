@@ -5,8 +5,8 @@ from harness import FRAME_INDEX, Service, eventually, frames
 TABLE = '{table="robots.frames"}'
 
 
-def metrics(service):
-    lines = service.http.get(f"{service.urls[0]}/metrics").text.splitlines()
+def metrics(service, node=0):
+    lines = service.http.get(f"{service.urls[node]}/metrics").text.splitlines()
     samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
     return {name: float(value) for name, _, value in samples}
 
@@ -32,7 +32,10 @@ def test_latency_lag_caches_reads_and_recall_are_reported(lake):
         assert (
             seen["lakepin_query_seconds_count"] >= seen['lakepin_queries_total{outcome="ok"}'] > 0
         )
-        assert seen['lakepin_cache_hits_total{tier="memory"}'] > 0
+        # Either node may own the table's one segment, and only a repeat can hit its cache.
+        samples(service, table, "measured", filter="force > 0")
+        hits = 'lakepin_cache_hits_total{tier="memory"}'
+        assert sum(metrics(service, node)[hits] for node in service.nodes) > 0
 
     with Service(lake, nodes=1, memory="0", disk="0", LAKEPIN_RECALL_EVERY_MS="1") as service:
         service.catch_up(table)
