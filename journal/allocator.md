@@ -16,3 +16,10 @@ development build, on 32 shared cores under a load average of 50; the nodes shed
 
 jemalloc with 4 arenas and background purging is the choice. It adds `make` to what a build needs. Contention on so few arenas
 did not show here, and was not measured for indexers. `_RJEM_MALLOC_CONF` overrides the setting.
+
+## Huge pages
+
+The query profile is flat and full of cache misses, so `thp:always` looked like a free gain, and one pair of runs showed
+9.4 against 8.3 CPU ms a query. Two more pairs, at 10M rows and 600 typical queries a second on a busy machine, gave 9.2
+against 8.7 and 8.5 against 9.5. Indexing went from 77k to 84k and from 87k to 75k rows a CPU-second. That is noise, and
+huge pages would cost an idle node memory, so they stay off.
