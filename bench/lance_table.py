@@ -127,7 +127,8 @@ def scalar_indexes() -> dict[str, Json]:
     return {
         TOKENS: {"index_type": "LABEL_LIST"},
         TEXT: {"index_type": "INVERTED", **TEXT_INDEX},
-    } | {name: {"index_type": kind} for name, kind in kinds.items()}
+        **{name: {"index_type": kind} for name, kind in kinds.items()},
+    }
 
 
 def vector_index(candidate: str) -> Json:

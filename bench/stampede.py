@@ -58,7 +58,7 @@ def await_version(deployment: Deployment, most_segments: float) -> tuple[str, fl
 
 
 def write(deployment: Deployment, most_segments: float = math.inf, **flags: object) -> float:
-    """Returns the seconds from a new version's publication until all nodes were seen to serve it."""
+    """Returns the seconds from a new version's publication until all nodes serve it."""
     deployment.run_sandbox("write", **flags)
     snapshot, published = await_version(deployment, most_segments)
     behind = deployment.nodes
@@ -104,9 +104,9 @@ def measure(
     latency = load["all"]
     say(
         f"{name}: served everywhere after {served_s:.1f} s; {len(times)} new objects left the store"
-        f" {overall:.2f} times, and one {max(times.values()):.2f} times; {of_old / 1e6:.1f} MB of old"
-        f" ones; {reads_per_s:.0f} catalog reads a second; p99 {shown(latency['p99_ms'], 0)} ms,"
-        f" errors {latency['errors']}"
+        f" {overall:.2f} times, and one {max(times.values()):.2f} times;"
+        f" {of_old / 1e6:.1f} MB of old ones; {reads_per_s:.0f} catalog reads a second;"
+        f" p99 {shown(latency['p99_ms'], 0)} ms, errors {latency['errors']}"
     )
     return {
         "served_seconds": served_s,
@@ -126,7 +126,8 @@ def idle(deployment: Deployment) -> Json:
     resident, own = ([memory_bytes(pid, kind) for pid in pids] for kind in ("VmRSS", "RssAnon"))
     say(
         f"idle: {cores:.1f} cores in all; a node has {sum(resident) / len(pids) / 1e6:.0f} MB"
-        f" resident (at most {max(resident) / 1e6:.0f}), {sum(own) / len(pids) / 1e6:.0f} MB its own"
+        f" resident (at most {max(resident) / 1e6:.0f}),"
+        f" {sum(own) / len(pids) / 1e6:.0f} MB its own"
     )
     return {"cores": cores, "resident_bytes": resident, "own_bytes": own}
 

@@ -195,7 +195,7 @@ async fn a_gateway_makes_one_store_of_several() {
     let listed = client.list(None).map_ok(|object| object.location);
     assert_eq!(listed.try_collect::<Vec<_>>().await.unwrap(), keys);
     assert_eq!(client.list_with_delimiter(None).await.unwrap().common_prefixes.len(), 2);
-    let doomed = Box::pin(futures::stream::iter(keys[..1000].to_vec().into_iter().map(Ok)));
+    let doomed = Box::pin(futures::stream::iter(keys.into_iter().take(1000).map(Ok)));
     client.delete_stream(doomed).try_collect::<Vec<_>>().await.unwrap();
     assert_eq!(client.list(None).try_collect::<Vec<_>>().await.unwrap().len(), 100);
 }
