@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use foldhash::HashMap;
+use lakepin_cluster::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -22,6 +24,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(10);
 const PROBES_PER_VERDICT: usize = 6;
 /// A query waits in about eight such queues, one after another.
 const TOLERATED_DELAY: Duration = Duration::from_millis(12);
+const HOT_FOR: Duration = Duration::from_secs(30);
 const HEDGE_SPACING: Duration = Duration::from_millis(50);
 
 /// A node's bound on the queries that it coordinates at once.
@@ -29,7 +32,8 @@ pub struct Admission {
     in_flight: AtomicUsize,
     bound: AtomicUsize,
     congested: AtomicBool,
-    peer_congested: AtomicBool,
+    /// When each peer last said that it was congested.
+    hot_peers: Mutex<HashMap<NodeId, Instant>>,
     busy: Notify,
     hedged_at: Mutex<Option<Instant>>,
 }
@@ -43,7 +47,7 @@ impl Admission {
             in_flight: AtomicUsize::new(0),
             bound: AtomicUsize::new(MOST_IN_FLIGHT),
             congested: AtomicBool::new(false),
-            peer_congested: AtomicBool::new(false),
+            hot_peers: Mutex::default(),
             busy: Notify::new(),
             hedged_at: Mutex::default(),
         });
@@ -78,13 +82,20 @@ impl Admission {
     }
 
     /// Peers never shed a query that is under way, so their congestion counts as this node's.
-    pub fn note_congested_peer(&self) {
-        self.peer_congested.store(true, Relaxed);
+    pub fn note_congested_peer(&self, peer: NodeId) {
+        self.hot_peers.lock().insert(peer, Instant::now());
+    }
+
+    /// The peers that were congested lately.
+    pub fn hot_peers(&self) -> Vec<NodeId> {
+        let mut peers = self.hot_peers.lock();
+        peers.retain(|_, congested_at| congested_at.elapsed() < HOT_FOR);
+        peers.keys().copied().collect()
     }
 
     async fn steer(self: Arc<Self>) {
         loop {
-            let mut least_delay = Duration::MAX;
+            let (began, mut least_delay) = (Instant::now(), Duration::MAX);
             for _ in 0..PROBES_PER_VERDICT {
                 let due = Instant::now() + PROBE_EVERY;
                 sleep(PROBE_EVERY).await;
@@ -92,7 +103,8 @@ impl Admission {
             }
             let congested = least_delay > TOLERATED_DELAY;
             self.congested.store(congested, Relaxed);
-            let of_peers = if self.peer_congested.swap(false, Relaxed) { 1.0 } else { 0.0 };
+            let of_peers =
+                if self.hot_peers.lock().values().any(|at| *at >= began) { 1.0 } else { 0.0 };
             let excess = least_delay.div_duration_f64(TOLERATED_DELAY).max(of_peers);
             let bound = next_bound(self.bound.load(Relaxed), self.in_flight.load(Relaxed), excess);
             self.bound.store(bound, Relaxed);

@@ -141,8 +141,8 @@ mod tests {
 
     #[test]
     fn segments_grow_with_the_table_up_to_a_limit() {
-        let sizes = [0, 20_000_000, 100_000_000, 30_000_000_000].map(segment_rows);
-        assert_eq!(sizes, [1_000_000, 1_000_000, 8_000_000, 16_000_000]);
+        let sizes = [0, 1_000_000, 20_000_000, 100_000_000, 30_000_000_000].map(segment_rows);
+        assert_eq!(sizes, [62_500, 125_000, 1_000_000, 8_000_000, 16_000_000]);
     }
 
     #[test]

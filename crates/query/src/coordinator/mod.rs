@@ -11,6 +11,7 @@ mod plan;
 mod query;
 mod rank;
 mod recall;
+mod relief;
 mod rows;
 mod scatter;
 mod trace;

@@ -117,7 +117,7 @@ impl<'a> Query<'a> {
         let step = Arc::new(Step { session, matching, task, grouped, light });
         let scatter = Scatter {
             node: self.node,
-            owners: &self.version.routes(&self.node.cluster.members()),
+            owners: &self.routes(session),
             call: &|segments, spare| Call::Search {
                 version: self.version.name.clone(),
                 segments: segments.to_vec(),
@@ -148,11 +148,11 @@ impl<'a> Query<'a> {
         let outcomes = scatter.run().await;
         self.trace.lock().record(stage, started, &outcomes);
         let mut found = Vec::new();
-        for Outcome { items, reply, .. } in outcomes {
+        for Outcome { items, node, reply } in outcomes {
             match reply {
                 Ok(reply) => {
                     if reply.congested {
-                        self.node.admission.note_congested_peer();
+                        self.node.admission.note_congested_peer(node);
                     }
                     found.push((items, reply.value));
                 }

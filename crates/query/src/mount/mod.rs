@@ -23,6 +23,7 @@ use tokio::sync::OnceCell;
 
 pub use files::file_owners;
 pub use objects::Objects;
+pub use placement::{OWNERS, Owners};
 
 use crate::api::{ErrorCode, SnapshotName};
 use crate::failure::Result;
