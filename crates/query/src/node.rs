@@ -110,8 +110,8 @@ impl Node {
             Call::Relay { table, object } => {
                 Ok(reply(self.table_named(&table).await?.objects().whole(object).await?))
             }
-            Call::Prepare(version) => {
-                Ok(reply(self.version_named(&version).await?.prepare(self).await))
+            Call::Prepare(version, role) => {
+                Ok(reply(self.version_named(&version).await?.prepare(self, role).await))
             }
             Call::Search { version, segments, step, spare } => {
                 let version = self.version_named(&version).await?;

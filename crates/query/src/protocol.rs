@@ -23,13 +23,20 @@ pub enum Call {
     Resolve { table: Arc<str>, wanted: Wanted },
     /// The bytes of a small object that every node needs.
     Relay { table: Arc<str>, object: ObjectRef },
-    /// The ids of the segments that it owns first, once the node has mounted and warmed its share of the version.
-    Prepare(VersionName),
+    /// The ids of the version's segments for which the node has this role, once it has warmed them.
+    Prepare(VersionName, Role),
     /// A [`Reply`] with the outcome of `step` on some of the version's segments. A node that has just
     /// started declines a `spare` call, which another owner can take.
     Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, spare: bool },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
     Rows { version: VersionName, columns: Selection, files: Vec<FileRows> },
+}
+
+/// A node's place among a segment's owners.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    First,
+    Second,
 }
 
 /// Names an index version. A node reads its root only from that table's own index folder.

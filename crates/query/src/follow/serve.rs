@@ -14,7 +14,7 @@ use super::table::{Served, State};
 use crate::failure::Result;
 use crate::mount::Version;
 use crate::node::Node;
-use crate::protocol::Call;
+use crate::protocol::{Call, Role};
 
 /// No owner, slow or dead, holds a version back for longer.
 const WARM_UP_WAIT: Duration = Duration::from_secs(2);
@@ -47,7 +47,7 @@ impl Table {
         let version = self.version(node, root).await?;
         let previous = self.state.borrow().served.as_ref().map(|served| served.version.clone());
         if let Some(previous) = previous.filter(|previous| previous.is_prepared()) {
-            drop(version.prepare(node));
+            drop(version.prepare(node, Role::First));
             _ = timeout(WARM_UP_WAIT, await_owners(node, &version, &previous)).await;
         }
         tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
@@ -85,7 +85,7 @@ impl Table {
             let is_other = |state: &State| served(state).map(|version| version.name.root) != root;
             let take_up = async {
                 if let Some(version) = version {
-                    drop(version.prepare(node));
+                    drop(version.prepare(node, Role::First));
                     version.hand_over(node).await;
                 }
                 pending().await
@@ -105,7 +105,7 @@ async fn await_owners(node: &Node, version: &Version, previous: &Version) {
     const OWNERS_ASKED: usize = 8;
     let mut owners = version.owners_of_additions(previous, &node.cluster.members());
     fastrand::shuffle(&mut owners);
-    let call = Call::Prepare(version.name.clone());
+    let call = Call::Prepare(version.name.clone(), Role::First);
     join_all(owners.into_iter().take(OWNERS_ASKED).map(async |owner| {
         tokio::select! {
             _ = node.call::<Vec<ObjectId>>(owner, &call) => {}

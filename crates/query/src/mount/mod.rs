@@ -30,7 +30,7 @@ use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::{Selection, VersionName};
 use files::{Files, OpenFile};
-use placement::{Derived, Placement};
+use placement::{Derived, OWNERS, Placement};
 use share::Preparation;
 
 const KEPT_PROJECTIONS: usize = 256;
@@ -45,7 +45,7 @@ pub struct Version {
     segments: Vec<OnceCell<Arc<MountedSegment>>>,
     file_lists: Vec<Arc<Files>>,
     placement: Derived<Members, Arc<Placement>>,
-    preparation: Derived<Members, Preparation>,
+    preparation: Derived<Members, [Preparation; OWNERS]>,
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
     old_ancestors: Mutex<VecDeque<i64>>,

@@ -1,8 +1,8 @@
 //! Which nodes own each segment, and which answer for it meanwhile.
 //!
 //! Owners follow from the members and the version alone, so every node computes the same. A segment
-//! whose owners change is still asked of the former ones, which are warm, until the new first owner
-//! says that it is too.
+//! whose owners change is still asked of the former ones, which are warm, until the new ones say
+//! that they are too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::files::Files;
 use super::{Version, file_owners};
 use crate::node::Node;
-use crate::protocol::Call;
+use crate::protocol::{Call, Role};
 
 /// The first owner answers, and the second stands by.
 pub const OWNERS: usize = 2;
@@ -102,47 +102,67 @@ impl Version {
         held.flat_map(|(entry, _)| [entry.segment.id, entry.row_map.id]).collect()
     }
 
-    /// Moves each segment's queries to its owners, as these become warm. It is for the served version.
+    /// Moves each segment to its owners as these become warm: to the first, and then to the second.
+    /// Until then the former owners keep their copies. It is for the served version.
     pub async fn hand_over(&self, node: &Node) {
         let members = node.cluster.members();
         let placement = self.placement(&members);
-        let owned = || self.entries().map(|entry| entry.segment.id).zip(&*placement.owners);
-        let mut moving: HashMap<NodeId, Vec<(ObjectId, &Vec<NodeId>)>> = HashMap::default();
-        {
-            let mut holders = self.objects.holders.lock();
-            let next = owned().map(|(segment, owners)| {
-                let mut former = holders.get(&segment).cloned().unwrap_or_default();
+        let ids = self.root.segments.iter().map(|entry| entry.segment.id);
+        let owned = || ids.clone().zip(&*placement.owners);
+        let coming = self.root.coming.iter().map(|coming| coming.merged.segment.id);
+        let coming = coming.zip(placement.owners[self.root.segments.len()..].iter().cloned());
+        self.change_holders(|holders| {
+            let served = owned().map(|(segment, owners)| {
+                let mut former = holders.remove(&segment).unwrap_or_default();
                 former.retain(|holder| members.contains(*holder));
-                match (former.first(), owners.first()) {
-                    (Some(holder), Some(owner)) if holder != owner => {
-                        moving.entry(*owner).or_default().push((segment, owners));
-                        (segment, former)
-                    }
-                    _ => (segment, owners.clone()),
-                }
+                (segment, if former.is_empty() { owners.clone() } else { former })
             });
-            *holders = Arc::new(next.collect());
+            *holders = served.chain(coming).collect();
+        });
+        for role in [Role::First, Role::Second] {
+            let holders = self.objects.holders.lock().clone();
+            let moves = owned().filter_map(|(segment, owners)| {
+                let (held_by, owner) = (holders.get(&segment)?, *owners.get(role as usize)?);
+                let is_done =
+                    held_by == owners || (role == Role::First && held_by.first() == Some(&owner));
+                (!is_done).then_some((owner, (segment, owners)))
+            });
+            let moves = moves.into_group_map().into_iter();
+            join_all(moves.map(|(to, moves)| self.await_moves(node, to, role, moves))).await;
         }
-        join_all(moving.into_iter().map(|(to, moves)| self.await_moves(node, to, moves))).await;
     }
 
-    async fn await_moves(&self, node: &Node, to: NodeId, mut moves: Vec<(ObjectId, &Vec<NodeId>)>) {
+    async fn await_moves(
+        &self,
+        node: &Node,
+        to: NodeId,
+        role: Role,
+        mut moves: Vec<(ObjectId, &Vec<NodeId>)>,
+    ) {
         loop {
-            let warm = node.call::<HashSet<ObjectId>>(to, &Call::Prepare(self.name.clone())).await;
-            let warm = warm.unwrap_or_default();
-            let done = moves.extract_if(.., |(segment, _)| warm.contains(segment));
-            let done = done.map(|(segment, owners)| (segment, owners.clone())).collect_vec();
-            if !done.is_empty() {
-                let mut holders = self.objects.holders.lock();
-                let mut next = HashMap::clone(&holders);
-                next.extend(done);
-                *holders = Arc::new(next);
-            }
+            let warm = node.call(to, &Call::Prepare(self.name.clone(), role)).await;
+            let warm: HashSet<ObjectId> = warm.unwrap_or_default();
+            self.change_holders(|holders| {
+                for (segment, owners) in moves.extract_if(.., |(id, _)| warm.contains(id)) {
+                    let held_by = holders.entry(segment).or_default();
+                    *held_by = match role {
+                        Role::First => [to].iter().chain(&*held_by).copied().unique().collect(),
+                        Role::Second => owners.clone(),
+                    };
+                }
+            });
             if moves.is_empty() {
                 return;
             }
             sleep(ASK_AGAIN_AFTER).await;
         }
+    }
+
+    fn change_holders(&self, change: impl FnOnce(&mut HashMap<ObjectId, Vec<NodeId>>)) {
+        let mut holders = self.objects.holders.lock();
+        let mut next = HashMap::clone(&holders);
+        change(&mut next);
+        *holders = Arc::new(next);
     }
 
     /// The nodes that answer for the segments and files that `previous` lacks.

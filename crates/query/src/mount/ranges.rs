@@ -23,8 +23,11 @@ use crate::failure::{Failure, Result};
 const LOADING_KIB: u32 = 128 << 10;
 /// A small read counts for this much, since it still takes a connection.
 const LEAST_LOAD_KIB: u32 = 32;
+/// Queries read no more than this at once of the objects that are being copied. Thousands of small
+/// reads of one object leave its copy no bandwidth, and so never end.
+const LOADS_BESIDE_COPIES: usize = 128;
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
-const COPY_CHUNKS_AT_ONCE: usize = 16;
+const COPY_CHUNKS_AT_ONCE: usize = 8;
 
 type Loaded = Result<Option<Bytes>>;
 type Load = WeakShared<BoxFuture<'static, Loaded>>;
@@ -34,6 +37,7 @@ pub struct Ranges {
     pub cache: Arc<NodeCache>,
     loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
     loading_kib: Semaphore,
+    turns_beside_copies: Semaphore,
     copies: Mutex<HashMap<ObjectId, Copied>>,
     copy_turns: Semaphore,
 }
@@ -56,6 +60,7 @@ impl Ranges {
             cache,
             loads: Mutex::default(),
             loading_kib: Semaphore::new(LOADING_KIB as usize),
+            turns_beside_copies: Semaphore::new(LOADS_BESIDE_COPIES),
             copies: Mutex::default(),
             copy_turns: Semaphore::new(COPY_CHUNKS_AT_ONCE),
         })
@@ -135,6 +140,10 @@ impl Listed {
         let Self(ranges, (object, range)) = &self;
         let kib =
             ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
+        let _turn_beside_copy = match ranges.has_copied(*object, Duration::ZERO) {
+            true => Some(ranges.turns_beside_copies.acquire().await),
+            false => None,
+        };
         let _turn = ranges.loading_kib.acquire_many(kib as u32).await;
         if ranges.cache.holds(*object, range.clone()) {
             return Ok(None);

@@ -14,10 +14,11 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::files::{File, Files};
+use super::placement::OWNERS;
 use super::{Objects, Version, file_owners};
 use crate::failure::Result;
 use crate::node::Node;
-use crate::protocol::Selection;
+use crate::protocol::{Role, Selection};
 
 const OBJECTS_AT_ONCE: usize = 16;
 const FILES_AT_ONCE: usize = 8;
@@ -54,7 +55,7 @@ impl Standing {
 }
 
 /// Ends when a share is mounted and cached, as far as the store allows. Queries load the rest. It
-/// names the segments that the node owns first, or none if the members have changed meanwhile.
+/// names the share's segments, or none if the members have changed meanwhile.
 pub type Preparation = Shared<BoxFuture<'static, Vec<ObjectId>>>;
 
 /// What a node copies to its disk ahead of time.
@@ -68,21 +69,23 @@ impl Version {
         self.preparation.was_computed()
     }
 
-    /// Starts to take up this node's share, unless that is under way.
-    pub fn prepare(self: &Arc<Self>, node: &Arc<Node>) -> Preparation {
+    /// Starts to take up this node's shares, unless that is under way, and gives that of one role.
+    pub fn prepare(self: &Arc<Self>, node: &Arc<Node>, role: Role) -> Preparation {
         let mut changes = node.cluster.watch();
         let members = changes.borrow_and_update().clone();
-        self.preparation.get(&members, || {
+        let preparations = self.preparation.get(&members, || {
             let (version, node, members) = (self.clone(), node.clone(), members.clone());
-            let (send, taken_up) = oneshot::channel();
+            let ((send_first, first), (send_second, second)) =
+                (oneshot::channel(), oneshot::channel());
             tokio::spawn(async move {
                 tokio::select! {
                     Ok(()) = changes.changed() => {}
-                    () = version.take_up(&node, &members, send).boxed() => {}
+                    () = version.take_up(&node, &members, [send_first, send_second]).boxed() => {}
                 }
             });
-            taken_up.map(|segments| segments.unwrap_or_default()).boxed().shared()
-        })
+            [first, second].map(|share| share.map(|ids| ids.unwrap_or_default()).boxed().shared())
+        });
+        preparations[role as usize].clone()
     }
 
     /// Mounts and copies what queries need of this node, says so, and goes on to the segments that
@@ -91,7 +94,7 @@ impl Version {
         self: &Arc<Self>,
         node: &Node,
         members: &Arc<Members>,
-        taken_up: oneshot::Sender<Vec<ObjectId>>,
+        [send_first, send_second]: [oneshot::Sender<Vec<ObjectId>>; OWNERS],
     ) {
         let (me, placement) = (node.cluster.me(), self.placement(members));
         let (served, announced) = placement.owners.split_at(self.root.segments.len());
@@ -117,11 +120,16 @@ impl Version {
         let copy = |share| copy_to_disk(self.objects.clone(), share, Duration::MAX);
         tokio::join!(copy(first_objects), self.warm_files(node, plan.files));
         standing.has_warmed.store(true, Relaxed);
-        _ = taken_up.send(first.iter().map(|at| self.root.segments[*at].segment.id).collect());
+        _ = send_first.send(self.ids_of(&first));
         tokio::join!(self.mount(&coming), self.mount(&coming_second));
         for objects in later {
             copy(objects).await;
         }
+        _ = send_second.send(self.ids_of(&second));
+    }
+
+    fn ids_of(&self, places: &[usize]) -> Vec<ObjectId> {
+        places.iter().map(|place| self.root.segments[*place].segment.id).collect()
     }
 
     async fn mount(&self, places: &[usize]) {
