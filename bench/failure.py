@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""The reference mix while one query node is killed or paused, a third of the way through."""
+"""The reference mix while one query node is killed, paused or starved, a third of the way through."""
 
 import argparse
+import os
 import signal
 import time
 
@@ -15,7 +16,11 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     warm_up, duration = f"{args.warm_up}s", f"{args.seconds}s"
     with deployment.loading(rate=args.rate, warm_up=warm_up, duration=duration) as report:
         time.sleep(args.seconds / 3)
-        victim.send_signal(signal.SIGKILL if args.fault == "kill" else signal.SIGSTOP)
+        if args.fault == "starve":
+            for thread in os.listdir(f"/proc/{victim.pid}/task"):
+                os.sched_setaffinity(int(thread), {max(deployment.cores)})
+        else:
+            victim.send_signal(signal.SIGKILL if args.fault == "kill" else signal.SIGSTOP)
         time.sleep(args.seconds / 3)
         victim.send_signal(signal.SIGCONT)
     for number, node in enumerate(report["nodes"]):
@@ -31,6 +36,9 @@ if __name__ == "__main__":
     parser = runner.parser(__doc__)
     parser.add_argument("--rate", type=int, default=800, help="queries a second")
     parser.add_argument(
-        "--fault", choices=["kill", "pause"], default="kill", help="a pause lasts a third"
+        "--fault",
+        choices=["kill", "pause", "starve"],
+        default="kill",
+        help="a pause lasts a third; a starved node is left one core",
     )
     runner.main(parser, scenario)
