@@ -30,7 +30,7 @@ use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::{Selection, VersionName};
 use files::{Files, OpenFile};
-use placement::{Derived, OWNERS, Placement};
+use placement::{Derived, Placement};
 use share::Preparation;
 
 const KEPT_PROJECTIONS: usize = 256;
