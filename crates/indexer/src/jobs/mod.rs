@@ -78,7 +78,10 @@ impl Task {
             Job::Build(build) => build.pieces.iter().map(|piece| piece.positions.len()).sum(),
             Job::Merge(merge) => merge.inputs.iter().map(|input| u64::from(input.live)).sum(),
             Job::Survey(files) => rows_of(files),
-            Job::Remap(remap) => remap.arrivals.iter().map(|file| file.live.len()).sum(),
+            Job::Remap(remap) => {
+                let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();
+                remap.donors.iter().map(|donor| donor.rows.into()).fold(arriving, u64::max)
+            }
             Job::Rebase(rebase) => rebase.merged.rows.into(),
             Job::Kill(kill) => kill.segments.iter().map(|entry| u64::from(entry.rows)).sum(),
             // Mostly waiting for the store, whatever the size of the data files.

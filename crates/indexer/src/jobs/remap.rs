@@ -188,6 +188,22 @@ pub struct Remapped {
     pub unmatched: Vec<RoaringTreemap>,
 }
 
+impl Remapped {
+    /// Joins what came of matching the same `arriving` rows with different donors. Gives `None` if
+    /// two of them took the same place.
+    pub fn join(parts: Vec<Self>, arriving: u64) -> Option<Self> {
+        let taken =
+            |part: &Self| arriving - part.unmatched.iter().map(|rows| rows.len()).sum::<u64>();
+        let taken_apart: u64 = parts.iter().map(taken).sum();
+        let joined = parts.into_iter().reduce(|mut joined, part| {
+            joined.segments.extend(part.segments);
+            joined.unmatched.iter_mut().zip(part.unmatched).for_each(|(rows, more)| *rows &= more);
+            joined
+        })?;
+        (taken(&joined) == taken_apart).then_some(joined)
+    }
+}
+
 impl Remap {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Remapped> {
         let mut unclaimed = self.read_arrivals(context).await?;
@@ -251,5 +267,21 @@ impl Rebase {
         let (mut layout, fingerprints) = read_rows(context, &self.merged).await?;
         layout.move_rows(&fingerprints, |_| true, (&mut unclaimed, &files), true);
         layout.write(context, self.merged, true).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn leaving(unmatched: &[u64]) -> Remapped {
+        Remapped { segments: Vec::new(), unmatched: vec![unmatched.iter().copied().collect()] }
+    }
+
+    #[test]
+    fn parts_join_only_if_they_took_different_places() {
+        let joined = Remapped::join(vec![leaving(&[2, 3]), leaving(&[0, 1, 3])], 4).unwrap();
+        assert_eq!(joined.unmatched, leaving(&[3]).unmatched);
+        assert!(Remapped::join(vec![leaving(&[2, 3]), leaving(&[0, 3])], 4).is_none());
     }
 }

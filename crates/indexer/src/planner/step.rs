@@ -12,7 +12,7 @@ use lakepin_lake::LiveFile;
 use roaring::RoaringTreemap;
 
 use super::tasks::Tasks;
-use crate::jobs::{Built, Job, Piece, Remap, Remapped, Surveyed};
+use crate::jobs::{Built, Piece, Remap, Surveyed};
 use crate::plan::contents::{Contents, Dimensions};
 use crate::plan::diff::{Diff, Inventory, entry_of};
 use crate::{Error, Result};
@@ -156,8 +156,7 @@ async fn remap(
         let last = matches!(position, itertools::Position::Last | itertools::Position::Only);
         let donors = tasks.holding(&contents.segments, |file| gone.contains(file)).await?;
         let locations = arrivals.iter().map(|file| file.location.clone()).collect_vec();
-        let job = Job::Remap(Remap { donors, gone: gone.clone(), arrivals, last });
-        let remapped: Remapped = tasks.run(job).await?;
+        let remapped = tasks.remap(Remap { donors, gone: gone.clone(), arrivals, last }).await?;
         contents.update_segments(remapped.segments);
         unmatched.extend(locations.into_iter().zip(remapped.unmatched));
     }

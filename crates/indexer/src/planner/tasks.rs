@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use super::Planner;
 use super::step::Step;
 use crate::Result;
-use crate::jobs::{Build, Built, Job, Kill, Killed, Piece, Surveyed, Task};
+use crate::jobs::{Build, Built, Job, Kill, Killed, Piece, Remap, Remapped, Surveyed, Task};
 use crate::plan::contents::Dimensions;
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::Shape;
@@ -175,6 +175,21 @@ impl Tasks {
             dimensions.add(&one, "files that are indexed", &self.shape)?;
         }
         Ok(dimensions)
+    }
+
+    /// Runs `whole`. Where its donors have many more rows than arrive, they are shared among tasks,
+    /// unless two of these then take the same place, as equal rows in different segments do.
+    pub async fn remap(&self, whole: Remap) -> Result<Remapped> {
+        let arriving: u64 = whole.arrivals.iter().map(|file| file.live.len()).sum();
+        let most_rows = KILL_TASK_ROWS.max(2 * arriving);
+        let parts = groups(&whole.donors, |entry| entry.rows.into(), most_rows);
+        let parts = parts.map(|donors| Job::Remap(Remap { donors, ..whole.clone() })).collect_vec();
+        if parts.len() > 1
+            && let Some(joined) = Remapped::join(self.run_all(parts).await?, arriving)
+        {
+            return Ok(joined);
+        }
+        self.run(Job::Remap(whole)).await
     }
 
     /// The most rows of new files that one task matches.
