@@ -163,7 +163,8 @@ impl Answer {
     }
 
     /// The hits as an Arrow stream: the selected columns, then `_score`, `_file` and `_position`.
-    /// The schema's metadata holds each other field of the answer, as JSON.
+    /// One whose name is taken gets more underscores. The schema's metadata holds each other
+    /// field of the answer, as JSON.
     pub fn to_arrow(mut self) -> Result<Vec<u8>, QueryError> {
         let hits = std::mem::take(&mut self.body.hits);
         let about: [(&str, ArrayRef); 3] = [
@@ -177,6 +178,10 @@ impl Answer {
         let (schema, mut columns, _) = self.rows.into_parts();
         let mut fields = schema.fields().to_vec();
         for (name, column) in about {
+            let mut name = name.to_owned();
+            while fields.iter().any(|field| *field.name() == name) {
+                name.insert(0, '_');
+            }
             fields.push(Field::new(name, column.data_type().clone(), true).into());
             columns.push(column);
         }

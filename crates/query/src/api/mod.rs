@@ -2,6 +2,7 @@
 
 mod answer;
 mod error;
+mod fields;
 mod json;
 mod request;
 mod status;
@@ -9,5 +10,6 @@ mod status;
 pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
 pub use error::{ErrorCode, QueryError};
+pub use json::rows as json_rows;
 pub use request::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch};
 pub use status::{ColumnStatus, IndexStatus, TableStatus, TextColumnStatus, VectorColumnStatus};

@@ -5,39 +5,45 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
+use super::fields;
+
 /// One query. Any of `vector`, `text` and `filter` may be absent.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SearchRequest {
     /// Ranks by distance to a vector. Text and filter then only restrict.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "fields::vector", skip_serializing_if = "Option::is_none")]
     pub vector: Option<VectorSearch>,
     /// Words that a row must hold. Without a vector, BM25 ranks.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "fields::text", skip_serializing_if = "Option::is_none")]
     pub text: Option<TextSearch>,
     /// A SQL `WHERE` expression over filter columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
-    /// The columns of each hit. Default: all but vectors and binary columns.
+    /// The columns of each hit. Default: all but the indexed vectors and binary columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub select: Option<Vec<String>>,
     /// The most hits to return. Default 10, at most 10,000.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
     pub limit: Option<u64>,
     /// Which snapshot answers. Default: the newest indexed one.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(
+        default,
+        deserialize_with = "fields::snapshot",
+        skip_serializing_if = "Option::is_none"
+    )]
     pub snapshot: Option<SnapshotChoice>,
     /// How long the query may take. Default 5,000, at most 60,000.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u64>,
     /// Lists what cannot be read in `skipped`, instead of failing.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "fields::flag")]
     pub allow_partial: bool,
     /// A filter column: only the best hit of each of its values is returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub distinct_by: Option<String>,
     /// Adds the exact number of matching rows.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "fields::flag")]
     pub count: bool,
     /// Filter columns whose values are counted over the matching rows.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -52,10 +58,10 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
     /// Searches vectors exhaustively.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "fields::flag")]
     pub exact: bool,
     /// Adds the plan and its costs.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "fields::flag")]
     pub explain: bool,
 }
 
@@ -94,7 +100,7 @@ pub enum Rank {
 }
 
 /// Which snapshot answers.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SnapshotChoice {
     /// This snapshot or a descendant.

@@ -182,7 +182,14 @@ impl Names<'_> {
             Some((name, direction)) if direction.eq_ignore_ascii_case("asc") => (name, false),
             _ => (order_by, false),
         };
-        Ok(Order::Column { field: self.scalar("order_by", name.trim())?, descending })
+        let name = name.trim();
+        if name.contains([' ', ',']) && resolve_column(name, self.schema).is_err() {
+            return Err(bad(
+                "order_by",
+                format!("give one column and ASC or DESC, not `{order_by}`"),
+            ));
+        }
+        Ok(Order::Column { field: self.scalar("order_by", name)?, descending })
     }
 
     fn select(&self, names: &[String]) -> Result<Vec<i32>> {

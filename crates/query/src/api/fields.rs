@@ -1,0 +1,90 @@
+//! Reads a request's fields as clients write them: null for an absent one, `2.0` for `2`, and a
+//! snapshot's id as a string or an integer.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+
+use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch};
+
+pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
+    Ok(Option::deserialize(field)?.unwrap_or_default())
+}
+
+pub(super) fn whole<'de, D: Deserializer<'de>>(field: D) -> Result<Option<u64>, D::Error> {
+    let Some(value) = Option::<Value>::deserialize(field)? else { return Ok(None) };
+    match value.as_f64() {
+        Some(number) if number >= 0.0 && number.fract() == 0.0 => Ok(Some(number as u64)),
+        _ => Err(Error::custom(format!("expected a whole number from 0 up, not {value}"))),
+    }
+}
+
+pub(super) fn vector<'de, D: Deserializer<'de>>(
+    field: D,
+) -> Result<Option<VectorSearch>, D::Error> {
+    object(field, r#"{"values": […]} or {"like": "…"}"#)
+}
+
+pub(super) fn text<'de, D: Deserializer<'de>>(field: D) -> Result<Option<TextSearch>, D::Error> {
+    object(field, r#"{"query": "…"}"#)
+}
+
+pub(super) fn snapshot<'de, D: Deserializer<'de>>(
+    field: D,
+) -> Result<Option<SnapshotChoice>, D::Error> {
+    const SHAPE: &str = r#"one of {"at_least": "ID"}, {"exact": "ID"} and {"ref": "TAG"}"#;
+
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Choices {
+        at_least: Option<Value>,
+        exact: Option<Value>,
+        r#ref: Option<String>,
+    }
+
+    let Some(Choices { at_least, exact, r#ref }) = object(field, SHAPE)? else { return Ok(None) };
+    Ok(Some(match (at_least, exact, r#ref) {
+        (Some(id), None, None) => SnapshotChoice::AtLeast(snapshot_id(id)?),
+        (None, Some(id), None) => SnapshotChoice::Exact(snapshot_id(id)?),
+        (None, None, Some(name)) => SnapshotChoice::Ref(name),
+        _ => return Err(Error::custom(format!("give exactly {SHAPE}"))),
+    }))
+}
+
+/// A float is refused, since it has lost digits.
+fn snapshot_id<E: Error>(value: Value) -> Result<SnapshotId, E> {
+    match value.as_i64() {
+        Some(id) => Ok(SnapshotId(id)),
+        None => SnapshotId::deserialize(value).map_err(E::custom),
+    }
+}
+
+/// Null or an object. A derived reader would also take an array, and match its items by position.
+fn object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    field: D,
+    shape: &'static str,
+) -> Result<Option<T>, D::Error> {
+    struct Object<T>(&'static str, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Object<T> {
+        type Value = Option<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str(self.0)
+        }
+
+        fn visit_unit<E>(self) -> Result<Self::Value, E> {
+            Ok(None)
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
+            T::deserialize(MapAccessDeserializer::new(map)).map(Some)
+        }
+    }
+
+    field.deserialize_any(Object(shape, PhantomData))
+}
