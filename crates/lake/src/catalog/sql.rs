@@ -15,6 +15,8 @@ use crate::{Error, Result, Storage, TableName};
 
 /// Longer than the 5 s for which SQLite waits for another process's lock.
 const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
+/// How long a start may wait for what is only a hint.
+const HINT_LIMIT: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS: u32 = 4;
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
@@ -34,6 +36,7 @@ const CREATE_TABLES: [&str; 2] = [
 const SELECT_ALL: &str = "SELECT * FROM iceberg_tables WHERE catalog_name = $1";
 const SELECT_ONE: &str = "SELECT * FROM iceberg_tables
     WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3";
+const SELECT_NAMES: &str = "SELECT DISTINCT catalog_name FROM iceberg_tables ORDER BY 1";
 const SWAP: &str = "UPDATE iceberg_tables
     SET metadata_location = $4, previous_metadata_location = $5
     WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3 AND metadata_location = $5";
@@ -72,7 +75,23 @@ impl Sql {
         for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
             catalog.change(sqlx::query(statement)).await?;
         }
+        if !config.create {
+            catalog.warn_of_other_names().await;
+        }
         Ok(catalog)
+    }
+
+    /// Under a name that no writer uses, the catalog looks empty. A failure is left to the next call.
+    async fn warn_of_other_names(&self) {
+        let select = self.run(sqlx::query(SELECT_NAMES));
+        let Ok(Ok((rows, _))) = tokio::time::timeout(HINT_LIMIT, select).await else { return };
+        let names: Vec<String> = rows.iter().filter_map(|row| row.try_get(0).ok()).collect();
+        if !names.is_empty() && !names.contains(&self.name) {
+            let name = &self.name;
+            tracing::warn!(
+                "catalog {name:?} has no tables: set --catalog-name to one of {names:?}"
+            );
+        }
     }
 
     fn about(&self, statement: &'static str, table: &TableName) -> Statement {
