@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from uuid import UUID
 
 import duckdb
@@ -91,6 +92,10 @@ def test_pages_stay_on_one_snapshot_while_the_table_changes(service, table, hand
     expected = [oracle.rows["frame_id"][row].as_py() for row, _ in oracle.ranking(query)]
     assert [frame for page in [first, *rest] for frame in ids(page)] == expected
     assert first.count == len(expected) and {page.snapshot for page in rest} == {first.snapshot}
+
+
+def test_pages_of_no_hits_end(handle):
+    assert [len(page) for page in islice(handle.pages(limit=0), 3)] == [0]
 
 
 @pytest.mark.parametrize("limit", [None, 0, 700, 1000, 10**9])

@@ -89,7 +89,7 @@ class Table:
         """
         page = self.search(**query)
         query = query | {"count": None, "facets": None}
-        while page.next_cursor:
+        while page.next_cursor and query.get("limit") != 0:
             yield page
             page = self.search(**query | {"cursor": page.next_cursor})
         yield page
