@@ -64,6 +64,10 @@ fn with_variable(mut arg: Arg) -> Arg {
         let variable = variable_for(flag);
         arg = arg.env(variable);
     }
+    // Templates of container settings leave a variable empty where they mean it to be unset.
+    if arg.get_env().and_then(std::env::var_os).is_some_and(|value| value.is_empty()) {
+        arg = arg.env(None);
+    }
     if matches!(arg.get_action(), ArgAction::SetTrue) {
         arg = arg.value_parser(FalseyValueParser::new());
     }

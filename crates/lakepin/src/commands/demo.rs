@@ -28,7 +28,7 @@ const RETRIES: u32 = 50;
 #[derive(clap::Args)]
 pub struct Args {
     /// The rows that the table starts with
-    #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
     rows: u64,
 }
 

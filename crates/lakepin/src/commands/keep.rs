@@ -66,7 +66,7 @@ fn list(table: &Table) -> anyhow::Result<()> {
             tag.name.escape_debug().to_string(),
             tag.snapshot_id.to_string(),
             time(tag.committed_at_ms).unwrap_or_default(),
-            tag.expires_at_ms.and_then(time).unwrap_or_else(|| "released".into()),
+            tag.expires_at_ms.and_then(time).unwrap_or_else(|| "you release it".into()),
         ]);
     }
     Ok(writeln!(std::io::stdout(), "{}", listing.trim_fmt())?)

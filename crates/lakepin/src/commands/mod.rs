@@ -2,6 +2,7 @@
 
 mod children;
 mod cluster;
+mod column_list;
 mod demo;
 mod doctor;
 mod index;

@@ -7,26 +7,27 @@ use lakepin_segment::text::Analyzer;
 use lakepin_segment::vector::Metric;
 use lakepin_version::IndexSpec;
 
+use crate::commands::column_list::{ColumnList, names};
 use crate::exit;
 
 /// An empty value, as in `--text ''`, stands for no columns.
 #[derive(clap::Args)]
 pub struct ColumnFlags {
     /// A list of floats, to search by distance. May repeat
-    #[arg(long, value_name = "COL", value_delimiter = ',')]
-    vector: Option<Vec<String>>,
+    #[arg(long, value_name = "COL")]
+    vector: Option<Vec<ColumnList>>,
     /// cosine, l2 or dot: once for all vector columns, or once for each [default: cosine]
     #[arg(long, value_name = "METRIC", value_delimiter = ',')]
     metric: Vec<Metric>,
     /// Strings, to search by words
-    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
-    text: Option<Vec<String>>,
+    #[arg(long, value_name = "COL,…")]
+    text: Option<Vec<ColumnList>>,
     /// The text columns whose English words are stemmed
-    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
-    stem: Option<Vec<String>>,
+    #[arg(long, value_name = "COL,…")]
+    stem: Option<Vec<ColumnList>>,
     /// Columns that filters may name. A struct stands for its fields
-    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
-    filter: Option<Vec<String>>,
+    #[arg(long, value_name = "COL,…")]
+    filter: Option<Vec<ColumnList>>,
     /// The most rows of a segment
     #[arg(long, value_name = "N")]
     max_segment_rows: Option<u32>,
@@ -35,7 +36,7 @@ pub struct ColumnFlags {
 impl ColumnFlags {
     /// `spec`, with the parts that have a flag replaced. A column that stays keeps its options.
     pub fn applied_to(&self, mut spec: IndexSpec, schema: &Schema) -> anyhow::Result<IndexSpec> {
-        if let Some(names) = &self.vector {
+        if let Some(names) = names(&self.vector) {
             spec.vectors = keeping_options(names, &spec.vectors, Metric::Cosine, schema);
         }
         let metrics_fit = [0, 1, spec.vectors.len()].contains(&self.metric.len());
@@ -43,12 +44,12 @@ impl ColumnFlags {
         for ((_, metric), given) in spec.vectors.iter_mut().zip(self.metric.iter().cycle()) {
             *metric = *given;
         }
-        if let Some(names) = &self.text {
+        if let Some(names) = names(&self.text) {
             spec.texts = keeping_options(names, &spec.texts, Analyzer { stem: false }, schema);
         }
-        if let Some(stemmed) = &self.stem {
+        if let Some(stemmed) = names(&self.stem) {
             spec.texts.iter_mut().for_each(|(_, analyzer)| analyzer.stem = false);
-            for name in trimmed(stemmed) {
+            for name in stemmed {
                 let column = spec.texts.iter_mut().find(|(text, _)| is_same(text, &name, schema));
                 column
                     .ok_or_else(|| exit::usage(format!("--stem {name} is not a --text column")))?
@@ -56,8 +57,8 @@ impl ColumnFlags {
                     .stem = true;
             }
         }
-        if let Some(names) = &self.filter {
-            spec.filters = trimmed(names).collect();
+        if let Some(names) = names(&self.filter) {
+            spec.filters = names;
         }
         spec.max_segment_rows = self.max_segment_rows.or(spec.max_segment_rows);
         Ok(spec)
@@ -65,7 +66,7 @@ impl ColumnFlags {
 }
 
 fn keeping_options<T: Copy>(
-    names: &[String],
+    names: Vec<String>,
     old: &[(String, T)],
     default: T,
     schema: &Schema,
@@ -74,14 +75,10 @@ fn keeping_options<T: Copy>(
         let kept = old.iter().find(|(old_name, _)| is_same(old_name, &name, schema));
         (name, kept.map_or(default, |(_, options)| *options))
     };
-    trimmed(names).map(with_options).collect()
+    names.into_iter().map(with_options).collect()
 }
 
 fn is_same(one: &str, other: &str, schema: &Schema) -> bool {
     let field = |name| resolve_column(name, schema).ok();
     one == other || (field(one).is_some() && field(one) == field(other))
-}
-
-fn trimmed(names: &[String]) -> impl Iterator<Item = String> {
-    names.iter().map(|name| name.trim().to_owned()).filter(|name| !name.is_empty())
 }

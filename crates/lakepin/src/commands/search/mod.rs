@@ -1,11 +1,13 @@
 //! `lakepin search`: a query from the shell.
 
 mod client;
+mod csv;
 mod output;
 mod query;
 mod vector_file;
 
-use std::path::PathBuf;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
@@ -50,16 +52,27 @@ pub struct Args {
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut request = args.query.into_request()?;
     if args.all {
+        ensure!(request.limit != Some(0), exit::usage("--all needs a --limit above 0"));
         request.limit.get_or_insert(EXPORT_PAGE_HITS);
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
     }
-    let output = Output::create(args.format, args.output, request.select.clone())?;
+    let output = Output::create(args.format, args.output)?;
     let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(name) = args.keep {
         keep_snapshot(&request, &mut client, &args.table, &name, settings).await?;
         request.snapshot = Some(SnapshotChoice::Ref(name));
     }
     write_answer(request, client, output, args.all).await
+}
+
+/// A file's bytes, or for `-` those of standard input.
+fn read_input(file: &Path) -> io::Result<Vec<u8>> {
+    if file != "-" {
+        return std::fs::read(file);
+    }
+    let mut bytes = Vec::new();
+    io::stdin().read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Tags the snapshot that would answer `request`, before an export can outlast it. A request that is
@@ -82,7 +95,7 @@ async fn keep_snapshot(
 
 /// Prints one page as a table.
 pub async fn print_table(request: SearchRequest, client: Client) -> anyhow::Result<()> {
-    write_answer(request, client, Output::create(None, None, None)?, false).await
+    write_answer(request, client, Output::create(None, None)?, false).await
 }
 
 async fn write_answer(

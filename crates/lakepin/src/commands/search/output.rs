@@ -1,6 +1,7 @@
 //! Pages of hits as a table, JSON, JSON Lines, CSV or Parquet.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs::Permissions;
 use std::io::{self, BufWriter, IsTerminal, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -20,6 +21,7 @@ use parquet::file::properties::WriterProperties;
 use serde_json::value::RawValue;
 use tempfile::TempPath;
 
+use super::csv;
 use crate::exit;
 use crate::http::ARROW_STREAM;
 
@@ -46,21 +48,20 @@ pub struct Output {
     sink: BufWriter<Sink>,
     /// The file being written, and the name that it gets when it is whole.
     file: Option<(TempPath, PathBuf)>,
-    /// The names to print if there is no hit to take them from.
-    selected: Vec<String>,
-    is_first_page: bool,
+    needs_header: bool,
     /// It writes to memory, from which each page moves on to `sink`.
     parquet: Option<ArrowWriter<Vec<u8>>>,
 }
 
 impl Output {
-    pub fn create(
-        format: Option<Format>,
-        path: Option<PathBuf>,
-        selected: Option<Vec<String>>,
-    ) -> anyhow::Result<Self> {
-        let by_extension = || Format::from_str(path.as_ref()?.extension()?.to_str()?, true).ok();
-        let format = format.or_else(by_extension).unwrap_or(Format::Table);
+    pub fn create(format: Option<Format>, path: Option<PathBuf>) -> anyhow::Result<Self> {
+        let extension = path.as_deref().and_then(Path::extension).map(OsStr::to_string_lossy);
+        let format = match (format, extension) {
+            (Some(format), _) => format,
+            (None, Some(extension)) => Format::from_str(&extension, true)
+                .map_err(|_| exit::usage(format!("give a --format for a .{extension} file")))?,
+            (None, None) => Format::Table,
+        };
         let (sink, file) = match path {
             Some(path) => {
                 open(&path).with_context(|| format!("cannot write {}", path.display()))?
@@ -71,15 +72,7 @@ impl Output {
                 (Box::new(io::stdout()) as Sink, None)
             }
         };
-        let selected = selected.unwrap_or_default();
-        Ok(Self {
-            format,
-            sink: BufWriter::new(sink),
-            file,
-            selected,
-            is_first_page: true,
-            parquet: None,
-        })
+        Ok(Self { format, sink: BufWriter::new(sink), file, needs_header: true, parquet: None })
     }
 
     pub fn is_terminal(&self) -> bool {
@@ -88,30 +81,46 @@ impl Output {
 
     /// What to ask the node for.
     pub fn media_type(&self) -> &'static str {
-        if self.format == Format::Parquet { ARROW_STREAM } else { "application/json" }
+        let needs_types = matches!(self.format, Format::Csv | Format::Parquet);
+        if needs_types { ARROW_STREAM } else { "application/json" }
     }
 
     /// Writes an answer's hits. Returns their number, and the answer without them.
     pub fn write_page(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
-        if self.format == Format::Parquet {
-            return self.write_parquet(body);
+        match self.format {
+            Format::Csv => self.write_csv(body),
+            Format::Parquet => self.write_parquet(body),
+            Format::Table => self.write_json(body, |_, hits| Ok(as_table(hits)?.into())),
+            Format::Json => self.write_json(body, |body, _| Ok([body, b"\n"].concat())),
+            Format::Jsonl => self.write_json(body, |_, hits| as_lines(hits)),
         }
+    }
+
+    fn write_json(
+        &mut self,
+        body: Bytes,
+        render: fn(&[u8], &[Hit]) -> anyhow::Result<Vec<u8>>,
+    ) -> anyhow::Result<(u64, AnswerBody)> {
         let mut answer: AnswerBody =
             serde_json::from_slice(&body).context("the answer is not lakepin's")?;
         let hits = std::mem::take(&mut answer.hits);
-        let text = match self.format {
-            Format::Table => as_table(&hits)?.into(),
-            Format::Csv => as_csv(&hits, self.is_first_page.then_some(&self.selected))?,
-            Format::Jsonl => hits
-                .iter()
-                .map(|hit| Ok(serde_json::to_string(hit)? + "\n"))
-                .collect::<anyhow::Result<String>>()?
-                .into(),
-            Format::Json | Format::Parquet => [&body, &b"\n"[..]].concat(),
-        };
-        self.sink.write_all(&text)?;
-        self.is_first_page = false;
+        self.sink.write_all(&render(&body, &hits)?)?;
         Ok((hits.len() as u64, answer))
+    }
+
+    fn write_csv(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
+        let batches = StreamReader::try_new(&body[..], None)?;
+        let schema = batches.schema();
+        if std::mem::take(&mut self.needs_header) {
+            csv::write_header(&schema, &mut self.sink)?;
+        }
+        let mut hit_count = 0;
+        for batch in batches {
+            let batch = batch?;
+            csv::write_rows(&batch, &mut self.sink)?;
+            hit_count += batch.num_rows() as u64;
+        }
+        Ok((hit_count, answer_of(schema.metadata.clone())?))
     }
 
     fn write_parquet(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
@@ -175,38 +184,25 @@ fn answer_of(mut about: HashMap<String, String>) -> serde_json::Result<AnswerBod
 }
 
 /// A row's values by column: strings bare, null as `None`, and the rest as JSON, digit for digit.
-fn cells(hit: &Hit) -> serde_json::Result<IndexMap<String, Option<String>>> {
-    let row: IndexMap<String, &RawValue> = serde_json::from_str(hit.row.get())?;
+pub fn cells(row: &RawValue) -> serde_json::Result<IndexMap<String, Option<String>>> {
+    let row: IndexMap<String, &RawValue> = serde_json::from_str(row.get())?;
     let text = |json: &str| serde_json::from_str(json).unwrap_or_else(|_| Some(json.to_owned()));
     Ok(row.into_iter().map(|(name, value)| (name, text(value.get()))).collect())
 }
 
-/// The columns are those of an Arrow answer. `selected` asks for a header.
-fn as_csv(hits: &[Hit], selected: Option<&Vec<String>>) -> anyhow::Result<Vec<u8>> {
-    let mut csv = csv::Writer::from_writer(Vec::new());
-    if let Some(selected) = selected {
-        let names = hits
-            .first()
-            .map(cells)
-            .transpose()?
-            .map_or(selected.clone(), |row| row.into_keys().collect());
-        csv.write_record(names.iter().map(String::as_str).chain(["_score", "_file", "_position"]))?;
-    }
+fn as_lines(hits: &[Hit]) -> anyhow::Result<Vec<u8>> {
+    let mut lines = Vec::new();
     for hit in hits {
-        let about = [
-            hit.score.map(|score| score.to_string()),
-            Some(hit.file.to_string()),
-            Some(hit.position.to_string()),
-        ];
-        csv.write_record(cells(hit)?.into_values().chain(about).map(Option::unwrap_or_default))?;
+        serde_json::to_writer(&mut lines, hit)?;
+        lines.push(b'\n');
     }
-    Ok(csv.into_inner()?)
+    Ok(lines)
 }
 
 fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
     let Some(first) = hits.first() else { return Ok(String::new()) };
     let mut table = crate::commands::plain_table();
-    let names = cells(first)?.into_keys();
+    let names = cells(&first.row)?.into_keys();
     table.set_header(
         first
             .score
@@ -215,8 +211,9 @@ fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
             .chain(names.map(|name| printable(&name))),
     );
     for hit in hits {
-        let values =
-            cells(hit)?.into_values().map(|value| printable(value.as_deref().unwrap_or("NULL")));
+        let values = cells(&hit.row)?
+            .into_values()
+            .map(|value| printable(value.as_deref().unwrap_or("NULL")));
         table.add_row(hit.score.map(|score| format!("{score:.4}")).into_iter().chain(values));
     }
     Ok(table.trim_fmt() + "\n")

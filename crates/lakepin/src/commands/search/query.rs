@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use lakepin_query::api::{
-    Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch,
-};
+use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId};
 
 use super::vector_file;
+use crate::commands::column_list::{ColumnList, names};
 use crate::exit;
 
 #[derive(clap::Args)]
@@ -20,20 +19,20 @@ pub struct Query {
     #[arg(long, value_name = "VECTOR", group = "ranking")]
     vector: Option<String>,
     /// The vector column, if there are several
-    #[arg(long, value_name = "COL", requires = "ranking")]
+    #[arg(long, value_name = "COL")]
     vector_column: Option<String>,
     /// Words, "phrases", -exclusions and OR
     #[arg(long, value_name = "QUERY", allow_hyphen_values = true)]
     text: Option<String>,
     /// The text column, if there are several
-    #[arg(long, value_name = "COL", requires = "text")]
+    #[arg(long, value_name = "COL")]
     text_column: Option<String>,
     /// A SQL WHERE expression over filter columns
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     filter: Option<String>,
-    /// The columns of each hit [default: all but vectors and binary columns]
-    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
-    select: Option<Vec<String>>,
+    /// The columns of each hit [default: all but the indexed vectors and binary columns]
+    #[arg(long, value_name = "COL,…")]
+    select: Option<Vec<ColumnList>>,
     /// The most hits, up to 10,000 [default: 10]
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
@@ -59,8 +58,8 @@ pub struct Query {
     #[arg(long)]
     count: bool,
     /// Count the matching rows by each value of these filter columns
-    #[arg(long, value_name = "COL,…", value_delimiter = ',')]
-    facets: Option<Vec<String>>,
+    #[arg(long, value_name = "COL,…")]
+    facets: Option<Vec<ColumnList>>,
     /// Order by a filter column, such as "captured_at DESC"
     #[arg(long, value_name = "ORDER")]
     order_by: Option<String>,
@@ -76,7 +75,7 @@ pub struct Query {
     /// Show the plan and its costs
     #[arg(long)]
     explain: bool,
-    /// Start from this JSON request, as the HTTP route takes it. Flags replace its fields
+    /// Start from this JSON request, or - for standard input. Flags replace its fields
     #[arg(long, value_name = "FILE")]
     request: Option<PathBuf>,
 }
@@ -84,33 +83,43 @@ pub struct Query {
 impl Query {
     pub fn into_request(self) -> anyhow::Result<SearchRequest> {
         let base: SearchRequest = match &self.request {
-            Some(file) => std::fs::read(file)
+            Some(file) => super::read_input(file)
                 .and_then(|json| Ok(serde_json::from_slice(&json)?))
                 .context(exit::usage(format!("cannot read {}", file.display())))?,
             None => SearchRequest::default(),
         };
         let values = self.vector.as_deref().map(vector_file::read).transpose();
         let values = values.context(exit::usage("cannot read --vector"))?;
-        let has_vector = values.is_some() || self.like.is_some();
-        let vector = VectorSearch { column: self.vector_column, values, like: self.like };
+        let (mut vector, mut text) = (base.vector, base.text);
+        if values.is_some() || self.like.is_some() {
+            let vector = vector.get_or_insert_default();
+            (vector.values, vector.like) = (values, self.like);
+        }
+        if let Some(query) = self.text {
+            text.get_or_insert_default().query = query;
+        }
+        if let Some(column) = self.vector_column {
+            let needs = exit::usage("--vector-column needs --vector or --like");
+            vector.as_mut().context(needs)?.column = Some(column);
+        }
+        if let Some(column) = self.text_column {
+            text.as_mut().context(exit::usage("--text-column needs --text"))?.column = Some(column);
+        }
         let snapshot = (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
             .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
             .or(self.tag.map(SnapshotChoice::Ref));
         Ok(SearchRequest {
-            vector: has_vector.then_some(vector).or(base.vector),
-            text: self
-                .text
-                .map(|query| TextSearch { column: self.text_column, query })
-                .or(base.text),
+            vector,
+            text,
             filter: self.filter.or(base.filter),
-            select: self.select.or(base.select),
+            select: names(&self.select).or(base.select),
             limit: self.limit.or(base.limit),
             snapshot: snapshot.or(base.snapshot),
             deadline_ms: self.deadline_ms.or(base.deadline_ms),
             allow_partial: self.allow_partial || base.allow_partial,
             distinct_by: self.distinct_by.or(base.distinct_by),
             count: self.count || base.count,
-            facets: self.facets.or(base.facets),
+            facets: names(&self.facets).or(base.facets),
             order_by: self.order_by.or(base.order_by),
             rank: self.rank.map(|_| Rank::Fusion).or(base.rank),
             cursor: self.cursor.or(base.cursor),

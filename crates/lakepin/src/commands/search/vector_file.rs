@@ -1,7 +1,5 @@
 //! A query vector from JSON or from NumPy's format.
 
-use std::io::Read;
-
 use anyhow::{Context, bail, ensure};
 use npyz::NpyFile;
 use npyz::half::f16;
@@ -10,18 +8,17 @@ const NPY_MAGIC: &[u8] = b"\x93NUMPY";
 
 /// `source` is a JSON array, a file's name, or `-` for standard input.
 pub fn read(source: &str) -> anyhow::Result<Vec<f32>> {
-    let mut bytes = Vec::new();
-    match source {
-        "-" => drop(std::io::stdin().read_to_end(&mut bytes)?),
-        json if json.trim_start().starts_with('[') => bytes = json.into(),
-        file => bytes = std::fs::read(file).context(file.to_owned())?,
+    if source.trim_start().starts_with('[') {
+        return parse(source.as_bytes());
     }
-    parse(&bytes)
+    parse(&super::read_input(source.as_ref()).context(source.to_owned())?)
 }
 
 fn parse(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
     let values: Vec<f32> = if bytes.starts_with(NPY_MAGIC) {
         parse_npy(bytes)?
+    } else if let Ok([batch_of_one]) = serde_json::from_slice::<[Vec<f32>; 1]>(bytes) {
+        batch_of_one
     } else {
         serde_json::from_slice(bytes).context("it is neither .npy nor a JSON array of numbers")?
     };
@@ -68,6 +65,7 @@ mod tests {
         let singles = [1.5_f32, -2.0].map(f32::to_le_bytes).concat();
         for good in [
             b"[1.5, -2]".to_vec(),
+            b"[[1.5, -2]]".to_vec(),
             npy("<f4", "(2,)", &singles),
             npy(">f8", "(1, 2)", &[1.5_f64, -2.0].map(f64::to_be_bytes).concat()),
             npy("<f2", "(2,)", &[0x00, 0x3e, 0x00, 0xc0]),
@@ -76,6 +74,7 @@ mod tests {
         }
         for bad in [
             b"[1e300]".to_vec(),
+            b"[[1], [2]]".to_vec(),
             npy("<f4", "(2, 2)", &singles.repeat(2)),
             npy("<f4", "(99999999999,)", &singles),
             npy("<i4", "(2,)", &singles),

@@ -1,0 +1,35 @@
+//! Hits as CSV. Text is quoted and null is an empty cell, so that readers can tell the two apart.
+
+use std::io::Write;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Schema};
+use itertools::Itertools;
+use lakepin_query::api::json_rows;
+
+use super::output::cells;
+
+/// What makes a spreadsheet evaluate a cell, quoted or not.
+const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
+
+pub fn write_header(schema: &Schema, out: &mut impl Write) -> std::io::Result<()> {
+    writeln!(out, "{}", schema.fields().iter().map(|field| as_text(field.name())).join(","))
+}
+
+pub fn write_rows(batch: &RecordBatch, out: &mut impl Write) -> anyhow::Result<()> {
+    for row in json_rows(batch)? {
+        let values = cells(&row)?.into_values().zip(batch.schema_ref().fields());
+        let mut line = values.map(|(value, field)| match (value, field.data_type()) {
+            (None, _) => String::new(),
+            (Some(value), kind) if kind.is_primitive() || *kind == DataType::Boolean => value,
+            (Some(value), _) => as_text(&value),
+        });
+        writeln!(out, "{}", line.join(","))?;
+    }
+    Ok(())
+}
+
+fn as_text(text: &str) -> String {
+    let guard = if text.starts_with(FORMULA_STARTS) { "'" } else { "" };
+    format!("\"{guard}{}\"", text.replace('"', "\"\""))
+}

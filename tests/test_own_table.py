@@ -1,0 +1,107 @@
+"""A table and requests that were not written with lakepin in mind."""
+
+import csv
+import io
+import json
+import subprocess
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import LAKEPIN
+
+TABLE = "Acme.eu.My Products"
+PRICE = "price, net"
+NAMES = ["=1+1", "@home", "007", "", None]
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    rows = {
+        "ID": range(5),
+        "名前": NAMES,
+        "Body Text": ["red chair", "blue chair", "red table", "lamp", None],
+        PRICE: pa.array(map(Decimal, ["-1.5", "0", "1", "2", "3"]), pa.decimal128(9, 1)),
+        "emb.64": pa.array([[n, 1.0] for n in range(5)], pa.list_(pa.float64(), 2)),
+        "_score": [7] * 5,
+    }
+    table = lake.create_table(TABLE, pa.table(rows))
+    columns = ["--vector=emb.64", "--metric=l2", "--text=body text,名前", f'--filter=id,"{PRICE}"']
+    service.index(table, *columns)
+    return table
+
+
+@pytest.fixture
+def search(lake, service, table):
+    url = f"--url={service.urls[0]}"
+    return lambda *flags, **options: lake.lakepin("search", TABLE, url, *flags, **options)
+
+
+def test_null_stands_for_any_absent_field(service, table):
+    schemas = service.http.get(f"{service.urls[0]}/openapi.json").json()["components"]["schemas"]
+    nulls = dict.fromkeys(schemas["SearchRequest"]["properties"]) | {"deadline_ms": 60_000}
+    assert len(nulls) >= 16 and "required" not in schemas["SearchRequest"]
+    assert service.search(table, **nulls) == service.search(table)
+
+
+def test_an_id_may_be_an_integer_and_a_whole_number_a_float(service, table):
+    snapshot_id = table.current_snapshot().snapshot_id
+    answer = service.search(table, snapshot={"exact": snapshot_id, "ref": None}, limit=2.0)
+    assert (answer["snapshot"]["id"], len(answer["hits"])) == (str(snapshot_id), 2)
+
+
+def test_csv_keeps_text_from_a_spreadsheet_and_tells_empty_from_null(search):
+    lines = search(f'--select=名前,"{PRICE}"', "--format=csv").stdout.splitlines()
+    starts = [
+        f'"名前","{PRICE}",',
+        '"\'=1+1",-1.5,',
+        '"\'@home",0.0,',
+        '"007",1.0,',
+        '"",2.0,',
+        ",3.0,",
+    ]
+    assert [line[: len(start)] for line, start in zip(lines, starts, strict=True)] == starts
+
+
+def test_csv_without_hits_has_the_same_header(search):
+    some, none = (search(f"--filter=id < {n}", "--select=*", "--format=csv") for n in (2, 0))
+    assert list(csv.reader(io.StringIO(none.stdout))) == [
+        next(csv.reader(io.StringIO(some.stdout)))
+    ]
+
+
+def test_an_export_keeps_a_column_that_is_named_like_its_own(search, tmp_path):
+    search("--vector=[[0, 1]]", "--limit=2", "--output", tmp_path / "hits.parquet")
+    hits = pq.read_table(tmp_path / "hits.parquet").to_pydict()
+    assert (hits["_score"], hits["__score"]) == ([7, 7], [0, 1])
+
+
+def test_a_flag_replaces_only_its_own_field_of_a_request(search):
+    request = json.dumps({"text": {"column": "Body Text", "query": "red"}, "select": ["ID"]})
+    found = search("--request=-", "--text=lamp", "--format=jsonl", input=request)
+    assert json.loads(found.stdout)["row"] == {"ID": 3}
+
+
+@pytest.mark.parametrize(
+    ("flags", "named"),
+    [
+        (["--all", "--limit=0"], "--limit"),
+        (["--output=hits.xlsx"], "--format"),
+        (["--text-column=名前"], "--text"),
+    ],
+)
+def test_flags_that_cannot_work_are_refused(search, tmp_path, flags, named):
+    done = search(*flags, check=False, cwd=tmp_path)
+    assert done.returncode == 2 and named in done.stderr
+
+
+def test_an_empty_variable_is_an_unset_one(lake, service, table):
+    empty = dict.fromkeys(["LAKEPIN_LIMIT", "LAKEPIN_THREADS", "LAKEPIN_TLS_CERT"], "")
+    command = [LAKEPIN, "search", TABLE, f"--url={service.urls[0]}", "--format=jsonl"]
+    assert len(subprocess.check_output(command, env=lake.environment | empty).splitlines()) == 5
+
+
+def test_a_wrong_catalog_name_is_told_the_right_one(lake, table):
+    done = lake.lakepin("doctor", TABLE, "--catalog-name=shop", check=False)
+    assert done.returncode == 3 and '--catalog-name to one of ["default"]' in done.stderr
