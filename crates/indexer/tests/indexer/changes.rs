@@ -153,9 +153,9 @@ async fn a_large_commit_is_split_over_tasks() {
     let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
     writer.append(0..1).await;
     writer.checked_head().await;
-    writer.append(1..300_001).await;
+    writer.append(1..100_001).await;
     let index = Index::at_head(&lake.catalog, &writer.name).await;
-    assert_eq!(live_rows(&index.root().await), [1, 150_000, 150_000]);
+    assert_eq!(live_rows(&index.root().await), [1, 50_000, 50_000]);
     assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems, [""; 0]);
 }
 

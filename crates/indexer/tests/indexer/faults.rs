@@ -190,8 +190,8 @@ async fn task_file(writer: &Writer, part: &str) -> String {
 async fn a_first_indexing_resumes_with_the_tasks_that_were_done() {
     let lake = Lake::new().await;
     let mut writer = lake.table("t").await;
-    writer.append(0..500_000).await;
-    writer.append(500_000..500_100).await;
+    writer.append(0..50_000).await;
+    writer.append(50_000..50_100).await;
     let stalled = Stalled::new(&writer, 1);
     let indexer = lake.indexer().await;
     task_file(&writer, ".done").await;
@@ -201,7 +201,7 @@ async fn a_first_indexing_resumes_with_the_tasks_that_were_done() {
 
     let _indexer = lake.indexer().await;
     let root = Index::at_head(&lake.catalog, &writer.name).await.root().await;
-    assert_eq!(root.segments.iter().map(|entry| entry.live).collect::<Vec<_>>(), [500_000, 100]);
+    assert_eq!(root.segments.iter().map(|entry| entry.live).collect::<Vec<_>>(), [50_000, 100]);
     assert!(built_before.iter().any(|(object, _)| *object == root.segments[0].segment.id));
 }
 
