@@ -4,6 +4,7 @@
 
 mod cache;
 mod calls;
+mod huge_pages;
 mod key;
 mod members;
 mod membership;
@@ -18,6 +19,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 
 pub use cache::{CacheStats, NodeCache};
 pub use calls::{CallError, Handler, MAX_MESSAGE_BYTES, crypto_provider};
+pub use huge_pages::allow_huge_pages;
 pub use members::{Members, NodeId};
 
 use calls::{Callee, Caller, Credentials};

@@ -20,6 +20,8 @@ use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::{Role, Selection};
 
+/// A node that answers for this many rows has enough in memory to fill huge pages.
+const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
 const OBJECTS_AT_ONCE: usize = 16;
 const FILES_AT_ONCE: usize = 8;
 /// How much of the disk cache is filled ahead of time. The rest is for what queries turn out to need.
@@ -104,6 +106,10 @@ impl Version {
         let [first, second] = [0, 1].map(|rank| owned(served, rank));
         let [coming, coming_second] = [0, 1]
             .map(|rank| owned(announced, rank).iter().map(|at| at + served.len()).collect_vec());
+        let rows = first.iter().map(|at| u64::from(self.root.segments[*at].rows));
+        if rows.sum::<u64>() >= HUGE_PAGES_FROM_ROWS {
+            lakepin_cluster::allow_huge_pages(true);
+        }
         let page_maps = self.file_lists.iter().map(|list| {
             list.mounting.get(members, || {
                 let mount = self.clone().mount_files(list.clone(), me, members.clone());
