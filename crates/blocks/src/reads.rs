@@ -85,6 +85,11 @@ impl Reads {
         self.kept((ObjectId::derived((TypeId::of::<T>(), inputs)), 0), compute)
     }
 
+    /// The cache, for values that change their weight while they are kept.
+    pub fn cache(&self) -> &dyn Cache {
+        &*self.cache
+    }
+
     /// An object's header.
     pub fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
         parse_header_payload(&self.bytes(object.id, object.header)?)

@@ -13,7 +13,7 @@ use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, UnboundedCache, to_bytes};
 use lakepin_segment::filter::{FilterBuilder, FilterPart, Predicate};
-use lakepin_segment::{Numbering, RowSet};
+use lakepin_segment::{Numbering, Partition, RowSet};
 use roaring::RoaringBitmap;
 
 const SEGMENTS: u32 = 10;
@@ -198,7 +198,7 @@ impl Table {
     }
 }
 
-/// Times `word AND model AND reviewed` minus a mask, then the count of each cell, against roaring.
+/// Times `word AND model AND reviewed` minus a mask, then the cells with a match, against roaring.
 fn measure_sets(rows: u32, word_share: f64, run: u32) {
     const WORDS: usize = 16;
     let mut rng = Rng::with_seed(3);
@@ -213,22 +213,20 @@ fn measure_sets(rows: u32, word_share: f64, run: u32) {
     let mut segment =
         |_| (shares.map(|(s, run)| random(s, run)), [(); WORDS].map(|()| random(word_share, run)));
     let segments = (0..SEGMENTS).map(&mut segment).collect_vec();
-    let bounds = (0..=rows).step_by(CELL_ROWS as usize).collect_vec();
+    let cells = Partition::new((0..rows.div_ceil(CELL_ROWS)).map(|_| CELL_ROWS));
     let mut turns = (0..WORDS).cycle();
     let ours = median_micros(|| {
         let word = turns.next().unwrap_or(0);
         for ([model, reviewed, dead], words) in &segments {
             let rows = model.0.and(&reviewed.0).and(&words[word].0).and_not(&dead.0);
-            black_box(rows.counts_between(&bounds));
+            black_box(cells.touched_by(&rows));
         }
     });
     let roaring = median_micros(|| {
         let word = turns.next().unwrap_or(0);
         for ([model, reviewed, dead], words) in &segments {
-            let mut counts = vec![0u32; bounds.len()];
             let rows = (&words[word].1 & &model.1 & &reviewed.1) - &dead.1;
-            rows.iter().for_each(|row| counts[(row / CELL_ROWS) as usize] += 1);
-            black_box(counts);
+            black_box(rows.iter().map(|row| row / CELL_ROWS).dedup().collect_vec());
         }
     });
     println!("{ours:.0} us, roaring {roaring:.0} us");

@@ -18,7 +18,7 @@ pub mod vector;
 pub use columns::{Columns, TextColumn, VectorColumn};
 pub use mask::Mask;
 pub use row_map::{Address, RowMap};
-pub use rows::{RowBits, RowSet};
+pub use rows::{Partition, RowBits, RowSet};
 pub use segment::{BuiltSegment, Segment, SegmentBuilder};
 
 /// The most rows that one segment may hold.

@@ -58,7 +58,7 @@ impl RowBits {
     /// Drops the rows that `set` lacks.
     pub fn retain_set(&mut self, set: &RowSet) {
         let mut next = 0;
-        for &place in set.0.places.iter().flatten() {
+        for &place in set.places().unwrap_or_default() {
             self.words.iter_mut().take(place as usize).skip(next).for_each(|word| *word = 0);
             next = place as usize + 1;
         }
@@ -103,7 +103,9 @@ impl SortedWords {
         }
     }
 
-    pub fn finish(self) -> RowSet {
+    pub fn finish(mut self) -> RowSet {
+        self.places.shrink_to_fit();
+        self.words.shrink_to_fit();
         RowSet::of_places(self.places, self.words)
     }
 }

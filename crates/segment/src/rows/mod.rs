@@ -7,6 +7,8 @@
 mod build;
 mod count;
 mod encoding;
+mod partition;
+mod places;
 mod ranks;
 #[cfg(test)]
 mod tests;
@@ -20,11 +22,10 @@ use lakepin_blocks::Weight;
 
 pub use build::RowBits;
 use build::SortedWords;
-use count::{
-    count_bits_and_words, count_common_bits, dense_counts_between, skip_below,
-    sparse_counts_between,
-};
+use count::{count_bits_and_words, count_common_bits, masked};
 pub use encoding::{encode_sorted, for_each_encoded};
+pub use partition::Partition;
+use places::Places;
 pub use ranks::{RankCursor, Ranks};
 
 const WORD_ROWS: u32 = u64::BITS;
@@ -38,7 +39,7 @@ pub struct RowSet(Arc<Words>);
 #[derive(Default)]
 struct Words {
     /// The ascending place of each of `words`, none of them zero. Absent if no word is left out.
-    places: Option<Vec<u32>>,
+    places: Option<Places>,
     /// The last is not zero.
     words: Vec<u64>,
     len: u32,
@@ -77,9 +78,9 @@ impl RowSet {
         Self::of_occupied(occupied, (0..).zip(words))
     }
 
-    /// Keeps the ascending `words` that are not zero, of which there are `at_most`.
-    fn of_occupied(at_most: usize, words: impl Iterator<Item = (u32, u64)>) -> Self {
-        let (mut places, mut kept, mut count) = (vec![0; at_most + 1], vec![0; at_most + 1], 0);
+    /// Keeps the ascending `words` that are not zero, of which there are `occupied`.
+    fn of_occupied(occupied: usize, words: impl Iterator<Item = (u32, u64)>) -> Self {
+        let (mut places, mut kept, mut count) = (vec![0; occupied + 1], vec![0; occupied + 1], 0);
         // Writing every word and stepping past only the occupied ones needs no branch.
         for (place, word) in words {
             (places[count], kept[count]) = (place, word);
@@ -90,7 +91,7 @@ impl RowSet {
         Self::of_places(places, kept)
     }
 
-    fn of_places(mut places: Vec<u32>, mut words: Vec<u64>) -> Self {
+    fn of_places(places: Vec<u32>, words: Vec<u64>) -> Self {
         let (len, _) = count_bits_and_words(&words);
         let span = places.last().map_or(0, |&last| last as usize + 1);
         if words.len() * DENSE_FROM_ONE_IN >= span {
@@ -98,9 +99,7 @@ impl RowSet {
             places.iter().zip(words).for_each(|(&place, word)| dense[place as usize] = word);
             return Self(Arc::new(Words { places: None, words: dense, len }));
         }
-        places.shrink_to_fit();
-        words.shrink_to_fit();
-        Self(Arc::new(Words { places: Some(places), words, len }))
+        Self(Arc::new(Words { places: Some(Places::new(places)), words, len }))
     }
 
     /// How many rows it holds.
@@ -122,12 +121,7 @@ impl RowSet {
     /// Whether it holds `row`.
     #[inline]
     pub fn contains(&self, row: u32) -> bool {
-        let index = match &self.0.places {
-            None => Some((row / WORD_ROWS) as usize),
-            Some(places) => places.binary_search(&(row / WORD_ROWS)).ok(),
-        };
-        let word = index.and_then(|index| self.0.words.get(index));
-        word.is_some_and(|word| word >> (row % WORD_ROWS) & 1 == 1)
+        self.word_at(row / WORD_ROWS) >> (row % WORD_ROWS) & 1 == 1
     }
 
     /// Its rows, ascending.
@@ -145,19 +139,6 @@ impl RowSet {
         self.words_within(range).map(|(_, word)| word.count_ones()).sum()
     }
 
-    /// For each two neighbours among the ascending `bounds`, how many rows lie from the first to
-    /// before the second.
-    pub fn counts_between(&self, bounds: &[u32]) -> Vec<u32> {
-        match &self.0.places {
-            None if self.len() == self.end() => {
-                let rank = |bound: u32| bound.min(self.len());
-                bounds.windows(2).map(|pair| rank(pair[1]) - rank(pair[0])).collect()
-            }
-            None => dense_counts_between(&self.0.words, bounds),
-            Some(places) => sparse_counts_between(places, &self.0.words, bounds),
-        }
-    }
-
     /// The rows that are in both.
     pub fn and(&self, other: &Self) -> Self {
         let (few, many) = self.by_cost(other);
@@ -167,11 +148,13 @@ impl RowSet {
         if few.holds_all_below(many.end()) {
             return many.clone();
         }
-        match (few.dense(), many.dense()) {
-            (Some(few), Some(many)) => {
-                Self::from_words(few.iter().zip(many).map(|(a, b)| a & b).collect())
+        match (few.places(), many.places()) {
+            (Some(places), _) => few.masked(places, many, 0),
+            (None, Some(places)) => many.masked(places, few, 0),
+            (None, None) => {
+                let pairs = few.0.words.iter().zip(&many.0.words);
+                Self::from_words(pairs.map(|(a, b)| a & b).collect())
             }
-            _ => few.combined(many, |a, b| a & b),
         }
     }
 
@@ -180,13 +163,13 @@ impl RowSet {
         if self.is_empty() || other.is_empty() {
             return self.clone();
         }
-        match self.dense() {
-            Some(words) => {
-                let mut words = words.to_vec();
+        match self.places() {
+            Some(places) => self.masked(places, other, u64::MAX),
+            None => {
+                let mut words = self.0.words.clone();
                 other.apply_to(&mut words, |word, removed| word & !removed);
                 Self::from_words(words)
             }
-            None => self.combined(other, |word, removed| word & !removed),
         }
     }
 
@@ -204,7 +187,9 @@ impl RowSet {
         }
         let merged = few.words().merge_join_by(many.words(), |a, b| a.0.cmp(&b.0));
         let joined = |pair: EitherOrBoth<(u32, u64)>| pair.reduce(|a, b| (a.0, a.1 | b.1));
-        Self::of_occupied(few.0.words.len() + many.0.words.len(), merged.map(joined))
+        let mut words = SortedWords::default();
+        merged.map(joined).for_each(|(place, word)| words.add(place, word));
+        words.finish()
     }
 
     /// The rows that are in any of `sets`.
@@ -229,8 +214,7 @@ impl RowSet {
         if let (Some(few), Some(many)) = (few.dense(), many.dense()) {
             return count_common_bits(few, many);
         }
-        let mut word_at = many.reader();
-        few.words().map(|(place, word)| (word & word_at(place)).count_ones()).sum()
+        few.words().map(|(place, word)| (word & many.word_at(place)).count_ones()).sum()
     }
 
     /// The words as in [`RowSet::from_words`], for a segment of `rows` rows.
@@ -244,9 +228,13 @@ impl RowSet {
         self.0.places.is_none().then_some(&self.0.words)
     }
 
+    fn places(&self) -> Option<&[u32]> {
+        self.0.places.as_ref().map(|places| &places.list[..])
+    }
+
     /// The number of words up to its last, empty ones included.
     fn span(&self) -> usize {
-        let last_place = self.0.places.as_ref().and_then(|places| places.last());
+        let last_place = self.places().and_then(<[u32]>::last);
         last_place.map_or(self.0.words.len(), |&last| last as usize + 1)
     }
 
@@ -266,7 +254,7 @@ impl RowSet {
 
     fn stored_words(&self, indexes: Range<usize>) -> impl Iterator<Item = (u32, u64)> + '_ {
         let words = self.0.words[indexes.clone()].iter().copied();
-        match &self.0.places {
+        match self.places() {
             None => Either::Left((indexes.start as u32..).zip(words)),
             Some(places) => Either::Right(places[indexes].iter().copied().zip(words)),
         }
@@ -276,7 +264,7 @@ impl RowSet {
     fn words_within(&self, range: Range<u32>) -> impl Iterator<Item = (u32, u64)> + '_ {
         let index_of = |place: u32| match &self.0.places {
             None => self.0.words.len().min(place as usize),
-            Some(places) => places.partition_point(|&stored| stored < place),
+            Some(places) => places.find(place).0,
         };
         let start = index_of(range.start / WORD_ROWS);
         let end = if range.is_empty() { start } else { index_of(range.end.div_ceil(WORD_ROWS)) };
@@ -285,31 +273,25 @@ impl RowSet {
         })
     }
 
-    /// A function from ascending places to their words.
-    fn reader(&self) -> impl FnMut(u32) -> u64 + '_ {
-        let (words, mut index) = (&self.0.words[..], 0);
-        let places = self.0.places.as_deref();
-        move |place| {
-            let Some(places) = places else {
-                return words.get(place as usize).copied().unwrap_or(0);
-            };
-            index = skip_below(places, index, place);
-            let found = places.get(index) == Some(&place);
-            words.get(index).map_or(0, |word| word * u64::from(found))
-        }
+    #[inline(always)]
+    fn word_at(&self, place: u32) -> u64 {
+        let (index, is_stored) = match &self.0.places {
+            None => (place as usize, true),
+            Some(places) => places.find(place),
+        };
+        self.0.words.get(index).map_or(0, |word| word * u64::from(is_stored))
     }
 
-    /// Each of its words `with` the word of `other` in the same place.
-    fn combined(&self, other: &Self, with: impl Fn(u64, u64) -> u64) -> Self {
-        let mut word_at = other.reader();
-        let words = self.words().map(|(place, word)| (place, with(word, word_at(place))));
-        Self::of_occupied(self.0.words.len(), words)
+    /// Of the rows in its `places`, those whose bit in `other` differs from `flip`'s.
+    fn masked(&self, places: &[u32], other: &Self, flip: u64) -> Self {
+        let words = masked(places, &self.0.words, other, flip);
+        Self::of_occupied(count_bits_and_words(&words).1, places.iter().copied().zip(words))
     }
 
     /// Replaces each of the dense `targets` that it has a word for by `with(target, word)`.
     fn apply_to(&self, targets: &mut [u64], with: impl Fn(u64, u64) -> u64) {
         let words = &self.0.words;
-        let Some(places) = &self.0.places else {
+        let Some(places) = self.places() else {
             return targets.iter_mut().zip(words).for_each(|(to, &word)| *to = with(*to, word));
         };
         for (&place, &word) in places.iter().zip(words) {
@@ -356,6 +338,8 @@ impl FromIterator<u32> for RowSet {
 
 impl Weight for RowSet {
     fn weight(&self) -> usize {
-        size_of::<Words>() + self.0.words.weight() + self.0.places.as_ref().map_or(0, Vec::weight)
+        size_of::<Words>()
+            + self.0.words.weight()
+            + self.0.places.as_ref().map_or(0, Places::weight)
     }
 }

@@ -2,7 +2,7 @@
 
 use lakepin_blocks::{Result, Weight};
 
-use super::{RowSet, WORD_ROWS, encode_sorted, skip_below};
+use super::{Places, RowSet, WORD_ROWS, encode_sorted};
 use crate::varint;
 
 /// A set of rows that also knows how many of them precede any row.
@@ -45,7 +45,7 @@ impl Ranks {
     /// Starts a pass over ascending rows.
     pub fn cursor(&self) -> RankCursor<'_> {
         let set = &*self.rows.0;
-        let places = set.places.as_deref();
+        let places = set.places.as_ref();
         RankCursor { places, words: &set.words, before: &self.before, len: set.len, index: 0 }
     }
 }
@@ -58,7 +58,7 @@ impl Weight for Ranks {
 
 /// One pass over [`Ranks`].
 pub struct RankCursor<'a> {
-    places: Option<&'a [u32]>,
+    places: Option<&'a Places>,
     words: &'a [u64],
     before: &'a [u32],
     len: u32,
@@ -74,11 +74,8 @@ impl RankCursor<'_> {
         let mut stored = true;
         match self.places {
             None => self.index = place as usize,
-            Some(places) if places.get(self.index) == Some(&place) => {}
-            Some(places) => {
-                self.index = skip_below(places, self.index, place);
-                stored = places.get(self.index) == Some(&place);
-            }
+            Some(places) if places.list.get(self.index) == Some(&place) => {}
+            Some(places) => (self.index, stored) = places.find(place),
         }
         let (Some(&word), Some(&before)) =
             (self.words.get(self.index), self.before.get(self.index))

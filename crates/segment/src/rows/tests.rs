@@ -51,16 +51,19 @@ fn ranges_equal_a_tree_set() {
     for _ in 0..500 {
         let model = random_rows(&mut rng);
         let set: RowSet = model.iter().rev().copied().collect();
-        let bounds = (0..rng.usize(0..200)).map(|_| rng.u32(0..7_000)).sorted().collect_vec();
-        let counts = set.counts_between(&bounds);
-        assert_eq!(counts.len(), bounds.len().saturating_sub(1));
-        for ((&start, &end), count) in bounds.iter().tuple_windows().zip(counts) {
+        let longest = rng.choice([1, 5, 256, 2_000]).unwrap();
+        let partition = Partition::new((0..rng.usize(0..200)).map(|_| rng.u32(1..=longest)));
+        let mut touched = Vec::new();
+        for part in 0..partition.rows().checked_sub(1).map_or(0, |row| partition.part_of(row) + 1) {
+            let Range { start, end } = partition.range(part);
+            assert_eq!(partition.part_of(rng.u32(start..end)), part);
             let expected = model.range(start..end).copied().collect_vec();
-            assert_eq!(count as usize, expected.len());
-            assert_eq!(set.count_range(start..end), count);
+            touched.extend(expected.first().map(|_| part));
+            assert_eq!(set.count_range(start..end) as usize, expected.len());
             assert_eq!(set.iter_range(start..end).collect_vec(), expected);
             assert_eq!(set.contains(start), model.contains(&start));
         }
+        assert_eq!(partition.touched_by(&set), touched);
     }
 }
 

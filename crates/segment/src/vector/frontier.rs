@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::query::{Query, Target};
+use super::query::{Pivot, Query, Target};
 use super::ranking::Ranking;
 use super::risk::Prospects;
 use super::shortlist::Cuts;
@@ -89,15 +89,13 @@ impl<'a> Frontier<'a> {
         (targets.iter().map(variance).sum::<f64>() / targets.len() as f64).sqrt().max(along_query)
     }
 
-    pub fn arm_length(&self, index: usize) -> f64 {
-        self.prospects.pivot(index).arm_length
+    /// An admitted cell's pivot, and its number of matches.
+    pub fn prospect(&self, index: usize) -> (Pivot, u32) {
+        (self.prospects.pivot(index), self.prospects.matches[index])
     }
 
-    /// All cells that hold a match, if there are surely at most `count`.
-    pub fn all_if_at_most(&mut self, count: usize) -> Range<usize> {
-        if self.ranking.cells() > count {
-            return 0..0;
-        }
+    /// All cells that hold a match.
+    pub fn all(&mut self) -> Range<usize> {
         while self.admit() {}
         0..self.cells.len()
     }
@@ -118,21 +116,23 @@ impl<'a> Frontier<'a> {
         let wanted = (before * 2 / 3).max(FIRST_ADMITTED);
         let mut count = wanted;
         while self.cells.len() - before < wanted * 2 / 3 && !self.ranking.is_used_up() {
-            self.ranking.take(count, |index, cells| {
-                let target = &self.query.targets[index];
-                cells.iter().take(AHEAD).for_each(|&cell| target.part.prefetch(cell));
-                for (&cell, next) in cells.iter().zip(AHEAD..) {
-                    if let Some(&next) = cells.get(next) {
-                        target.part.prefetch(next);
-                    }
-                    let matches = target.matches_in(cell);
-                    if matches > 0 {
-                        let stored = &target.part.header.cells[cell as usize];
-                        self.prospects.push(self.query.pivot(target, cell), stored, matches);
-                        self.cells.push(Near { target: index as u32, cell, is_scanned: false });
-                    }
+            let taken = self.ranking.take(count);
+            let prefetch = |&(index, cell): &(u32, u32)| {
+                self.query.targets[index as usize].part.prefetch(cell);
+            };
+            taken.iter().take(AHEAD).for_each(prefetch);
+            self.cells.reserve(taken.len());
+            self.prospects.reserve(taken.len());
+            for (&(index, cell), next) in taken.iter().zip(AHEAD..) {
+                taken.get(next).map(prefetch);
+                let target = &self.query.targets[index as usize];
+                let matches = target.matches_in(cell);
+                if matches > 0 {
+                    let stored = &target.part.header.cells[cell as usize];
+                    self.prospects.push(self.query.pivot(target, cell), stored, matches);
+                    self.cells.push(Near { target: index, cell, is_scanned: false });
                 }
-            });
+            }
             // Where few cells held a match, a filter has emptied the query's surroundings.
             if self.cells.len() - before < wanted / 4 {
                 count *= 2;

@@ -23,6 +23,7 @@ mod risk;
 mod rotation;
 mod scan;
 mod search;
+mod shelf;
 mod shortlist;
 mod simd;
 mod spread;

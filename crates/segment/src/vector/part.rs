@@ -4,7 +4,6 @@
 //! layer in small blocks, of which a warm search reads only a few.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{Block, Error, ObjectId, Reads, Result};
@@ -17,8 +16,9 @@ use super::metric::norm;
 use super::order::Order;
 use super::query::ROUNDING;
 use super::rotation::{Rotation, SHRINK, width_for};
+use super::shelf::{Layer, SHELF_CELLS};
 use super::simd::{Rows, prefetch};
-use crate::RowSet;
+use crate::{Partition, RowSet};
 
 /// With more, a sum of products of bytes could overflow.
 pub(super) const MAX_DIMENSIONS: usize = 1 << 16;
@@ -69,7 +69,7 @@ impl Cell {
 }
 
 /// The centroids at one bit a value, which is little enough to scan for every query.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Sketch {
     pub signs: Vec<u8>,
     /// Each centroid's distance from the centre.
@@ -86,8 +86,8 @@ pub struct VectorPart {
     pub(super) header: Header,
     pub(super) width: usize,
     pub(super) centre_length: f64,
-    /// The place of each cell's first row, and then the number of rankable rows.
-    pub(super) bounds: Vec<u32>,
+    /// The places of each cell's rows.
+    pub(super) partition: Partition,
     /// Where each cell starts in the object, and then where the last ends.
     offsets: Vec<u64>,
     pub(super) sketch: Sketch,
@@ -129,16 +129,17 @@ impl VectorPart {
         header.cells.shrink_to_fit();
         header.centroids.shrink_to_fit();
         let (width, cells) = (width_for(header.dimensions), &header.cells);
-        let (mut bounds, mut offsets) =
-            (vec![0; cells.len() + 1], vec![header.offset; cells.len() + 1]);
+        let partition = Partition::new(cells.iter().map(|cell| cell.rows.into()));
+        let mut offsets = vec![header.offset; cells.len() + 1];
+        let column = || Vec::with_capacity(cells.len());
+        let signs = Vec::with_capacity(cells.len() * width / 8);
         let mut sketch =
-            Sketch { signs: Vec::with_capacity(cells.len() * width / 8), ..Sketch::default() };
+            Sketch { signs, lengths: column(), scales: column(), outer_radii: column() };
         let (mut centroid, mut code) = (vec![0.0; width], vec![0; coarse_bytes(width)]);
         for (index, cell) in cells.iter().enumerate() {
             let rows = u32::from(cell.rows);
             let checksums = (1 + rows.div_ceil(FINE_BLOCK_ROWS)) * Block::OVERHEAD;
             let bytes = rows * (coarse_bytes(width) + fine_bytes(width)) as u32 + checksums;
-            bounds[index + 1] = bounds[index] + rows;
             offsets[index + 1] = offsets[index] + u64::from(bytes);
 
             centroid.fill(0.0);
@@ -149,7 +150,7 @@ impl VectorPart {
             sketch.scales.push(Coarse::of(&code).scale);
             sketch.outer_radii.push(cell.outer);
         }
-        Self { centre_length: norm(&header.centre), header, width, bounds, offsets, sketch }
+        Self { centre_length: norm(&header.centre), header, width, partition, offsets, sketch }
     }
 
     /// The length of its vectors, unless no row is rankable.
@@ -184,7 +185,7 @@ impl VectorPart {
         let Some(place) = place.filter(|&place| place < self.rankable_rows()) else {
             return Ok(None);
         };
-        let cell = self.bounds.partition_point(|&bound| bound <= place) as u32 - 1;
+        let cell = self.partition.part_of(place);
         let index = place - self.places(cell).start;
         let coarse = self.coarse_layer(reads, object, cell);
         let fine = self.fine_block(reads, object, cell, index / FINE_BLOCK_ROWS)?;
@@ -208,11 +209,11 @@ impl VectorPart {
     }
 
     pub(super) fn rankable_rows(&self) -> u32 {
-        self.bounds[self.cells()]
+        self.partition.rows()
     }
 
     pub(super) fn places(&self, cell: u32) -> Range<u32> {
-        self.bounds[cell as usize]..self.bounds[cell as usize + 1]
+        self.partition.range(cell)
     }
 
     /// A cell's centroid less the centre, as bytes and what each counts.
@@ -225,7 +226,6 @@ impl VectorPart {
     pub(super) fn prefetch(&self, cell: u32) {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
         prefetch(&self.header.cells[cell as usize..][..1]);
-        prefetch(&self.bounds[cell as usize..][..1]);
     }
 
     /// About how far rows lie from the centre.
@@ -248,21 +248,18 @@ impl VectorPart {
         Block { offset, len: (self.offsets[cell as usize + 1] - offset) as u32 }
     }
 
-    pub(super) fn coarse_block(&self, cell: u32) -> Block {
+    fn coarse_block(&self, cell: u32) -> Block {
         let bytes = self.places(cell).len() * coarse_bytes(self.width);
         Block { offset: self.offsets[cell as usize], len: bytes as u32 + Block::OVERHEAD }
     }
 
-    pub(super) fn coarse_layer(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        cell: u32,
-    ) -> Result<Arc<Vec<u8>>> {
-        let block = self.coarse_block(cell);
-        let layer = reads.decoded(object, block, |bytes| Ok(bytes.to_vec()))?;
-        check_length(block, &layer)?;
-        Ok(layer)
+    pub(super) fn coarse_layer(&self, reads: &Reads, object: ObjectId, cell: u32) -> Result<Layer> {
+        let (first, slot) = (cell - cell % SHELF_CELLS, cell % SHELF_CELLS);
+        Layer::kept(reads.cache(), (object, self.offsets[first as usize]), slot, || {
+            let block = self.coarse_block(cell);
+            let bytes = reads.bytes(object, block)?;
+            check_length(block, &bytes).map(|()| bytes)
+        })
     }
 
     /// The second layer of a cell's rows from `block` times [`FINE_BLOCK_ROWS`] on.
@@ -278,9 +275,7 @@ impl VectorPart {
         let offset =
             self.coarse_block(cell).range().end + u64::from(block * stored_bytes(FINE_BLOCK_ROWS));
         let block = Block { offset, len: stored_bytes(rows) };
-        // A search takes a cell whose first layer is at hand to be whole, so none is fetched in part.
-        let ask_for_all = |_: &_| reads.hint(object, self.whole_cell(cell));
-        let bytes = reads.bytes(object, block).inspect_err(ask_for_all)?;
+        let bytes = reads.bytes(object, block)?;
         check_length(block, &bytes)?;
         Ok(bytes)
     }

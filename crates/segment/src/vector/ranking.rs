@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::codes::SIGN_NOISE;
 use super::floats::quantise;
 use super::query::{Query, Target};
-use super::simd::{Rows, masked_sums, vectorised};
+use super::simd::{Rows, masked_sums, prefetch, vectorised};
 use super::spread::Spread;
 
 /// Cells are scored this many at a time, in room that stays in the processor's cache.
@@ -61,44 +61,39 @@ impl Ranking {
         Self { spread, listed, keys, sample, reached: f32::NEG_INFINITY }
     }
 
-    pub fn cells(&self) -> usize {
-        self.keys.len()
-    }
-
     pub fn is_used_up(&self) -> bool {
         self.reached == f32::INFINITY
     }
 
-    /// Shows `visit` about `count` of the best cells that it has not handed out yet: the index of
-    /// a target, and some of its cells, ascending.
-    pub fn take(&mut self, count: usize, mut visit: impl FnMut(usize, &[u32])) {
+    /// About `count` of the best cells that it has not handed out yet, each after the index of its
+    /// target, ascending.
+    pub fn take(&mut self, count: usize) -> Vec<(u32, u32)> {
         let rank = count / (self.keys.len() / SAMPLED_KEYS + 1);
         let mut next = f32::INFINITY;
         if rank < self.sample.len() {
             next = *self.sample.select_nth_unstable_by(rank, f32::total_cmp).1;
             self.sample.retain(|&key| key > next);
         }
-        let mut taken = indexes_between(&self.keys, self.reached, next);
-        let mut rest = &mut taken[..];
+        let indexes = indexes_between(&self.keys, self.reached, next, 2 * count);
         self.reached = next;
-        while let Some(&first) = rest.first() {
-            let target = self.listed.partition_point(|listed| listed.keys.end <= first);
-            let Listed { keys, cells } = &self.listed[target];
-            let count = rest.partition_point(|&index| index < keys.end);
-            let of_target = rest.split_off_mut(..count).unwrap_or_default();
-            for index in of_target.iter_mut() {
-                let within = *index - keys.start;
-                *index = cells.as_ref().map_or(within, |cells| cells[within as usize]);
+        let mut target = 0;
+        let locate = |index: u32| {
+            while self.listed[target].keys.end <= index {
+                target += 1;
             }
-            visit(target, of_target);
-        }
+            let Listed { keys, cells } = &self.listed[target];
+            let within = index - keys.start;
+            (target as u32, cells.as_ref().map_or(within, |cells| cells[within as usize]))
+        };
+        indexes.into_iter().map(locate).collect()
     }
 }
 
 vectorised! {
-    fn indexes_between(keys: &[f32], above: f32, within: f32) -> Vec<u32> {
+    fn indexes_between(keys: &[f32], above: f32, within: f32, likely_most: usize) -> Vec<u32> {
         let is_between = |key: f32| (key > above) & (key <= within);
-        let ((chunks, rest), mut indexes) = (keys.as_chunks::<32>(), Vec::new());
+        let (chunks, rest) = keys.as_chunks::<32>();
+        let mut indexes = Vec::with_capacity(likely_most.min(keys.len()));
         for (index, chunk) in chunks.iter().enumerate() {
             let mut hits = 0u32;
             for (lane, &key) in chunk.iter().enumerate() {
@@ -142,17 +137,7 @@ fn cells_with_matches(target: &Target) -> Option<Vec<u32>> {
         || places.len() as usize >= part.cells() / 2
             && part.cells() > 4 * SAMPLED_CELLS
             && sampled.filter(|&cell| holds_match(cell)).count() >= SAMPLED_CELLS / 2;
-    if is_dense {
-        return None;
-    }
-    let counts = places.counts_between(&part.bounds);
-    let (mut cells, mut kept) = (vec![0; counts.len()], 0);
-    for (cell, count) in (0..).zip(counts) {
-        cells[kept] = cell;
-        kept += usize::from(count > 0);
-    }
-    cells.truncate(kept);
-    Some(cells)
+    (!is_dense).then(|| part.partition.touched_by(places))
 }
 
 /// Computes keys. They are scores in single precision, so it measures lengths in a typical one.
@@ -226,6 +211,7 @@ impl Scorer {
         for first in (0..total).step_by(CHUNK) {
             let chunk = first..total.min(first + CHUNK);
             let (picks, columns) = if let Some(cells) = cells {
+                cells[chunk.clone()].iter().for_each(|&cell| prefetch(signs.get(cell)));
                 for (gathered, column) in self.gathered.iter_mut().zip(columns) {
                     let pairs = gathered.iter_mut().zip(&cells[chunk.clone()]);
                     pairs.for_each(|(gathered, &cell)| *gathered = column[cell as usize]);

@@ -34,6 +34,15 @@ impl Prospects {
         self.bases.len()
     }
 
+    pub fn reserve(&mut self, cells: usize) {
+        self.bases.reserve(cells);
+        self.arm_lengths.reserve(cells);
+        self.inner_radii.reserve(cells);
+        self.typical_radii.reserve(cells);
+        self.outer_radii.reserve(cells);
+        self.matches.reserve(cells);
+    }
+
     pub fn push(&mut self, pivot: Pivot, cell: &Cell, matches: u32) {
         self.bases.push(pivot.base);
         self.arm_lengths.push(pivot.arm_length);

@@ -1,7 +1,7 @@
 //! Scores the rows of chosen cells: all matches by their signs, and the best of them by both layers.
 
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -10,11 +10,12 @@ use lakepin_blocks::{Reads, Result, all};
 
 use super::codes::{self, Coarse};
 use super::floats::quantise;
-use super::frontier::Near;
+use super::frontier::{Frontier, Near};
 use super::metric::dot;
 use super::part::FINE_BLOCK_ROWS;
 use super::query::{Pivot, Query, ROUNDING, Target};
 use super::search::Candidate;
+use super::shelf::Layer;
 use super::shortlist::{Cuts, shortlist};
 use super::simd::{masked_sums, prefetch};
 use super::spread::Spread;
@@ -27,6 +28,10 @@ const SIGN_DEVIATIONS: f64 = 2.3;
 const MIN_CAUTION: f64 = 1.1;
 const CAUTION_A_DOUBLING: f64 = 0.35;
 const MAX_CAUTION: f64 = 3.5;
+/// A cell's rows are asked of the memory this many cells before they are scanned.
+const CELLS_AHEAD: usize = 3;
+/// With more matches than this, all of a cell is asked for.
+const MOSTLY_PICKED_ROWS: usize = 48;
 
 /// A row that its signs did not rule out.
 struct Survivor {
@@ -62,9 +67,10 @@ struct Open<'a> {
     near: usize,
     target: &'a Target<'a>,
     cell: u32,
-    matches: u32,
+    /// Where its matches are among the scan's picks.
+    picks: Range<usize>,
     pivot: Pivot,
-    layer: Arc<Vec<u8>>,
+    layer: Layer,
     /// What rounding may add to its rows' estimates, as well as their codes' errors.
     slack: f64,
 }
@@ -110,46 +116,53 @@ impl<'a> Scan<'a> {
         }
     }
 
-    pub fn scan(&mut self, admitted: &[Near], chosen: &[usize]) -> Result<()> {
-        let mut cells = all(chosen.iter().map(|&near| {
-            let Near { target, cell, .. } = admitted[near];
-            let target = &self.query.targets[target as usize];
-            let layer = target.part.coarse_layer(self.reads, target.object, cell)?;
-            let (matches, pivot) = (target.matches_in(cell), self.query.pivot(target, cell));
-            Ok(Open { near, target, cell, matches, pivot, layer, slack: 0.0 })
-        }))?;
+    pub fn scan(&mut self, frontier: &Frontier, chosen: &[usize]) -> Result<()> {
+        self.picks.clear();
+        let mut cells = all(chosen.iter().map(|&near| self.open(frontier, near)))?;
         self.survivors.clear();
+        cells.iter().take(CELLS_AHEAD).for_each(|open| self.prefetch(open));
         for index in 0..cells.len() {
-            if let Some(next) = cells.get(index + 1).filter(|next| next.matches > 32) {
-                prefetch(&next.layer);
-            }
+            cells.get(index + CELLS_AHEAD).inspect(|open| self.prefetch(open));
             self.scan_signs(index as u32, &mut cells[index]);
         }
         self.refine_survivors(&cells)
     }
 
-    fn scan_signs(&mut self, cell: u32, open: &mut Open) {
-        let (query, pivot) = (self.query, open.pivot);
-        let target = open.target;
-        let (places, rows) = (target.part.places(open.cell), target.part.coarse_rows(&open.layer));
-        self.picks.clear();
-        if open.matches as usize == places.len() {
-            self.picks.extend(0..open.matches);
+    fn open(&mut self, frontier: &Frontier, near: usize) -> Result<Open<'a>> {
+        let Near { target, cell, .. } = frontier.cells[near];
+        let target = &self.query.targets[target as usize];
+        let layer = target.part.coarse_layer(self.reads, target.object, cell)?;
+        let (places, first) = (target.part.places(cell), self.picks.len());
+        let (pivot, matches) = frontier.prospect(near);
+        if matches as usize == places.len() {
+            self.picks.extend(0..matches);
         } else {
-            target
-                .places
-                .iter_range(places.clone())
-                .for_each(|place| self.picks.push(place - places.start));
-            self.picks.iter().take(32).for_each(|&pick| prefetch(rows.get(pick)));
+            let matching = target.places.iter_range(places.clone());
+            matching.for_each(|place| self.picks.push(place - places.start));
         }
+        Ok(Open { near, target, cell, picks: first..self.picks.len(), pivot, layer, slack: 0.0 })
+    }
+
+    fn prefetch(&self, open: &Open) {
+        open.target.part.prefetch(open.cell);
+        if open.picks.len() > MOSTLY_PICKED_ROWS {
+            return prefetch(&open.layer);
+        }
+        let rows = open.target.part.coarse_rows(&open.layer);
+        self.picks[open.picks.clone()].iter().for_each(|&pick| prefetch(rows.get(pick)));
+    }
+
+    fn scan_signs(&mut self, cell: u32, open: &mut Open) {
+        let (query, pivot, target) = (self.query, open.pivot, open.target);
+        let (picks, rows) = (&self.picks[open.picks.clone()], target.part.coarse_rows(&open.layer));
         query.arm(target, open.cell, &mut self.arm);
         let arm = quantise(&self.arm, &mut self.arm_bytes);
-        self.sums.resize(self.picks.len(), 0);
-        masked_sums(&self.arm_bytes, rows, &self.picks, &mut self.sums);
+        self.sums.resize(picks.len(), 0);
+        masked_sums(&self.arm_bytes, rows, picks, &mut self.sums);
         if pivot.arm_length >= self.least_telling_arm {
             self.spread.observe(arm, &self.sums, self.sums.len().min(INDEPENDENT_ROWS));
         }
-        self.rows += self.picks.len() as u64;
+        self.rows += picks.len() as u64;
 
         let (width, step, cut) = (query.width as f64, f64::from(arm.step), self.cuts.overall);
         let outer = f64::from(target.part.header.cells[open.cell as usize].outer);
@@ -161,7 +174,7 @@ impl<'a> Scan<'a> {
         open.slack = query.leverage() * rounded;
         let reach = query.leverage() * query.exposed_length(pivot, cut) * deviations;
         let (bar, is_dot) = (self.bar(open, cut), query.is_dot);
-        for (&index, &sum) in self.picks.iter().zip(&self.sums) {
+        for (&index, &sum) in picks.iter().zip(&self.sums) {
             let Coarse { radius, scale } = Coarse::of(rows.get(index));
             let (radius, scale) = (f64::from(radius), f64::from(scale));
             let estimate = pivot.score(is_dot, radius, f64::from(2 * sum - arm.sum) * step * scale);

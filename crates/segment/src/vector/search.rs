@@ -32,9 +32,10 @@ const TOLERANCE: (f64, f64) = (0.005, 0.025);
 const HALF_TOLERANCE_CELLS: f64 = 64.0;
 /// A wave holds three times the cells that seem needed, with spare ones between these numbers.
 const SPARE_CELLS: (usize, usize) = (192, 1536);
-/// A wave that only the headers chose holds about this many cells at most. They often overstate the
-/// need a hundredfold, and fetching more would take longer than a second wave does.
-const MAX_BLIND_CELLS: usize = 2560;
+/// The more cells the headers alone foresee, the more they overstate the need. So a wave that only
+/// they chose holds this many times the root of that number, which is counted up to a limit.
+const BLIND_CELLS_A_ROOT: usize = 26;
+const MAX_FORESEEN_CELLS: usize = 8192;
 /// Every wave holds this many that would be needed if residuals pointed along few directions.
 const WILD_CELLS: usize = 128;
 
@@ -107,7 +108,8 @@ pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found>
     let first_cells = if frontier.cells.len() <= FEW_CELLS { FEW_CELLS } else { FIRST_CELLS };
     let mut round = frontier.nearest(first_cells, query.limit.saturating_mul(2));
     scan.spread = frontier.expected_spread().at_most(EXPECTED_WEIGHT);
-    scan.least_telling_arm = round.last().map_or(0.0, |&last| 0.75 * frontier.arm_length(last));
+    scan.least_telling_arm =
+        round.last().map_or(0.0, |&last| 0.75 * frontier.prospect(last).0.arm_length);
     let mut measured_deviation = None;
     while !round.is_empty() {
         let outcome = scan_round(&mut scan, &frontier, &round);
@@ -138,7 +140,7 @@ fn scan_round(scan: &mut Scan, frontier: &Frontier, mut cells: &[usize]) -> Resu
     let mut scanned = frontier.scanned;
     while !cells.is_empty() {
         let (step, rest) = cells.split_at(scanned.clamp(2, MAX_STEP_CELLS).min(cells.len()));
-        scan.scan(&frontier.cells, step)?;
+        scan.scan(frontier, step)?;
         (cells, scanned) = (rest, scanned + step.len());
     }
     Ok(())
@@ -162,22 +164,30 @@ fn foresee(
     measured_deviation: Option<f64>,
 ) -> Vec<usize> {
     let deviation = measured_deviation.unwrap_or_else(|| frontier.expected_deviation());
-    let (mut cuts, mut most) = (cuts.clone(), usize::MAX);
-    if measured_deviation.is_none() {
-        most = MAX_BLIND_CELLS.max(query.limit);
+    let is_blind = measured_deviation.is_none();
+    let mut cuts = cuts.clone();
+    if is_blind {
         cuts.overall = cuts.overall.min(frontier.expected_cut(deviation));
         cuts.contenders = query.limit;
     }
     let tolerance = tolerance(query, cuts.contenders, SPARE_CELLS.0);
     let outlook = |deviation| Outlook { cuts: &cuts, deviation, tolerance };
-    let mut cells = frontier.needed(outlook(deviation), most);
-    let spare = (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
-    cells.extend(frontier.needed(outlook(1.3 * deviation), most.min(cells.len() + spare)));
+    let mut cells =
+        frontier.needed(outlook(deviation), if is_blind { MAX_FORESEEN_CELLS } else { usize::MAX });
+    let mut count = cells.len() + (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
+    if is_blind {
+        let believed = SPARE_CELLS.0 + BLIND_CELLS_A_ROOT * cells.len().isqrt();
+        count = count.min(believed.max(query.limit));
+        cells.truncate(count);
+    }
+    cells.extend(frontier.needed(outlook(1.3 * deviation), count));
     cells.extend(frontier.needed(outlook(0.4), WILD_CELLS));
-    // Reads that are near each other are joined, so a third of the cells cost about as much as all.
     cells.sort_unstable();
     cells.dedup();
-    cells.extend(frontier.all_if_at_most(3 * cells.len()));
+    // Reads that are near each other are joined, so a third of the cells cost about as much as all.
+    if query.targets.iter().map(|target| target.part.cells()).sum::<usize>() <= 3 * cells.len() {
+        cells.extend(frontier.all());
+    }
     cells
 }
 
@@ -185,9 +195,7 @@ fn foresee(
 fn ask_for(reads: &Reads, query: &Query, cells: impl Iterator<Item = Near>) {
     for Near { target, cell, .. } in cells {
         let target = &query.targets[target as usize];
-        if reads.bytes(target.object, target.part.coarse_block(cell)).is_err() {
-            reads.hint(target.object, target.part.whole_cell(cell));
-        }
+        reads.hint(target.object, target.part.whole_cell(cell));
         let will_need = |rows| (query.search.will_need)(target.scope, rows);
         target.order.cover(&target.places, target.part.places(cell), will_need);
     }
