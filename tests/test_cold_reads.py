@@ -56,7 +56,7 @@ def test_waves_are_few(service, table, oracle, ranking, most_waves, restriction)
     # The runs differ only where a stalled step lost its session, and so read again.
     explain = min((answer["explain"] for answer in answers), key=lambda explain: explain["waves"])
     assert explain["segments"] >= 250
-    assert 2 <= explain["waves"] <= most_waves, [(s["name"], s["waves"]) for s in explain["stages"]]
+    assert 1 <= explain["waves"] <= most_waves, [(s["name"], s["waves"]) for s in explain["stages"]]
 
 
 def test_the_reads_that_explain_counts_reach_the_store(lake, service, table):

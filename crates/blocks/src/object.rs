@@ -190,6 +190,11 @@ impl ObjectWriter {
         self.bytes.len() as u64
     }
 
+    /// The stored bytes from an earlier [`ObjectWriter::position`] on.
+    pub fn written_since(&self, position: u64) -> &[u8] {
+        &self.bytes[position as usize..]
+    }
+
     /// Appends `payload` as one block.
     pub fn block(&mut self, payload: &[u8]) -> Block {
         let offset = self.position();

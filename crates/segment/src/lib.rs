@@ -6,6 +6,7 @@
 mod columns;
 mod dictionary;
 pub mod filter;
+mod inlined;
 mod mask;
 mod packed;
 mod row_map;

@@ -11,6 +11,7 @@ use super::key::Key;
 use super::predicate::Within;
 use super::ranges::KeyRanges;
 use super::slices::{Band, Slices};
+use crate::inlined::Inlined;
 use crate::{RowBits, RowSet};
 
 const LABEL_KEYS: u32 = 64;
@@ -32,6 +33,7 @@ pub struct FilterPart {
     pub(super) bins: Vec<Bin>,
     /// Absent where reading the bins of a wide range costs little.
     pub(super) slices: Vec<Block>,
+    pub(super) inlined: Inlined,
 }
 
 /// One block of keys with their rows.
@@ -162,7 +164,7 @@ impl FilterPart {
             bits.insert_set(&self.set(reads, object, bin.block)?);
             return Ok(());
         }
-        let payload = reads.bytes(object, bin.block)?;
+        let payload = self.inlined.bytes(reads, object, bin.block)?;
         let Some(keys) = keys else {
             return for_each_posting(&payload, self.rows, |posting| posting.add_to(bits)).map(drop);
         };
@@ -185,6 +187,6 @@ impl FilterPart {
     /// The rows in a block that is a plain set.
     pub(super) fn set(&self, reads: &Reads, object: ObjectId, block: Block) -> Result<RowSet> {
         let decode = |bytes: &[u8]| RowSet::decode(bytes, self.rows);
-        reads.decoded(object, block, decode).map(Arc::unwrap_or_clone)
+        self.inlined.decoded(reads, object, block, decode).map(Arc::unwrap_or_clone)
     }
 }

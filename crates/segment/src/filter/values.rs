@@ -41,7 +41,7 @@ impl FilterPart {
                 add(Some(bin.span.start.as_ref()), rows.and_len(among));
                 return Ok(());
             }
-            let payload = reads.bytes(object, bin.block)?;
+            let payload = self.inlined.bytes(reads, object, bin.block)?;
             let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
             for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
                 add(Some(key), posting.count_among(bits)?);
@@ -126,7 +126,7 @@ impl FilterPart {
                 let rows = self.set(reads, object, bin.block)?;
                 return Ok(add(bin.span.start.as_ref(), rows.and(among)));
             }
-            let payload = reads.bytes(object, bin.block)?;
+            let payload = self.inlined.bytes(reads, object, bin.block)?;
             let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
             if !holds_any(&payload, self.rows, bits)? {
                 return Ok(false);
@@ -156,7 +156,8 @@ impl FilterPart {
     pub fn column(&self, reads: &Reads, object: ObjectId) -> Result<Arc<Column>> {
         let name = (object, self.bins.first().map(|bin| bin.block));
         reads.memo(name, || {
-            let payloads = all(self.bins.iter().map(|bin| reads.bytes(object, bin.block)))?;
+            let payloads =
+                all(self.bins.iter().map(|bin| self.inlined.bytes(reads, object, bin.block)))?;
             let (mut groups, mut ranks) = (vec![Column::NULL_GROUP], vec![0; self.rows as usize]);
             let mut add = |key: KeyRef<'_>, posting: Posting<'_>| {
                 let rank = groups.len() as u32;

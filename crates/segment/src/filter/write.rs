@@ -10,6 +10,7 @@ use super::part::{Bin, FilterPart};
 use super::slices::{Band, MAX_SLICES, Slices};
 use crate::RowSet;
 use crate::dictionary::shared_prefix_len;
+use crate::inlined::Inlined;
 use crate::rows::encode_sorted;
 
 /// A key has a bin of its own, which queries keep in memory, once it is in this many rows...
@@ -24,6 +25,8 @@ const SLICED_MIN_BINS: usize = 8;
 /// Writes the blocks of one [`FilterPart`].
 pub(super) struct PartWriter<'a> {
     out: &'a mut ObjectWriter,
+    /// Where the part starts.
+    offset: u64,
     part: FilterPart,
     open: EntriesWriter<'a>,
     /// The last key of the last bin that was written.
@@ -34,7 +37,7 @@ pub(super) struct PartWriter<'a> {
 
 impl<'a> PartWriter<'a> {
     pub fn new(rows: u32, list: bool, nulls: &RowSet, out: &'a mut ObjectWriter) -> Self {
-        let null_count = nulls.len();
+        let (offset, null_count) = (out.position(), nulls.len());
         let nulls = (1..rows).contains(&null_count).then(|| out.block(&nulls.encode()));
         let part = FilterPart {
             rows,
@@ -44,9 +47,10 @@ impl<'a> PartWriter<'a> {
             nulls,
             bins: vec![],
             slices: vec![],
+            inlined: Inlined::default(),
         };
         let open = EntriesWriter::default();
-        Self { out, part, open, written: None, rows_by_bin: vec![0] }
+        Self { out, offset, part, open, written: None, rows_by_bin: vec![0] }
     }
 
     /// Adds a `key` above all others, with its ascending `rows`.
@@ -70,7 +74,8 @@ impl<'a> PartWriter<'a> {
     /// Ends the part. `rows` are all those that were pushed, in the same order.
     pub fn finish(mut self, mut rows: impl Iterator<Item = u32>) -> FilterPart {
         self.close(None);
-        let Self { out, mut part, rows_by_bin, .. } = self;
+        let Self { out, offset, mut part, rows_by_bin, .. } = self;
+        part.inlined = Inlined::since(offset, out, part.rows);
         if part.list || part.has_few_keys() || part.bins.len() < SLICED_MIN_BINS {
             return part;
         }

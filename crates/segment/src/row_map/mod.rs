@@ -15,6 +15,7 @@ use itertools::{Either, Itertools};
 use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
 use serde::{Deserialize, Serialize};
 
+use crate::inlined::Inlined;
 use crate::{MAX_SEGMENT_ROWS, RowSet};
 use runs::{BLOCK_ROWS, Runs};
 
@@ -43,6 +44,7 @@ struct Header {
     /// The ordinal at which each file starts, then the one at which the last ends.
     file_starts: Vec<u64>,
     blocks: Vec<BlockEntry>,
+    inlined: Inlined,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,7 +80,9 @@ impl RowMap {
             BlockEntry { block, ordinals: span.map_or(0..0, |(low, high)| *low..high + 1) }
         };
         let blocks = addresses.chunks(BLOCK_ROWS as usize).map(write_block).collect();
-        out.finish(&Header { rows: addresses.len() as u32, files: sorted, file_starts, blocks })
+        let rows = addresses.len() as u32;
+        let inlined = Inlined::since(0, &out, rows);
+        out.finish(&Header { rows, files: sorted, file_starts, blocks, inlined })
     }
 
     /// Reads a row map's header, in one wave.
@@ -116,7 +120,8 @@ impl RowMap {
     /// Puts the addresses of `rows` into the next wave, should there be one.
     pub fn hint(&self, reads: &Reads, rows: Range<u32>) {
         let indexes = rows.start / BLOCK_ROWS..rows.end.min(self.rows()).div_ceil(BLOCK_ROWS);
-        indexes.for_each(|index| reads.hint(self.id, self.header.blocks[index as usize].block));
+        let Header { blocks, inlined, .. } = &self.header;
+        indexes.for_each(|index| inlined.hint(reads, self.id, blocks[index as usize].block));
     }
 
     /// The address of each of the live `rows`, which may come in any order. Takes one wave.
@@ -217,11 +222,8 @@ impl RowMap {
 
     fn runs(&self, reads: &Reads, index: u32) -> Result<Arc<Runs>> {
         let entry = self.header.blocks.get(index as usize);
-        reads.decoded(
-            self.id,
-            entry.ok_or_else(|| self.lacks(index * BLOCK_ROWS))?.block,
-            Runs::decode,
-        )
+        let block = entry.ok_or_else(|| self.lacks(index * BLOCK_ROWS))?.block;
+        self.header.inlined.decoded(reads, self.id, block, Runs::decode)
     }
 
     /// The lowest ordinal whose address is above `address`, whose file may not be one of this map's.
