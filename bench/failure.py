@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The reference mix while one query node is killed, paused or starved, a third of the way through."""
+"""The reference mix while one node is killed, paused or starved, a third of the way through."""
 
 import argparse
 import os

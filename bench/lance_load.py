@@ -1,4 +1,4 @@
-"""Open-loop load on Lance, a library: one process on each core, with all indexes cached."""
+"""Open-loop load on Lance, a library: processes with all indexes cached."""
 
 import math
 import multiprocessing
@@ -49,16 +49,18 @@ def work(setting: Setting, path: Path, part: slice, pipe: Connection) -> None:
 
 
 class Workers(ExitStack):
-    def __init__(self, setting: Setting, path: Path, cores: set[int]) -> None:
+    """One process on each group of cores."""
+
+    def __init__(self, setting: Setting, path: Path, groups: list[set[int]]) -> None:
         super().__init__()
         context = multiprocessing.get_context("spawn")
         self.random = random.Random(1)
         self.pipes = []
-        for number, core in enumerate(cores):
+        for number, cores in enumerate(groups):
             near, far = context.Pipe()
-            share = slice(number, None, len(cores))
+            share = slice(number, None, len(groups))
             worker = context.Process(target=work, args=(setting, path, share, far), daemon=True)
-            with pinned([core]):
+            with pinned(cores):
                 worker.start()
             far.close()
             self.callback(worker.join)

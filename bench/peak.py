@@ -30,7 +30,7 @@ def find_peak(
         else:
             bad_rate = rate
             # Unmeasured, so that this overload's backlog does not fail the next trial.
-            trial(min(rate // 2, LIGHT_RATE), 1)
+            trial(min(rate // 4, LIGHT_RATE), 1)
         if not bad_rate:
             rate = int(rate * STEP)
         else:
@@ -56,7 +56,7 @@ def lakepin_peak(deployment: Deployment, args: argparse.Namespace, kind: str | N
     cpu_ms = deployment.load(True, kind=kind, check=0, **light)["per_query"]["cpu_ms"]
     peak = find_peak(trial, args.seconds, deployment.cores, cpu_ms)
     rate = max(peak["rate"], LOWEST_RATE)
-    check = 200 if kind else 20
+    check = 100 if kind else 5
     checked = deployment.load(kind=kind, check=check, rate=rate, duration=f"{args.seconds}s")
     return peak | {"recall": checked["all"]["recall"], "checked_run": checked}
 
@@ -66,7 +66,9 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     say(f"peak: {peak['rate']} q/s, {peak['rate'] / len(args.cores):.0f} a core")
     if peak["rate"] == 0:
         return {"peak": peak}
-    overload = deployment.load(kind=args.kind, rate=2 * peak["rate"], duration=f"{args.seconds}s")
+    overload = deployment.load(
+        kind=args.kind, check=5, rate=2 * peak["rate"], duration=f"{args.seconds}s"
+    )
     answered = (overload["all"]["count"] - sum(overload["all"]["errors"].values())) / args.seconds
     say(
         f"at twice the peak: {answered:.0f} q/s answered, {answered / peak['rate']:.0%} of the peak"

@@ -59,9 +59,12 @@ def lines(result: Json, details: bool) -> Iterator[str]:
         f"# index {index['seconds']:.0f} s, {index['rows_per_cpu_second']:.0f} rows/CPU-s,"
         f" {index['segments']} segments, {index['index_share_of_raw_bytes']:.1%}"
     )
-    if "load" in result:
-        yield from load_lines(result["load"], details)
+    for report in result.get("loads", []):
+        yield from load_lines(report, details)
+    if "commits" in result:
+        yield f"{len(result['commits'])} commits, indexer {result['indexer_cpu_seconds']:.0f} CPU s"
     if "fault" in result:
+        yield from load_lines(result["load"], by_kind=False)
         yield f"{result['fault']}: {'; '.join(map(latency, result['load']['nodes']))}"
     if memory := result.get("node_peak_memory_bytes"):
         yield f"peak MB {[round(size / 1e6) for size in memory]}"

@@ -23,6 +23,7 @@ from peak import LIGHT_RATE, find_peak, lakepin_peak, shown
 COMBINED = "typical-values"
 TUNING_QUERIES, HELD_OUT_QUERIES, ALL_QUERIES = 200, 200, 40_000
 COLD_STARTS = 3
+HEAVY_CPU_MS = 50
 
 Result = TypeVar("Result")
 
@@ -88,11 +89,16 @@ def tuned(deployment: Deployment, kind: str, path: Path, built: Json) -> Json:
     return result
 
 
-def lance_peak(deployment: Deployment, setting: Setting, path: Path, seconds: int) -> Json:
+def lance_peak(deployment: Deployment, tuning: Json, path: Path, seconds: int) -> Json:
+    """Light queries get a process a core, which avoids Python's lock. Heavy ones would queue on
+    their cores, so they get one process with all."""
+    setting, cores = Setting(**tuning["setting"]), deployment.cores
+    costs = [trial["cpu_ms"] for trial in tuning["tuning"] if trial["nearest"] == setting.nearest]
+    groups = [cores] if min(costs, default=0) > HEAVY_CPU_MS else [{core} for core in cores]
     with deployment.fast_store():
-        workers = Workers(setting, path, deployment.cores)
+        workers = Workers(setting, path, groups)
     with workers:
-        cpu_ms = workers.trial(LIGHT_RATE // 2, 1)["cpu_ms"]
+        cpu_ms = workers.trial(LIGHT_RATE // 4, 1)["cpu_ms"]
         return find_peak(workers.trial, seconds, deployment.cores, cpu_ms)
 
 
@@ -133,7 +139,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
         path = deployment.folder / f"{kind}.jsonl"
         theirs = tuned(deployment, kind, path, built)
         setting = Setting(**theirs["setting"])
-        theirs |= lance_peak(deployment, setting, path, args.seconds)
+        theirs |= lance_peak(deployment, theirs, path, args.seconds)
         say(f"{kind}: lakepin")
         deployment.start_nodes(args.nodes, args.cache_scale)
         ours = lakepin_peak(deployment, args, kind)
