@@ -10,9 +10,13 @@ pub enum Failure {
     /// The client hears of it as it is.
     #[error(transparent)]
     Query(#[from] QueryError),
-    /// A file of the version is gone, so only a newer version can answer.
+    /// A file of the table is gone, so only a newer snapshot can answer.
     #[error("{0}")]
     Vanished(String),
+    /// A file of the index is gone, so only another version can answer. A snapshot that the lake
+    /// still keeps will get one.
+    #[error("{0}")]
+    IndexLost(String),
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -35,7 +39,9 @@ impl Failure {
         match self {
             Self::Query(error) => error,
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
-            Self::Vanished(cause) => ErrorCode::StoreUnavailable.because(cause),
+            Self::Vanished(cause) | Self::IndexLost(cause) => {
+                ErrorCode::StoreUnavailable.because(cause)
+            }
         }
     }
 }

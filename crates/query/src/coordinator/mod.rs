@@ -69,6 +69,13 @@ impl Node {
         let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);
         let progress = cursor.as_ref().map(|cursor| cursor.progress.clone()).unwrap_or_default();
         let table = timeout_at(deadline, self.table_named(name)).await.map_err(late)??;
+        let for_client = |failure| match failure {
+            // A cursor is bound to its index version, which never comes back.
+            Failure::IndexLost(cause) if cursor.is_some() => {
+                ErrorCode::SnapshotExpired.because(cause)
+            }
+            failure => failure.for_client(names_snapshot),
+        };
         loop {
             let pinned = match &cursor {
                 Some(cursor) => {
@@ -76,15 +83,15 @@ impl Node {
                 }
                 None => self.pin(&table, request.snapshot.as_ref(), deadline).await,
             };
-            let version = pinned.map_err(|failure| failure.for_client(names_snapshot))?;
+            let version = pinned.map_err(for_client)?;
             let _ticket = self.admission.admit()?;
             let plan =
                 || Query::new(self, &version, request, as_written, &progress, arrived..deadline);
             let query = self.compute(is_short(request), plan).await?;
             match query.answer().await {
-                Err(Failure::Vanished(_))
+                Err(Failure::Vanished(_) | Failure::IndexLost(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
-                Err(failure) => return Err(failure.for_client(names_snapshot)),
+                Err(failure) => return Err(for_client(failure)),
                 Ok(answer) => {
                     self.recall.offer(&version, request, as_written, &answer.body);
                     return Ok(answer);

@@ -153,7 +153,7 @@ impl Objects {
     }
 
     fn note_loss(self: &Arc<Self>, object: ObjectId, failure: &Failure) {
-        if let Failure::Vanished(_) = failure {
+        if let Failure::IndexLost(_) = failure {
             self.report_damage(object);
         }
     }

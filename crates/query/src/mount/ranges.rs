@@ -129,7 +129,7 @@ impl Ranges {
         metrics::counter!("lakepin_index_reads_total").increment(1);
         metrics::counter!("lakepin_index_read_bytes_total").increment(length);
         self.store.get(object, range).await.map_err(|error| match error.is_loss() {
-            true => Failure::Vanished(error.to_string()),
+            true => Failure::IndexLost(error.to_string()),
             false => error.into(),
         })
     }
