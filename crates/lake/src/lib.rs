@@ -5,6 +5,7 @@
 
 mod catalog;
 mod error;
+mod metadata;
 mod name;
 mod snapshot;
 mod storage;

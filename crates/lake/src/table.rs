@@ -5,9 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
-use serde::Deserialize;
-use serde_json::{Map, Value};
 
+use crate::metadata::{parse_metadata, parse_refs};
 use crate::snapshot::ParsedFiles;
 use crate::storage::is_within;
 use crate::{Error, Loaded, Result, Storage, TableName};
@@ -65,35 +64,6 @@ impl Table {
     pub async fn earlier_metadata(&self, location: &str) -> Result<TableMetadata> {
         parse_metadata(location, &self.storage.get_json(location).await?)
     }
-}
-
-/// Metadata to read from. It may claim a later format version than the file does.
-pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadata> {
-    serde_json::from_slice(json)
-        .or_else(|cause| parse_as_version_3(json).ok_or_else(|| Error::unreadable(location, cause)))
-}
-
-/// PyIceberg gives columns initial defaults in version 2 as well. Engines read such tables, but the
-/// `iceberg` crate takes them only in version 3, which holds all of version 2.
-fn parse_as_version_3(json: &[u8]) -> Option<TableMetadata> {
-    let mut document: Map<String, Value> = serde_json::from_slice(json).ok()?;
-    let version = document.insert("format-version".into(), 3.into())?;
-    document.insert("next-row-id".into(), 0.into());
-    serde_json::from_value(document.into()).ok().filter(|_| version == 2)
-}
-
-/// The branches and tags. The `iceberg` crate cannot list them, and forgets those of version 1.
-pub(crate) fn parse_refs(
-    location: &str,
-    json: &[u8],
-) -> Result<BTreeMap<String, SnapshotReference>> {
-    #[derive(Deserialize)]
-    struct Refs {
-        refs: Option<BTreeMap<String, SnapshotReference>>,
-    }
-    let Refs { refs } =
-        serde_json::from_slice(json).map_err(|cause| Error::unreadable(location, cause))?;
-    Ok(refs.unwrap_or_default())
 }
 
 /// Leaves out the metadata, whose properties may hold credentials.

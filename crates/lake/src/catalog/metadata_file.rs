@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
 use super::Loaded;
-use crate::table::{parse_metadata, parse_refs};
+use crate::metadata::{parse_metadata, parse_refs};
 use crate::{Error, Result, Storage};
 
 const DEFAULT_LOG_LENGTH: usize = 100;

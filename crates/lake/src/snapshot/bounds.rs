@@ -1,7 +1,11 @@
 //! Column statistics, which show that a delete file cannot touch a data file.
 
+use std::collections::HashMap;
+
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as FILE_PATH;
-use iceberg::spec::{DataFile, Datum, PrimitiveLiteral, PrimitiveType};
+use iceberg::spec::{PrimitiveType, TableMetadata};
+
+use super::avro::Record;
 
 /// The ranges of a file's integer and string columns, which is what keys are.
 pub(super) struct Bounds(Box<[Column]>);
@@ -19,40 +23,57 @@ enum Bound {
     Text(Box<str>),
 }
 
-impl Bound {
+/// Reads bounds by the types that a table has given its fields, dropped ones included.
+pub(super) struct BoundsReader<'a> {
+    table: &'a TableMetadata,
+    types: HashMap<i32, Option<&'a PrimitiveType>>,
+}
+
+impl<'a> BoundsReader<'a> {
+    pub fn new(table: &'a TableMetadata) -> Self {
+        Self { table, types: [(FILE_PATH, Some(&PrimitiveType::String))].into() }
+    }
+
+    pub fn read(&mut self, file: Record) -> Bounds {
+        let uppers: HashMap<_, _> = file.by_field("upper_bounds").collect();
+        let nulls: HashMap<_, _> = file.by_field("null_value_counts").collect();
+        let column = |(field, lower)| {
+            let null_count = nulls.get(&field).and_then(|count| count.integer("value"));
+            Some(Column {
+                field,
+                lower: self.bound(field, lower)?,
+                upper: self.bound(field, *uppers.get(&field)?)?,
+                may_hold_null: null_count != Some(0),
+            })
+        };
+        Bounds(file.by_field("lower_bounds").filter_map(column).collect())
+    }
+
     /// Times are left out, since a date may be promoted to a timestamp, which changes its unit.
-    fn of(datum: &Datum) -> Option<Self> {
-        match (datum.data_type(), datum.literal()) {
-            (PrimitiveType::Int, PrimitiveLiteral::Int(int)) => Some(Self::Integer((*int).into())),
-            (PrimitiveType::Long, PrimitiveLiteral::Long(long)) => Some(Self::Integer(*long)),
-            (_, PrimitiveLiteral::String(text)) => Some(Self::Text(text.as_str().into())),
+    fn bound(&mut self, field: i32, entry: Record) -> Option<Bound> {
+        let table = self.table;
+        let kind = self.types.entry(field).or_insert_with(|| {
+            let declared = table.schemas_iter().find_map(|schema| schema.field_by_id(field));
+            declared?.field_type.as_primitive_type()
+        });
+        let bytes = entry.bytes("value")?;
+        match (*kind)? {
+            // A file from before a promotion has the shorter form.
+            PrimitiveType::Int | PrimitiveType::Long => {
+                let int = bytes.try_into().map(|bytes| i32::from_le_bytes(bytes).into());
+                int.or(bytes.try_into().map(i64::from_le_bytes)).ok().map(Bound::Integer)
+            }
+            PrimitiveType::String => Some(Bound::Text(str::from_utf8(bytes).ok()?.into())),
             _ => None,
         }
     }
 }
 
 impl Bounds {
-    pub fn of(file: &DataFile) -> Self {
-        let column = |(&field, lower)| {
-            Some(Column {
-                field,
-                lower: Bound::of(lower)?,
-                upper: Bound::of(file.upper_bounds().get(&field)?)?,
-                may_hold_null: file.null_value_counts().get(&field) != Some(&0),
-            })
-        };
-        Self(file.lower_bounds().iter().filter_map(column).collect())
-    }
-
     /// The data file that a file of position deletes names, if its bounds leave only one.
-    pub fn only_path(file: &DataFile) -> Option<String> {
-        let lower = file.lower_bounds().get(&FILE_PATH)?;
-        match lower.literal() {
-            PrimitiveLiteral::String(path)
-                if file.upper_bounds().get(&FILE_PATH) == Some(lower) =>
-            {
-                Some(path.clone())
-            }
+    pub fn only_path(&self) -> Option<&str> {
+        match self.column(FILE_PATH)? {
+            Column { lower: lower @ Bound::Text(path), upper, .. } if lower == upper => Some(path),
             _ => None,
         }
     }

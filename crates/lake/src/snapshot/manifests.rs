@@ -3,17 +3,24 @@
 use std::sync::Arc;
 
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileFormat, Literal, Manifest, ManifestEntry, ManifestFile,
-    ManifestList, ManifestStatus, PartitionSpec, PrimitiveLiteral, Transform,
+    ManifestFile, ManifestList, PartitionSpec, PrimitiveLiteral, TableMetadata, Transform,
 };
 use lakepin_pages::{Constant, FileFacts};
 
-use super::bounds::Bounds;
+use super::avro::{Parsed, Record, records};
+use super::bounds::{Bounds, BoundsReader};
 use super::{DeleteFile, DeleteKind, LiveFile};
 use crate::{Error, Result, Table};
 
 /// About what an entry takes beyond its own size and its bounds: names and constants.
 const ENTRY_HEAP_BYTES: usize = 256;
+
+// The spec's codes for an entry's `status`, and for a file's `content`.
+const ADDED: i64 = 1;
+const DELETED: i64 = 2;
+const DATA: i64 = 0;
+const POSITION_DELETES: i64 = 1;
+const EQUALITY_DELETES: i64 = 2;
 
 /// A live entry of a manifest.
 pub(super) struct Entry {
@@ -37,7 +44,7 @@ pub(super) enum Content {
 pub(super) struct Partition {
     spec_id: i32,
     /// In their widest types, so that a promotion does not split a partition.
-    values: Vec<Option<Literal>>,
+    values: Vec<Option<PrimitiveLiteral>>,
     pub is_whole_table: bool,
 }
 
@@ -60,9 +67,8 @@ impl Table {
                 return Err(Error::unreadable(location, ENCRYPTED));
             }
             let (bytes, file) = (self.storage.get(location).await?, file.clone());
-            let entries =
-                parse(location, move || live_entries(&Manifest::parse_avro(&bytes)?, &file))
-                    .await?;
+            let table = self.metadata.clone();
+            let entries = parse(location, move || live_entries(&bytes, &file, &table)).await?;
             let weight =
                 |entry: &Entry| size_of::<Entry>() + ENTRY_HEAP_BYTES + entry.bounds.bytes();
             let bytes = entries.iter().map(weight).sum();
@@ -74,8 +80,7 @@ impl Table {
 }
 
 const ENCRYPTED: &str = "it is encrypted, which is not supported";
-
-type Parsed<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
+const MALFORMED: &str = "an entry lacks a required field";
 
 /// Parses off the async threads, which also turns a panic of the Avro reader into an error.
 async fn parse<T: Send + 'static>(
@@ -86,41 +91,25 @@ async fn parse<T: Send + 'static>(
     parsed.map_err(|cause| Error::unreadable(location, cause))
 }
 
-fn live_entries(manifest: &Manifest, listed: &ManifestFile) -> Parsed<Vec<Entry>> {
-    let spec = manifest.metadata().partition_spec();
-    let mut next_row_id = listed.first_row_id.map(i64::try_from).transpose()?;
+fn live_entries(avro: &[u8], listed: &ManifestFile, table: &TableMetadata) -> Parsed<Vec<Entry>> {
+    let spec_id = listed.partition_spec_id;
+    let spec = table.partition_spec_by_id(spec_id).ok_or("the table lacks its partition spec")?;
+    let mut reader = EntryReader {
+        listed,
+        spec,
+        bounds: BoundsReader::new(table),
+        next_row_id: listed.first_row_id.map(i64::try_from).transpose()?,
+    };
     let mut entries = Vec::new();
-    for entry in manifest.entries().iter().filter(|entry| entry.is_alive()) {
-        let file = entry.data_file();
-        let about = |cause: &str| format!("it lists {}, but {cause}", file.file_path());
-        check_format(file).map_err(|cause| about(&cause))?;
-        let sequence_number = sequence_number(entry, listed)
-            .ok_or_else(|| about("that has no sequence number to inherit"))?;
-        let content = if file.content_type() == DataContentType::Data {
-            let first_row_id = next_row_id.map(|next| file.first_row_id().unwrap_or(next));
-            if file.first_row_id().is_none() {
-                next_row_id = next_row_id.map(|id| id.saturating_add_unsigned(file.record_count()));
-            }
-            Content::Data(LiveFile {
-                location: file.file_path().into(),
-                size: file.file_size_in_bytes(),
-                rows: file.record_count(),
-                facts: FileFacts {
-                    constants: constants(spec, file),
-                    first_row_id,
-                    sequence_number,
-                },
-                deletes: Vec::new(),
-            })
-        } else {
-            deletes(file, sequence_number).map_err(about)?
-        };
-        let partition = Partition {
-            spec_id: listed.partition_spec_id,
-            values: file.partition().iter().map(|value| value.map(widened)).collect(),
-            is_whole_table: spec.is_unpartitioned(),
-        };
-        entries.push(Entry { partition, bounds: Bounds::of(file), content });
+    for record in records(avro)? {
+        let record = record?;
+        let entry = Record::of(&record).ok_or(MALFORMED)?;
+        if entry.integer("status").ok_or(MALFORMED)? != DELETED {
+            let file = entry.record("data_file").ok_or(MALFORMED)?;
+            let location = file.text("file_path").ok_or(MALFORMED)?;
+            let read = reader.read(entry, file, location);
+            entries.push(read.map_err(|cause| format!("it lists {location}, but {cause}"))?);
+        }
     }
     let counted = listed.added_files_count.zip(listed.existing_files_count);
     match counted.map(|(added, existing)| added as usize + existing as usize) {
@@ -132,51 +121,95 @@ fn live_entries(manifest: &Manifest, listed: &ManifestFile) -> Parsed<Vec<Entry>
     }
 }
 
-fn check_format(file: &DataFile) -> std::result::Result<(), String> {
-    match (file.file_format(), file.content_type()) {
-        _ if file.key_metadata().is_some_and(|key| !key.is_empty()) => Err(ENCRYPTED.to_owned()),
-        (DataFileFormat::Parquet, _) => Ok(()),
-        (DataFileFormat::Puffin, DataContentType::PositionDeletes) => Ok(()),
-        (format, _) => Err(format!("that is {format} and only Parquet is supported: rewrite it")),
+/// Reads the live entries of one manifest, in order.
+struct EntryReader<'a> {
+    listed: &'a ManifestFile,
+    spec: &'a PartitionSpec,
+    bounds: BoundsReader<'a>,
+    next_row_id: Option<i64>,
+}
+
+impl EntryReader<'_> {
+    fn read(&mut self, entry: Record, file: Record, location: &str) -> Parsed<Entry> {
+        let content = file.integer("content").unwrap_or(DATA);
+        let is_puffin = is_puffin(file, content)?;
+        let inherits = entry.integer("status") == Some(ADDED) || self.listed.sequence_number == 0;
+        let sequence_number = (entry.integer("sequence_number"))
+            .or(inherits.then_some(self.listed.sequence_number))
+            .ok_or("that has no sequence number to inherit")?;
+        let partition = file.record("partition").ok_or(MALFORMED)?;
+        let (location, size) = (location.into(), file.size("file_size_in_bytes").ok_or(MALFORMED)?);
+        let bounds = self.bounds.read(file);
+        let content = if content == DATA {
+            let rows = file.size("record_count").ok_or(MALFORMED)?;
+            let first_row_id = self.first_row_id(file.integer("first_row_id"), rows);
+            let constants = constants(self.spec, partition);
+            let facts = FileFacts { constants, first_row_id, sequence_number };
+            Content::Data(LiveFile { location, size, rows, facts, deletes: Vec::new() })
+        } else {
+            let (kind, target) = deletes(file, content, is_puffin, &bounds)?;
+            let file = Arc::new(DeleteFile { sequence_number, location, kind, size });
+            Content::Deletes { file, target }
+        };
+        let partition = Partition {
+            spec_id: self.listed.partition_spec_id,
+            values: partition.literals().map(|value| value.map(widened)).collect(),
+            is_whole_table: self.spec.is_unpartitioned(),
+        };
+        Ok(Entry { partition, bounds, content })
+    }
+
+    /// A file without one of its `own` takes the manifest's next.
+    fn first_row_id(&mut self, own: Option<i64>, rows: u64) -> Option<i64> {
+        let next = self.next_row_id.as_mut()?;
+        Some(own.unwrap_or_else(|| std::mem::replace(next, next.saturating_add_unsigned(rows))))
     }
 }
 
-fn sequence_number(entry: &ManifestEntry, listed: &ManifestFile) -> Option<i64> {
-    let inherits = entry.status() == ManifestStatus::Added || listed.sequence_number == 0;
-    entry.sequence_number().or(inherits.then_some(listed.sequence_number))
+/// Refuses all files but Parquet and deletion vectors.
+fn is_puffin(file: Record, content: i64) -> Parsed<bool> {
+    let format = file.text("file_format").ok_or(MALFORMED)?.to_ascii_lowercase();
+    match (format.as_str(), content) {
+        _ if file.bytes("key_metadata").is_some_and(|key| !key.is_empty()) => Err(ENCRYPTED.into()),
+        ("parquet", DATA | POSITION_DELETES | EQUALITY_DELETES) => Ok(false),
+        ("puffin", POSITION_DELETES) => Ok(true),
+        ("parquet", _) => Err(format!("that has the unknown content {content}").into()),
+        _ => Err(format!("that is {format} and only Parquet is supported: rewrite it").into()),
+    }
 }
 
-fn constants(spec: &PartitionSpec, file: &DataFile) -> Vec<(i32, Option<Constant>)> {
-    let fields = spec.fields().iter().zip(file.partition().iter());
-    let constant = |value: &Literal| value.as_primitive_literal().as_ref().map(Constant::from);
-    fields
-        .filter(|(field, _)| field.transform == Transform::Identity)
-        .map(|(field, value)| (field.source_id, value.and_then(constant)))
+fn constants(spec: &PartitionSpec, partition: Record) -> Vec<(i32, Option<Constant>)> {
+    (spec.fields().iter())
+        .filter(|field| field.transform == Transform::Identity)
+        .map(|field| (field.source_id, partition.literal(field).as_ref().map(Constant::from)))
         .collect()
 }
 
-fn widened(value: &Literal) -> Literal {
+fn widened(value: PrimitiveLiteral) -> PrimitiveLiteral {
     match value {
-        Literal::Primitive(PrimitiveLiteral::Int(int)) => Literal::long(*int),
-        Literal::Primitive(PrimitiveLiteral::Float(float)) => Literal::double(float.0),
-        value => value.clone(),
+        PrimitiveLiteral::Int(int) => PrimitiveLiteral::Long(int.into()),
+        PrimitiveLiteral::Float(float) => PrimitiveLiteral::Double(f64::from(float.0).into()),
+        value => value,
     }
 }
 
-fn deletes(file: &DataFile, sequence_number: i64) -> std::result::Result<Content, &'static str> {
-    let (kind, target) = if file.content_type() == DataContentType::EqualityDeletes {
-        let fields = file.equality_ids().filter(|fields| !fields.is_empty());
+/// How a delete file names rows, and the only data file that it names, if that is known.
+fn deletes(
+    file: Record,
+    content: i64,
+    is_puffin: bool,
+    bounds: &Bounds,
+) -> Parsed<(DeleteKind, Option<String>)> {
+    let referenced = file.text("referenced_data_file");
+    let (kind, target) = if content == EQUALITY_DELETES {
+        let fields = file.field_ids("equality_ids").filter(|fields| !fields.is_empty());
         (DeleteKind::Equality(fields.ok_or("that names no equality fields")?), None)
-    } else if file.file_format() == DataFileFormat::Puffin {
-        let whole = |number: Option<i64>| number.and_then(|number| u64::try_from(number).ok());
-        let place = whole(file.content_offset()).zip(whole(file.content_size_in_bytes()));
+    } else if is_puffin {
+        let place = file.size("content_offset").zip(file.size("content_size_in_bytes"));
         let (offset, len) = place.ok_or("does not say where its deletion vector lies")?;
-        let target = file.referenced_data_file().ok_or("that refers to no data file")?;
-        (DeleteKind::Vector { offset, len }, Some(target))
+        (DeleteKind::Vector { offset, len }, Some(referenced.ok_or("that refers to no data file")?))
     } else {
-        (DeleteKind::Positions, file.referenced_data_file().or_else(|| Bounds::only_path(file)))
+        (DeleteKind::Positions, referenced.or(bounds.only_path()))
     };
-    let (location, size) = (file.file_path().into(), file.file_size_in_bytes());
-    let file = Arc::new(DeleteFile { sequence_number, location, kind, size });
-    Ok(Content::Deletes { file, target })
+    Ok((kind, target.map(str::to_owned)))
 }

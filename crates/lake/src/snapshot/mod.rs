@@ -1,5 +1,6 @@
 //! What a snapshot holds: its data files, and the rows that are deleted from them.
 
+mod avro;
 mod bounds;
 mod equality;
 mod manifests;

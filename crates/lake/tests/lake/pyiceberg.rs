@@ -1,10 +1,13 @@
 //! One SQLite catalog shared with PyIceberg.
 
+use std::collections::HashSet;
 use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
-use lakepin_lake::{Catalog, CatalogConfig, Error};
+use iceberg::spec::Literal;
+use lakepin_lake::{Catalog, CatalogConfig, Error, LiveFile};
+use lakepin_pages::Constant;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
@@ -71,4 +74,41 @@ async fn racing_commits_lose_nothing_on_either_side() {
         rows_by_snapshot.sort_unstable();
         assert_eq!(rows_by_snapshot, (1..=APPENDS).map(|appends| 2 * appends).collect::<Vec<_>>());
     }
+}
+
+/// A partition that is misread gives wrong constants, and lets deletes reach other partitions.
+#[tokio::test]
+async fn partition_values_are_read_whatever_their_name_and_type() {
+    let Ok(python) = std::env::var("LAKEPIN_TEST_PYTHON") else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path().display();
+    let (uri, warehouse) = (format!("sqlite:///{folder}/c.db"), format!("file://{folder}"));
+    let arguments = ["-c", include_str!("pyiceberg_partitions.py"), &uri, &warehouse];
+    assert!(Command::new(python).args(arguments).status().await.unwrap().success());
+
+    let catalog = Catalog::connect(&CatalogConfig::new(uri)).await.unwrap();
+    let mut found = Vec::new();
+    for name in catalog.list_tables().await.unwrap() {
+        let table = catalog.load(&name).await.unwrap();
+        let files = table.live_files(table.metadata.current_snapshot_id().unwrap()).await;
+        let values = |files: Vec<LiveFile>| -> HashSet<_> {
+            files.iter().map(|file| file.facts.constants[0].1.clone()).collect()
+        };
+        found.push(files.map(values));
+    }
+    let expected = [
+        ["a", "b"].map(Literal::string),
+        ["a", "b"].map(Literal::string),
+        [1, 2].map(Literal::long),
+        [true, false].map(Literal::bool),
+        [*b"a", *b"b"].map(Literal::binary),
+        [20089, 20090].map(Literal::date),
+        [1, 2].map(Literal::long),
+        [1, 2].map(Literal::long),
+        [-150, 225].map(Literal::decimal),
+        [1, 2].map(|number| Literal::uuid(uuid::Uuid::from_u128(number << 120))),
+        ["a", "b"].map(Literal::string),
+    ];
+    let constant = |value: Literal| value.as_primitive_literal().as_ref().map(Constant::from);
+    assert_eq!(found, expected.map(|values| Ok(values.map(constant).into())));
 }

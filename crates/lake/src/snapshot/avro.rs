@@ -1,0 +1,144 @@
+//! A manifest's Avro records, read by the schema that they were written with.
+//!
+//! The `iceberg` crate derives a reader's schema from the table's and matches the two by name. That
+//! fails for a partition field whose name Avro cannot spell, and for any type that the crate lacks.
+
+use std::io::{Cursor, Read};
+
+use apache_avro::types::Value;
+use apache_avro::{Reader, Schema, from_avro_datum, to_avro_datum};
+use iceberg::spec::{PartitionField, PrimitiveLiteral};
+use serde_json::Value as Json;
+
+const MAGIC: &[u8] = b"Obj\x01";
+const FIRST_PARTITION_FIELD_ID: i64 = 1000;
+
+pub(super) type Parsed<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// The records of an Avro file.
+pub(super) fn records(file: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Value>>> {
+    let mut rest = file.strip_prefix(MAGIC).ok_or("it is not an Avro file")?;
+    let header_schema = Schema::map(Schema::Bytes);
+    let mut header = from_avro_datum(&header_schema, &mut rest, None)?;
+    if let Value::Map(entries) = &mut header
+        && let Some(Value::Bytes(schema)) = entries.get_mut("avro.schema")
+    {
+        let mut json = serde_json::from_slice(schema)?;
+        make_plain(&mut json);
+        *schema = serde_json::to_vec(&json)?;
+    }
+    let header = Cursor::new(to_avro_datum(&header_schema, header)?);
+    Ok(Reader::new(MAGIC.chain(header).chain(rest))?.map(|record| Ok(record?)))
+}
+
+/// Names partition fields by their ids, since the Avro reader refuses some names that writers use.
+/// Drops the logical types that do not change a value: it misreads a UUID of fixed length.
+fn make_plain(schema: &mut Json) {
+    match schema {
+        Json::Array(items) => items.iter_mut().for_each(make_plain),
+        Json::Object(object) => {
+            object.retain(|key, value| key != "logicalType" || value == "decimal");
+            let id = object.get("field-id").and_then(Json::as_i64);
+            if let Some(id) = id.filter(|id| *id >= FIRST_PARTITION_FIELD_ID) {
+                object.insert("name".into(), name_of_partition_field(id).into());
+            }
+            object.values_mut().for_each(make_plain);
+        }
+        _ => {}
+    }
+}
+
+fn name_of_partition_field(id: i64) -> String {
+    format!("field_{id}")
+}
+
+/// The fields of a record. One that is absent, null or of another type reads as `None`.
+#[derive(Clone, Copy)]
+pub(super) struct Record<'a>(&'a [(String, Value)]);
+
+impl<'a> Record<'a> {
+    pub fn of(value: &'a Value) -> Option<Self> {
+        if let Value::Record(fields) = value { Some(Self(fields)) } else { None }
+    }
+
+    pub fn record(self, name: &str) -> Option<Self> {
+        Self::of(self.get(name)?)
+    }
+
+    pub fn integer(self, name: &str) -> Option<i64> {
+        integer(self.get(name)?)
+    }
+
+    /// An integer that is not negative.
+    pub fn size(self, name: &str) -> Option<u64> {
+        self.integer(name)?.try_into().ok()
+    }
+
+    pub fn text(self, name: &str) -> Option<&'a str> {
+        if let Value::String(text) = self.get(name)? { Some(text) } else { None }
+    }
+
+    pub fn bytes(self, name: &str) -> Option<&'a [u8]> {
+        if let Value::Bytes(bytes) = self.get(name)? { Some(bytes) } else { None }
+    }
+
+    pub fn field_ids(self, name: &str) -> Option<Vec<i32>> {
+        self.items(name).iter().map(|id| integer(id)?.try_into().ok()).collect()
+    }
+
+    /// The entries of a map whose keys are field ids. Each holds a `value`.
+    pub fn by_field(self, name: &str) -> impl Iterator<Item = (i32, Self)> + use<'a> {
+        let entries = self.items(name).iter().filter_map(Self::of);
+        entries.filter_map(|entry| Some((entry.integer("key")?.try_into().ok()?, entry)))
+    }
+
+    /// All values of a partition, in order.
+    pub fn literals(self) -> impl Iterator<Item = Option<PrimitiveLiteral>> {
+        self.0.iter().map(|(_, value)| literal(without_union(value)))
+    }
+
+    /// A partition's value for one of its spec's fields.
+    pub fn literal(self, field: &PartitionField) -> Option<PrimitiveLiteral> {
+        let by_id = self.get(&name_of_partition_field(field.field_id.into()));
+        literal(by_id.or_else(|| self.get(&field.name))?)
+    }
+
+    fn items(self, name: &str) -> &'a [Value] {
+        if let Some(Value::Array(items)) = self.get(name) { items } else { &[] }
+    }
+
+    fn get(self, name: &str) -> Option<&'a Value> {
+        self.0.iter().find(|(field, _)| field == name).map(|(_, value)| without_union(value))
+    }
+}
+
+fn without_union(value: &Value) -> &Value {
+    if let Value::Union(_, inner) = value { inner } else { value }
+}
+
+fn integer(value: &Value) -> Option<i64> {
+    match *value {
+        Value::Int(int) => Some(int.into()),
+        Value::Long(long) => Some(long),
+        _ => None,
+    }
+}
+
+fn literal(value: &Value) -> Option<PrimitiveLiteral> {
+    Some(match value {
+        Value::Boolean(value) => PrimitiveLiteral::Boolean(*value),
+        Value::Int(value) => PrimitiveLiteral::Int(*value),
+        Value::Long(value) => PrimitiveLiteral::Long(*value),
+        Value::Float(value) => PrimitiveLiteral::Float((*value).into()),
+        Value::Double(value) => PrimitiveLiteral::Double((*value).into()),
+        Value::String(text) => PrimitiveLiteral::String(text.clone()),
+        Value::Bytes(bytes) | Value::Fixed(_, bytes) => PrimitiveLiteral::Binary(bytes.clone()),
+        Value::Decimal(decimal) => {
+            let big_endian = Vec::try_from(decimal).ok()?;
+            let sign = -i128::from(*big_endian.first()? >> 7);
+            let unscaled = big_endian.iter().fold(sign, |high, &byte| high << 8 | i128::from(byte));
+            PrimitiveLiteral::Int128(unscaled)
+        }
+        _ => return None,
+    })
+}
