@@ -133,7 +133,9 @@ impl Site {
     pub async fn remove_late_files(&self) -> Result<()> {
         let known = self.table();
         let Ok(table) = self.catalog.load(&known.name).await else { return Ok(()) };
-        if table.metadata.uuid() == known.metadata.uuid() && self.state_of(&table).is_err() {
+        // Properties that do not parse may be a later release's, whose index lives on.
+        let is_dropped = matches!(self.state_of(&table), Err(Error::Outdated(_)));
+        if table.metadata.uuid() == known.metadata.uuid() && is_dropped {
             self.store.delete_all().await?;
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Finds the version that answers a request for a snapshot.
 
-use iceberg::spec::MAIN_BRANCH;
+use iceberg::spec::{MAIN_BRANCH, SnapshotReference};
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,8 @@ pub enum Resolution {
     Root(Entry),
     /// No such snapshot or ref is known. A later state of the table may have it.
     Unknown,
-    /// Its version is not published yet, or it is on a branch that `main` may still take up.
+    /// Its version is not published yet, or `main` may still take it up from a branch or from
+    /// write-audit-publish.
     NotIndexedYet,
     /// `main` has moved to a line that does not hold it.
     Abandoned,
@@ -93,8 +94,13 @@ fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) ->
     let was_on_main = lineage.log.link(id).is_some()
         || table.metadata.history().iter().any(|entry| entry.snapshot_id == id);
     let mut branches = table.refs.values().filter(|found| found.is_branch());
-    if !was_on_main && branches.any(|branch| lineage.chain(Some(branch.snapshot_id)).contains(&id))
-    {
+    let snapshot = table.metadata.snapshot_by_id(id);
+    let is_staged = snapshot
+        .is_some_and(|it| it.summary().additional_properties.contains_key("wap.id"))
+        && snapshot.and_then(|it| it.parent_snapshot_id()) == main.first().copied();
+    let is_on_branch =
+        |branch: &SnapshotReference| lineage.chain(Some(branch.snapshot_id)).contains(&id);
+    if !was_on_main && (is_staged || branches.any(is_on_branch)) {
         return Resolution::NotIndexedYet;
     }
     // It is not on the known part of `main`. Could it be further back, beyond a gap?

@@ -157,6 +157,20 @@ async fn a_rollback_abandons_what_it_undoes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_staged_snapshot_is_awaited_while_main_can_still_move_to_it() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let (staged, rival) = (scene.world.stage(), scene.world.stage());
+    assert_eq!(scene.ask(AtLeast(staged)), Err(NotIndexedYet));
+    scene.world.move_main(staged);
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(
+        (scene.ask(AtLeast(staged)), scene.ask(AtLeast(rival))),
+        (Ok(staged), Err(Abandoned))
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost() {
     for (metadata_files, is_recovered) in [(9, true), (1, false)] {
         let mut scene = Scene::indexed(World::new(metadata_files)).await;

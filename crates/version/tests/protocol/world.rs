@@ -129,8 +129,19 @@ impl World {
 
     /// A new branch starts at the head of `main`.
     pub fn append_to(&self, branch: &str) -> i64 {
+        self.add_snapshot(Some(branch))
+    }
+
+    /// Adds a child of the head that no ref names, as write-audit-publish does.
+    pub fn stage(&self) -> i64 {
+        self.add_snapshot(None)
+    }
+
+    fn add_snapshot(&self, branch: Option<&str>) -> i64 {
         let mut lake = self.lake.lock();
-        let parent = lake.metadata.snapshot_for_ref(branch).or(lake.metadata.current_snapshot());
+        let parent = branch
+            .and_then(|branch| lake.metadata.snapshot_for_ref(branch))
+            .or(lake.metadata.current_snapshot());
         let parent = parent.map(|parent| parent.snapshot_id());
         let sequence_number = lake.metadata.next_sequence_number();
         // In no order, as real ids are.
@@ -143,14 +154,17 @@ impl World {
             .with_manifest_list("unread")
             .with_summary(Summary {
                 operation: Operation::Append,
-                additional_properties: HashMap::new(),
+                additional_properties: HashMap::from_iter(
+                    branch.is_none().then(|| ("wap.id".into(), "audit".into())),
+                ),
             })
             .with_schema_id(lake.metadata.current_schema_id())
             .build();
         lake.parent_of.insert(id, parent);
         drop(lake);
-        self.apply(&[], vec![TableUpdate::AddSnapshot { snapshot }, branch_at(branch, id)])
-            .unwrap();
+        let mut updates = vec![TableUpdate::AddSnapshot { snapshot }];
+        updates.extend(branch.map(|branch| branch_at(branch, id)));
+        self.apply(&[], updates).unwrap();
         id
     }
 
