@@ -1,11 +1,14 @@
 //! The secret that nodes share. It never travels: only tags made with it do.
 
-pub(crate) const TAG_BYTES: usize = blake3::OUT_LEN;
+/// The length of a tag.
+pub const TAG_BYTES: usize = blake3::OUT_LEN;
 
+/// Makes tags that only holders of the secret can.
 #[derive(Clone, Copy)]
-pub(crate) struct Key([u8; blake3::KEY_LEN]);
+pub struct Key([u8; blake3::KEY_LEN]);
 
 impl Key {
+    /// The key of a cluster with this secret.
     pub fn new(secret: Option<&str>) -> Self {
         Self(blake3::derive_key("lakepin cluster key 1", secret.unwrap_or_default().as_bytes()))
     }

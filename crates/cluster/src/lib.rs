@@ -23,7 +23,7 @@ pub use huge_pages::allow_huge_pages;
 pub use members::{Members, NodeId};
 
 use calls::{Callee, Caller, Credentials};
-use key::Key;
+pub use key::{Key, TAG_BYTES};
 use membership::Membership;
 
 /// How a node finds its peers and proves itself to them.
@@ -51,6 +51,7 @@ impl ClusterConfig {
 /// One node's part in the cluster.
 pub struct Cluster {
     me: NodeId,
+    key: Key,
     membership: Membership,
     caller: Arc<Caller>,
     callee: Arc<Callee>,
@@ -65,7 +66,12 @@ impl Cluster {
         let credentials = Credentials::new(key, config.tls);
         let caller = Arc::new(Caller::new(credentials.clone(), membership.watch()));
         let callee = Arc::new(Callee::new(me, credentials));
-        Ok(Arc::new(Self { me, membership, caller, callee }))
+        Ok(Arc::new(Self { me, key, membership, caller, callee }))
+    }
+
+    /// The key that all of the cluster's nodes hold.
+    pub fn key(&self) -> Key {
+        self.key
     }
 
     /// The route on which peers connect. Serve it on `listen`, with upgrades and `TCP_NODELAY`. It

@@ -73,6 +73,7 @@ fn of_query(error: &QueryError) -> u8 {
         BadRequest | TooLarge => WRONG_USAGE,
         NotFound | SnapshotAbandoned | SnapshotExpired => NOT_FOUND,
         Unauthorized => UNAUTHORIZED,
+        Internal => FAILED,
         Overloaded | IndexBehind | CatalogUnavailable | StoreUnavailable | DeadlineExceeded => {
             WORTH_A_RETRY
         }

@@ -34,6 +34,11 @@ impl Failure {
         )
     }
 
+    /// Whether the cause lies with some data, and not with the request.
+    pub fn is_skippable(&self) -> bool {
+        !matches!(self, Self::Query(error) if matches!(error.status(), 400 | 413))
+    }
+
     /// What the client hears. If it `named` one snapshot, a retry cannot bring a lost file back.
     pub fn for_client(self, named: bool) -> QueryError {
         match self {

@@ -14,11 +14,14 @@ pub mod api;
 mod coordinator;
 mod failure;
 mod follow;
+#[cfg(test)]
+mod fuzz;
 mod leaf;
 pub mod limits;
 mod mount;
 mod node;
 mod protocol;
+mod room;
 mod shortlist;
 
 pub use node::Node;

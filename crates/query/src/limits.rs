@@ -4,6 +4,8 @@
 pub const HITS: usize = 10_000;
 /// A query's deadline.
 pub const DEADLINE_MS: u64 = 60_000;
+/// Names in `select`.
+pub const SELECTED: usize = 10_000;
 /// Facets in one request.
 pub const FACETS: usize = 64;
 /// Distinct values in one facet.
@@ -11,9 +13,15 @@ pub const FACET_VALUES: usize = 100_000;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;
 
-/// Refuses rows that take more than [`ROW_BYTES`].
-pub(crate) fn check_row_bytes(bytes: usize) -> Result<(), crate::api::QueryError> {
-    if bytes <= ROW_BYTES {
+/// Rows up to this size need no room on a node, so that large answers cannot crowd them out.
+pub(crate) const SMALL_ROW_BYTES: usize = 512 << 10;
+
+/// Refuses rows that take more than `most_bytes`, their share of [`ROW_BYTES`].
+pub(crate) fn check_row_bytes(
+    bytes: usize,
+    most_bytes: usize,
+) -> Result<(), crate::api::QueryError> {
+    if bytes <= most_bytes {
         return Ok(());
     }
     let cause = format!(

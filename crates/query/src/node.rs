@@ -19,12 +19,14 @@ use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
 use crate::admission::Admission;
+use crate::api::without_panic;
 use crate::api::{ErrorCode, QueryError, TableStatus};
 use crate::coordinator::RecallSampler;
 use crate::failure::Result;
 use crate::follow::Table;
 use crate::leaf::Sessions;
 use crate::protocol::Call;
+use crate::room::Room;
 
 /// One stateless query node.
 pub struct Node {
@@ -34,6 +36,8 @@ pub struct Node {
     pub(crate) fetcher: Fetcher,
     pub(crate) admission: Arc<Admission>,
     pub(crate) sessions: Arc<Sessions>,
+    pub(crate) index_room: Room,
+    pub(crate) row_room: Room,
     pub(crate) recall: RecallSampler,
     /// One for each core, for the tasks that are not light.
     heavy_turns: Semaphore,
@@ -54,6 +58,8 @@ impl Node {
             cache,
             admission: Admission::start(),
             sessions: Sessions::start(),
+            index_room: Room::new("uncached index: retry, or give the nodes more cache"),
+            row_room: Room::new("rows: retry, or `select` fewer columns"),
             recall: RecallSampler::default(),
             heavy_turns: Semaphore::new(Handle::current().metrics().num_workers()),
             tables: RwLock::default(),
@@ -120,8 +126,9 @@ impl Node {
                 }
                 self.search_segments(&version, segments, &step).await
             }
-            Call::Rows { version, columns, files } => {
-                self.fetch_rows(&*self.version_named(&version).await?, &columns, &files).await
+            Call::Rows { version, columns, files, most_bytes } => {
+                let version = self.version_named(&version).await?;
+                self.fetch_rows(&version, &columns, &files, most_bytes).await
             }
         }
     }
@@ -133,7 +140,8 @@ struct Peers(Arc<Node>);
 impl Handler for Peers {
     async fn handle(&self, call: Bytes) -> Bytes {
         let answer = async { self.0.answer(decode(&call)?).await };
-        answer.await.unwrap_or_else(|failure| to_bytes(&Result::<()>::Err(failure)).into())
+        let answer = without_panic(answer).await;
+        answer.unwrap_or_else(|failure| to_bytes(&Result::<()>::Err(failure)).into())
     }
 }
 

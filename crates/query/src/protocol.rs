@@ -29,7 +29,7 @@ pub enum Call {
     /// started declines a `spare` call, which another owner can take.
     Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, spare: bool },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
-    Rows { version: VersionName, columns: Selection, files: Vec<FileRows> },
+    Rows { version: VersionName, columns: Selection, files: Vec<FileRows>, most_bytes: usize },
 }
 
 /// A node's place among a segment's owners.
@@ -161,6 +161,13 @@ pub struct Candidate {
     pub estimate: f64,
     pub lower: f64,
     pub upper: f64,
+}
+
+impl Candidate {
+    /// What identifies it among the hits: its group, or itself.
+    pub fn id(&self) -> u64 {
+        self.group.unwrap_or(self.row.into())
+    }
 }
 
 /// An exact ranking. Ties go by file, then position.

@@ -9,7 +9,9 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use lakepin_query::api::{Answer, AnswerBody, ErrorCode, QueryError, SearchRequest, TableStatus};
+use lakepin_query::api::{
+    Answer, AnswerBody, ErrorCode, QueryError, SearchRequest, TableStatus, without_panic,
+};
 use tracing::{Instrument, Level};
 
 use super::{App, ErrorBody, request};
@@ -89,7 +91,8 @@ pub(super) async fn search(
         log_outcome(&outcome, arrival.elapsed());
         Ok::<_, ErrorBody>(encode(outcome?, as_arrow)?)
     };
-    let response = answer.instrument(tracing::span!(Level::WARN, "query", id, table)).await;
+    let response =
+        without_panic(answer).instrument(tracing::span!(Level::WARN, "query", id, table)).await;
     ([(QUERY_ID_HEADER, id)], response).into_response()
 }
 

@@ -46,12 +46,23 @@ impl<'a> Call<'a> {
         Self { fetcher, file, cost: Cost::default() }
     }
 
-    pub async fn fetch(mut self, projection: &Projection, positions: &[u64]) -> Parsed<Fetched> {
+    /// The inner error is the `meter`'s.
+    pub async fn fetch<E>(
+        mut self,
+        projection: &Projection,
+        positions: &[u64],
+        meter: impl Fn(usize) -> Result<(), E>,
+    ) -> Parsed<Result<Fetched, E>> {
         let (shelf, rows) = (&self.fetcher.shelf, positions.len());
         let plan = projection.plan(&self.file.map.layout.schema, self.file.map.schema_id)?;
         let mut wants = self.locate(&plan.leaves, positions).await?;
         compute(rows, || wants.iter_mut().for_each(|want| want.prepare(shelf)));
+        let mut metered = 0;
         loop {
+            let found: usize = wants.iter().map(Want::found_bytes).sum();
+            if let Err(refusal) = meter(found - std::mem::replace(&mut metered, found)) {
+                return Ok(Err(refusal));
+            }
             let (mut batch, bytes) = next_wave(wants.iter_mut().filter(|want| !want.is_met()));
             if batch.is_empty() {
                 break;
@@ -67,10 +78,10 @@ impl<'a> Call<'a> {
             compute(rows, || batch.iter_mut().zip(arrived).try_for_each(take))?;
         }
         let mut slots = vec![Cells::default(); plan.leaves.len()];
-        wants.iter().for_each(|want| want.append_to(&mut slots[want.slot]));
+        wants.into_iter().for_each(|want| want.append_to(&mut slots[want.slot]));
         let positions = positions.iter().copied();
         let columns = compute(rows, || plan.assemble(slots, self.file.facts, positions))?;
-        Ok(Fetched { columns, cost: self.cost })
+        Ok(Ok(Fetched { columns, cost: self.cost }))
     }
 
     pub async fn warm(mut self, projection: &Projection) -> Parsed<Cost> {

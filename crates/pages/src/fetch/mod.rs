@@ -86,13 +86,25 @@ impl Fetcher {
         projection: &Projection,
         positions: &[u64],
     ) -> Result<Fetched> {
+        self.fetch_metered(file, projection, positions, |_| Ok(())).await
+    }
+
+    /// Like [`Self::fetch`], but `meter` hears of the decoded bytes that each step adds, and may
+    /// end the fetch.
+    pub async fn fetch_metered<E: From<Error>>(
+        &self,
+        file: MappedFile<'_>,
+        projection: &Projection,
+        positions: &[u64],
+        meter: impl Fn(usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Fetched, E> {
         let (rows, location) = (file.map.rows(), &file.source.location);
         if !positions.is_sorted_by(|a, b| a < b) || positions.last() >= Some(&rows) {
             let cause = format!("positions in {location} must ascend and be under {rows}");
-            return Err(Error::Invalid(cause));
+            return Err(Error::Invalid(cause).into());
         }
-        let fetched = Call::new(self, file).fetch(projection, positions).await;
-        fetched.map_err(|fault| fault.in_file(location))
+        let fetched = Call::new(self, file).fetch(projection, positions, meter).await;
+        fetched.map_err(|fault| fault.in_file(location))?
     }
 
     /// Loads the pages of the narrow columns of `projection` that the cache lacks.

@@ -41,6 +41,10 @@ impl Want {
         self.found.iter().all(Option::is_some)
     }
 
+    pub fn found_bytes(&self) -> usize {
+        self.found.iter().flatten().map(|found| found.values.len()).sum()
+    }
+
     pub fn append_to(&self, cells: &mut Cells) {
         self.found.iter().flatten().for_each(|found| cells.append(found));
     }

@@ -1,7 +1,9 @@
 //! Why a query has no answer.
 
 use std::fmt::Display;
+use std::panic::AssertUnwindSafe;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -34,6 +36,8 @@ pub enum ErrorCode {
     StoreUnavailable,
     /// The query ran out of time. Retry.
     DeadlineExceeded,
+    /// A bug in lakepin. The log of the node that met it says where.
+    Internal,
 }
 
 impl ErrorCode {
@@ -68,6 +72,27 @@ impl QueryError {
             | ErrorCode::CatalogUnavailable
             | ErrorCode::StoreUnavailable => 503,
             ErrorCode::DeadlineExceeded => 504,
+            ErrorCode::Internal => 500,
         }
+    }
+}
+
+/// Turns a panic of `work` into an error, so that a bug fails one query and the client hears why.
+pub async fn without_panic<T, E: From<QueryError>>(
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    AssertUnwindSafe(work).catch_unwind().await.unwrap_or_else(|_| {
+        Err(ErrorCode::Internal.because("a bug ended this query: see the nodes' logs").into())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_is_an_error_that_is_not_worth_a_retry() {
+        let outcome: Result<(), QueryError> = without_panic(async { panic!("a bug") }).await;
+        assert_eq!(outcome.unwrap_err().status(), 500);
     }
 }

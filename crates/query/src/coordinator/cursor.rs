@@ -3,19 +3,26 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use lakepin_blocks::{ObjectRef, from_bytes, to_bytes};
+use lakepin_cluster::{Key, TAG_BYTES};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::api::{ErrorCode, QueryError, SearchRequest};
+use crate::api::{ErrorCode, QueryError, SearchRequest, SnapshotChoice};
 use crate::protocol::Place;
 
-/// All that any node needs to continue a ranking.
+const PURPOSE: &[u8] = b"cursor";
+const FOREIGN: &str =
+    "`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request";
+
+/// All that any node needs to continue a ranking. It is signed, since it names what nodes read and
+/// how deep they search.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {
     /// The index version of the first page.
     pub root: ObjectRef,
     /// Whether the first page used its snapshot's own schema.
     pub as_written: bool,
+    /// What the first page asked for. Later ones may leave it out, but not ask for another.
+    pub snapshot: Option<SnapshotChoice>,
     pub progress: Progress,
 }
 
@@ -49,27 +56,31 @@ impl Progress {
 }
 
 impl Cursor {
-    pub fn encode(&self, table: &str, request: &SearchRequest) -> String {
+    pub fn encode(&self, key: Key, table: &str, request: &SearchRequest) -> String {
         let mut bytes = to_bytes(self);
-        bytes.extend(checksum(&bytes, table, request));
+        bytes.extend(key.tag(&[PURPOSE, &ranking(table, request), &bytes]).as_bytes());
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 
-    pub fn decode(text: &str, table: &str, request: &SearchRequest) -> Result<Self, QueryError> {
+    pub fn decode(
+        text: &str,
+        key: Key,
+        table: &str,
+        request: &SearchRequest,
+    ) -> Result<Self, QueryError> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim()).unwrap_or_default();
-        let body =
-            bytes.split_last_chunk().filter(|(body, sum)| **sum == checksum(body, table, request));
-        body.and_then(|(body, _)| from_bytes(body).ok()).ok_or_else(|| {
-            ErrorCode::BadRequest.because("`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request")
-        })
+        (bytes.split_last_chunk::<TAG_BYTES>())
+            .filter(|(body, tag)| key.tag(&[PURPOSE, &ranking(table, request), body]) == **tag)
+            .and_then(|(body, _)| from_bytes::<Self>(body).ok())
+            .filter(|cursor| request.snapshot.is_none() || request.snapshot == cursor.snapshot)
+            .ok_or_else(|| ErrorCode::BadRequest.because(FOREIGN))
     }
 }
 
-/// Ties a cursor to the parts of the request that decide the ranking.
-fn checksum(body: &[u8], table: &str, request: &SearchRequest) -> [u8; 8] {
+/// The parts of the request that decide the ranking.
+fn ranking(table: &str, request: &SearchRequest) -> Vec<u8> {
     let SearchRequest { vector, text, filter, distinct_by, order_by, rank, .. } = request;
-    let ranking = to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank));
-    xxh3_64_with_seed(body, xxh3_64(&ranking)).to_le_bytes()
+    to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank))
 }
 
 /// Ascending numbers as the gaps between them, which take fewer bytes.
@@ -99,19 +110,40 @@ mod tests {
     use lakepin_blocks::ObjectWriter;
 
     use super::*;
+    use crate::api::SnapshotId;
+
+    fn cursor() -> Cursor {
+        Cursor {
+            root: ObjectWriter::default().finish(&()).0,
+            as_written: true,
+            snapshot: Some(SnapshotChoice::Exact(SnapshotId(1))),
+            progress: Progress::default().seeing([u64::MAX, 7, 1 << 40]),
+        }
+    }
 
     #[test]
-    fn a_cursor_serves_only_its_own_ranking() {
+    fn a_cursor_serves_only_its_own_ranking_snapshot_and_cluster() {
         let request = SearchRequest { filter: Some("a = 1".into()), ..Default::default() };
-        let progress = Progress::default().seeing([u64::MAX, 7, 1 << 40]);
-        let cursor =
-            Cursor { root: ObjectWriter::default().finish(&()).0, as_written: true, progress };
-        let text = cursor.encode("db.t", &request);
+        let (cursor, key) = (cursor(), Key::new(Some("ours")));
+        let text = cursor.encode(key, "db.t", &request);
+        let decode = |request| Cursor::decode(&text, key, "db.t", &request);
+        let of_snapshot = |id| {
+            let snapshot = Some(SnapshotChoice::Exact(SnapshotId(id)));
+            SearchRequest { snapshot, ..request.clone() }
+        };
 
-        let longer_page = SearchRequest { limit: Some(50), ..request.clone() };
-        assert_eq!(Cursor::decode(&text, "db.t", &longer_page).unwrap(), cursor);
-        assert!(Cursor::decode(&text, "db.other", &request).is_err());
-        assert!(Cursor::decode(&text, "db.t", &SearchRequest::default()).is_err());
-        assert!((0..text.len()).all(|cut| Cursor::decode(&text[..cut], "db.t", &request).is_err()));
+        assert_eq!(decode(SearchRequest { limit: Some(50), ..request.clone() }).unwrap(), cursor);
+        assert!(decode(of_snapshot(1)).is_ok() && decode(of_snapshot(2)).is_err());
+        assert!(decode(SearchRequest::default()).is_err());
+        assert!(Cursor::decode(&text, key, "db.other", &request).is_err());
+        assert!(Cursor::decode(&text, Key::new(None), "db.t", &request).is_err());
+        let is_refused = |cut| Cursor::decode(&text[..cut], key, "db.t", &request).is_err();
+        assert!((0..text.len()).all(is_refused));
+    }
+
+    /// Without a cluster key anyone can sign.
+    #[test]
+    fn damage_under_a_valid_signature_causes_no_panic() {
+        crate::fuzz::fuzz(&to_bytes(&cursor()), |body| from_bytes::<Cursor>(body).is_ok());
     }
 }

@@ -16,7 +16,6 @@ use crate::api::Hit;
 use crate::failure::Result;
 use crate::limits;
 use crate::protocol::{Matching, RowId};
-use crate::shortlist::keep_contenders;
 
 const RANK_OFFSET: f64 = 60.0;
 const LEAST_WINDOW: usize = 100;
@@ -48,11 +47,11 @@ impl Query<'_> {
             except: aim.example_row(),
             ..self.plan.matching.clone()
         };
-        let (mut candidates, by_text) = tokio::try_join!(
+        let (candidates, by_text) = tokio::try_join!(
             self.candidates(aim, depth, distinct_by),
             self.first(worded, None, None, depth, distinct_by)
         )?;
-        keep_contenders(&mut candidates, depth, self.request.exact);
+        let candidates = self.contenders(aim, candidates, depth).await?;
         let addresses = candidates
             .iter()
             .map(|row| &row.address)

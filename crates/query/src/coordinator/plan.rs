@@ -193,16 +193,18 @@ impl Names<'_> {
     }
 
     fn select(&self, names: &[String]) -> Result<Vec<i32>> {
+        if names.len() > limits::SELECTED {
+            return Err(bad("select", format!("at most {} names", limits::SELECTED)));
+        }
         let columns = self.schema.as_struct().fields();
         let mut fields = Vec::new();
-        for name in names {
+        for name in names.iter().unique() {
             match name.trim() {
                 "*" => fields.extend(columns.iter().map(|column| column.id)),
                 _ => fields.push(self.field("select", name)?),
             }
-            fields = fields.into_iter().unique().collect();
         }
-        Ok(fields)
+        Ok(fields.into_iter().unique().collect())
     }
 
     /// A filter column with one value a row.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use iceberg::spec::Schema;
+use itertools::Itertools;
 use lakepin_segment::Address;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -17,7 +18,7 @@ use super::plan::{Plan, Ranking};
 use super::scatter::{Outcome, Scatter};
 use super::trace::Trace;
 use crate::api::{Answer, AnswerBody, Hit, QueryError, SearchRequest, Skipped};
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::mount::Version;
 use crate::node::Node;
 use crate::protocol::{Call, Matching, Step, Task};
@@ -89,14 +90,19 @@ impl<'a> Query<'a> {
         let (Page { hits, rows, next }, (count, facets)) =
             tokio::try_join!(page, self.count_and_facets(except))?;
         let Self { version, request, as_written, .. } = self;
-        let cursor = |progress| Cursor { root: version.name.root, as_written, progress };
+        let cursor = |progress| {
+            let (root, snapshot) = (version.name.root, request.snapshot.clone());
+            let cursor = Cursor { root, as_written, snapshot, progress };
+            cursor.encode(self.node.cluster.key(), &version.name.table, request)
+        };
+        let skipped = self.skipped.into_inner().into_iter();
         let body = AnswerBody {
             snapshot: version.snapshot_name(as_written),
             hits,
-            skipped: self.skipped.into_inner(),
+            skipped: skipped.unique_by(|it| (it.segment.clone(), it.file.clone())).collect(),
             count,
             facets,
-            next_cursor: next.map(|progress| cursor(progress).encode(&version.name.table, request)),
+            next_cursor: next.map(cursor),
             explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
         };
         Ok(Answer { body, rows })
@@ -156,7 +162,7 @@ impl<'a> Query<'a> {
                     }
                     found.push((items, reply.value));
                 }
-                Err(failure) if scatter.isolate && is_skippable(&failure) => {
+                Err(failure) if scatter.isolate && failure.is_skippable() => {
                     self.skipped
                         .lock()
                         .extend(items.into_iter().map(|item| skip(item, failure.to_string())));
@@ -168,21 +174,18 @@ impl<'a> Query<'a> {
     }
 }
 
-/// Whether the request's filter and words are few enough to be quick to parse and to evaluate.
+/// Whether the request's columns, filter and words are few enough to be quick to parse and to evaluate.
 pub fn is_short(request: &SearchRequest) -> bool {
     const FILTER_BYTES: usize = 1024;
+    const NAMES: usize = 100;
     const WORDS: usize = 6;
     let like = request.vector.as_ref().and_then(|vector| vector.like.as_ref());
-    request.filter.iter().chain(like).all(|filter| filter.len() <= FILTER_BYTES)
+    request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
+        && request.filter.iter().chain(like).all(|filter| filter.len() <= FILTER_BYTES)
         && request
             .text
             .as_ref()
             .is_none_or(|text| text.query.split_whitespace().nth(WORDS).is_none())
-}
-
-/// Whether the failure lies with some data, and not with the request.
-fn is_skippable(failure: &Failure) -> bool {
-    !matches!(failure, Failure::Query(error) if matches!(error.status(), 400 | 413))
 }
 
 /// A hit whose row is still to be written.

@@ -1,5 +1,6 @@
 //! Merges the owners' rankings into one page.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -17,6 +18,9 @@ use crate::failure::Result;
 use crate::limits;
 use crate::protocol::{Candidate, Example, Matching, Order, Place, Ranked, RowId, Task};
 use crate::shortlist::keep_contenders;
+
+/// The vectors of more candidates than this are not held at once.
+const RERANK_BYTES: usize = 32 << 20;
 
 /// What a vector search aims at.
 pub struct Aim {
@@ -57,11 +61,13 @@ impl Aim {
         let mut scored = distances
             .filter_map(|(distance, candidate)| Some((distance?, candidate)))
             .collect_vec();
-        scored.sort_unstable_by(|(a, x), (b, y)| {
-            a.total_cmp(b).then_with(|| x.address.cmp(&y.address))
-        });
+        scored.sort_unstable_by(nearer);
         Ok(scored)
     }
+}
+
+fn nearer((a, x): &(f64, Candidate), (b, y): &(f64, Candidate)) -> Ordering {
+    a.total_cmp(b).then_with(|| x.address.cmp(&y.address))
 }
 
 impl Query<'_> {
@@ -92,14 +98,14 @@ impl Query<'_> {
     pub async fn nearest_page(&self, aim: &Aim) -> Result<Page> {
         let Progress { hits: returned, .. } = *self.progress;
         let limit = self.plan.limit.min(limits::HITS.saturating_sub(returned));
-        let id = |candidate: &Candidate| candidate.group.unwrap_or(candidate.row.into());
+        let id = Candidate::id;
         let mut candidates = self
             .candidates(aim, returned.min(limits::HITS) + limit + 1, self.plan.distinct_by)
             .await?;
         candidates.retain(|candidate| !self.progress.has_seen(id(candidate)));
         let more = returned + limit < limits::HITS
             && candidates.iter().map(id).unique().nth(limit).is_some();
-        keep_contenders(&mut candidates, limit, self.request.exact);
+        let candidates = self.contenders(aim, candidates, limit).await?;
 
         let fields = self.plan.select.iter().copied().chain([aim.column.field]).unique().collect();
         let rows = self.fetch(aim.reads(&candidates), fields).await?;
@@ -109,6 +115,30 @@ impl Query<'_> {
         let hits =
             best.into_iter().map(|(distance, candidate)| hit(candidate.address, Some(distance)));
         rows.page(hits.collect(), &self.plan.select, more.then(|| self.progress.seeing(ids)))
+    }
+
+    /// Those of `candidates` that may be among the nearest `depth`. An exact search can leave any
+    /// number, since copies of a vector tie, so many are first ranked a part at a time.
+    pub async fn contenders(
+        &self,
+        aim: &Aim,
+        mut candidates: Vec<Candidate>,
+        depth: usize,
+    ) -> Result<Vec<Candidate>> {
+        keep_contenders(&mut candidates, depth, self.request.exact);
+        let at_once = RERANK_BYTES.div_ceil(size_of_val(&aim.query.values[..]).max(1));
+        if candidates.len() <= at_once.max(2 * depth) {
+            return Ok(candidates);
+        }
+        let mut best = Vec::new();
+        while !candidates.is_empty() {
+            let part = candidates.split_off(candidates.len().saturating_sub(at_once));
+            let rows = self.fetch(aim.reads(&part).collect_vec(), vec![aim.column.field]).await?;
+            let both =
+                best.into_iter().merge_by(aim.rerank(part, &rows)?, |a, b| nearer(a, b).is_le());
+            best = both.unique_by(|(_, candidate)| candidate.id()).take(depth).collect();
+        }
+        Ok(best.into_iter().map(|(_, candidate)| candidate).collect())
     }
 
     /// A page by `order`, or else by BM25.

@@ -10,7 +10,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_segment::Address;
 
@@ -18,10 +18,11 @@ use super::cursor::Progress;
 use super::query::{Page, Query};
 use super::scatter::Scatter;
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
-use crate::failure::Result;
-use crate::limits::check_row_bytes;
+use crate::failure::{Failure, Result};
+use crate::limits::{ROW_BYTES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::file_owners;
 use crate::protocol::{Call, FileRows, Selection};
+use crate::room::{Room, Taken};
 
 /// These bound the size of a reply, and the store reads that one query has under way.
 const ROWS_PER_ROUND: usize = 1024;
@@ -34,6 +35,8 @@ pub struct Rows {
     schema: SchemaRef,
     batches: Vec<RecordBatch>,
     places: HashMap<Address, (usize, usize)>,
+    bytes: usize,
+    taken: Vec<Taken>,
 }
 
 impl Query<'_> {
@@ -50,23 +53,35 @@ impl Query<'_> {
             schema,
             batches: Vec::new(),
             places: HashMap::default(),
+            bytes: 0,
+            taken: Vec::new(),
         };
         if columns.fields.is_empty() {
             rows.places.extend(addresses.into_iter().map(|address| (address, (0, 0))));
             return Ok(rows);
         }
-        let rounds = addresses
-            .chunks(ROWS_PER_ROUND)
-            .map(|addresses| self.fetch_round(addresses, &columns))
-            .collect_vec();
-        let mut rounds = stream::iter(rounds).buffer_unordered(ROUNDS_AT_ONCE);
-        let mut bytes = 0;
-        while let Some(replies) = rounds.next().await {
-            for (addresses, stream) in replies? {
-                bytes += stream.len();
-                check_row_bytes(bytes)?;
-                rows.add(addresses, stream)?;
+        // Rounds that run side by side share the limit. One that needs more runs again, alone.
+        let rounds = addresses.chunks(ROWS_PER_ROUND);
+        let share = ROW_BYTES / rounds.len().clamp(1, ROUNDS_AT_ONCE);
+        let round = |addresses| {
+            self.fetch_round(addresses, &columns, share).map(move |replies| (addresses, replies))
+        };
+        let mut rounds =
+            stream::iter(rounds.map(round).collect_vec()).buffer_unordered(ROUNDS_AT_ONCE);
+        let mut large = Vec::new();
+        while let Some((addresses, replies)) = rounds.next().await {
+            match replies {
+                Err(Failure::Query(error))
+                    if error.code == ErrorCode::TooLarge && share < ROW_BYTES =>
+                {
+                    large.push(addresses);
+                }
+                replies => rows.add(replies?, &self.node.row_room)?,
             }
+        }
+        for addresses in large {
+            let replies = self.fetch_round(addresses, &columns, ROW_BYTES - rows.bytes).await?;
+            rows.add(replies, &self.node.row_room)?;
         }
         Ok(rows)
     }
@@ -76,6 +91,7 @@ impl Query<'_> {
         &self,
         addresses: &[Address],
         columns: &Selection,
+        most_bytes: usize,
     ) -> Result<Vec<(Vec<Address>, Bytes)>> {
         let files = addresses.chunk_by(|a, b| a.file == b.file).collect_vec();
         let members = self.node.cluster.members();
@@ -91,6 +107,7 @@ impl Query<'_> {
                 version: self.version.name.clone(),
                 columns: columns.clone(),
                 files: files.iter().map(of_file).map(rows_of).collect(),
+                most_bytes,
             },
             light: addresses.len() <= LIGHT_ROWS,
             isolate: self.request.allow_partial,
@@ -110,7 +127,19 @@ impl Query<'_> {
 }
 
 impl Rows {
-    fn add(
+    fn add(&mut self, replies: Vec<(Vec<Address>, Bytes)>, room: &Room) -> Result<()> {
+        for (addresses, stream) in replies {
+            self.bytes += stream.len();
+            check_row_bytes(self.bytes, ROW_BYTES)?;
+            if self.bytes > SMALL_ROW_BYTES {
+                self.taken.push(room.take(stream.len() as u64)?);
+            }
+            self.add_batch(addresses, stream)?;
+        }
+        Ok(())
+    }
+
+    fn add_batch(
         &mut self,
         addresses: Vec<Address>,
         stream: Bytes,

@@ -115,7 +115,12 @@ impl Scatter<'_> {
         };
         match &outcome.reply {
             Err(failure) if failure.is_local() && has_backup() => self.ask(items, tried).await,
-            Err(_) if self.isolate && items.len() > 1 && Instant::now() < self.until => {
+            Err(failure)
+                if self.isolate
+                    && failure.is_skippable()
+                    && items.len() > 1
+                    && Instant::now() < self.until =>
+            {
                 join_all(items.iter().map(|item| self.attempt(owner, vec![*item], false))).await
             }
             _ => vec![outcome],

@@ -23,6 +23,7 @@ use crate::failure::Result;
 use crate::mount::{MountedSegment, Version};
 use crate::node::{Node, reply};
 use crate::protocol::{Cost, Reply, RowId, Step, Task};
+use crate::shortlist::keep_contenders;
 use session::Session;
 
 /// The matching rows of one segment.
@@ -72,6 +73,9 @@ impl Node {
                     exhaustive: *exhaustive,
                     depth: *depth,
                 };
+                if *exhaustive {
+                    return leaf.search_in_passes(&search, *distinct_by).await;
+                }
                 leaf.conclude(|reads, scopes| search.run(reads, scopes, *distinct_by)).await
             }
             Task::First { order, after, depth, distinct_by } => {
@@ -92,9 +96,9 @@ impl Leaf<'_> {
         &self,
         compute: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
-        let mut session = Session::new(self.node);
-        let reply = self
-            .drive(&mut session, |session| {
+        let (mut session, mut cost) = (Session::new(self.node), Cost::default());
+        let value = self
+            .drive(&mut session, &mut cost, |session| {
                 let (matched, value) = (self.find_scopes(session), compute(&session.reads));
                 if let (Some(field), Some(scopes)) = (self.step.grouped, &session.scopes) {
                     matching::Groups::of(&session.reads, scopes, field)?;
@@ -103,7 +107,7 @@ impl Leaf<'_> {
             })
             .await?;
         self.node.sessions.keep(self.session_key(), session);
-        Ok(reply)
+        Ok(self.node.reply(value, cost))
     }
 
     /// Runs a session's last step, on the matching rows.
@@ -111,9 +115,42 @@ impl Leaf<'_> {
         &self,
         compute: impl Fn(&Reads, &[Scope]) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
-        let kept = self.node.sessions.take(self.session_key());
-        let mut session = kept.unwrap_or_else(|| Session::new(self.node));
-        self.drive(&mut session, |session| {
+        let mut cost = Cost::default();
+        let value = self.on_matches(&mut self.resume(), &mut cost, compute).await?;
+        Ok(self.node.reply(value, cost))
+    }
+
+    /// An exhaustive search may read more than fits in memory, so it lets go of what each pass read.
+    async fn search_in_passes(
+        &self,
+        search: &nearest::Nearest<'_>,
+        distinct_by: Option<i32>,
+    ) -> Result<Bytes> {
+        let (mut session, mut cost) = (self.resume(), Cost::default());
+        let plan = |reads: &Reads, scopes: &[Scope]| search.passes(reads, scopes);
+        let mut best = Vec::new();
+        for scopes in self.on_matches(&mut session, &mut cost, plan).await? {
+            let pass = |session: &mut Session| search.run(&session.reads, &scopes, distinct_by);
+            best.extend(self.drive(&mut session, &mut cost, pass).await?);
+            keep_contenders(&mut best, search.depth, true);
+            session = Session::new(self.node);
+            // A warm pass never waits, and a query that was given up must end.
+            tokio::task::yield_now().await;
+        }
+        Ok(self.node.reply(best, cost))
+    }
+
+    fn resume(&self) -> Session {
+        self.node.sessions.take(self.session_key()).unwrap_or_else(|| Session::new(self.node))
+    }
+
+    async fn on_matches<T>(
+        &self,
+        session: &mut Session,
+        cost: &mut Cost,
+        compute: impl Fn(&Reads, &[Scope]) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
+        self.drive(session, cost, |session| {
             self.find_scopes(session)?;
             let scopes = session.scopes.as_deref_mut().unwrap_or_default();
             matching::leave_out(scopes, self.step.matching.except);
@@ -123,12 +160,12 @@ impl Leaf<'_> {
     }
 
     /// Alternates between `compute` and a wave of reads until it has all that it needs.
-    async fn drive<T: Serialize>(
+    async fn drive<T>(
         &self,
         session: &mut Session,
+        cost: &mut Cost,
         compute: impl Fn(&mut Session) -> lakepin_blocks::Result<T>,
-    ) -> Result<Bytes> {
-        let mut cost = Cost::default();
+    ) -> Result<T> {
         loop {
             let timed = || {
                 let started = Instant::now();
@@ -138,11 +175,11 @@ impl Leaf<'_> {
             };
             let outcome = self.node.compute(self.step.light, timed).await;
             match outcome {
-                Ok(value) => return Ok(self.node.reply(value, cost)),
+                Ok(value) => return Ok(value),
                 Err(lakepin_blocks::Error::Pending) => {
                     self.version
                         .restore(self.node, self.segments.iter().map(|(place, _)| *place as usize));
-                    session.fetch_wave(&self.version.objects, &mut cost).await?;
+                    session.fetch_wave(&self.version.objects, cost).await?;
                 }
                 Err(error) => return Err(self.version.objects.note_damage(&session.reads, error)),
             }

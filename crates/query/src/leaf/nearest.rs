@@ -13,6 +13,9 @@ use crate::mount::MountedSegment;
 use crate::protocol::{Candidate, Example, RowId};
 use crate::shortlist::keep_contenders;
 
+/// The cells that one pass of an exhaustive search reads take about this much.
+const PASS_BYTES: u64 = 64 << 20;
+
 pub(super) struct Nearest<'a> {
     pub column: VectorColumn,
     pub query: &'a Approximate,
@@ -21,6 +24,26 @@ pub(super) struct Nearest<'a> {
 }
 
 impl Nearest<'_> {
+    /// Cuts the rows of `scopes` into shares whose cells fit in memory.
+    pub fn passes(&self, reads: &Reads, scopes: &[Scope]) -> Result<Vec<Vec<Scope>>> {
+        let slices = all(scopes.iter().filter_map(|scope| {
+            let part = scope.mounted.segment.vector(self.column.field)?;
+            let slices = part.slices(reads, scope.mounted.id(), &scope.rows, PASS_BYTES);
+            Some(slices.map(|slices| slices.into_iter().map(move |slice| (scope, slice))))
+        }))?;
+        let (mut passes, mut room) = (Vec::new(), 0);
+        for (scope, (rows, bytes)) in slices.into_iter().flatten() {
+            if bytes > room {
+                passes.push(Vec::new());
+                room = PASS_BYTES;
+            }
+            room = room.saturating_sub(bytes);
+            let last = passes.len() - 1;
+            passes[last].push(Scope { index: scope.index, mounted: scope.mounted.clone(), rows });
+        }
+        Ok(passes)
+    }
+
     /// Takes one wave: the chosen cells, with their rows' addresses.
     pub fn run(
         &self,

@@ -1,33 +1,49 @@
 //! Rows from the data files that a node was asked about.
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::api::arrow_stream;
 use crate::failure::Result;
+use crate::limits::{SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::Version;
 use crate::node::Node;
 use crate::protocol::{Cost, FileRows, Selection};
 
+/// Rows are in memory this many times over while they become a reply.
+const COPIES: usize = 3;
+
 impl Node {
-    /// Fetches `columns` of the rows of `files` in one wave, and encodes the reply.
+    /// Fetches `columns` of the rows of `files` in one wave, and encodes the reply. It gives up as
+    /// soon as they take more than `most_bytes`.
     pub(crate) async fn fetch_rows(
         &self,
         version: &Version,
         columns: &Selection,
         files: &[FileRows],
+        most_bytes: usize,
     ) -> Result<Bytes> {
         let projection = version.projection(columns)?;
-        let fetched = try_join_all(files.iter().map(async |rows| -> Result<_> {
-            let file = version.file(&rows.file).await?;
-            Ok(self.fetcher.fetch(file.mapped(), &projection, &rows.positions).await?)
+        let held = Mutex::new((0, Vec::new()));
+        let meter = |more: usize| -> Result<()> {
+            let (bytes, taken) = &mut *held.lock();
+            *bytes += more;
+            check_row_bytes(*bytes, most_bytes)?;
+            if *bytes > SMALL_ROW_BYTES {
+                taken.push(self.row_room.take((more * COPIES) as u64)?);
+            }
+            Ok(())
+        };
+        let fetched = try_join_all(files.iter().map(async |rows| {
+            let file = version.file(&rows.file).await?.mapped();
+            self.fetcher.fetch_metered(file, &projection, &rows.positions, &meter).await
         }))
         .await?;
         let mut cost = Cost::default();
         let mut batches = Vec::new();
-        let mut bytes = 0;
         for lakepin_pages::Fetched { columns, cost: read } in fetched {
             cost += Cost {
                 waves: read.waves,
@@ -35,11 +51,12 @@ impl Node {
                 bytes: read.bytes,
                 search_us: 0,
             };
-            bytes += columns.iter().map(|column| column.get_buffer_memory_size()).sum::<usize>();
             batches.push(RecordBatch::try_new(projection.schema().clone(), columns)?);
         }
-        crate::limits::check_row_bytes(bytes)?;
-        let rows = arrow_stream(&concat_batches(projection.schema(), &batches)?)?;
-        Ok(self.reply(Bytes::from(rows), cost))
+        let rows = concat_batches(projection.schema(), &batches)?;
+        drop(batches);
+        let stream = arrow_stream(&rows)?;
+        drop(rows);
+        Ok(self.reply(Bytes::from(stream), cost))
     }
 }

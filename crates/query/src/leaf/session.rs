@@ -6,18 +6,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use lakepin_blocks::{ObjectId, Reads};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::Scope;
-use crate::api::ErrorCode;
 use crate::failure::Result;
 use crate::mount::Objects;
 use crate::node::Node;
 use crate::protocol::Cost;
+use crate::room::{Room, Taken};
 
-/// All of a node's queries together hold at most this much of what they fetched.
-const FETCHED_KIB: usize = 1 << 20;
 /// A step that comes later than this reads again.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
@@ -25,13 +22,13 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub struct Session {
     pub(super) reads: Reads,
     pub(super) scopes: Option<Vec<Scope>>,
-    room: Arc<Semaphore>,
-    taken: Vec<OwnedSemaphorePermit>,
+    room: Room,
+    taken: Vec<Taken>,
 }
 
 impl Session {
     pub fn new(node: &Node) -> Self {
-        let room = node.sessions.room.clone();
+        let room = node.index_room.clone();
         Self { reads: Reads::new(node.cache.clone()), scopes: None, room, taken: Vec::new() }
     }
 
@@ -39,15 +36,7 @@ impl Session {
     pub async fn fetch_wave(&mut self, objects: &Arc<Objects>, cost: &mut Cost) -> Result<()> {
         let wave = self.reads.take_wave();
         let bytes: u64 = wave.iter().map(|(_, range)| range.end - range.start).sum();
-        let kib = u32::try_from(bytes.div_ceil(1024)).unwrap_or(u32::MAX);
-        let taken = self.room.clone().try_acquire_many_owned(kib).map_err(|_| {
-            let cause = format!(
-                "no room for {} MiB more of uncached index: retry, or give the nodes more cache",
-                bytes >> 20
-            );
-            ErrorCode::Overloaded.because(cause)
-        })?;
-        self.taken.push(taken);
+        self.taken.push(self.room.take(bytes)?);
         cost.waves += 1;
         cost.requests += wave.len() as u64;
         cost.bytes += bytes;
@@ -58,15 +47,11 @@ impl Session {
 /// The sessions that wait for their next step.
 pub struct Sessions {
     waiting: Mutex<HashMap<ObjectId, (Instant, Session)>>,
-    room: Arc<Semaphore>,
 }
 
 impl Sessions {
     pub fn start() -> Arc<Self> {
-        let sessions = Arc::new(Self {
-            waiting: Mutex::default(),
-            room: Arc::new(Semaphore::new(FETCHED_KIB)),
-        });
+        let sessions = Arc::new(Self { waiting: Mutex::default() });
         tokio::spawn(sessions.clone().sweep());
         sessions
     }

@@ -83,12 +83,15 @@ impl Version {
         if as_written { &self.root.snapshot_schema } else { &self.root.schema }
     }
 
-    /// The columns of a query that selects none: all but vectors and binary columns.
+    /// The columns of a query that selects none: all but vectors and binary columns, variants too.
     pub fn default_fields(&self, as_written: bool) -> Vec<i32> {
         let is_vector =
             |field| self.root.columns.vectors.iter().any(|column| column.field == field);
         let is_binary = |kind: &Type| {
-            matches!(kind, Type::Primitive(PrimitiveType::Binary | PrimitiveType::Fixed(_)))
+            matches!(
+                kind,
+                Type::Primitive(PrimitiveType::Binary | PrimitiveType::Fixed(_)) | Type::Variant(_)
+            )
         };
         let columns = self.schema(as_written).as_struct().fields().iter();
         columns

@@ -13,6 +13,7 @@ const LISTED_COLUMNS: usize = 12;
 /// Dots part a struct from its field, or belong to a name such as `observation.state`. Double
 /// quotes keep a name in one piece. Case matters only between columns that differ in nothing else.
 pub fn resolve_column(name: &str, schema: &Schema) -> Result<i32, FilterError> {
+    check_length(name.len())?;
     let plain = name.split('.').map(str::to_owned).collect_vec();
     resolve_path(&plain, schema).or_else(|unknown| match quoted_path(name.trim()) {
         Some(path) => resolve_path(&path, schema),
@@ -90,6 +91,7 @@ pub(super) fn check_indexed(
 }
 
 pub(super) fn resolve_path(path: &[String], schema: &Schema) -> Result<i32, FilterError> {
+    check_length(path.iter().map(String::len).sum())?;
     let fields = schema.as_struct().fields();
     let same_folded = |a: &str, b: &str| a.to_lowercase() == b.to_lowercase();
     if let Some(field) = find(fields, path, &|a, b| a == b).first() {
@@ -104,6 +106,15 @@ pub(super) fn resolve_path(path: &[String], schema: &Schema) -> Result<i32, Filt
             listed(schema, several)
         ))),
     }
+}
+
+/// A name is compared with every column's, so a long one would cost much.
+fn check_length(name_bytes: usize) -> Result<(), FilterError> {
+    const MAX_NAME_BYTES: usize = 4096;
+    if name_bytes > MAX_NAME_BYTES {
+        return Err(FilterError(format!("a column's name has at most {MAX_NAME_BYTES} bytes")));
+    }
+    Ok(())
 }
 
 /// The fields that `path` may mean. Those whose structs have the shortest names come first.

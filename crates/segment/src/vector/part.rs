@@ -174,6 +174,31 @@ impl VectorPart {
         Ok(self.order(reads, object)?.numbers_at(&RowSet::all(self.rankable_rows())))
     }
 
+    /// Cuts those of `rows` that have a score into slices of whole cells, each with the bytes of its
+    /// cells. Only a slice of one cell takes more than `most_bytes`.
+    pub fn slices(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        rows: &RowSet,
+        most_bytes: u64,
+    ) -> Result<Vec<(RowSet, u64)>> {
+        let order = self.order(reads, object)?;
+        let places = order.places_of(rows);
+        let mut slices: Vec<(Range<u32>, u64)> = Vec::new();
+        for cell in self.partition.touched_by(&places) {
+            let cell_bytes = u64::from(self.whole_cell(cell).len);
+            match slices.last_mut() {
+                Some((range, bytes)) if *bytes + cell_bytes <= most_bytes => {
+                    (range.end, *bytes) = (self.places(cell).end, *bytes + cell_bytes);
+                }
+                _ => slices.push((self.places(cell), cell_bytes)),
+            }
+        }
+        let rows_at = |range| order.numbers_at(&RowSet::from_sorted(places.iter_range(range)));
+        Ok(slices.into_iter().map(|(range, bytes)| (rows_at(range), bytes)).collect())
+    }
+
     /// A row's vector as its code gives it, unless it has no score.
     pub fn approximate(
         &self,

@@ -466,3 +466,18 @@ fn a_damaged_header_never_panics() {
     }
     assert!(refused > 0 && corrupt > 0);
 }
+
+#[test]
+fn slices_hold_each_row_once_and_keep_to_their_size() {
+    let mut rng = Rng::with_seed(1);
+    let table = Table::new(Metric::L2, &walks(&mut rng, 6000, 32), 3000);
+    let reads = Reads::of_objects(table.objects());
+    for (Segment { object, part, .. }, rows) in
+        table.segments.iter().zip(table.filter(|_| rng.bool()))
+    {
+        let slices = part.slices(&reads, *object, &rows, 30_000).unwrap();
+        assert!(slices.len() > 1 && slices.iter().all(|(_, bytes)| *bytes <= 30_000));
+        let sliced = slices.iter().flat_map(|(rows, _)| rows.iter()).sorted();
+        assert_eq!(sliced.collect_vec(), rows.iter().collect_vec());
+    }
+}

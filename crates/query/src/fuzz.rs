@@ -1,0 +1,161 @@
+//! Seeded damage to all that a node parses from clients, peers and the store. A parser may accept
+//! or refuse it, but must not panic, or allocate what a length only claims.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use iceberg::spec::{NestedField, PrimitiveType, Schema};
+use lakepin_blocks::{ObjectWriter, Reads, from_bytes, to_bytes};
+use lakepin_segment::filter::{Predicate, resolve_column};
+use lakepin_segment::text::{Analyzer, Statistics, TextQuery};
+use lakepin_segment::{Address, Columns};
+use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
+use serde::Serialize;
+
+use crate::api::SearchRequest;
+use crate::protocol::{Call, Matching, Order, Place, SortKey, Step, Task, VersionName};
+
+const FILTER: &str = "NOT (id IN (1, 2) OR model LIKE 'v%') AND id IS NOT NULL";
+
+/// Shows `parse` many damaged copies of `valid`, and checks that it refuses only some of them.
+pub fn fuzz(valid: &[u8], parse: impl Fn(&[u8]) -> bool) {
+    assert!(parse(valid));
+    let seeds = std::env::var("LAKEPIN_FUZZ_SEEDS").map_or(5000, |seeds| seeds.parse().unwrap());
+    let accepted = (0..seeds).filter(|seed| parse(&damaged(valid, *seed))).count();
+    assert!(accepted > 0 && accepted < seeds as usize, "{accepted} of {seeds} were accepted");
+}
+
+fn damaged(valid: &[u8], seed: u64) -> Vec<u8> {
+    let (mut random, mut bytes) = (fastrand::Rng::with_seed(seed), valid.to_vec());
+    for _ in 0..random.usize(1..4) {
+        let start = random.usize(..=bytes.len());
+        let end = bytes.len().min(start + random.usize(..3));
+        let patch = match random.u8(..4) {
+            0 => vec![random.u8(..)],
+            1 => to_bytes(&(u64::MAX >> random.u8(..40))),
+            2 => vec![random.u8(..8); 1 << random.u8(..17)],
+            _ => bytes[start..bytes.len().min(start + random.usize(..20))].to_vec(),
+        };
+        bytes.splice(start..end, patch);
+    }
+    bytes
+}
+
+fn schema() -> Schema {
+    let model = NestedField::optional(2, "model", PrimitiveType::String.into())
+        .with_initial_default(iceberg::spec::Literal::string("v1"));
+    let fields = [NestedField::optional(1, "id", PrimitiveType::Long.into()), model];
+    Schema::builder().with_fields(fields.map(Arc::new)).build().unwrap()
+}
+
+fn filter(sql: &str) -> Option<Predicate> {
+    Predicate::parse(sql, &schema(), &[1, 2]).ok()
+}
+
+/// The checksum is made anew, so that the damage reaches the parser.
+fn fuzz_header<T>(
+    header: &impl Serialize,
+    open: fn(&Reads, lakepin_blocks::ObjectRef) -> lakepin_blocks::Result<T>,
+) {
+    fuzz(&to_bytes(&(lakepin_blocks::FORMAT_VERSION, header)), |payload| {
+        let mut writer = ObjectWriter::default();
+        let header = writer.block(payload);
+        let (object, bytes) = writer.finish(&());
+        let object = lakepin_blocks::ObjectRef { header, ..object };
+        open(&Reads::of_objects([(object.id, bytes)]), object).is_ok()
+    });
+}
+
+#[test]
+fn roots_and_file_lists() {
+    let (object, _) = ObjectWriter::default().finish(&());
+    let segment = SegmentEntry {
+        segment: object,
+        row_map: object,
+        mask: Some(object),
+        fingerprints: object,
+        rows: 9,
+        live: 8,
+    };
+    let root = Root {
+        table_uuid: uuid::Uuid::nil(),
+        definition: object.id,
+        snapshot: None,
+        ancestors: vec![1, 2],
+        schema: schema().into(),
+        snapshot_schema: schema().into(),
+        last_column_id: 2,
+        name_mapping: serde_json::from_str(r#"[{"field-id": 1, "names": ["id"]}]"#).unwrap(),
+        columns: Columns { filters: vec![1, 2], ..Columns::default() },
+        dimensions: BTreeMap::from([(3, 256)]),
+        segments: vec![segment; 2],
+        file_lists: vec![object],
+        index_bytes: 100,
+    };
+    fuzz_header(&root, Root::open);
+    let file = FileEntry {
+        location: "s3://lake/a.parquet".into(),
+        size: 1000,
+        rows: 9,
+        live: 8,
+        page_map: object,
+        facts: Default::default(),
+        deletes_applied: 1,
+        deletes_digest: 7,
+    };
+    fuzz_header(&vec![file; 3], FileList::open);
+}
+
+#[test]
+fn requests() {
+    let request = serde_json::json!({
+        "vector": {"values": [1, 2.5]}, "text": {"query": "a \"b c\" OR d -e"}, "filter": FILTER,
+        "select": ["\"id\"", "MODEL"], "snapshot": {"exact": "7"}, "limit": 3,
+    });
+    fuzz(request.to_string().as_bytes(), |body| {
+        serde_json::from_slice(body).is_ok_and(|request: SearchRequest| {
+            let words = |query| TextQuery::parse(query, Analyzer { stem: true }).is_ok();
+            request.filter.iter().all(|sql| filter(sql).is_some())
+                && request.text.iter().all(|text| words(&text.query))
+                && request
+                    .select
+                    .iter()
+                    .flatten()
+                    .all(|name| resolve_column(name, &schema()).is_ok())
+        })
+    });
+}
+
+#[test]
+fn calls_of_peers() {
+    let text = TextQuery::parse("a \"b c\" OR d -e", Analyzer { stem: false }).unwrap();
+    let matching = Matching { filter: filter(FILTER), text: Some((2, text)), ..Default::default() };
+    let address = Address { file: "s3://lake/a.parquet".into(), position: 4 };
+    let task = Task::First {
+        order: Order::Bm25(Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }),
+        after: Some(Place { key: SortKey::Score(1.5), address }),
+        depth: 10,
+        distinct_by: Some(1),
+    };
+    let call = Call::Search {
+        version: VersionName { table: "db.t".into(), root: ObjectWriter::default().finish(&()).0 },
+        segments: vec![0, 3],
+        step: Arc::new(Step { session: 1, matching, task, grouped: None, light: true }),
+        spare: false,
+    };
+    fuzz(&to_bytes(&call), |bytes| from_bytes::<Call>(bytes).is_ok());
+}
+
+#[test]
+fn a_peers_filter_is_nested_no_deeper_than_a_clients() {
+    const NOT: u8 = 3;
+    assert!(from_bytes::<Predicate>(&[NOT, NOT, 0, 1]).is_ok());
+    assert!(from_bytes::<Predicate>(&[vec![NOT; 1 << 20], vec![0, 1]].concat()).is_err());
+
+    let nested = |depth| {
+        let deeper = |sql, id| format!("id <> {id} AND (model = 'v{id}' OR {sql})");
+        filter(&(0..depth).fold("id = 0".to_owned(), deeper))
+    };
+    let deepest = (0..).map_while(nested).last().unwrap();
+    assert_eq!(from_bytes(&to_bytes(&deepest)), Ok(deepest));
+}

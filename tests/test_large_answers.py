@@ -1,0 +1,73 @@
+"""A query that asks for very much is answered or refused, in bounded memory."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from harness import Refused, Service
+
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def service(lake):
+    return Service(lake, nodes=1, memory="16MiB", disk="16MiB")
+
+
+def peak_bytes(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) * 1024
+
+
+def vectors(values):
+    offsets = np.arange(0, values.size + 1, values.shape[1], dtype=np.int32)
+    return pa.ListArray.from_arrays(offsets, values.ravel())
+
+
+@pytest.fixture(scope="module")
+def pictures(lake, service):
+    """Rows from 10,000 on hold 256 KiB each, 2 GiB in all. They compress to nearly nothing."""
+    small = pa.table({"id": range(10_000), "picture": [b"-"] * 10_000})
+    table = lake.create_table("large.pictures", small)
+    with table.transaction() as change:
+        change.set_properties({"write.parquet.page-row-limit": "4"})
+    for first in range(10_000, 18_000, 500):
+        ids = range(first, first + 500)
+        table.append(pa.table({"id": ids, "picture": [(b"%08d" % id) * 32_768 for id in ids]}))
+    service.index(table, "--filter", "id")
+    return table
+
+
+def test_too_many_large_values_are_refused_before_they_are_all_read(service, pictures):
+    with pytest.raises(Refused, match="256 MiB"):
+        service.search(pictures, filter="id >= 10000", select=["picture"], limit=10_000)
+    assert peak_bytes(service.nodes[0]) < 2048 * MIB
+
+
+def test_large_values_in_one_part_of_a_long_answer_are_served(service, pictures):
+    hits = service.search(
+        pictures, filter="id BETWEEN 200 AND 10199", select=["id", "picture"], limit=10_000
+    )["hits"]
+    assert sorted(hit["row"]["id"] for hit in hits) == list(range(200, 10_200))
+
+
+@pytest.mark.parametrize("select", [["*"] * 10_001, ["a" * 5000]])
+def test_an_endless_select_is_refused(service, pictures, select):
+    with pytest.raises(Refused, match="at most"):
+        service.search(pictures, select=select)
+
+
+def test_an_exact_search_takes_several_passes_and_any_number_of_ties(lake, service):
+    values = np.random.default_rng(0).standard_normal((110_000, 1024), dtype=np.float32)
+    values[90_000:] = values[90_000]
+    rows = pa.table({"id": range(len(values)), "embedding": vectors(values)})
+    table = lake.create_table("large.vectors", rows)
+    service.index(table, "--vector", "embedding", "--metric", "l2")
+    for query in (values[7] + 0.5, values[-1]):
+        vector = {"values": query.tolist()}
+        hits = service.search(table, vector=vector, exact=True, select=["id"])["hits"]
+        distances = ((values - query) ** 2).sum(axis=1)
+        assert [hit["score"] for hit in hits] == pytest.approx(np.sort(distances)[:10], rel=1e-4)
+        places = [(hit["score"], hit["file"], hit["position"]) for hit in hits]
+        assert places == sorted(set(places))
