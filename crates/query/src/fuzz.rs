@@ -90,6 +90,7 @@ fn roots_and_file_lists() {
         dimensions: BTreeMap::from([(3, 256)]),
         segments: vec![segment; 2],
         file_lists: vec![object],
+        coming: Default::default(),
         index_bytes: 100,
     };
     fuzz_header(&root, Root::open);

@@ -89,6 +89,8 @@ class Table:
         """
         page = self.search(**query)
         query = query | {"count": None, "facets": None}
+        # The cursor holds the snapshot, and a table that was given for one may move on.
+        query = query | {"at_least": None, "snapshot": None}
         while page.next_cursor and query.get("limit") != 0:
             yield page
             page = self.search(**query | {"cursor": page.next_cursor})

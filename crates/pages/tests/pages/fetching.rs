@@ -119,3 +119,18 @@ async fn a_file_larger_than_the_read_ahead_streams_and_is_fetched_in_several_wav
     let cost = file.check_fetch(&uncached(), &map, (&projection, batch.columns()), &half).await;
     assert!(cost.waves > 1 && cost.bytes < file.source.size * 11 / 10, "{cost:?}");
 }
+
+#[tokio::test]
+async fn a_meter_hears_of_the_values_and_can_end_the_fetch() {
+    let (schema, batch) = frames();
+    let file = TestFile::write(&batch, small_pages(true)).await;
+    let pictures = Projection::new(&schema, &[4], None).unwrap();
+    let (_, map) = file.scan(&pictures, None).await.unwrap();
+    let (fetcher, full) = (uncached(), lakepin_pages::Error::Invalid("full".into()));
+    for (most_bytes, fits) in [(1400, false), (1600, true)] {
+        let meter = |bytes| if bytes <= most_bytes { Ok(()) } else { Err(full.clone()) };
+        let fetched =
+            fetcher.fetch_metered(file.mapped(&map), &pictures, &[1, 2, 900], meter).await;
+        assert_eq!(fetched.err(), (!fits).then(|| full.clone()));
+    }
+}

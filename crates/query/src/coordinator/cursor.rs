@@ -6,7 +6,7 @@ use lakepin_blocks::{ObjectRef, from_bytes, to_bytes};
 use lakepin_cluster::{Key, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{ErrorCode, QueryError, SearchRequest, SnapshotChoice};
+use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::protocol::Place;
 
 const PURPOSE: &[u8] = b"cursor";
@@ -21,8 +21,8 @@ pub struct Cursor {
     pub root: ObjectRef,
     /// Whether the first page used its snapshot's own schema.
     pub as_written: bool,
-    /// What the first page asked for. Later ones may leave it out, but not ask for another.
-    pub snapshot: Option<SnapshotChoice>,
+    /// The last request's `snapshot`, encoded. The next may leave it out, but not ask for another.
+    pub snapshot: Vec<u8>,
     pub progress: Progress,
 }
 
@@ -72,7 +72,9 @@ impl Cursor {
         (bytes.split_last_chunk::<TAG_BYTES>())
             .filter(|(body, tag)| key.tag(&[PURPOSE, &ranking(table, request), body]) == **tag)
             .and_then(|(body, _)| from_bytes::<Self>(body).ok())
-            .filter(|cursor| request.snapshot.is_none() || request.snapshot == cursor.snapshot)
+            .filter(|cursor| {
+                request.snapshot.is_none() || to_bytes(&request.snapshot) == cursor.snapshot
+            })
             .ok_or_else(|| ErrorCode::BadRequest.because(FOREIGN))
     }
 }
@@ -110,13 +112,13 @@ mod tests {
     use lakepin_blocks::ObjectWriter;
 
     use super::*;
-    use crate::api::SnapshotId;
+    use crate::api::{SnapshotChoice, SnapshotId};
 
     fn cursor() -> Cursor {
         Cursor {
             root: ObjectWriter::default().finish(&()).0,
             as_written: true,
-            snapshot: Some(SnapshotChoice::Exact(SnapshotId(1))),
+            snapshot: to_bytes(&Some(SnapshotChoice::Exact(SnapshotId(1)))),
             progress: Progress::default().seeing([u64::MAX, 7, 1 << 40]),
         }
     }

@@ -39,7 +39,7 @@ impl Node {
         request: SearchRequest,
     ) -> Result<Answer, QueryError> {
         let arrived = Instant::now();
-        let outcome = self.coordinate(table, request, arrived).await;
+        let outcome = self.coordinate(table, &request, arrived).await;
         let code: &str = outcome.as_ref().map_or_else(|error| error.code.into(), |_| "ok");
         metrics::counter!("lakepin_queries_total", "outcome" => code).increment(1);
         metrics::histogram!("lakepin_query_seconds").record(arrived.elapsed());
@@ -49,7 +49,7 @@ impl Node {
     async fn coordinate(
         self: &Arc<Self>,
         name: &str,
-        mut request: SearchRequest,
+        request: &SearchRequest,
         arrived: Instant,
     ) -> Result<Answer, QueryError> {
         let deadline_ms = request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS);
@@ -62,13 +62,8 @@ impl Node {
         let deadline = arrived + Duration::from_millis(deadline_ms);
         let late =
             |_| ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
-        let decode = |text| Cursor::decode(text, self.cluster.key(), name, &request);
+        let decode = |text| Cursor::decode(text, self.cluster.key(), name, request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
-        // Each page hands on what the first one asked for.
-        if let Some(cursor) = &cursor {
-            request.snapshot.clone_from(&cursor.snapshot);
-        }
-        let request = &request;
         let names_snapshot = cursor.is_some()
             || matches!(request.snapshot, Some(SnapshotChoice::Exact(_) | SnapshotChoice::Ref(_)));
         let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);

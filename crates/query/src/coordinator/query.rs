@@ -91,7 +91,7 @@ impl<'a> Query<'a> {
             tokio::try_join!(page, self.count_and_facets(except))?;
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
-            let (root, snapshot) = (version.name.root, request.snapshot.clone());
+            let (root, snapshot) = (version.name.root, lakepin_blocks::to_bytes(&request.snapshot));
             let cursor = Cursor { root, as_written, snapshot, progress };
             cursor.encode(self.node.cluster.key(), &version.name.table, request)
         };
