@@ -43,7 +43,9 @@ the 755 data files. The oldest head that was served had been replaced 54.9 s bef
 | `store_unavailable` | 10,023 | |
 | `snapshot_expired`, `snapshot_abandoned`, `not_found` | 14,028 | Each was checked against the catalog's history |
 
-Several faults overlap at most times, so these shares say nothing about ordinary availability.
+Several faults overlap at most times, so these shares say nothing about ordinary availability. A later run of 300 s
+(8a1f043, seed 7, 287,351 queries at 900 a second, 190 faults) on a less busy machine had 228,359 answers, 746 `overloaded`
+and no promise broken.
 
 ## Bugs that it found
 
