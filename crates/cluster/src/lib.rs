@@ -110,10 +110,20 @@ impl Cluster {
     /// A call to a dead node fails at once. One to a silent node fails only after seconds, so hedge
     /// when it is [`Self::suspected`].
     pub async fn call(&self, node: NodeId, request: Bytes) -> Result<Bytes, CallError> {
+        self.send(node, request, false).await
+    }
+
+    /// Like [`Self::call`], for a request that the handler holds until there is news. It costs nothing
+    /// meanwhile, but does not find out that `node` is silent, so give it a time limit.
+    pub async fn poll(&self, node: NodeId, request: Bytes) -> Result<Bytes, CallError> {
+        self.send(node, request, true).await
+    }
+
+    async fn send(&self, node: NodeId, request: Bytes, is_held: bool) -> Result<Bytes, CallError> {
         if node == self.me {
             return self.callee.answer(request).await.map_err(|cause| CallError { node, cause });
         }
-        self.caller.call(node, request).await
+        self.caller.call(node, request, is_held).await
     }
 
     /// Whether `node` refused a connection or left calls and pings unanswered for 150 to 200 ms.

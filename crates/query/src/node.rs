@@ -100,7 +100,11 @@ impl Node {
 
     /// Asks `peer`, which may be this node, for the reply that `call` names.
     pub(crate) async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
-        let reply = self.cluster.call(peer, to_bytes(call).into()).await;
+        let request = to_bytes(call).into();
+        let reply = match call {
+            Call::News { .. } | Call::Served { .. } => self.cluster.poll(peer, request).await,
+            _ => self.cluster.call(peer, request).await,
+        };
         decode(&reply.map_err(|cause| ErrorCode::Overloaded.because(cause))?)?
     }
 
@@ -109,6 +113,10 @@ impl Node {
             Call::Tables => Ok(reply(self.listed_tables()?)),
             Call::News { table, known } => {
                 Ok(reply(self.table_named(&table).await?.report_news(known).await))
+            }
+            Call::Served { table, generation } => {
+                self.table_named(&table).await?.serves(generation).await;
+                Ok(reply(()))
             }
             Call::Resolve { table, wanted } => {
                 Ok(reply(self.table_named(&table).await?.resolve_here(self, &wanted).await?))

@@ -21,6 +21,8 @@ pub enum Call {
     News { table: Arc<str>, known: Option<ObjectRef> },
     /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
     Resolve { table: Arc<str>, wanted: Wanted },
+    /// Nothing, once the node serves a version of at least this generation.
+    Served { table: Arc<str>, generation: u64 },
     /// The bytes of a small object that every node needs.
     Relay { table: Arc<str>, object: ObjectRef },
     /// The ids of the version's segments for which the node has this role, once it has warmed them.

@@ -29,8 +29,15 @@ pub(super) const IDLE_LIMIT: Duration = Duration::from_secs(120);
 type ReplySender = oneshot::Sender<Result<Bytes, String>>;
 
 enum Command {
-    Call { call: u64, request: Bytes, reply: ReplySender },
+    Call { call: u64, request: Bytes, reply: ReplySender, is_held: bool },
     Cancel { call: u64 },
+}
+
+/// A call that has been sent.
+struct Waiting {
+    reply: ReplySender,
+    /// Whether the handler holds it on purpose, so that no pings go out for it.
+    is_held: bool,
 }
 
 struct Peer {
@@ -58,12 +65,17 @@ impl Caller {
         }
     }
 
-    pub async fn call(self: &Arc<Self>, node: NodeId, request: Bytes) -> Result<Bytes, CallError> {
+    pub async fn call(
+        self: &Arc<Self>,
+        node: NodeId,
+        request: Bytes,
+        is_held: bool,
+    ) -> Result<Bytes, CallError> {
         let failed = |cause| CallError { node, cause };
         let request = check_size(request).map_err(failed)?;
         let call = self.next_call.fetch_add(1, Relaxed);
         let (reply, replied) = oneshot::channel();
-        self.submit(node, Command::Call { call, request, reply });
+        self.submit(node, Command::Call { call, request, reply, is_held });
         let cancel = scopeguard::guard((), |()| {
             if let Some(peer) = self.peers.read().get(&node) {
                 let _ = peer.commands.send(Command::Cancel { call });
@@ -115,7 +127,7 @@ struct Link {
     node: NodeId,
     commands: mpsc::UnboundedReceiver<Command>,
     suspect: Arc<AtomicBool>,
-    waiting: HashMap<u64, ReplySender>,
+    waiting: HashMap<u64, Waiting>,
 }
 
 impl Link {
@@ -129,7 +141,7 @@ impl Link {
                     Command::Call { reply, .. } => Some(reply),
                     Command::Cancel { .. } => None,
                 });
-            for reply in self.waiting.drain().map(|(_, reply)| reply).chain(unsent) {
+            for reply in self.waiting.drain().map(|(_, waiting)| waiting.reply).chain(unsent) {
                 let _ = reply.send(Err(error.to_string()));
             }
             first = timeout(RECONNECT_PAUSE, self.commands.recv()).await.ok().flatten();
@@ -153,7 +165,7 @@ impl Link {
             tokio::select! {
                 command = self.commands.recv() => {
                     self.forward(command, &mut wire);
-                    if silent_ticks.is_none() {
+                    if silent_ticks.is_none() && self.is_owed() {
                         silent_ticks = Some(0);
                         timer.as_mut().reset(Instant::now() + TICK);
                     }
@@ -162,7 +174,7 @@ impl Link {
                 () = &mut timer => {
                     match silent_ticks {
                         Some(ticks) => silent_ticks = self.tick(ticks, &mut wire)?,
-                        None if self.retire() => return Ok(()),
+                        None if self.waiting.is_empty() && self.retire() => return Ok(()),
                         None => {}
                     }
                     let pause = if silent_ticks.is_some() { TICK } else { IDLE_LIMIT };
@@ -188,8 +200,8 @@ impl Link {
         let queued = std::iter::from_fn(|| self.commands.try_recv().ok());
         for command in first.into_iter().chain(queued) {
             match command {
-                Command::Call { call, request, reply } if !reply.is_closed() => {
-                    self.waiting.insert(call, reply);
+                Command::Call { call, request, reply, is_held } if !reply.is_closed() => {
+                    self.waiting.insert(call, Waiting { reply, is_held });
                     wire.send(Message { kind: Kind::Request, call, body: request });
                 }
                 Command::Call { .. } => {}
@@ -210,16 +222,20 @@ impl Link {
             Kind::Pong => return Ok(()),
             _ => return Err(io::Error::other("a callee sent a request")),
         };
-        if let Some(reply) = self.waiting.remove(&message.call) {
+        if let Some(Waiting { reply, .. }) = self.waiting.remove(&message.call) {
             let _ = reply.send(outcome);
         }
         Ok(())
     }
 
+    fn is_owed(&self) -> bool {
+        self.waiting.values().any(|waiting| !waiting.is_held)
+    }
+
     /// Returns the new count of silent ticks. A ping tells a slow handler from a silent peer.
     fn tick(&self, silent_ticks: u32, wire: &mut Wire<Stream>) -> io::Result<Option<u32>> {
         if wire.take_heard() {
-            return Ok((!self.waiting.is_empty()).then_some(0));
+            return Ok(self.is_owed().then_some(0));
         }
         if silent_ticks == 0 {
             wire.send(Message::empty(Kind::Ping, 0));

@@ -38,7 +38,7 @@ impl Node {
     }
 
     /// The peers to ask about `subject`, each node starting with another. None if this node watches.
-    fn watchers_to_ask(&self, subject: &str) -> Vec<NodeId> {
+    pub(crate) fn watchers(&self, subject: &str) -> Vec<NodeId> {
         let (members, me) = (self.cluster.members(), self.cluster.me());
         let mut watchers = members.ranked(subject, WATCHERS);
         if watchers.contains(&me) {
@@ -46,6 +46,12 @@ impl Node {
         }
         let first = members.nodes().partition_point(|node| *node < me) % watchers.len().max(1);
         watchers.rotate_left(first);
+        watchers
+    }
+
+    /// Those of them that are not silent.
+    fn watchers_to_ask(&self, subject: &str) -> Vec<NodeId> {
+        let mut watchers = self.watchers(subject);
         watchers.retain(|watcher| !self.cluster.is_suspect(*watcher));
         watchers
     }

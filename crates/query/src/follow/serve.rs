@@ -48,7 +48,15 @@ impl Table {
         let previous = self.state.borrow().served.as_ref().map(|served| served.version.clone());
         if let Some(previous) = previous.filter(|previous| previous.is_prepared()) {
             drop(version.prepare(node, Role::First));
-            _ = timeout(WARM_UP_WAIT, await_owners(node, &version, &previous)).await;
+            let warm = async {
+                let served =
+                    Call::Served { table: self.name.clone(), generation: news.facts.generation };
+                match node.watchers_to_ask(&self.name).first() {
+                    Some(watcher) if node.call::<()>(*watcher, &served).await.is_ok() => {}
+                    _ => await_owners(node, &version, &previous).await,
+                }
+            };
+            _ = timeout(WARM_UP_WAIT, warm).await;
         }
         tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
         self.state.send_modify(|state| {
@@ -61,6 +69,12 @@ impl Table {
             state.mount_error = None;
         });
         Ok(())
+    }
+
+    /// Waits until this node serves a version of at least `generation`.
+    pub async fn serves(&self, generation: u64) {
+        let has_moved = |served: &Served| served.generation >= generation;
+        _ = self.subscribe().wait_for(|state| state.served.as_ref().is_some_and(has_moved)).await;
     }
 
     /// Takes up this node's share of the served version, and hands each segment over to its owner.
@@ -99,14 +113,12 @@ impl Table {
     }
 }
 
-/// Waits for some of the owners of what `version` adds to `previous`. They all warm up at once, so a
-/// few stand for the rest, and the calls do not grow with the square of the cluster.
+/// Waits for the owners of what `version` adds to `previous`. The watchers do this and the others wait
+/// for a watcher, so that the calls do not grow with the square of the cluster.
 async fn await_owners(node: &Node, version: &Version, previous: &Version) {
-    const OWNERS_ASKED: usize = 8;
-    let mut owners = version.owners_of_additions(previous, &node.cluster.members());
-    fastrand::shuffle(&mut owners);
+    let owners = version.owners_of_additions(previous, &node.cluster.members());
     let call = Call::Prepare(version.name.clone(), Role::First);
-    join_all(owners.into_iter().take(OWNERS_ASKED).map(async |owner| {
+    join_all(owners.into_iter().map(async |owner| {
         tokio::select! {
             _ = node.call::<Vec<ObjectId>>(owner, &call) => {}
             () = node.cluster.suspected(owner) => {}

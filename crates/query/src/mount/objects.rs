@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
-use super::placement::{Holders, OWNERS};
+use super::placement::Holders;
 use super::ranges::Ranges;
 use super::share::Standing;
 use crate::api::ErrorCode;
@@ -95,7 +95,7 @@ impl Objects {
         self.open_with(Reads::new(self.ranges.cache.clone()), object, parse).await
     }
 
-    /// Opens a small object that every node needs. Only its owners read it from the store.
+    /// Opens a small object that every node needs. Only the table's watchers read it from the store.
     pub async fn open_relayed<T: Any + Send + Sync>(
         self: &Arc<Self>,
         node: &Node,
@@ -106,11 +106,13 @@ impl Objects {
             return Ok(opened);
         }
         let call = Call::Relay { table: self.table.clone(), object };
-        for owner in node.cluster.members().ranked(object.id, OWNERS) {
+        // If all are silent they may only be busy, and every node would turn to the store at once.
+        let watchers = node.watchers(&self.table);
+        for &watcher in &watchers {
             let relayed = tokio::select! {
                 biased;
-                () = node.cluster.suspected(owner) => continue,
-                relayed = timeout(RELAY_WAIT, node.call(owner, &call)) => relayed,
+                () = node.cluster.suspected(watcher), if watchers.last() != Some(&watcher) => continue,
+                relayed = timeout(RELAY_WAIT, node.call(watcher, &call)) => relayed,
             };
             if let Ok(Ok(bytes)) = relayed
                 && let Ok(opened) =
