@@ -17,6 +17,13 @@ development build, on 32 shared cores under a load average of 50; the nodes shed
 jemalloc with 4 arenas and background purging is the choice. It adds `make` to what a build needs. Contention on so few arenas
 did not show here, and was not measured for indexers. `_RJEM_MALLOC_CONF` overrides the setting.
 
+## Large arrays
+
+At 100M rows, BM25's sweep takes a zeroed array of 16 MB for each segment. jemalloc gives allocations of 8 MB or more new
+pages each time, and a page that is read before it is written costs a fault and a TLB flush on every core. On 12 virtual
+machines of 4 cores, that was 30% of a node's profile, and 33% of 800 queries a second were shed. With `oversize_threshold`
+and `calloc_madvise_threshold` at 128 MiB or more, 0.6% were. These are single runs.
+
 ## Huge pages
 
 The query profile is flat and full of cache misses, so `thp:always` looked like a free gain, and one pair of runs showed
