@@ -10,6 +10,7 @@
 mod builder;
 mod clustering;
 mod codes;
+mod directory;
 mod encoder;
 mod floats;
 mod frontier;
