@@ -10,7 +10,6 @@
 mod builder;
 mod clustering;
 mod codes;
-mod directory;
 mod encoder;
 mod floats;
 mod frontier;

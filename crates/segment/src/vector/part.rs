@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
-use super::directory::{Directory, SHARE};
 use super::floats::add_bytes;
 use super::metric::norm;
 use super::order::Order;
@@ -92,7 +91,6 @@ pub struct VectorPart {
     /// Where each cell starts in the object, and then where the last ends.
     offsets: Vec<u64>,
     pub(super) sketch: Sketch,
-    pub(super) directory: Option<Directory>,
 }
 
 impl Serialize for VectorPart {
@@ -152,16 +150,7 @@ impl VectorPart {
             sketch.scales.push(Coarse::of(&code).scale);
             sketch.outer_radii.push(cell.outer);
         }
-        let directory = SHARE.filter(|_| width > 0).map(|_| Directory::new(&header, width));
-        Self {
-            centre_length: norm(&header.centre),
-            directory,
-            header,
-            width,
-            partition,
-            offsets,
-            sketch,
-        }
+        Self { centre_length: norm(&header.centre), header, width, partition, offsets, sketch }
     }
 
     /// The length of its vectors, unless no row is rankable.

@@ -44,10 +44,7 @@ impl Ranking {
     pub fn new(query: &Query) -> Self {
         let mut bytes = vec![0; query.width];
         let spread = probe(query, &mut bytes);
-        let listed = match *super::directory::SHARE {
-            Some(share) => super::directory::cells(query, share),
-            None => query.targets.iter().map(cells_with_matches).collect_vec(),
-        };
+        let listed = query.targets.iter().map(cells_with_matches).collect_vec();
         let counts = query.targets.iter().zip(&listed);
         let count =
             counts.map(|(target, cells)| cells.as_ref().map_or(target.part.cells(), Vec::len));
