@@ -10,8 +10,8 @@ use lakepin_blocks::{Block, ObjectId, ObjectWriter, Reads, Result, Weight};
 use serde::{Deserialize, Serialize};
 
 const MAX_BYTES: u32 = 4 << 10;
-/// Nor does a copy take more than a bit a row.
-const ROWS_A_BYTE: u32 = 8;
+/// Nor does a copy take much more than the two bits a row of a flag.
+const ROWS_A_BYTE: u32 = 3;
 
 /// Adjacent blocks as they are stored, or none. The header's checksum covers them.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -28,6 +28,14 @@ impl Inlined {
             return Self::default();
         }
         Self { offset, stored: stored.into() }
+    }
+
+    /// Takes its size from `room_bytes`, or lets go of its blocks if they do not fit.
+    pub fn fit_into(&mut self, room_bytes: &mut usize) {
+        match room_bytes.checked_sub(self.stored.len()) {
+            Some(left) => *room_bytes = left,
+            None => *self = Self::default(),
+        }
     }
 
     /// [`Reads::bytes`], without a read if the block is here.
@@ -74,7 +82,7 @@ mod tests {
 
     #[test]
     fn only_tiny_blocks_need_no_wave() {
-        for (rows, len, waves) in [(5_000, 300, 0), (1_000, 300, 1), (1_000_000, 5_000, 1)] {
+        for (rows, len, waves) in [(5_000, 300, 0), (600, 300, 1), (1_000_000, 5_000, 1)] {
             let mut out = ObjectWriter::default();
             let before = out.block(b"before");
             let blocks = [out.block(&vec![7; len]), out.block(b"")];
@@ -87,5 +95,15 @@ mod tests {
             assert_eq!(read(blocks[1]), Ok((Bytes::new(), waves)));
             assert_eq!(read(before), Ok(("before".into(), 1)));
         }
+    }
+
+    #[test]
+    fn copies_share_their_room() {
+        let mut out = ObjectWriter::default();
+        let block = out.block(&[7; 96]);
+        let (mut copies, mut room_bytes) = (vec![Inlined::since(0, &out, 5_000); 3], 250);
+        copies.iter_mut().for_each(|copy| copy.fit_into(&mut room_bytes));
+        let kept = copies.iter().map(|copy| copy.payload(block).is_some());
+        assert!(kept.eq([true, true, false]));
     }
 }

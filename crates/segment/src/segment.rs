@@ -183,9 +183,13 @@ impl SegmentBuilder {
             let part = builder.finish(&numbering, &mut out).map_err(|error| input.blame(error))?;
             header.vectors.push((input.field, part));
         }
+        // However many columns there are, their copies add at most a byte a row to a mount.
+        let mut inlined_room_bytes = self.rows as usize;
         // Filters lie next to the start of the text part, so that one request can span both.
         for (input, builder) in self.filters {
-            header.filters.push((input.field, builder.finish(&numbering, &mut out)));
+            let mut part = builder.finish(&numbering, &mut out);
+            part.inlined.fit_into(&mut inlined_room_bytes);
+            header.filters.push((input.field, part));
         }
         for (input, builder) in self.texts {
             header.texts.push((input.field, builder.finish(&numbering, &mut out)));

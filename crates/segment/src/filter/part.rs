@@ -33,7 +33,7 @@ pub struct FilterPart {
     pub(super) bins: Vec<Bin>,
     /// Absent where reading the bins of a wide range costs little.
     pub(super) slices: Vec<Block>,
-    pub(super) inlined: Inlined,
+    pub(crate) inlined: Inlined,
 }
 
 /// One block of keys with their rows.
