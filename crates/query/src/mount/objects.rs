@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use futures::future::try_join_all;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::placement::Holders;
@@ -76,14 +76,19 @@ impl Objects {
         reads: &Reads,
         wave: Vec<(ObjectId, Range<u64>)>,
     ) -> Result<()> {
-        try_join_all(wave.into_iter().map(async |(object, range)| {
-            let bytes = self.ranges.load(object, range.clone()).await;
+        // Thousands of requests take too long to sign and to receive on one thread.
+        let mut loads = JoinSet::new();
+        for (object, range) in wave {
+            let ranges = self.ranges.clone();
+            loads.spawn(async move { (object, range.start, ranges.load(object, range).await) });
+        }
+        while let Some(loaded) = loads.join_next().await {
+            let (object, offset, bytes) =
+                loaded.map_err(|error| ErrorCode::StoreUnavailable.because(error))?;
             let bytes = bytes.inspect_err(|failure| self.note_loss(object, failure))?;
-            bytes.into_iter().for_each(|bytes| reads.supply(object, range.start, bytes));
-            Ok(())
-        }))
-        .await
-        .map(drop)
+            bytes.into_iter().for_each(|bytes| reads.supply(object, offset, bytes));
+        }
+        Ok(())
     }
 
     /// An object as `parse` makes it, shared with whoever else holds it.
