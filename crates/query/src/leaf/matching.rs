@@ -59,8 +59,11 @@ fn matching_rows(reads: &Reads, mounted: &MountedSegment, step: &Step) -> Result
         conditions.pop();
     }
     conditions.sort_unstable_by_key(RowSet::len);
-    let rows = conditions.into_iter().reduce(|rows, more| rows.and(&more));
-    Ok(mounted.live(rows.unwrap_or_else(|| RowSet::all(segment.rows()))))
+    if let Some(rows) = conditions.into_iter().reduce(|rows, more| rows.and(&more)) {
+        return Ok(mounted.live(rows));
+    }
+    let name = ("live", segment.id(), mounted.mask.as_ref().map(|mask| mask.id()));
+    reads.memo(name, || Ok(mounted.live(RowSet::all(segment.rows())))).map(Arc::unwrap_or_clone)
 }
 
 /// Puts what the ranking will need at its start into the wave that fetches the postings.
