@@ -94,6 +94,11 @@ impl<'a> Frontier<'a> {
         (self.prospects.pivot(index), self.prospects.matches[index])
     }
 
+    /// No more cells than this hold a match.
+    pub fn ranked(&self) -> usize {
+        self.ranking.cells()
+    }
+
     /// All cells that hold a match.
     pub fn all(&mut self) -> Range<usize> {
         while self.admit() {}

@@ -251,6 +251,7 @@ impl VectorPart {
     pub(super) fn prefetch(&self, cell: u32) {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
         prefetch(&self.header.cells[cell as usize..][..1]);
+        prefetch(self.partition.bounds(cell));
     }
 
     /// About how far rows lie from the centre.

@@ -61,6 +61,10 @@ impl Ranking {
         Self { spread, listed, keys, sample, reached: f32::NEG_INFINITY }
     }
 
+    pub fn cells(&self) -> usize {
+        self.keys.len()
+    }
+
     pub fn is_used_up(&self) -> bool {
         self.reached == f32::INFINITY
     }

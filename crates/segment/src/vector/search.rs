@@ -36,6 +36,8 @@ const SPARE_CELLS: (usize, usize) = (192, 1536);
 /// they chose holds this many times the root of that number, which is counted up to a limit.
 const BLIND_CELLS_A_ROOT: usize = 26;
 const MAX_FORESEEN_CELLS: usize = 8192;
+/// A wave holds all cells with a match, within that limit, if one in this many seems needed.
+const ALL_FROM_ONE_IN: usize = 3;
 /// Every wave holds this many that would be needed if residuals pointed along few directions.
 const WILD_CELLS: usize = 128;
 
@@ -172,10 +174,16 @@ fn foresee(
     }
     let tolerance = tolerance(query, cuts.contenders, SPARE_CELLS.0);
     let outlook = |deviation| Outlook { cuts: &cuts, deviation, tolerance };
+    // With fewer groups than the limit there is no cut, and every cell seems needed.
+    let is_guess = is_blind || cuts.overall.is_infinite() && !query.search.exhaustive;
     let mut cells =
-        frontier.needed(outlook(deviation), if is_blind { MAX_FORESEEN_CELLS } else { usize::MAX });
+        frontier.needed(outlook(deviation), if is_guess { MAX_FORESEEN_CELLS } else { usize::MAX });
+    // Where the centroids rule out so little, the scan tends to need more than they foresee.
+    if frontier.ranked() <= MAX_FORESEEN_CELLS.min(ALL_FROM_ONE_IN * cells.len()) {
+        return frontier.all().collect();
+    }
     let mut count = cells.len() + (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
-    if is_blind {
+    if is_guess {
         let believed = SPARE_CELLS.0 + BLIND_CELLS_A_ROOT * cells.len().isqrt();
         count = count.min(believed.max(query.limit));
         cells.truncate(count);
