@@ -30,3 +30,5 @@ The query profile is flat and full of cache misses, so `thp:always` looked like 
 9.4 against 8.3 CPU ms a query. Two more pairs, at 10M rows and 600 typical queries a second on a busy machine, gave 9.2
 against 8.7 and 8.5 against 9.5. Indexing went from 77k to 84k and from 87k to 75k rows a CPU-second. That is noise, and
 huge pages would cost an idle node memory, so they stay off.
+
+A node with many rows also uses [huge pages](warm-vector-search.md).

@@ -36,3 +36,6 @@ memory cache, which took `model = 'v7' AND reviewed` from about 300 µs to 10 µ
 
 The stored form is our own too: varint runs, or the bitmap if that is shorter. Most postings of an id or a rare word are
 one row, which takes three bytes, and roaring's portable format has 16 bytes of header before its first row.
+
+The search later came to need only the cells that hold a match, and the example now times that. Sparse sets also gained an index
+of their words. See [warm-vector-search.md](warm-vector-search.md); the table above is from before both.

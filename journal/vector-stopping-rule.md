@@ -52,12 +52,13 @@ asks for the cells that this cut needs, with spare ones.
   that scanned 24 cells.
 - The honest prediction is still loose, because the need grows steeply with the cut. At 10M rows it asked for 641 MB where 81 cells
   were scanned. So a wave that only the headers chose is capped, and a search that needs more takes a second wave.
-  A cap of 1,536 cells read 41 MB for that search, but gave 32% of those with a 1% filter a second wave. 2,560 gives 66 MB and 8%.
+  A cap of 1,536 cells read 41 MB for that search, but gave 32% of those with a 1% filter a second wave. 2,560 gave 66 MB and 8%.
+  The cap now [follows the prediction](cold-query.md).
 - Sampled residuals along the query alone gave a spread of 0.044 where the scan found 0.065: half an episode spreads along its
   own centroid. The header now holds that lean as well.
 
 ## The first pass
 
 Comparing 78,000 centroids at a byte a value reads 20 MB. Their signs are 2.5 MB, so those are scanned, and only the best cells'
-centroids are read. More are admitted until the last batch has little risk. Groups of centroids were not built: the design notes
-found that regions prune weakly. So this pass is linear in the table, and is the floor of an unfiltered search.
+centroids are read. More are admitted until the last batch has little risk. Groups of centroids [lost too much recall](cell-directory.md).
+So this pass is linear in the table, and is the floor of an unfiltered search.
