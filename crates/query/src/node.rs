@@ -1,9 +1,11 @@
 //! A query node, and the calls between nodes.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,6 +19,8 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Admission;
 use crate::api::without_panic;
@@ -27,6 +31,9 @@ use crate::follow::Table;
 use crate::leaf::Sessions;
 use crate::protocol::Call;
 use crate::room::Room;
+
+/// A longer reply takes time to send, which says nothing of queues.
+const PROMPT_REPLY_BYTES: usize = 256 << 10;
 
 /// One stateless query node.
 pub struct Node {
@@ -52,11 +59,11 @@ impl Node {
     /// runtime, and lasts as long as that does.
     pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
         let node = Arc::new(Self {
+            admission: Admission::start(cluster.me()),
             catalog,
             cluster,
             fetcher: Fetcher::new(cache.clone()),
             cache,
-            admission: Admission::start(),
             sessions: Sessions::start(),
             index_room: Room::new("uncached index: retry, or give the nodes more cache"),
             row_room: Room::new("rows: retry, or `select` fewer columns"),
@@ -100,12 +107,27 @@ impl Node {
 
     /// Asks `peer`, which may be this node, for the reply that `call` names.
     pub(crate) async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
-        let request = to_bytes(call).into();
-        let reply = match call {
-            Call::News { .. } | Call::Served { .. } => self.cluster.poll(peer, request).await,
-            _ => self.cluster.call(peer, request).await,
+        let is_poll = matches!(call, Call::News { .. } | Call::Served { .. });
+        let (cluster, call, sent_at) =
+            (self.cluster.clone(), to_bytes(call).into(), Instant::now());
+        let call = async move {
+            if is_poll { cluster.poll(peer, call).await } else { cluster.call(peer, call).await }
         };
-        decode(&reply.map_err(|cause| ErrorCode::Overloaded.because(cause))?)?
+        let is_remote = peer != self.cluster.me();
+        // This node's own part is a task of its own, so that it holds up no call to a peer.
+        let reply = if is_remote {
+            call.await
+        } else {
+            AbortOnDropHandle::new(tokio::spawn(call)).await.map_err(unanswered)?
+        };
+        let reply = reply.map_err(unanswered)?;
+        let (body, work_us) =
+            reply.split_last_chunk().ok_or_else(|| unanswered("a reply is cut short"))?;
+        if is_remote && body.len() <= PROMPT_REPLY_BYTES {
+            let work = Duration::from_micros(u64::from_le_bytes(*work_us));
+            self.admission.note_delay(peer, sent_at.elapsed().saturating_sub(work));
+        }
+        decode(body)?
     }
 
     async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
@@ -147,15 +169,24 @@ struct Peers(Arc<Node>);
 #[async_trait]
 impl Handler for Peers {
     async fn handle(&self, call: Bytes) -> Bytes {
+        let began = Instant::now();
         let answer = async { self.0.answer(decode(&call)?).await };
         let answer = without_panic(answer).await;
-        answer.unwrap_or_else(|failure| to_bytes(&Result::<()>::Err(failure)).into())
+        let reply = answer.unwrap_or_else(|failure| to_bytes(&Result::<()>::Err(failure)).into());
+        // The caller takes this from its round trip, and is left with the time spent in queues.
+        let mut reply = Vec::from(reply);
+        reply.extend((began.elapsed().as_micros() as u64).to_le_bytes());
+        reply.into()
     }
 }
 
 /// The bytes of a call's success.
 pub(crate) fn reply(value: impl Serialize) -> Bytes {
     to_bytes(&Result::Ok(value)).into()
+}
+
+fn unanswered(cause: impl Display) -> QueryError {
+    ErrorCode::Overloaded.because(cause)
 }
 
 fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {

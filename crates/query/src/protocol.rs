@@ -241,8 +241,6 @@ pub struct Tally {
 pub struct Reply<T> {
     pub value: T,
     pub cost: Cost,
-    /// Whether the node's cores are full.
-    pub congested: bool,
 }
 
 /// What some work asked of the store and the cores.

@@ -154,14 +154,9 @@ impl<'a> Query<'a> {
         let outcomes = scatter.run().await;
         self.trace.lock().record(stage, started, &outcomes);
         let mut found = Vec::new();
-        for Outcome { items, node, reply } in outcomes {
+        for Outcome { items, reply, .. } in outcomes {
             match reply {
-                Ok(reply) => {
-                    if reply.congested {
-                        self.node.admission.note_congested_peer(node);
-                    }
-                    found.push((items, reply.value));
-                }
+                Ok(reply) => found.push((items, reply.value)),
                 Err(failure) if scatter.isolate && failure.is_skippable() => {
                     self.skipped
                         .lock()

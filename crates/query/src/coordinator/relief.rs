@@ -19,7 +19,7 @@ impl Query<'_> {
         if session.is_multiple_of(2) || disks < copies {
             return routes;
         }
-        match self.node.admission.hot_peers().as_slice() {
+        match self.node.admission.hot_nodes().as_slice() {
             [] => routes,
             hot => routes.iter().map(|route| around(hot, route)).collect(),
         }

@@ -17,6 +17,7 @@ use crate::protocol::{Call, Reply};
 
 /// Longer than the waves of a cold step, so that only a stalled owner is doubled.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
+const RECHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// One round of calls. Items are indexes into `owners`.
 pub struct Scatter<'a> {
@@ -55,9 +56,8 @@ impl Scatter<'_> {
             let shares = items
                 .into_iter()
                 .into_group_map_by(|item| self.next_owner(*item, &tried).unwrap_or(me));
-            // This node's own share computes as soon as it is polled, so the others leave first.
-            let shares = shares.into_iter().sorted_by_key(|(owner, _)| *owner == me);
-            let asked = shares.map(|(owner, items)| self.ask_share(owner, items, &tried));
+            let asked =
+                shares.into_iter().map(|(owner, items)| self.ask_share(owner, items, &tried));
             join_all(asked).await.into_iter().flatten().collect()
         })
     }
@@ -149,8 +149,17 @@ impl Scatter<'_> {
                 pending::<()>().await;
             }
         };
+        let silent = async {
+            loop {
+                self.node.cluster.suspected(owner).await;
+                if self.is_down(owner) {
+                    break;
+                }
+                sleep(RECHECK_EVERY).await;
+            }
+        };
         tokio::select! {
-            () = self.node.cluster.suspected(owner) => {}
+            () = silent => {}
             () = slow => {}
         }
     }
@@ -158,6 +167,11 @@ impl Scatter<'_> {
     fn next_owner(&self, item: u32, tried: &[NodeId]) -> Option<NodeId> {
         let cluster = &self.node.cluster;
         let owners = self.owners[item as usize].iter().copied().chain([cluster.me()]);
-        owners.filter(|owner| !tried.contains(owner)).find(|owner| !cluster.is_suspect(*owner))
+        owners.filter(|owner| !tried.contains(owner)).find(|owner| !self.is_down(*owner))
+    }
+
+    /// An owner that is silent because its cores are full would only be replaced by a colder one.
+    fn is_down(&self, owner: NodeId) -> bool {
+        self.node.cluster.is_suspect(owner) && !self.node.admission.is_congested(owner)
     }
 }

@@ -107,7 +107,7 @@ impl Leaf<'_> {
             })
             .await?;
         self.node.sessions.keep(self.session_key(), session);
-        Ok(self.node.reply(value, cost))
+        Ok(reply(Reply { value, cost }))
     }
 
     /// Runs a session's last step, on the matching rows.
@@ -117,7 +117,7 @@ impl Leaf<'_> {
     ) -> Result<Bytes> {
         let mut cost = Cost::default();
         let value = self.on_matches(&mut self.resume(), &mut cost, compute).await?;
-        Ok(self.node.reply(value, cost))
+        Ok(reply(Reply { value, cost }))
     }
 
     /// An exhaustive search may read more than fits in memory, so it lets go of what each pass read.
@@ -137,7 +137,7 @@ impl Leaf<'_> {
             // A warm pass never waits, and a query that was given up must end.
             tokio::task::yield_now().await;
         }
-        Ok(self.node.reply(best, cost))
+        Ok(reply(Reply { value: best, cost }))
     }
 
     fn resume(&self) -> Session {
@@ -215,11 +215,5 @@ impl Leaf<'_> {
     fn session_key(&self) -> lakepin_blocks::ObjectId {
         let indexes: Vec<u32> = self.segments.iter().map(|(index, _)| *index).collect();
         lakepin_blocks::ObjectId::derived((self.step.session, self.version.name.root, indexes))
-    }
-}
-
-impl Node {
-    fn reply(&self, value: impl Serialize, cost: Cost) -> Bytes {
-        reply(Reply { value, cost, congested: self.admission.is_congested() })
     }
 }

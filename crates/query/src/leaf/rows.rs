@@ -10,8 +10,8 @@ use crate::api::arrow_stream;
 use crate::failure::Result;
 use crate::limits::{SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::Version;
-use crate::node::Node;
-use crate::protocol::{Cost, FileRows, Selection};
+use crate::node::{Node, reply};
+use crate::protocol::{Cost, FileRows, Reply, Selection};
 
 /// Rows are in memory this many times over while they become a reply.
 const COPIES: usize = 3;
@@ -57,6 +57,6 @@ impl Node {
         drop(batches);
         let stream = arrow_stream(&rows)?;
         drop(rows);
-        Ok(self.reply(Bytes::from(stream), cost))
+        Ok(reply(Reply { value: Bytes::from(stream), cost }))
     }
 }
