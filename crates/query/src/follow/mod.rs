@@ -7,6 +7,7 @@ mod discover;
 mod heads;
 mod news;
 mod serve;
+mod sleep;
 mod status;
 mod table;
 mod watch;

@@ -11,6 +11,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, timeout_at};
 
 use super::news::{FRESH_FOR, News};
+use super::sleep::slept_since;
 use super::watch::Reader;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::Result;
@@ -62,6 +63,7 @@ struct Mounting {
 
 impl Table {
     pub(super) async fn open(node: &Node, name: TableName) -> Result<Arc<Self>> {
+        slept_since(Instant::now());
         let (reader, news) = Reader::open(node, &name).await?;
         let name: Arc<str> = name.to_string().into();
         let objects = Objects::new(
@@ -201,5 +203,5 @@ impl State {
 }
 
 fn is_fresh(proved_at: Option<Instant>) -> bool {
-    proved_at.is_some_and(|at| at.elapsed() < FRESH_FOR)
+    proved_at.is_some_and(|at| at.elapsed() < FRESH_FOR && !slept_since(at))
 }
