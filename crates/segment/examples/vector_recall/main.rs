@@ -235,10 +235,12 @@ fn main() {
     let (rows, count) =
         (data.rows(), (data.rows() as f64 / options.segment_rows as f64).round().max(1.0) as usize);
     let range = |index: usize| index * rows / count..(index + 1) * rows / count;
-    let segments: Vec<_> = (0..count)
-        .into_par_iter()
-        .map(|index| build(&data, range(index), options.metric))
-        .collect();
+    // A worker that waited for the build's own pool would start further builds meanwhile.
+    let build_aside = |index| {
+        let (data, rows, metric) = (&data, range(index), options.metric);
+        std::thread::scope(|scope| scope.spawn(move || build(data, rows, metric)).join().unwrap())
+    };
+    let segments: Vec<_> = (0..count).into_par_iter().map(build_aside).collect();
     let a_row = |of: fn(&Built) -> f64| segments.iter().map(of).sum::<f64>() / rows as f64;
     println!(
         "{rows} rows in {count} segments: {:.2} us and {:.0} bytes a row, {:.0} rows a cell\n",
