@@ -84,7 +84,7 @@ impl Objects {
         }
         while let Some(loaded) = loads.join_next().await {
             let (object, offset, bytes) =
-                loaded.map_err(|error| ErrorCode::StoreUnavailable.because(error))?;
+                loaded.map_err(|error| ErrorCode::Internal.because(error))?;
             let bytes = bytes.inspect_err(|failure| self.note_loss(object, failure))?;
             bytes.into_iter().for_each(|bytes| reads.supply(object, offset, bytes));
         }
