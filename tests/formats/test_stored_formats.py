@@ -1,0 +1,61 @@
+"""An index in each stored format opens whole, serves, and is carried on without a rebuild.
+
+Each archive here holds a bucket with a small table and its index. A release that changes the format
+adds one, and never replaces the others:
+
+    PYTHONPATH=tests python tests/formats/test_stored_formats.py tests/formats/format-N.tar.gz
+"""
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import FRAME_INDEX, Lake, Oracle, Service, frames
+from harness.queries import check_queries
+
+TABLE = "robots.frames"
+
+
+@pytest.mark.parametrize(
+    "archive", sorted(Path(__file__).parent.glob("*.tar.gz")), ids=lambda p: p.name
+)
+def test_a_stored_index_opens_whole(tmp_path, archive):
+    with Lake(tmp_path) as lake, tarfile.open(archive) as stored:
+        stored.extractall(lake.objects, filter="data")
+        lake.catalog.create_namespace("robots")
+        table = lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
+        service = Service(lake, indexers=0)
+
+        check_queries(service, table, seed=1, total=100, count=True, facets=["model"])
+        first = str(table.history()[0].snapshot_id)
+        request = {"text": {"query": '"the cup"'}, "snapshot": {"exact": first}}
+        Oracle.of(table, first).check(request, service.search(table, **request))
+        lake.lakepin("verify", TABLE)
+
+        segments = service.status(table)["segments"]
+        service.start_indexer(0)
+        table.append(frames(5000, 100))
+        check_queries(service, table, seed=2, total=50)
+        assert service.status(table)["segments"] == segments + 1
+
+
+def write_archive(path):
+    """The table's history gives the index a mask, a rewritten row map and an older version."""
+    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+        service = Service(lake, nodes=1)
+        table = lake.create_table(TABLE, frames(0, 400))
+        service.index(table, *FRAME_INDEX)
+        table.append(frames(400, 200))
+        service.catch_up(table)
+        table.delete("frame_id < 150 AND model = 'v6'")
+        service.catch_up(table)
+        service.close()
+        (lake.objects / "metadata-location").write_text(table.refresh().metadata_location)
+        with tarfile.open(path, "w:gz") as archive:
+            archive.add(lake.objects, arcname=".")
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1])
