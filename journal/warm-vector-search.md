@@ -23,7 +23,8 @@ CPU ms a query, as the mean of two runs of 60 queries. Cells, reads and recall a
 
 - **Huge pages** gave the most, and were found last. After the other changes, the hottest instruction was a prefetch, which
   waits only for the translation of its address. End to end they took the typical query from 11.1 and 10.5 CPU ms to 8.2 and
-  9.6. jemalloc's `thp` option cannot change at run time, and an idle node must stay small. So the allocator always asks, the
+  9.6, and in a later build from 10.3 and 10.5 to 8.7 and 10.3, with 70% of the heap in huge pages. So the gain there is noisy.
+  jemalloc's `thp` option cannot change at run time, and an idle node must stay small. So the allocator always asks, the
   process forbids them at its start, and a node allows them when it takes up 250,000 rows.
 - **A sparse row set has an index** of one bit a word. Finding a word was a search that depended on the one before.
 - **The cells with a match** cost a step for each word of the set, and no longer one for each cell.
