@@ -177,3 +177,19 @@ async fn with_no_disk_ranges_are_kept_within_the_memory_limit() {
     assert!(cache.stored(id(1), 7..MIB) == Some(truth(1, 7..MIB)));
     assert!(cache.memory_capacity() + cache.disk_capacity() <= 8 * MIB);
 }
+
+#[tokio::test]
+async fn protected_objects_go_only_when_nothing_else_is_left() {
+    let cache = NodeCache::open(None, 0, 8 * MIB);
+    cache.protect(id(100), [id(0)]);
+    for object in 0..10 {
+        warm(&cache, object, 0..3 * MIB).await;
+    }
+    assert!(cache.holds(id(0), 0..3 * MIB) && !cache.holds(id(1), 0..3 * MIB));
+
+    cache.protect(id(100), (10..14).map(id));
+    for object in 10..14 {
+        warm(&cache, object, 0..3 * MIB).await;
+    }
+    assert!(cache.holds(id(13), 2 * MIB..3 * MIB) && !cache.holds(id(0), 0..3 * MIB));
+}

@@ -120,6 +120,11 @@ impl Disk {
         (self.shared.extents.read().locate(object, range, false)? == location).then(|| bytes.into())
     }
 
+    pub fn protect(&self, claimant: ObjectId, objects: impl IntoIterator<Item = ObjectId>) {
+        let objects = objects.into_iter().collect();
+        self.shared.extents.write().protect(claimant, objects);
+    }
+
     pub fn forget(&self, object: ObjectId, range: Range<u64>) {
         self.shared.extents.write().forget(object, range);
     }

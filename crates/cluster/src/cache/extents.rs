@@ -1,6 +1,6 @@
 //! Which parts of which objects lie where in the cache file, and which to evict next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
@@ -53,6 +53,8 @@ pub(super) struct Extents {
     by_key: BTreeMap<Key, Extent>,
     by_place: BTreeMap<u64, Key>,
     holes: Holes,
+    /// The objects that go last, by who asked for that.
+    protected: HashMap<ObjectId, HashSet<ObjectId>>,
     max_count: usize,
     held_bytes: u64,
     serials: u64,
@@ -66,6 +68,7 @@ impl Extents {
             by_key: BTreeMap::new(),
             by_place: BTreeMap::new(),
             holes: Holes::default(),
+            protected: HashMap::new(),
             max_count,
             held_bytes: 0,
             serials: 0,
@@ -138,14 +141,22 @@ impl Extents {
     /// A place for the first of `wanted` bytes, made by eviction if need be. The caller gives it back
     /// by [`Self::insert`] or [`Self::release`].
     pub fn allocate(&mut self, wanted: u64) -> Option<Range<u64>> {
+        // After this many steps, only protected extents are left.
+        let mut sparing_steps = self.by_key.len() * usize::from(MAX_USES + 1);
         loop {
             if self.by_key.len() < self.max_count
                 && let Some(place) = self.holes.take(wanted.min(MAX_EXTENT_BYTES), MIN_SPLIT_BYTES)
             {
                 return Some(place);
             }
-            self.advance_hand()?;
+            self.advance_hand(sparing_steps > 0)?;
+            sparing_steps = sparing_steps.saturating_sub(1);
         }
+    }
+
+    pub fn protect(&mut self, claimant: ObjectId, objects: HashSet<ObjectId>) {
+        self.protected.insert(claimant, objects);
+        self.protected.retain(|_, objects| !objects.is_empty());
     }
 
     pub fn release(&mut self, place: Range<u64>) {
@@ -185,12 +196,15 @@ impl Extents {
     }
 
     /// One step of CLOCK. The hand goes by place, so that what it frees joins up.
-    fn advance_hand(&mut self) -> Option<()> {
+    fn advance_hand(&mut self, spares_protected: bool) -> Option<()> {
         let next = self.by_place.range(self.hand..).next();
         let key = *next.or(self.by_place.first_key_value())?.1;
         let extent = self.by_key.get_mut(&key)?;
         self.hand = extent.place.end;
+        let object = ObjectId(key.0.to_le_bytes());
         match extent.uses.get_mut() {
+            0 if spares_protected && self.protected.values().any(|kept| kept.contains(&object)) => {
+            }
             0 => self.remove(key),
             uses => *uses -= 1,
         }

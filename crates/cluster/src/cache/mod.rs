@@ -102,6 +102,14 @@ impl NodeCache {
         }
     }
 
+    /// Has the disk evict `objects` only when nothing else is left, however seldom they are read. It
+    /// replaces what `claimant` asked for before.
+    pub fn protect(&self, claimant: ObjectId, objects: impl IntoIterator<Item = ObjectId>) {
+        if let Some(disk) = &self.disk {
+            disk.protect(claimant, objects);
+        }
+    }
+
     /// Frees all that is kept under the names of `objects`, which no version needs any more.
     pub fn forget_objects(&self, objects: impl IntoIterator<Item = ObjectId>) {
         let objects: HashSet<ObjectId> = objects.into_iter().collect();

@@ -87,6 +87,7 @@ impl Table {
             () = self.serve_newest(&node) => {}
         }
         tracing::info!(table = %self.name, "the table or its index was dropped");
+        self.objects.protect([]);
         self.objects.retire(&HashSet::default(), Duration::ZERO);
     }
 

@@ -146,6 +146,11 @@ impl Objects {
         read.inspect_err(|failure| self.note_loss(object.id, failure)).cloned()
     }
 
+    /// Names the objects of this table that the disk cache is to evict last.
+    pub fn protect(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.ranges.cache.protect(ObjectId::derived(self.store().location()), objects);
+    }
+
     /// Lets go of the objects that are not `needed`.
     pub fn retire(&self, needed: &HashSet<ObjectId>, after: Duration) {
         self.ranges.retire(needed, after);

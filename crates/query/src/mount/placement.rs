@@ -93,6 +93,14 @@ impl Version {
         })
     }
 
+    /// The places of the segments that `node` answers for until their first owners are warm.
+    pub(super) fn still_answered_by(&self, node: NodeId, members: &Arc<Members>) -> Vec<usize> {
+        let (routes, placement) = (self.routes(members), self.placement(members));
+        let leads = |nodes: &[NodeId]| nodes.first() == Some(&node);
+        let segments = routes.iter().zip(&*placement.owners);
+        segments.positions(|(route, owners)| leads(route) && !leads(owners)).collect()
+    }
+
     /// The objects of the segments that this node owns, or still answers for.
     pub fn objects_held_by(&self, node: &Node) -> Vec<ObjectId> {
         let members = node.cluster.members();

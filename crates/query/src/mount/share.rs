@@ -27,7 +27,7 @@ const FILES_AT_ONCE: usize = 8;
 /// How much of the disk cache is filled ahead of time. The rest is for what queries turn out to need.
 const PLANNED_DISK_PERCENT: u64 = 96;
 const NARROW_DISK_PERCENT: u64 = 25;
-/// A segment that queries miss on is copied again no more often than this.
+/// The disk is searched for what it lacks of a segment no more often than this.
 const RECOPY_AFTER: Duration = Duration::from_secs(10);
 /// A node with a large share is ready after this long, and goes on warming.
 const LONGEST_FIRST_WARM_UP: Duration = Duration::from_secs(10);
@@ -123,7 +123,7 @@ impl Version {
 
         let plan = self.plan_disk(node, members, [&first, &coming, &second, &coming_second]);
         let [first_objects, later @ ..] = plan.objects;
-        let copy = |share| copy_to_disk(self.objects.clone(), share, Duration::MAX);
+        let copy = |share| copy_to_disk(self.objects.clone(), share);
         tokio::join!(copy(first_objects), self.warm_files(node, plan.files));
         standing.has_warmed.store(true, Relaxed);
         _ = send_first.send(self.ids_of(&first));
@@ -144,7 +144,13 @@ impl Version {
     }
 
     /// Shares out the disk among narrow columns and groups of segments, the most needed first.
-    fn plan_disk(&self, node: &Node, members: &Members, groups: [&[usize]; 4]) -> DiskPlan<'_> {
+    /// What gets room is protected, so that no copy evicts what queries are using.
+    fn plan_disk(
+        &self,
+        node: &Node,
+        members: &Arc<Members>,
+        groups: [&[usize]; 4],
+    ) -> DiskPlan<'_> {
         let tables = node.tables.read().values().cloned().collect_vec();
         let others = tables.iter().filter(|table| table.name != self.name.table);
         let claimed: u64 =
@@ -159,9 +165,13 @@ impl Version {
         let [first, later @ ..] = groups.map(|places| self.objects_of(places.iter().copied()));
         let first = fitting(first, &mut room, |object| object.size());
         self.objects.standing.claimed_bytes.store(planned - room, Relaxed);
+        let leaving = self.objects_of(self.still_answered_by(node.cluster.me(), members));
+        room = room.saturating_sub(leaving.iter().map(|object| object.size()).sum());
         room /= tables.len().max(1) as u64;
         let [b, c, d] = later.map(|objects| fitting(objects, &mut room, |object| object.size()));
-        DiskPlan { files, objects: [first, b, c, d] }
+        let objects = [first, b, c, d];
+        self.objects.protect(objects.iter().flatten().chain(&leaving).map(|object| object.id));
+        DiskPlan { files, objects }
     }
 
     /// Queries have missed on the segments at these `places`. If the disk can hold them all, it gets
@@ -177,7 +187,7 @@ impl Version {
             self.objects_of(places.filter(|place| owners[*place].contains(&node.cluster.me())));
         share.retain(|object| !self.objects.ranges.has_copied(object.id, RECOPY_AFTER));
         if !share.is_empty() {
-            tokio::spawn(copy_to_disk(self.objects.clone(), share, RECOPY_AFTER));
+            tokio::spawn(copy_to_disk(self.objects.clone(), share));
         }
     }
 
@@ -216,9 +226,9 @@ fn fitting<T>(mut items: Vec<T>, room: &mut u64, bytes_of: fn(&T) -> u64) -> Vec
     items
 }
 
-async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>, unless_within: Duration) {
+async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>) {
     let copies =
-        share.into_iter().map(|object| objects.ranges.copy(object, unless_within).map(log).boxed());
+        share.into_iter().map(|object| objects.ranges.copy(object, RECOPY_AFTER).map(log).boxed());
     stream::iter(copies.collect_vec()).buffer_unordered(OBJECTS_AT_ONCE).collect::<()>().await;
 }
 
