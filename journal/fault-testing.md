@@ -63,7 +63,7 @@ No run found a wrong row, score or count. All four bugs were needless or untrue 
 
 ## Does it catch bugs?
 
-`test_history.py` plants 28 in a real record. Once, a build was also mutated in three places:
+`test_history.py` plants 29 in a real record. Once, a build was also mutated in three places:
 
 | Mutation | Caught by |
 |---|---|

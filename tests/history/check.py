@@ -22,7 +22,7 @@ from .rig import FULL_HOLD_SECONDS, SPAWN
 from .scan import Archive
 
 FRESH_SECONDS, LEAST_RECALL, EXAMPLES_KEPT = 60, 0.95, 3
-# Recall is a mean, which fewer answers than this do not measure.
+# Recall is a mean. A kind with fewer answers than this is judged as if the rest were perfect.
 RECALL_SAMPLE = 20
 STATUSES = {
     "bad_request": 400,
@@ -63,6 +63,11 @@ class Report:
 
     def recalls(self):
         return {kind: self.recall_sums[kind] / count for kind, count in self.recall_counts.items()}
+
+    def misses_too_much(self, kind):
+        count = self.recall_counts[kind]
+        padding = max(RECALL_SAMPLE - count, 0)
+        return (self.recall_sums[kind] + padding) / (count + padding) < LEAST_RECALL
 
 
 class Checker:
@@ -183,7 +188,7 @@ class Checker:
         failed = [
             (Violation(EXACT, f"the recall of `{kind}` is too low"), recall)
             for kind, recall in report.recalls().items()
-            if recall < LEAST_RECALL and report.recall_counts[kind] >= RECALL_SAMPLE
+            if report.misses_too_much(kind)
         ]
         failed += [
             (Violation(RESUMES, "a process crashed"), event) for event in self.events["crash"]

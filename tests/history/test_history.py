@@ -203,6 +203,12 @@ def a_retained_snapshot_called_expired(plot):
     plot.refuse(410, "snapshot_expired")
 
 
+@bug("text", ERRORS, "an untrue not_found")
+def a_retained_snapshot_that_is_not_found(plot):
+    plot.request["snapshot"] = {"exact": plot.named["id"]}
+    plot.refuse(404, "not_found")
+
+
 @bug("text", ERRORS, "no reply from a node that was up")
 def a_query_that_hangs(plot):
     plot.exchange |= {"status": None, "answer": "TimeoutError()"}
@@ -216,11 +222,12 @@ def test_a_planted_bug_is_caught(checker, exchanges, kind, plant, violation):
     assert list(checker.exchanges([plot.exchange]).violations) == [violation]
 
 
-def test_low_recall_in_one_kind_is_caught(checker, exchanges):
+@pytest.mark.parametrize("answers", [RECALL_SAMPLE // 2, RECALL_SAMPLE])
+def test_low_recall_in_one_kind_is_caught(checker, exchanges, answers):
     plot = Plot(checker, exchanges, "far")
     plot.exchange["kind"], plot.request["limit"] = "rare", 9
     del plot.hits[0]
-    report = checker.conclude(checker.exchanges(exchanges + [plot.exchange] * RECALL_SAMPLE))
+    report = checker.conclude(checker.exchanges(exchanges + [plot.exchange] * answers))
     assert list(report.violations) == [f"{EXACT}: the recall of `rare` is too low"]
 
 
