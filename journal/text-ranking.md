@@ -49,3 +49,10 @@ to 0.7 s. Always sweeping long queries would be simpler, but 12 words on episode
 
 An `OR` of 12 words on short texts that never repeat is still slow (120 to 190 ms). Leaving the commonest words out of
 the sweep, as MaxScore does, is the next thing to try.
+
+## The sweep's price was too low
+
+On the reference table's BM25 queries, a third of which are an `OR` of three words, sweeps took 42% of the nodes' CPU and
+splits 10%. The budget counted the terms' rows, but not the sweep's passes over every row of the segment, so ranking gave
+up early. With those counted, no sweep shows in the profile and splits take 18%. A query went from 10.1 CPU ms to 5.1 and
+7.8, in alternating runs at 10M rows on a busy machine.

@@ -26,7 +26,7 @@ const FEW_IN_SEGMENT: u32 = 64;
 /// A region with no more rows is not split further.
 const FEW_IN_REGION: u32 = 16;
 /// About how many of a sweep's steps one split costs, and one look-up of a term's count in a row.
-const SPLIT_STEPS: u64 = if cfg!(test) { 16 } else { 2_000 };
+const SPLIT_STEPS: u64 = if cfg!(test) { 64 } else { 2_000 };
 const LOOK_UP_STEPS: u64 = if cfg!(test) { 0 } else { 10 };
 /// Even the smallest segment may split this often.
 const FREE_SPLITS: u64 = 32;

@@ -13,9 +13,11 @@ use crate::RowSet;
 /// Lifts a bound clear of the rounding of a few hundred `f32` operations.
 const BOUND_MARGIN: f64 = 1.0 + 1e-4;
 
-/// The steps that a sweep over `rows` takes: one for each of them and for each row of each term.
+/// The steps that a sweep over `rows` takes: two for each of them and for each row of the segment,
+/// and one for each row of each term.
 pub fn steps(source: &Source, rows: &RowSet) -> u64 {
-    source.terms.iter().map(|term| &term.rows).chain([rows]).map(|set| u64::from(set.len())).sum()
+    let of_terms: u64 = source.terms.iter().map(|term| u64::from(term.rows.len())).sum();
+    of_terms + 2 * (u64::from(rows.len()) + u64::from(source.lengths.rows()))
 }
 
 /// At least `count` of `rows`, or all, and a bound on the scores of the others.
