@@ -96,11 +96,16 @@ impl Scatter<'_> {
     ) -> Vec<Outcome<T>> {
         let tried = [tried, &[owner]].concat();
         let has_backup = || items.iter().all(|item| self.next_owner(*item, &tried).is_some());
+        // This node would be colder than any slow owner, and so would every other that stood in.
+        let has_other_owner = |item: &u32| {
+            self.next_owner(*item, &tried)
+                .is_some_and(|next| self.owners[*item as usize].contains(&next))
+        };
         let mut first = pin!(self.attempt(owner, items.clone(), tried.len() == 1 && has_backup()));
         let finished = tokio::select! {
             biased;
             outcome = &mut first => Some(outcome),
-            () = self.stalled(owner) => None,
+            () = self.stalled(owner, items.iter().all(has_other_owner)) => None,
         };
         let outcome = match finished {
             Some(outcome) => outcome,
@@ -142,10 +147,10 @@ impl Scatter<'_> {
     }
 
     /// Resolves when `owner` has gone silent, or is slow while the node can afford a second call.
-    async fn stalled(&self, owner: NodeId) {
+    async fn stalled(&self, owner: NodeId, has_other_owners: bool) {
         let slow = async {
             sleep(HEDGE_AFTER).await;
-            if !self.light || !self.node.admission.may_hedge() {
+            if !self.light || !has_other_owners || !self.node.admission.may_hedge() {
                 pending::<()>().await;
             }
         };
