@@ -14,7 +14,9 @@ from peak import shown
 def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     victim = deployment.nodes[-1].process
     warm_up, duration = f"{args.warm_up}s", f"{args.seconds}s"
-    with deployment.loading(rate=args.rate, warm_up=warm_up, duration=duration) as report:
+    with deployment.loading(
+        rate=args.rate, check=args.check, warm_up=warm_up, duration=duration
+    ) as report:
         time.sleep(args.seconds / 3)
         if args.fault == "starve":
             for thread in os.listdir(f"/proc/{victim.pid}/task"):

@@ -56,8 +56,7 @@ def lakepin_peak(deployment: Deployment, args: argparse.Namespace, kind: str | N
     cpu_ms = deployment.load(True, kind=kind, check=0, **light)["per_query"]["cpu_ms"]
     peak = find_peak(trial, args.seconds, deployment.cores, cpu_ms)
     rate = max(peak["rate"], LOWEST_RATE)
-    check = 100 if kind else 5
-    checked = deployment.load(kind=kind, check=check, rate=rate, duration=f"{args.seconds}s")
+    checked = deployment.load(kind=kind, check=args.check, rate=rate, duration=f"{args.seconds}s")
     return peak | {"recall": checked["all"]["recall"], "checked_run": checked}
 
 
@@ -67,7 +66,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     if peak["rate"] == 0:
         return {"peak": peak}
     overload = deployment.load(
-        kind=args.kind, check=5, rate=2 * peak["rate"], duration=f"{args.seconds}s"
+        kind=args.kind, check=args.check, rate=2 * peak["rate"], duration=f"{args.seconds}s"
     )
     answered = (overload["all"]["count"] - sum(overload["all"]["errors"].values())) / args.seconds
     say(

@@ -70,7 +70,6 @@ if __name__ == "__main__":
         "--rate", type=int, nargs="+", default=[800], help="queries a second, in turn"
     )
     parser.add_argument("--kind", help="only these kinds of query: see `sandbox load`")
-    parser.add_argument("--check", type=int, default=100, help="answers of each kind to check")
     parser.add_argument("--ingest", type=int, help="rows a second to append meanwhile")
     parser.add_argument(
         "--upkeep", action="store_true", help="relabel, compact and expire meanwhile"

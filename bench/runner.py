@@ -49,6 +49,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--cache-scale", type=float, default=1, help="times the reference caches; 0 is cold")
     add("--warm-up", type=int, default=30, help="seconds of load before measuring")
     add("--seconds", type=int, default=30, help="of each measurement")
+    add("--check", type=int, default=100, help="answers of each kind to check")
     add("--out", type=Path, help="append each run's whole result to this file, as a line of JSON")
     return result
 

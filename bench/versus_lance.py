@@ -116,6 +116,7 @@ def first_queries(
         theirs.append(
             in_new_process(deployment.cores, lance_table.first_query_ms, setting, path, number)
         )
+    say(f"first query ms: lakepin {sorted(map(round, ours))}, Lance {sorted(map(round, theirs))}")
     return {"lakepin": statistics.median(ours), "lance": statistics.median(theirs)}
 
 
@@ -134,11 +135,15 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     built = build_lance(deployment, args.lance_indexes.split(","))
     kinds: Json = {}
     figures: Json = {}
-    for kind in args.kinds.split(","):
+    for kind in args.kinds:
         say(f"\n{kind}: Lance")
         path = deployment.folder / f"{kind}.jsonl"
         theirs = tuned(deployment, kind, path, built)
         setting = Setting(**theirs["setting"])
+        say(f"setting {setting.index} {setting.nearest}, recall {shown(theirs['recall'], 3)}")
+        if kind == COMBINED:
+            figures["first query ms"] = first_queries(deployment, args, setting, path)
+            figures["rows per CPU-second"] = compare_indexing(deployment, built, setting.index)
         theirs |= lance_peak(deployment, theirs, path, args.seconds)
         say(f"{kind}: lakepin")
         deployment.start_nodes(args.nodes, args.cache_scale)
@@ -147,9 +152,6 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
         kinds[kind] = {"lakepin": ours, "lance": theirs}
         for figure in ("rate", "cpu_ms", "recall"):
             figures[f"{kind} {figure}"] = {"lakepin": ours.get(figure), "lance": theirs.get(figure)}
-        if kind == COMBINED:
-            figures["first query ms"] = first_queries(deployment, args, setting, path)
-            figures["rows per CPU-second"] = compare_indexing(deployment, built, setting.index)
     say(f"\n{f'on {len(args.cores)} cores':<28}{'lakepin':>12}{'Lance':>12}{'ratio':>8}")
     for name, pair in figures.items():
         ours, theirs = pair["lakepin"], pair["lance"]
@@ -161,7 +163,9 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
 
 if __name__ == "__main__":
     parser = runner.parser(__doc__)
-    parser.add_argument("--kinds", default=f"{COMBINED},vector-new,bm25", help="to compare")
+    parser.add_argument(
+        "--kinds", nargs="*", default=[COMBINED, "vector-new", "bm25"], help="none only builds"
+    )
     parser.add_argument("--lance-indexes", default="sq,rq7", help="vector indexes to choose from")
     parser.set_defaults(seconds=10)
     runner.main(parser, scenario)
