@@ -17,21 +17,30 @@ pub enum Failure {
     /// still keeps will get one.
     #[error("{0}")]
     IndexLost(String),
+    /// The node did not take the call: it is down, starting, or of another release.
+    #[error("{0}")]
+    Unanswered(String),
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
 impl Failure {
-    /// Whether the cause may lie with the node that was asked, so that another could succeed.
+    /// Whether the cause may lie with the node that was asked, so that any other could succeed.
     pub fn is_local(&self) -> bool {
-        use ErrorCode::{CatalogUnavailable, NotFound, Overloaded, StoreUnavailable};
+        use ErrorCode::{CatalogUnavailable, NotFound, StoreUnavailable};
         matches!(
             self,
-            Self::Query(QueryError {
-                code: CatalogUnavailable | NotFound | Overloaded | StoreUnavailable,
-                ..
-            })
+            Self::Unanswered(_)
+                | Self::Query(QueryError {
+                    code: CatalogUnavailable | NotFound | StoreUnavailable,
+                    ..
+                })
         )
+    }
+
+    /// Whether the node had no room for the work, so that only a warmer one could succeed.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Query(QueryError { code: ErrorCode::Overloaded, .. }))
     }
 
     /// Whether the cause lies with some data, and not with the request.
@@ -43,6 +52,7 @@ impl Failure {
     pub fn for_client(self, named: bool) -> QueryError {
         match self {
             Self::Query(error) => error,
+            Self::Unanswered(cause) => ErrorCode::Overloaded.because(cause),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
             Self::Vanished(cause) | Self::IndexLost(cause) => {
                 ErrorCode::StoreUnavailable.because(cause)

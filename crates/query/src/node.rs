@@ -24,9 +24,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Admission;
 use crate::api::without_panic;
-use crate::api::{ErrorCode, QueryError, TableStatus};
+use crate::api::{QueryError, TableStatus};
 use crate::coordinator::RecallSampler;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::follow::Table;
 use crate::leaf::Sessions;
 use crate::protocol::Call;
@@ -152,7 +152,7 @@ impl Node {
             Call::Search { version, segments, step, spare } => {
                 let version = self.version_named(&version).await?;
                 if spare && version.objects.standing.is_warming() {
-                    return Err(ErrorCode::Overloaded.because("the node is warming up").into());
+                    return Err(unanswered("the node is warming up"));
                 }
                 self.search_segments(&version, segments, &step).await
             }
@@ -185,12 +185,11 @@ pub(crate) fn reply(value: impl Serialize) -> Bytes {
     to_bytes(&Result::Ok(value)).into()
 }
 
-fn unanswered(cause: impl Display) -> QueryError {
-    ErrorCode::Overloaded.because(cause)
+fn unanswered(cause: impl Display) -> Failure {
+    Failure::Unanswered(cause.to_string())
 }
 
 fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
-    let foreign =
-        |_| ErrorCode::Overloaded.because("a peer runs a release whose calls this one cannot read");
-    Ok(lakepin_blocks::from_bytes(message).map_err(foreign)?)
+    let foreign = |_| unanswered("a peer runs a release whose calls this one cannot read");
+    lakepin_blocks::from_bytes(message).map_err(foreign)
 }

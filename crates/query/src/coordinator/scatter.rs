@@ -119,7 +119,12 @@ impl Scatter<'_> {
             None => first.await,
         };
         match &outcome.reply {
-            Err(failure) if failure.is_local() && has_backup() => self.ask(items, tried).await,
+            Err(failure)
+                if failure.is_local() && has_backup()
+                    || failure.is_overload() && items.iter().all(has_other_owner) =>
+            {
+                self.ask(items, tried).await
+            }
             Err(failure)
                 if self.isolate
                     && failure.is_skippable()
