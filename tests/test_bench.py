@@ -16,7 +16,7 @@ def test_the_reference_benchmark_finds_no_wrong_answer_during_ingest(tmp_path):
     subprocess.run([*script, *table, *load, *changes, f"--out={out}"], check=True)
 
     result = json.loads(out.read_text())
-    report = result["load"]
+    (report,) = result["loads"]
     assert report["all"]["checked"] > 100 and report["all"]["wrong"] == 0
     assert report["all"]["recall"] >= 0.95
     assert report["commit_to_searchable"]["count"] > 0
