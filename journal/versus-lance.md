@@ -1,0 +1,44 @@
+# Measuring beside Lance
+
+All runs were on a 32-core AMD EPYC virtual machine, two benchmarks at a time on separate cores.
+[The performance page](../docs/performance.md) has the figures. These are their commits:
+
+| Commit | Figures |
+|---|---|
+| `f98ac7f` | Recall of each kind at 256 dimensions (nodes on 24 cores: p99 137 ms, 5.7 CPU ms, 80,000 rows indexed per CPU-second). Vector only and BM25 beside Lance. The combined query with Lance on one core a process. |
+| `1e95035` | Against the baseline `e18b755`. The peak of 1,646 q/s and the mix's plotted points. Ingest, compaction, indexer scaling, and the cold mix. |
+| `8eb948e` | The mix at 800 q/s, 3M × 768, a killed and a paused node, memory, and indexing beside Lance. Marked †: the combined query and the first query beside Lance, the peak of 2,008 q/s and twice that, and the cold combined query. |
+
+`d4885d2`, which changes where an overloaded owner's work goes, came after all of these.
+
+## What we guessed wrong
+
+**Lance's combined query would cost about 10 CPU ms**, as on an earlier, easier generator. It costs
+110 to 121. With a word, a model and `reviewed`, the nearest matching rows lie far from the query: 32 probes
+give a recall of 0.49, 256 give 0.85 and 576 with refinement 0.97. IVF_RQ with 7 bits was no better: in the
+part of its sweep that we kept, it took about 1,200 probes and 220 CPU ms. Only IVF_RQ was tried for vector
+only at 10M rows, since it won at 1M. Other partition sizes were tried only at 1M
+([the workload](reference-workload.md)).
+
+**One Lance process a core is its best set-up.** It is for light queries. At 110 ms a query, each core's
+queue passed 400 ms at 15 q/s in all, which would have been an unfair ratio of 112. One process on all 8 cores takes 54 q/s.
+Its CPU time allows about 70, and lakepin's undisturbed 1,682 q/s is 24 times that.
+
+**Shedding keeps the answered rate up.** At `f98ac7f`, vector-only load of 1.4 times the peak raised the CPU
+time of an answered query from 5.0 to 17.4 ms. [Admission](overload.md) changed after that, but the one
+later trial, a disturbed one, still answered 38% of the peak at twice the peak.
+
+**Recall at 256 dimensions carries over to 768.** Text prompts reached 0.908 on about 60 answers. An earlier run's worst
+kind had 0.888 on about 20. This is open.
+
+## Weak spots
+
+- In the runs marked †, the virtual CPUs waited 649 s for the host's in 355 s, against under 10 s in every other
+  run. We do not know which trials it hit. lakepin's combined peak of 441 q/s there, beside 1,682 at
+  `f98ac7f`, has not been repeated, so a regression is not ruled out, though the mix reached 2,008 q/s on the same commit.
+- The vector-only and BM25 runs were cut off before their answers were checked. lakepin's recall for them
+  is the reference mix's, and its vector-only peak lies somewhere from 1,435 to 2,008 q/s.
+- The comparison at 3M × 768 ran out of time. Lance's BM25 took at least 814 q/s there.
+- The fault, overload and cold runs checked no answers, and the ingest and compaction runs about ten each.
+- The first query's 110 to 160 ms is one store wave, so the nodes had cached what it needed by then. A time
+  from the start of the process would be the fairer figure.
