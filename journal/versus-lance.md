@@ -7,7 +7,7 @@ All runs were on a 32-core AMD EPYC virtual machine, two benchmarks at a time on
 |---|---|
 | `f98ac7f` | Recall of each kind at 256 dimensions (nodes on 24 cores: p99 137 ms, 5.7 CPU ms, 80,000 rows indexed per CPU-second). Vector only and BM25 beside Lance. The combined query with Lance on one core a process. |
 | `1e95035` | Against the baseline `e18b755`. The peak of 1,646 q/s and the mix's plotted points. Ingest, compaction, indexer scaling, and the cold mix. |
-| `8eb948e` | The mix at 800 q/s, 3M × 768, a killed and a paused node, memory, and indexing beside Lance. Marked †: the combined query and the first query beside Lance, the peak of 2,008 q/s and twice that, and the cold combined query. |
+| `8eb948e` | The mix at 800 q/s, 3M × 768, a killed and a paused node, their memory, and indexing beside Lance. Marked †: the combined query and the first query beside Lance, the peak of 2,008 q/s and twice that, and the cold combined query. |
 
 `d4885d2`, which changes where an overloaded owner's work goes, came after all of these.
 
@@ -38,6 +38,8 @@ kind had 0.888 on about 20. This is open.
   `f98ac7f`, has not been repeated, so a regression is not ruled out, though the mix reached 2,008 q/s on the same commit.
 - The vector-only and BM25 runs were cut off before their answers were checked. lakepin's recall for them
   is the reference mix's, and its vector-only peak lies somewhere from 1,435 to 2,008 q/s.
+- Recall at 256 dimensions was checked on fewer answers after `f98ac7f`. At `8eb948e` the worst kind had 0.975, with
+  111 answers in all.
 - The comparison at 3M × 768 ran out of time. Lance's BM25 took at least 814 q/s there.
 - The fault, overload and cold runs checked no answers, and the ingest and compaction runs about ten each.
 - The first query's 110 to 160 ms is one store wave, so the nodes had cached what it needed by then. A time
