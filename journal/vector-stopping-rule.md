@@ -62,3 +62,25 @@ asks for the cells that this cut needs, with spare ones.
 Comparing 78,000 centroids at a byte a value reads 20 MB. Their signs are 2.5 MB, so those are scanned, and only the best cells'
 centroids are read. More are admitted until the last batch has little risk. Groups of centroids [lost too much recall](cell-directory.md).
 So this pass is linear in the table, and is the floor of an unfiltered search.
+
+## Far queries at 768 dimensions
+
+The first run at 3M rows of 768 dimensions gave text prompts a recall of 0.936, where every other kind had 0.997 or more.
+Each line is one run of 318 to 423 checked prompts, on three nodes of a busy machine.
+
+| Change | Recall | CPU ms a query |
+|---|---|---|
+| None | 0.935 to 0.939 | 14 to 16 |
+| 16 times the admitted cells; a tenth of the fringe; a fifth of the tolerance; wider bounds | 0.931 to 0.942 | 15 to 19 |
+| More risk for cells with a large radius | 0.928 to 0.937 | 15 to 17 |
+| The deviation times 1.15, or 1.3 | 0.947, 0.976 | 19, 25 |
+| The deviation at least the headers', or 1.25 times that | 0.960, 0.992 | 17, 35 |
+| For far queries, at least 1.12 times the headers' | 0.984 | 25 |
+| The same, until 512 cells are scanned | 0.976 | 25 |
+
+The first guesses were the rough ranking and mixed cells, and both were wrong. The deviation that a few scanned cells show is
+sometimes too small, and the search then stops with nothing to contradict it. The last line is the choice. At 10M rows of 256
+dimensions it takes prompts from 0.988 to 0.995 and from 28 to 38 CPU ms; without the limit of 512 cells they cost 68.
+
+The two constants were chosen on these prompts, so other far queries deserve a check with `lakepin verify`. The figures of
+docs/performance.md were measured before this change, which touches only far queries.

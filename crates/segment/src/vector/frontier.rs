@@ -21,6 +21,12 @@ const ADMITTED_A_SCANNED: usize = 4;
 const FRINGE_TOLERANCES: f64 = 1.5;
 /// The best rows' cells are no surprise if this share of them was to be expected.
 const EXPLAINED_SHARE: f64 = 0.6;
+/// A query is far when it lies this many times as far from the centre as rows do.
+const FAR_LENGTHS: f64 = 1.5;
+/// A bell curve's tail is a little too light for the cosines of a far query.
+const FAR_MARGIN: f64 = 1.12;
+/// From this many scanned cells on, they tell the spread better than the headers do.
+const TELLING_CELLS: usize = 512;
 /// The groups of a cell's rows are looked at once this many cells were scanned.
 const GROUPS_FROM_CELLS: usize = 192;
 
@@ -71,6 +77,23 @@ impl<'a> Frontier<'a> {
 
     pub fn expected_spread(&self) -> Spread {
         self.ranking.spread
+    }
+
+    /// The least deviation that scanned cells may suggest. They are few and their rows are alike, so
+    /// they can show too little by chance. From a far query every cell's arm is much the same, and
+    /// the headers' sample, which is of many cells, holds for all.
+    pub fn least_deviation(&self) -> f64 {
+        let is_far = |target: &&Target| {
+            target.arm_length > FAR_LENGTHS * f64::from(target.part.typical_length())
+        };
+        let Query { targets, is_dot, .. } = self.query;
+        if *is_dot
+            || self.scanned >= TELLING_CELLS
+            || targets.iter().filter(is_far).count() * 2 <= targets.len()
+        {
+            return 0.0;
+        }
+        FAR_MARGIN * self.ranking.spread.deviation()
     }
 
     /// The deviation of the cosines, from the headers alone.

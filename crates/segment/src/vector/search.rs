@@ -126,8 +126,9 @@ pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found>
         }
         outcome?;
         frontier.mark_scanned(&round);
+        let scanned_deviation = scan.spread.deviation().max(frontier.least_deviation());
         let deviation =
-            frontier.explaining(&scan.winning_cells(), scan.cuts.overall, scan.spread.deviation());
+            frontier.explaining(&scan.winning_cells(), scan.cuts.overall, scanned_deviation);
         let tolerance = tolerance(&query, scan.cuts.contenders, frontier.scanned);
         round =
             frontier.needed(Outlook { cuts: &scan.cuts, deviation, tolerance }, frontier.scanned);
@@ -165,7 +166,8 @@ fn foresee(
     cuts: &Cuts,
     measured_deviation: Option<f64>,
 ) -> Vec<usize> {
-    let deviation = measured_deviation.unwrap_or_else(|| frontier.expected_deviation());
+    let deviation = measured_deviation
+        .unwrap_or_else(|| frontier.expected_deviation().max(frontier.least_deviation()));
     let is_blind = measured_deviation.is_none();
     let mut cuts = cuts.clone();
     if is_blind {
