@@ -18,7 +18,44 @@ promises while they fail and the table changes, as a client sees it.
 The long run shortens the hold on pins to 15 s. A new planner starts the hold again, and planners die too often for 130 s
 to pass, so no file would ever be deleted.
 
-## The long run
+## The long run on the final build
+
+Commit d4885d2, the release build, a new seed, run once by a model that wrote neither the service nor the test. Other work
+kept the 32-core Xeon at a load average of 10 to 100.
+
+```sh
+python -m history FOLDER --seconds 720 --queries 1050000 --faults 520 --seed 20270105
+```
+
+**1,082,817 queries, 462,797 of them answered, 520 faults, 567 table changes, and no promise broken.** No process crashed,
+and no reply was `internal`. 323 snapshots answered. The oldest head that was served had been replaced 53.7 s before. The
+lowest recall of any kind was 0.9977, and each kind had over 7,000 answers.
+
+| Outcome | Queries |
+|---|---|
+| Whole answer | 457,235 |
+| Partial answer | 5,562 |
+| `overloaded` | 348,605 |
+| `index_behind` | 62,924 |
+| `deadline_exceeded` | 62,547 |
+| No reply from a node that was down | 56,714 |
+| `catalog_unavailable` | 45,736 |
+| `bad_request` | 24,897 |
+| `snapshot_expired` | 7,680 |
+| `snapshot_abandoned` | 6,040 |
+| `store_unavailable` | 4,694 |
+| `not_found` | 183 |
+
+The checker does not judge the following, which came from a separate pass over the record.
+
+- **A third of the queries were shed**, and 12% in the first two minutes, when the load average was at most 21. A trial of
+  120 s on a slightly earlier build (seed 11, 181,189 queries at the same rate, 85 faults, no promise broken) shed 2.4%.
+  The run cannot tell how much is due to the machine, the faults or admission.
+- **2,558 replies from nodes that were up came over 1 s after their deadline**, by up to 6.8 s, and 392 were answers. 96%
+  fell in two minutes during which the clients themselves lagged their schedule. The trial had none.
+- The longest time with no answer was 43 s, at the end of a 70 s outage of the catalog for all nodes.
+
+## The first long run
 
 Commit 6aeb165, the development build (with debug assertions), seed 1, on a 32-core Xeon that other work kept at a load
 average of 90 to 150 or more. It took 15 minutes, and under 2 more to recover and check on 8 processes.
@@ -74,12 +111,21 @@ No run found a wrong row, score or count. All four bugs were needless or untrue 
 ## Where the test was wrong
 
 - It judged a kind's recall on as few as two answers, and one miss gave 0.9. With 40 queries a kind, 2,500 segments gave
-  0.99 or more. It now needs 20 answers, and the test of many segments sends 40 of each kind instead of 2.
+  0.99 or more. A kind is now judged on at least 20 answers, of which any that are missing count as
+  perfect, and the test of many segments sends 40 of each kind instead of 2.
 - It allowed no `not_found`. A snapshot that expired before any indexer saw it leaves no trace, so that code is now
   allowed for `exact`, but only if the catalog's history shows the expiry.
 - Two early runs reported a crash by SIGHUP. Both times a paused child died as the shell that had started the run ended.
   It has not happened since runs get a session of their own.
 - Under libfaketime each process burnt most of a core: its fix for monotonic waits made the allocator's background thread spin.
+
+## Independent review of the changed tests
+
+| Change | Verdict |
+|---|---|
+| Recall needs 20 answers of a kind | **Too lax as first written**: below 20, even a recall of zero passed. Counting the missing answers as perfect (45f99ce, which a second model checked) still forgives one unlucky miss. Long runs were never affected |
+| `not_found` for `exact`, if the snapshot has expired | Strict enough. It stays a violation for a retained snapshot, which a planted bug now shows, and for `ref` and `at_least`. It would let through an indexed snapshot that should get `snapshot_expired`, but none of the final run's 183 had answered before |
+| The simulation accepts `Untraced` while the index is behind | Strict enough. It makes a query wait and serves nothing, it is never accepted for `exact`, and every schedule must end caught up. The older arm beside it is weaker: `Expired` is always accepted for `at_least`. The history checker and a directed scenario cover that |
 
 ## What it does not check
 
@@ -87,3 +133,16 @@ Freshness is measured from when the request was sent, so a query with a long dea
 60 s by the time it arrives. With a skipped segment, the hits are checked but not which rows are missing, since a client
 cannot know a segment's rows. With the short hold, `snapshot_expired` is accepted for any cursor. Delete files and SQL
 catalogs are left to `tests/changes`.
+
+Holding the README, `docs/promises.md` and the HTTP interface against the checker shows these gaps too:
+
+| Promised | Gap |
+|---|---|
+| Errors that are worth a retry | Their number and their cause are not judged. A cluster that refused everything until the faults ended would pass |
+| `deadline_ms` | A reply may be 45 s late |
+| Recall for each kind | Only cosine, at 32 dimensions and 5,000 rows. Partial answers do not count |
+| A whole version | Seen only through answers: counts during the faults, and every retained snapshot afterwards |
+| Killing loses nothing | Processes are killed, but no machine loses power, and the catalog's state is never lost |
+| A cursor lasts 70 s | Clients page at once, and never with fusion or `distinct_by` |
+| Exact scores | Fusion's `vector_score` and `text_score` are checked where present, but its own `score` only for order |
+| `committed_at`, Arrow, `explain`, tokens, stemming, `list_contains`, a table with no snapshot | Not checked under faults |
