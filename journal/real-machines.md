@@ -114,8 +114,8 @@ columns took 87% of the remaining disks, in pieces of up to 1.7 GB.
 
 ## What is left
 
-- A slow owner is no longer hedged to the coordinator (ef30d28). That has not been run on real machines.
-- An owner's refusal for lack of room still passes the segment to the coordinator. It should fail the query.
+- A slow owner is no longer hedged to the coordinator (ef30d28), and an owner's refusal for lack of room no longer passes
+  the segment to it (d4885d2). Neither has been run on real machines.
 - A cold second owner cannot carry 800 queries a second. With the reference disk, not every second owner can be warm.
   Smaller segments would pack better and warm sooner.
 - Commit to searchable was not measured apart from a collapse. The sampled ages suggest a p99 of a little over 10 s.
