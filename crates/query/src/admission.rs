@@ -25,9 +25,9 @@ const ROUND: Duration = Duration::from_millis(100);
 /// A query waits in about six such queues, one after another.
 const TOLERATED_DELAY: Duration = Duration::from_millis(25);
 /// A queue must stand through this many rounds, so that one pause sheds nothing.
-const ROUNDS_TO_STAND: u32 = 3;
-/// The bound stays high enough for the present rate of answers, if each takes this long.
-const QUERY_TIME: Duration = Duration::from_millis(200);
+const ROUNDS_TO_STAND: u32 = 5;
+/// The bound stays high enough for the best recent rate of answers, if each takes this long.
+const QUERY_TIME: Duration = Duration::from_millis(260);
 /// How fast a peer's shortest delay is forgotten, each round.
 const DISTANCE_DRIFT: Duration = Duration::from_micros(200);
 const CONGESTED_FOR: Duration = Duration::from_secs(2);
@@ -112,6 +112,7 @@ impl Admission {
     }
 
     async fn steer(self: Arc<Self>) {
+        let mut sustained = 0;
         loop {
             let began = Instant::now();
             self.finished.store(0, Relaxed);
@@ -122,7 +123,9 @@ impl Admission {
             }
             let standing = self.queues.lock().values_mut().map(Queue::end_round).max();
             let finished = self.finished.load(Relaxed) as f64;
-            let sustained = (finished * QUERY_TIME.div_duration_f64(began.elapsed())) as usize;
+            let latest = (finished * QUERY_TIME.div_duration_f64(began.elapsed())) as usize;
+            // A stall lowers the rate for a moment, which says nothing of what the cores can do.
+            sustained = latest.max(sustained * 15 / 16);
             let (bound, in_flight) = (self.bound.load(Relaxed), self.in_flight.load(Relaxed));
             let bound = next_bound(bound, in_flight, standing.unwrap_or(0), sustained);
             self.bound.store(bound, Relaxed);
