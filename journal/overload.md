@@ -18,7 +18,21 @@ colder owner as well. Now every reply says how long its answer took, and the res
 delay. A peer whose queue stands is not replaced for being silent.
 
 Cuts are felt only once the queue has drained, so repeated ones would overshoot. They stop at the present rate
-of answers times 200 ms.
+of answers times the time that a query may take.
+
+That time was first 200 ms, with three rounds. A paused node then made the others refuse 2 to 4% of their queries: the
+stall lowered the rate of answers just as its backlog arrived. The rate is now the best recent one, and a queue must stand for
+five rounds. One run each at 1M rows, on a busy machine, with 800 q/s on 8 cores for the pause and 1,600 on 4 for overload:
+
+| Rounds, time | Refused by the others during a pause | Overload: answered, CPU ms each, median of all queries |
+|---|---|---|
+| 3, 200 ms | 122 | 1,005 q/s, 3.9, 257 ms |
+| 5, 330 ms | 0; p99 409 and 439 ms | 967 q/s, 4.1, 527 ms |
+| 5, 260 ms | 24 | 841 q/s, 4.7, 562 ms |
+
+The cores were full in all three, and the last ran beside a build. With the last, a killed node cost the others no query, at
+a p99 of 134 and 198 ms. It is the present setting, chosen between the other two before it was run. The runs are too noisy
+to rank it, and it has not been run at 10M rows or on a quiet machine.
 
 Owners never shed a query that is under way, since its other owners' work would be lost.
 
