@@ -130,6 +130,13 @@ class Trino:
         )
 
     def sql(self, statement):
+        reply = eventually(lambda: self.scheduled(statement), 60, every=0.5)
+        assert "error" not in reply, reply["error"]["message"]
+        return reply["data"]
+
+    def scheduled(self, statement):
+        """The last reply to a statement, with all its rows. There is none if it could not start:
+        for some seconds after its start, Trino has yet to notice that its node has the catalog."""
         headers = {"X-Trino-User": "test", "X-Trino-Catalog": "lake"}
         reply = requests.post(
             f"{self.url}/v1/statement", statement.encode(), headers=headers
@@ -138,5 +145,6 @@ class Trino:
         while "nextUri" in reply:
             reply = requests.get(reply["nextUri"], headers=headers).json()
             rows += reply.get("data", [])
-        assert "error" not in reply, reply["error"]["message"]
-        return rows
+        if reply.get("error", {}).get("errorName") == "NO_NODES_AVAILABLE":
+            return None
+        return reply | {"data": rows}
