@@ -30,6 +30,7 @@ use crate::error::with_causes;
 use crate::{Error, Result};
 
 const PARALLEL_PARTS: usize = 8;
+const CREATE_TRIES: usize = 3;
 const MAX_JSON_BYTES: u64 = 1 << 30;
 /// How long a failed read waits to learn whether the file is merely too short.
 const SIZE_CHECK_LIMIT: std::time::Duration = std::time::Duration::from_secs(1);
@@ -199,24 +200,29 @@ impl Storage {
     /// Writes a small file unless one with other contents is there, and says whether it now holds
     /// `bytes`. Some S3 servers ignore the condition, so this may only save work.
     pub async fn put_if_absent(&self, location: &str, bytes: Bytes) -> Result<bool> {
-        let ours = bytes.clone();
-        let created = if let Some(file) = Location::parse(location)?.local() {
-            blocking(location, move || local::write(&file, &bytes, false)).await?
-        } else {
-            let (store, path) = self.resolve(location)?;
-            match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
-                Ok(_) => true,
-                Err(object_store::Error::AlreadyExists { .. }) => false,
-                Err(error) => return Err(Error::of_store(location, error)),
+        for _ in 0..CREATE_TRIES {
+            if self.create(location, bytes.clone()).await? {
+                return Ok(true);
             }
-        };
-        if created {
-            return Ok(true);
+            match self.get(location).await {
+                // S3 also refuses, with 409, a write that met another operation on its key.
+                Err(Error::Missing(_)) => {}
+                // The file in the way is our own if the reply to an earlier try was lost.
+                found => return Ok(found? == bytes),
+            }
         }
-        // The file in the way is our own if the reply to an earlier try was lost.
-        match self.get(location).await {
-            Err(Error::Missing(_)) => Ok(false),
-            found => Ok(found? == ours),
+        Ok(false)
+    }
+
+    async fn create(&self, location: &str, bytes: Bytes) -> Result<bool> {
+        if let Some(file) = Location::parse(location)?.local() {
+            return blocking(location, move || local::write(&file, &bytes, false)).await;
+        }
+        let (store, path) = self.resolve(location)?;
+        match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(Error::of_store(location, error)),
         }
     }
 

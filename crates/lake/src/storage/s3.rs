@@ -73,6 +73,7 @@ pub(super) fn connect(
     if let Some(endpoint) = properties.get("s3.endpoint") {
         builder = builder.with_endpoint(endpoint).with_config(Key::S3Endpoint, endpoint);
     }
+    builder = with_encryption(builder, properties)?;
     if let Some(region) = setting(properties, "region") {
         builder = builder.with_region(region);
     }
@@ -90,4 +91,28 @@ pub(super) fn connect(
         return Err("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".to_owned());
     }
     builder.build().map_err(|error| error.to_string())
+}
+
+/// Server-side encryption, by Java's names or PyIceberg's. Without either, the bucket's default holds.
+fn with_encryption(
+    builder: AmazonS3Builder,
+    properties: &Properties,
+) -> Result<AmazonS3Builder, String> {
+    let either = |java, python| properties.get(java).or_else(|| properties.get(python));
+    let Some(kind) = either("s3.sse.type", "s3.server-side-encryption") else { return Ok(builder) };
+    let (kind, key_name) = match &*kind.to_ascii_lowercase() {
+        "none" => return Ok(builder),
+        "s3" | "aes256" => ("AES256", None),
+        "kms" | "aws:kms" => ("aws:kms", Some("sse_kms_key_id")),
+        "dsse-kms" | "aws:kms:dsse" => ("aws:kms:dsse", Some("sse_kms_key_id")),
+        "custom" => ("sse-c", Some("sse_customer_key_base64")),
+        _ => return Err(format!("s3.sse.type is none, s3, kms, dsse-kms or custom, not {kind:?}")),
+    };
+    // `object_store` gives these settings only by name.
+    let named = |name: &str| name.parse::<Key>().expect("the crate documents this name");
+    let builder = builder.with_config(named("server_side_encryption"), kind);
+    Ok(match key_name.zip(either("s3.sse.key", "s3.sse-kms-key-id")) {
+        Some((name, key)) => builder.with_config(named(name), key),
+        None => builder,
+    })
 }

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::Router;
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::extract::State;
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use lakepin_lake::{Error, Storage};
+use parking_lot::Mutex;
 
 use crate::{s3_settings, serve};
 
@@ -57,6 +59,62 @@ async fn a_refusal_names_its_cause_and_no_secret() {
     let shown =
         format!("{error} {storage:?} {:?}", storage.source(&"s3://lake/a".into(), 1).unwrap());
     assert!(shown.contains("SignatureDoesNotMatch") && !shown.contains("hush"), "{shown}");
+}
+
+#[tokio::test]
+async fn a_conditional_write_that_meets_another_operation_is_tried_again() {
+    let answer = |earlier, _, _| async move {
+        match earlier {
+            0 => StatusCode::CONFLICT.into_response(),
+            1 => StatusCode::NOT_FOUND.into_response(),
+            _ => [("etag", "1")].into_response(),
+        }
+    };
+    assert_eq!(s3(answer).await.put_if_absent("s3://lake/a", "mine".into()).await, Ok(true));
+}
+
+/// The encryption headers of a write and then of a read, without their common prefix.
+async fn encryption_headers(settings: &[(&str, &str)]) -> Result<Vec<String>, Error> {
+    let seen = Arc::new(Mutex::new(Vec::new()));
+    let note = async |seen: State<Arc<Mutex<Vec<String>>>>, method: Method, headers: HeaderMap| {
+        for (name, value) in &headers {
+            if let Some(name) = name.as_str().strip_prefix("x-amz-server-side-") {
+                seen.lock().push(format!("{method} {name}: {}", value.to_str().unwrap()));
+            }
+        }
+        ([("etag", "1")], "bytes")
+    };
+    let url = serve(Router::new().fallback(note).with_state(seen.clone())).await;
+    let mut properties = s3_settings(&url, "key");
+    properties.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
+    let storage = Storage::default().with_properties(&properties);
+    storage.put("s3://lake/a", "bytes".into()).await?;
+    storage.get("s3://lake/a").await?;
+    let mut seen = seen.lock().clone();
+    seen.sort();
+    Ok(seen)
+}
+
+#[tokio::test]
+async fn files_are_encrypted_as_the_table_asks() {
+    let java =
+        async |kind, key| encryption_headers(&[("s3.sse.type", kind), ("s3.sse.key", key)]).await;
+    assert_eq!(java("none", "").await.unwrap(), [""; 0]);
+    assert_eq!(java("S3", "unused").await.unwrap(), ["PUT encryption: AES256"]);
+    let kms = ["PUT encryption-aws-kms-key-id: alias/lake", "PUT encryption: aws:kms"];
+    assert_eq!(java("kms", "alias/lake").await.unwrap(), kms);
+    let python = [("s3.server-side-encryption", "aws:kms"), ("s3.sse-kms-key-id", "alias/lake")];
+    assert_eq!(encryption_headers(&python).await.unwrap(), kms);
+    let managed_key = encryption_headers(&[("s3.sse.type", "dsse-kms")]).await;
+    assert_eq!(managed_key.unwrap(), ["PUT encryption: aws:kms:dsse"]);
+
+    // Only a customer's key must come with reads too. This one is 32 zero bytes.
+    let key = "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=";
+    let headers =
+        ["algorithm: AES256", "key-md5: cLyPS3KoaSFGi/joRB3OUQ==", &format!("key: {key}")];
+    let sent = |method| headers.map(|header| format!("{method} encryption-customer-{header}"));
+    assert_eq!(java("custom", key).await.unwrap(), ["GET", "PUT"].map(sent).concat());
+    assert!(matches!(java("rot13", "").await, Err(Error::Config(why)) if why.contains("rot13")));
 }
 
 async fn conforms(storage: &Storage, root: &str) {
