@@ -1,6 +1,6 @@
 //! The Iceberg REST catalog.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -21,6 +21,7 @@ use crate::{Error, Properties, Result, Storage, TableName};
 
 const PARALLEL_LISTINGS: usize = 16;
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "\u{1f}";
+const PLANNING_MODE: &str = "scan-planning-mode";
 
 pub(super) struct Rest {
     session: Arc<Session>,
@@ -28,6 +29,8 @@ pub(super) struct Rest {
     /// Each table's storage outlives its states, with its clients and its renewed credentials. It
     /// is kept with all of the catalog's answer that is not a key.
     storages: Mutex<HashMap<TableName, (Access, Storage)>>,
+    /// The tables that came with a token of their own, which their commits must bear.
+    have_tokens: Mutex<HashSet<TableName>>,
 }
 
 /// A table's storage settings, and the prefixes that it has credentials for.
@@ -57,6 +60,10 @@ struct Page {
 }
 
 impl TableReply {
+    fn setting(&self, name: &str) -> Option<&String> {
+        self.config.as_ref()?.get(name)
+    }
+
     fn grants(&self) -> Grants {
         let scoped = self.storage_credentials.iter().flatten();
         let scoped = scoped.filter(|credential| credential.prefix.starts_with("s3"));
@@ -75,7 +82,27 @@ impl TableReply {
 impl Rest {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
         let session = Arc::new(Session::new(config)?);
-        Ok(Self { session, plain: Storage::default(), storages: Mutex::default() })
+        let (storages, have_tokens) = Default::default();
+        Ok(Self { session, plain: Storage::default(), storages, have_tokens })
+    }
+
+    /// A server that plans scans may hide rows, which a reader of the manifests would show.
+    async fn check_planning_mode(&self, name: &TableName, reply: &TableReply) -> Result<()> {
+        let for_all_tables = self.session.server().await?.properties.get(PLANNING_MODE);
+        match reply.setting(PLANNING_MODE).or(for_all_tables) {
+            Some(mode) if mode.eq_ignore_ascii_case("server") => Err(Error::Unreadable(format!(
+                "the catalog demands server-side scan planning for {name}, which is not supported"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// The table's own token, if it has one. It is asked for anew, since nothing says when one expires.
+    async fn token_of(&self, name: &TableName) -> Result<Option<String>> {
+        if !self.have_tokens.lock().contains(name) {
+            return Ok(None);
+        }
+        Ok(load_access(&self.session, name).await?.setting("token").cloned())
     }
 
     async fn storage(&self, name: &TableName, reply: &TableReply) -> Result<Storage> {
@@ -89,7 +116,10 @@ impl Rest {
             return Ok(storage.clone());
         }
         let (session, table) = (self.session.clone(), name.clone());
-        let renew: Renew = Arc::new(move || new_grants(session.clone(), table.clone()).boxed());
+        let renew: Renew = Arc::new(move || {
+            let (session, table) = (session.clone(), table.clone());
+            async move { Ok(load_access(&session, &table).await?.grants()) }.boxed()
+        });
         let storage = self.plain.with_properties(&access.0).with_grants(&grants, &renew);
         storages.insert(name.clone(), (access, storage.clone()));
         Ok(storage)
@@ -161,6 +191,10 @@ impl Backend for Rest {
             _ => {
                 let etag = reply.etag.clone();
                 let table: TableReply = reply.parse()?;
+                self.check_planning_mode(name, &table).await?;
+                if table.setting("token").is_some() {
+                    self.have_tokens.lock().insert(name.clone());
+                }
                 let storage = self.storage(name, &table).await?;
                 Ok(table.into_loaded(storage, etag))
             }
@@ -182,7 +216,11 @@ impl Backend for Rest {
         let body = json!({"identifier": name, "requirements": requirements, "updates": updates});
         let request = about(&self.session, Method::POST, name).await?.json(&body);
         let unknown = |cause: Error| Error::CommitUnknown(cause.to_string());
-        let reply = self.session.send(request).await.map_err(unknown)?;
+        let reply = match self.token_of(name).await? {
+            Some(token) => self.session.exchange(request, Some(&token)).await,
+            None => self.session.send(request).await,
+        };
+        let reply = reply.map_err(unknown)?;
         match reply.status {
             StatusCode::CONFLICT => Err(Error::Conflict(reply.complaint)),
             StatusCode::NOT_FOUND => Err(Error::NoSuchTable(name.clone())),
@@ -243,8 +281,8 @@ async fn about(session: &Session, method: Method, table: &TableName) -> Result<R
     session.request(method, &["namespaces", &namespace, "tables", &table.name]).await
 }
 
-/// Loads the table again, which every catalog that vends credentials supports.
-async fn new_grants(session: Arc<Session>, table: TableName) -> Result<Grants> {
-    let request = about(&session, Method::GET, &table).await?.query(&[("snapshots", "refs")]);
-    Ok(session.send(request).await?.parse::<TableReply>()?.grants())
+/// Loads the table again for its credentials, which every catalog that vends them supports.
+async fn load_access(session: &Session, table: &TableName) -> Result<TableReply> {
+    let request = about(session, Method::GET, table).await?.query(&[("snapshots", "refs")]);
+    session.send(request).await?.parse()
 }

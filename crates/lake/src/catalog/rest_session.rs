@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{ETAG, HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
@@ -17,6 +18,10 @@ use crate::{Error, Properties, Result};
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const MAX_MESSAGE_CHARS: usize = 500;
+/// How long a token that is still valid serves after a failure to renew it.
+const RENEWAL_PAUSE: Duration = Duration::from_secs(30);
+/// Java's servers read a `+` in a path as a space, and cut a segment at a `;`.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 pub(super) struct Session {
     config: CatalogConfig,
@@ -29,12 +34,15 @@ pub(super) struct Session {
 struct Token {
     secret: String,
     renew_at: Option<Instant>,
+    expires_at: Option<Instant>,
 }
 
 /// What the catalog says of itself.
 pub(super) struct Server {
     /// Up to and including the prefix.
     base: Url,
+    /// Those that its configuration adds to ours, or overrides.
+    headers: HeaderMap,
     /// Ours, between its defaults and its overrides.
     pub properties: Properties,
 }
@@ -62,15 +70,9 @@ impl Reply {
 
 impl Session {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
-        let mut headers = HeaderMap::new();
-        headers
-            .insert("x-iceberg-access-delegation", HeaderValue::from_static("vended-credentials"));
-        for (key, value) in &config.properties {
-            let Some(name) = key.strip_prefix("header.") else { continue };
-            let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
-            let (name, value) = header.ok_or_else(|| Error::Config(format!("bad {key}")))?;
-            headers.insert(name, value);
-        }
+        let mut headers = headers_in(&config.properties())?;
+        let delegation = headers.entry("x-iceberg-access-delegation");
+        delegation.or_insert(HeaderValue::from_static("vended-credentials"));
         let http = Client::builder()
             .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
             .default_headers(headers)
@@ -78,7 +80,8 @@ impl Session {
             .timeout(REQUEST_LIMIT)
             .build()
             .map_err(|cause| Error::Config(with_causes(&cause)))?;
-        let token = config.token.clone().map(|secret| Token { secret, renew_at: None });
+        let lasting = |secret| Token { secret, renew_at: None, expires_at: None };
+        let token = config.token.clone().map(lasting);
         Ok(Self {
             config: config.clone(),
             uri: parse_url(&config.uri)?,
@@ -102,20 +105,26 @@ impl Session {
             let request = self.http.get(below(&self.uri, ["v1", "config"])).query(&warehouse);
             let Config { defaults: mut properties, overrides } =
                 self.send(request).await?.parse()?;
-            properties.extend(self.config.properties());
+            let ours = self.config.properties();
+            properties.extend(ours.clone());
             properties.extend(overrides.clone());
             let uri = overrides.get("uri").map_or(Ok(self.uri.clone()), |uri| parse_url(uri))?;
             // The prefix comes escaped already, and may have several parts.
             let prefix = properties.get("prefix").map_or("", |prefix| prefix.trim_matches('/'));
             let base = parse_url(&format!("{}/{prefix}", below(&uri, ["v1"])))?;
-            Ok(Server { base, properties })
+            let theirs = properties.iter().filter(|(key, value)| ours.get(*key) != Some(value));
+            Ok(Server { base, headers: headers_in(theirs)?, properties })
         };
         self.server.get_or_try_init(ask).await
     }
 
     /// A request for the route with these `segments` below the catalog's prefix.
     pub async fn request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
-        Ok(self.http.request(method, below(&self.server().await?.base, segments.iter().copied())))
+        let Server { base, headers, .. } = self.server().await?;
+        Ok(self
+            .http
+            .request(method, below(base, segments.iter().copied()))
+            .headers(headers.clone()))
     }
 
     /// Sends `request`, and once more with a new token if ours is refused.
@@ -140,7 +149,16 @@ impl Session {
         if let Some(credential) = &self.config.credential
             && !token.as_ref().is_some_and(is_good)
         {
-            *token = Some(self.sign_in(credential).await?);
+            match (self.sign_in(credential).await, &mut *token) {
+                (Ok(new), _) => *token = Some(new),
+                (Err(error), Some(Token { secret, renew_at, expires_at: Some(end) }))
+                    if Some(&**secret) != refused && Instant::now() < *end =>
+                {
+                    tracing::warn!(%error, "cannot renew the catalog's token");
+                    *renew_at = Some((Instant::now() + RENEWAL_PAUSE).min(*end));
+                }
+                (Err(error), _) => return Err(error),
+            }
         }
         Ok(token.as_ref().map(|token| token.secret.clone()))
     }
@@ -152,6 +170,7 @@ impl Session {
             access_token: String,
             expires_in: Option<u32>,
         }
+        // Only our own settings, so that a catalog cannot send our secret elsewhere.
         let properties = self.config.properties();
         let property = |name| properties.get(name).map(String::as_str);
         let (id, secret) = credential.split_once(':').unzip();
@@ -171,11 +190,20 @@ impl Session {
         };
         let asked_at = Instant::now();
         let issued: Issued = self.exchange(self.http.post(url).form(&form), None).await?.parse()?;
-        let renew_in = issued.expires_in.map(|life_s| Duration::from_secs(life_s.into()) * 4 / 5);
-        Ok(Token { secret: issued.access_token, renew_at: renew_in.map(|wait| asked_at + wait) })
+        let life = issued.expires_in.map(|life_s| Duration::from_secs(life_s.into()));
+        Ok(Token {
+            secret: issued.access_token,
+            renew_at: life.map(|life| asked_at + life * 4 / 5),
+            expires_at: life.map(|life| asked_at + life),
+        })
     }
 
-    async fn exchange(&self, mut request: RequestBuilder, token: Option<&str>) -> Result<Reply> {
+    /// Sends `request` once, with `token` in place of the session's.
+    pub async fn exchange(
+        &self,
+        mut request: RequestBuilder,
+        token: Option<&str>,
+    ) -> Result<Reply> {
         let failed = |cause: reqwest::Error| Error::Catalog(with_causes(&cause.without_url()));
         if let Some(token) = token {
             request = request.bearer_auth(token);
@@ -198,6 +226,20 @@ impl Session {
     }
 }
 
+/// The headers that the `header.NAME` among `properties` set.
+fn headers_in<'a>(
+    properties: impl IntoIterator<Item = (&'a String, &'a String)>,
+) -> Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    for (key, value) in properties {
+        let Some(name) = key.strip_prefix("header.") else { continue };
+        let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
+        let (name, value) = header.ok_or_else(|| Error::Config(format!("bad {key}")))?;
+        headers.insert(name, value);
+    }
+    Ok(headers)
+}
+
 /// The words of an Iceberg or an OAuth2 error.
 fn message_in(body: &[u8]) -> String {
     let error: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
@@ -211,9 +253,12 @@ fn parse_url(url: &str) -> Result<Url> {
 }
 
 fn below<'a>(base: &Url, segments: impl IntoIterator<Item = &'a str>) -> Url {
-    let mut url = base.clone();
-    if let Ok(mut path) = url.path_segments_mut() {
-        path.pop_if_empty().extend(segments);
+    let mut path = base.path().trim_end_matches('/').to_owned();
+    for segment in segments {
+        path.push('/');
+        path.extend(utf8_percent_encode(segment, ESCAPED));
     }
+    let mut url = base.clone();
+    url.set_path(&path);
     url
 }

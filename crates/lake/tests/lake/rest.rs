@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -34,6 +34,10 @@ struct Server {
     key: usize,
     whole_loads: usize,
     loses_commit_replies: bool,
+    token_life_s: Option<u32>,
+    issues_no_tokens: bool,
+    /// What a load gives as `config`. Only a `token` in it may commit.
+    table_config: Arguments,
 }
 
 type Shared = State<Arc<Mutex<Server>>>;
@@ -46,9 +50,15 @@ fn refusal(status: StatusCode, message: String) -> Response {
 async fn authenticate(server: Shared, request: Request, next: Next) -> Response {
     let given =
         request.headers().get("authorization").map(|value| value.to_str().unwrap().to_owned());
-    if given != Some(format!("Bearer token-{}", server.lock().token)) {
+    let of_table = server.lock().table_config.get("token").cloned();
+    let of_table = of_table.filter(|_| request.method() == Method::POST);
+    let token = of_table.unwrap_or_else(|| format!("token-{}", server.lock().token));
+    if given != Some(format!("Bearer {token}")) {
         return refusal(StatusCode::UNAUTHORIZED, format!("{given:?} is not valid"));
     }
+    // Java's servers would misread these two.
+    assert!(!request.uri().path().contains(['+', ';']));
+    assert!(request.uri().path().ends_with("/config") || request.headers()["x-realm"] == "robots");
     next.run(request).await
 }
 
@@ -62,8 +72,12 @@ async fn issue(server: Shared, Form(form): Form<Arguments>) -> Response {
         )
             .into_response();
     }
-    Json(json!({"access_token": format!("token-{}", server.lock().token), "expires_in": 3600}))
-        .into_response()
+    let server = server.lock();
+    if server.issues_no_tokens {
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    }
+    let (token, life_s) = (format!("token-{}", server.token), server.token_life_s);
+    Json(json!({"access_token": token, "expires_in": life_s})).into_response()
 }
 
 /// One item a page.
@@ -143,6 +157,7 @@ async fn load(server: Shared, Path(key): Path<(String, String)>, headers: Header
         {"prefix": "s3://lake", "config": s3_settings(&server.url, "too-wide")},
         {"prefix": "s3://lake/frames", "config": grant},
     ]);
+    reply["config"] = json!(server.table_config);
     ([("etag", etag)], Json(reply)).into_response()
 }
 
@@ -183,9 +198,10 @@ async fn object(headers: HeaderMap) -> String {
 async fn start() -> (Arc<Mutex<Server>>, CatalogConfig) {
     let server = Arc::new(Mutex::new(Server::default()));
     let config = async |Query(query): Query<Arguments>| {
-        Json(
-            json!({"defaults": {"prefix": "wrong"}, "overrides": {"prefix": format!("ws/{}", query["warehouse"])}}),
-        )
+        Json(json!({
+            "defaults": {"prefix": "wrong", "header.X-Realm": "robots"},
+            "overrides": {"prefix": format!("ws/{}", query["warehouse"])},
+        }))
     };
     let routes = Router::new()
         .route("/api/v1/config", get(config))
@@ -215,7 +231,7 @@ async fn start() -> (Arc<Mutex<Server>>, CatalogConfig) {
 async fn with_table() -> (Arc<Mutex<Server>>, Catalog, Table) {
     let (server, config) = start().await;
     let catalog = Catalog::connect(&config).await.unwrap();
-    let name = TableName { namespace: vec!["a b".into(), "c/d".into()], name: "100%?".into() };
+    let name = TableName { namespace: vec!["a b".into(), "c/d".into()], name: "100%?+;".into() };
     let table = catalog.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
     (server, catalog, table)
 }
@@ -233,6 +249,51 @@ async fn polling_survives_a_revoked_token_and_transfers_no_metadata() {
         assert!(Arc::ptr_eq(&catalog.load(&table.name).await.unwrap().metadata, &table.metadata));
     }
     assert_eq!(server.lock().whole_loads, 1);
+}
+
+/// Moves the clock on. It does not stay paused, since it would then jump at every wait for a socket.
+async fn skip(seconds: u64) {
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(seconds)).await;
+    tokio::time::resume();
+}
+
+#[tokio::test]
+async fn a_token_that_cannot_be_renewed_serves_until_it_expires() {
+    let (server, config) = start().await;
+    server.lock().token_life_s = Some(10_000);
+    let catalog = Catalog::connect(&config).await.unwrap();
+    catalog.list_tables().await.unwrap();
+    server.lock().issues_no_tokens = true;
+    skip(8_001).await;
+    assert_eq!(catalog.list_tables().await, Ok(Vec::new()));
+    skip(2_000).await;
+    assert!(catalog.list_tables().await.unwrap_err().to_string().contains("503"));
+    server.lock().issues_no_tokens = false;
+    assert_eq!(catalog.list_tables().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_commit_bears_the_latest_token_of_its_table() {
+    let (server, config) = start().await;
+    let (name, creator) = ("db.t".parse().unwrap(), Catalog::connect(&config).await.unwrap());
+    creator.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
+    let catalog = Catalog::connect(&config).await.unwrap();
+    for token in ["first", "second"] {
+        server.lock().table_config.insert("token".into(), token.into());
+        let table = catalog.load(&name).await.unwrap();
+        server.lock().table_config.insert("token".into(), format!("after the {token}"));
+        catalog.commit(&table, Vec::new(), vec![set("by", token)]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_table_whose_scans_the_server_must_plan_is_refused() {
+    let (server, catalog, table) = with_table().await;
+    catalog.commit(&table, Vec::new(), vec![set("changed", "yes")]).await.unwrap();
+    server.lock().table_config.insert("scan-planning-mode".into(), "server".into());
+    let error = catalog.load(&table.name).await.unwrap_err();
+    assert!(matches!(&error, Error::Unreadable(why) if why.contains("planning")), "{error}");
 }
 
 #[tokio::test]
