@@ -76,8 +76,17 @@ fn simplify_type(parent: &mut Object) {
     }
 }
 
-/// One from before an upgrade has no sequence number, and may have no summary.
+/// The manifests of a version 1 snapshot that names them itself, given its `manifest_list`.
+pub(crate) fn manifests_without_list(manifest_list: &str) -> Option<Vec<String>> {
+    serde_json::from_str(manifest_list).ok()
+}
+
+/// One from before an upgrade has no sequence number, and may have no summary. It may name its
+/// manifests itself, and their JSON then takes the place of the list's location.
 fn complete_snapshot(snapshot: &mut Object) {
+    if let Some(manifests) = snapshot.remove("manifests") {
+        snapshot.entry("manifest-list").or_insert_with(|| manifests.to_string().into());
+    }
     snapshot.entry("sequence-number").or_insert(0.into());
     if let Value::Object(summary) = snapshot.entry("summary").or_insert(json!({})) {
         summary.entry("operation").or_insert("overwrite".into());

@@ -1,4 +1,4 @@
-//! A manifest's Avro records, read by the schema that they were written with.
+//! The Avro records of manifests and their lists, read by the schema that they were written with.
 //!
 //! The `iceberg` crate derives a reader's schema from the table's and matches the two by name. That
 //! fails for a partition field whose name Avro cannot spell, and for any type that the crate lacks.
@@ -10,16 +10,38 @@ use apache_avro::{Reader, Schema, from_avro_datum, to_avro_datum};
 use iceberg::spec::{PartitionField, PrimitiveLiteral};
 use serde_json::Value as Json;
 
+use crate::Error;
+
 const MAGIC: &[u8] = b"Obj\x01";
 const FIRST_PARTITION_FIELD_ID: i64 = 1000;
 
 pub(super) type Parsed<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
+/// Parses off the async threads, which also turns a panic of the Avro reader into an error.
+pub(super) async fn parse<T: Send + 'static>(
+    location: &str,
+    work: impl FnOnce() -> Parsed<T> + Send + 'static,
+) -> crate::Result<T> {
+    let parsed = tokio::task::spawn_blocking(work).await.unwrap_or_else(|lost| Err(lost.into()));
+    parsed.map_err(|cause| Error::unreadable(location, cause))
+}
+
+/// The header of an Avro file, and the rest.
+fn split_header(file: &[u8]) -> Parsed<(Value, &[u8])> {
+    let mut rest = file.strip_prefix(MAGIC).ok_or("it is not an Avro file")?;
+    Ok((from_avro_datum(&Schema::map(Schema::Bytes), &mut rest, None)?, rest))
+}
+
+/// What the header of an Avro file says under `name`.
+pub(super) fn property(file: &[u8], name: &str) -> Parsed<Option<String>> {
+    let (Value::Map(mut header), _) = split_header(file)? else { return Ok(None) };
+    let Some(Value::Bytes(text)) = header.remove(name) else { return Ok(None) };
+    Ok(Some(String::from_utf8(text)?))
+}
+
 /// The records of an Avro file.
 pub(super) fn records(file: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Value>>> {
-    let mut rest = file.strip_prefix(MAGIC).ok_or("it is not an Avro file")?;
-    let header_schema = Schema::map(Schema::Bytes);
-    let mut header = from_avro_datum(&header_schema, &mut rest, None)?;
+    let (mut header, rest) = split_header(file)?;
     if let Value::Map(entries) = &mut header
         && let Some(Value::Bytes(schema)) = entries.get_mut("avro.schema")
     {
@@ -27,7 +49,7 @@ pub(super) fn records(file: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Value>>
         make_plain(&mut json);
         *schema = serde_json::to_vec(&json)?;
     }
-    let header = Cursor::new(to_avro_datum(&header_schema, header)?);
+    let header = Cursor::new(to_avro_datum(&Schema::map(Schema::Bytes), header)?);
     Ok(Reader::new(MAGIC.chain(header).chain(rest))?.map(|record| Ok(record?)))
 }
 

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::{
-    ManifestFile, ManifestList, PartitionSpec, PrimitiveLiteral, TableMetadata, Transform,
-};
+use iceberg::spec::{PartitionSpec, PrimitiveLiteral, TableMetadata, Transform};
 use lakepin_pages::{Constant, FileFacts};
 
-use super::avro::{Parsed, Record, records};
+use super::avro::{Parsed, Record, parse, property, records};
 use super::bounds::{Bounds, BoundsReader};
+use super::list::{ENCRYPTED, Listed};
 use super::{DeleteFile, DeleteKind, LiveFile};
-use crate::{Error, Result, Table};
+use crate::{Result, Table};
 
 /// About what an entry takes beyond its own size and its bounds: names and constants.
 const ENTRY_HEAP_BYTES: usize = 256;
@@ -49,23 +48,9 @@ pub(super) struct Partition {
 }
 
 impl Table {
-    pub(super) async fn manifest_list(&self, snapshot_id: i64) -> Result<ManifestList> {
-        let snapshot = self.metadata.snapshot_by_id(snapshot_id);
-        let snapshot = snapshot.ok_or_else(|| Error::Missing(format!("snapshot {snapshot_id}")))?;
-        let location = snapshot.manifest_list();
-        if snapshot.encryption_key_id().is_some() {
-            return Err(Error::unreadable(location, ENCRYPTED));
-        }
-        let (bytes, version) = (self.storage.get(location).await?, self.metadata.format_version());
-        parse(location, move || Ok(ManifestList::parse_with_version(&bytes, version)?)).await
-    }
-
-    pub(super) async fn manifest(&self, file: &ManifestFile) -> Result<Arc<Vec<Entry>>> {
-        let location = &file.manifest_path;
+    pub(super) async fn manifest(&self, file: &Listed) -> Result<Arc<Vec<Entry>>> {
+        let location = &file.location;
         let read = async {
-            if file.key_metadata.is_some() {
-                return Err(Error::unreadable(location, ENCRYPTED));
-            }
             let (bytes, file) = (self.storage.get(location).await?, file.clone());
             let table = self.metadata.clone();
             let entries = parse(location, move || live_entries(&bytes, &file, &table)).await?;
@@ -79,26 +64,19 @@ impl Table {
     }
 }
 
-const ENCRYPTED: &str = "it is encrypted, which is not supported";
 const MALFORMED: &str = "an entry lacks a required field";
 
-/// Parses off the async threads, which also turns a panic of the Avro reader into an error.
-async fn parse<T: Send + 'static>(
-    location: &str,
-    work: impl FnOnce() -> Parsed<T> + Send + 'static,
-) -> Result<T> {
-    let parsed = tokio::task::spawn_blocking(work).await.unwrap_or_else(|lost| Err(lost.into()));
-    parsed.map_err(|cause| Error::unreadable(location, cause))
-}
-
-fn live_entries(avro: &[u8], listed: &ManifestFile, table: &TableMetadata) -> Parsed<Vec<Entry>> {
-    let spec_id = listed.partition_spec_id;
+fn live_entries(avro: &[u8], listed: &Listed, table: &TableMetadata) -> Parsed<Vec<Entry>> {
+    let spec_id = match listed.spec_id {
+        Some(id) => id,
+        None => property(avro, "partition-spec-id")?.map_or(Ok(0), |id| id.parse())?,
+    };
     let spec = table.partition_spec_by_id(spec_id).ok_or("the table lacks its partition spec")?;
     let mut reader = EntryReader {
         listed,
         spec,
         bounds: BoundsReader::new(table),
-        next_row_id: listed.first_row_id.map(i64::try_from).transpose()?,
+        next_row_id: listed.first_row_id,
     };
     let mut entries = Vec::new();
     for record in records(avro)? {
@@ -111,10 +89,9 @@ fn live_entries(avro: &[u8], listed: &ManifestFile, table: &TableMetadata) -> Pa
             entries.push(read.map_err(|cause| format!("it lists {location}, but {cause}"))?);
         }
     }
-    let counted = listed.added_files_count.zip(listed.existing_files_count);
-    match counted.map(|(added, existing)| added as usize + existing as usize) {
+    match listed.live_files {
         // Avro that is cut at the end of a block still parses.
-        Some(count) if entries.len() < count => {
+        Some(count) if (entries.len() as u64) < count => {
             Err(format!("it has {} live files, but its list counts {count}", entries.len()).into())
         }
         _ => Ok(entries),
@@ -123,7 +100,7 @@ fn live_entries(avro: &[u8], listed: &ManifestFile, table: &TableMetadata) -> Pa
 
 /// Reads the live entries of one manifest, in order.
 struct EntryReader<'a> {
-    listed: &'a ManifestFile,
+    listed: &'a Listed,
     spec: &'a PartitionSpec,
     bounds: BoundsReader<'a>,
     next_row_id: Option<i64>,
@@ -152,7 +129,7 @@ impl EntryReader<'_> {
             Content::Deletes { file, target }
         };
         let partition = Partition {
-            spec_id: self.listed.partition_spec_id,
+            spec_id: self.spec.spec_id(),
             values: partition.literals().map(|value| value.map(widened)).collect(),
             is_whole_table: self.spec.is_unpartitioned(),
         };
@@ -185,10 +162,13 @@ fn constants(spec: &PartitionSpec, partition: Record) -> Vec<(i32, Option<Consta
         .collect()
 }
 
+/// Floats are equal by their bits, so that the two zeros differ, and all NaNs are one.
 fn widened(value: PrimitiveLiteral) -> PrimitiveLiteral {
+    let bits = |float: f64| if float.is_nan() { f64::NAN } else { float }.to_bits() as i64;
     match value {
         PrimitiveLiteral::Int(int) => PrimitiveLiteral::Long(int.into()),
-        PrimitiveLiteral::Float(float) => PrimitiveLiteral::Double(f64::from(float.0).into()),
+        PrimitiveLiteral::Float(float) => PrimitiveLiteral::Long(bits(float.0.into())),
+        PrimitiveLiteral::Double(float) => PrimitiveLiteral::Long(bits(float.0)),
         value => value,
     }
 }
@@ -212,4 +192,17 @@ fn deletes(
         (DeleteKind::Positions, referenced.or(bounds.only_path()))
     };
     Ok((kind, target.map(str::to_owned)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partitions_of_floats_are_equal_by_their_bits() {
+        let single = |float: f32| widened(PrimitiveLiteral::Float(float.into()));
+        let double = |float: f64| widened(PrimitiveLiteral::Double(float.into()));
+        assert_eq!([single(1.5), single(-f32::NAN)], [double(1.5), double(f64::NAN)]);
+        assert_ne!(double(0.0), double(-0.0));
+    }
 }

@@ -3,6 +3,7 @@
 mod avro;
 mod bounds;
 mod equality;
+mod list;
 mod manifests;
 mod positions;
 mod scope;
@@ -73,7 +74,7 @@ impl Table {
     /// read again.
     pub async fn live_files(&self, snapshot_id: i64) -> Result<Vec<LiveFile>> {
         let list = self.manifest_list(snapshot_id).await?;
-        let reads: Vec<_> = list.entries().iter().map(|file| self.manifest(file)).collect();
+        let reads: Vec<_> = list.iter().map(|file| self.manifest(file)).collect();
         let manifests: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
         let entries = || manifests.iter().flat_map(|entries| entries.iter());
         let deletes = DeleteIndex::of(entries());

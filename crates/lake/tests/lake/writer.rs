@@ -44,9 +44,9 @@ pub async fn sqlite(folder: &TempDir) -> Catalog {
 pub struct Writer {
     pub table: Table,
     catalog: Catalog,
-    manifests: Vec<ManifestFile>,
+    pub manifests: Vec<ManifestFile>,
     files: usize,
-    _folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Writer {
@@ -64,7 +64,7 @@ impl Writer {
         let spec = spec.unwrap().build().unwrap().into_unbound();
         let table =
             catalog.commit(&table, Vec::new(), vec![TableUpdate::AddSpec { spec }]).await.unwrap();
-        Self { table, catalog, manifests: Vec::new(), files: 0, _folder: folder }
+        Self { table, catalog, manifests: Vec::new(), files: 0, folder }
     }
 
     pub async fn set_schema(&mut self, fields: Vec<NestedFieldRef>) {

@@ -1,0 +1,54 @@
+//! Reads which manifests a snapshot has.
+
+use super::avro::{Parsed, Record, parse, records};
+use crate::metadata::manifests_without_list;
+use crate::{Error, Result, Table};
+
+pub(super) const ENCRYPTED: &str = "it is encrypted, which is not supported";
+
+/// A manifest, with what its entries inherit. Version 1 may give no more than its location.
+#[derive(Clone, Default)]
+pub(super) struct Listed {
+    pub location: String,
+    pub spec_id: Option<i32>,
+    pub sequence_number: i64,
+    pub first_row_id: Option<i64>,
+    pub live_files: Option<u64>,
+}
+
+impl Table {
+    pub(super) async fn manifest_list(&self, snapshot_id: i64) -> Result<Vec<Listed>> {
+        let snapshot = self.metadata.snapshot_by_id(snapshot_id);
+        let snapshot = snapshot.ok_or_else(|| Error::Missing(format!("snapshot {snapshot_id}")))?;
+        let location = snapshot.manifest_list();
+        if let Some(manifests) = manifests_without_list(location) {
+            let listed = |location| Listed { location, ..Listed::default() };
+            return Ok(manifests.into_iter().map(listed).collect());
+        }
+        if snapshot.encryption_key_id().is_some() {
+            return Err(Error::unreadable(location, ENCRYPTED));
+        }
+        let bytes = self.storage.get(location).await?;
+        parse(location, move || records(&bytes)?.map(|record| listed(&record?)).collect()).await
+    }
+}
+
+fn listed(record: &apache_avro::types::Value) -> Parsed<Listed> {
+    let record = Record::of(record).ok_or("it holds no records")?;
+    let location = record.text("manifest_path").ok_or("a manifest has no path")?;
+    if record.bytes("key_metadata").is_some_and(|key| !key.is_empty()) {
+        return Err(format!("it lists {location}, but {ENCRYPTED}").into());
+    }
+    // Java has had two names for each count.
+    let count = |status| {
+        let named = |files| record.size(&format!("{status}_{files}_count"));
+        named("files").or_else(|| named("data_files"))
+    };
+    Ok(Listed {
+        location: location.to_owned(),
+        spec_id: record.integer("partition_spec_id").map(i32::try_from).transpose()?,
+        sequence_number: record.integer("sequence_number").unwrap_or(0),
+        first_row_id: record.integer("first_row_id"),
+        live_files: count("added").zip(count("existing")).map(|(added, existing)| added + existing),
+    })
+}
