@@ -34,6 +34,7 @@ pub enum Meaning {
     Ticks {
         nanos_each: u32,
     },
+    Float16,
 }
 
 /// A column of primitive values.
@@ -241,11 +242,13 @@ fn leaf(field: &Type, levels: Levels) -> Parsed<Leaf> {
 fn meaning(field: &Type, scale: i32) -> Meaning {
     use ConvertedType as Converted;
     let info = field.get_basic_info();
-    if let Some(LogicalType::Time { unit, .. } | LogicalType::Timestamp { unit, .. }) =
-        info.logical_type_ref()
-        && *unit == TimeUnit::NANOS
-    {
-        return Meaning::Ticks { nanos_each: 1 };
+    match info.logical_type_ref() {
+        Some(
+            LogicalType::Time { unit: TimeUnit::NANOS, .. }
+            | LogicalType::Timestamp { unit: TimeUnit::NANOS, .. },
+        ) => return Meaning::Ticks { nanos_each: 1 },
+        Some(LogicalType::Float16) => return Meaning::Float16,
+        _ => {}
     }
     // The parser derives the converted type from every other logical type that matters here.
     match info.converted_type() {

@@ -59,7 +59,12 @@ impl Assembler<'_> {
     /// The `len` values that `source` has at `place`.
     fn array(&self, source: &Source, place: Place, len: usize) -> Parsed<ArrayRef> {
         let (presence, name, data_type, parts) = match source {
-            Source::Stored { presence, name, data_type, parts } => {
+            Source::Stored { mapped_to: Some(id), data_type, .. }
+                if matches!(self.facts.constant(*id), Some(Some(_))) =>
+            {
+                return self.absent(*id, &new_null_array(data_type, 1), None, len);
+            }
+            Source::Stored { presence, name, data_type, parts, .. } => {
                 (*presence, name, data_type, parts)
             }
             Source::Absent { id, default, parent } => {
@@ -125,8 +130,8 @@ impl Assembler<'_> {
         parent: Option<Presence>,
         len: usize,
     ) -> Parsed<ArrayRef> {
-        let value = match self.facts.constants.iter().find(|(field, _)| *field == id) {
-            Some((_, Some(constant))) => constant.to_array(default.data_type())?,
+        let value = match self.facts.constant(id) {
+            Some(Some(constant)) => constant.to_array(default.data_type())?,
             None if default.is_valid(0) => default.clone(),
             _ => return Ok(new_null_array(default.data_type(), len)),
         };

@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Fields};
-use iceberg::spec::{Literal, NestedFieldRef, Type};
+use iceberg::spec::{Literal, NestedField, NestedFieldRef, Type};
 
 use super::Wanted;
 use super::constant::{child_default, literal_array};
@@ -23,15 +23,13 @@ pub enum Source {
     Stored {
         presence: Presence,
         name: Box<str>,
+        /// Its field id, if the file lacks that, so that the name mapping found it.
+        mapped_to: Option<i32>,
         data_type: DataType,
         parts: Parts,
     },
     /// `default` has one element. It applies only to the rows in which `parent` is not null.
-    Absent {
-        id: i32,
-        default: ArrayRef,
-        parent: Option<Presence>,
-    },
+    Absent { id: i32, default: ArrayRef, parent: Option<Presence> },
 }
 
 /// A field is not null where the leaf in `slot` has at least the level `defined`.
@@ -84,7 +82,7 @@ impl<'a> Binder<'a> {
             parent = Some(node);
             match &node.shape {
                 _ if field.id == target.id => {
-                    return self.stored(node, &field.field_type, data_type);
+                    return self.field(node, field, data_type);
                 }
                 Shape::Struct(children) => siblings = children,
                 _ => break,
@@ -108,6 +106,15 @@ impl<'a> Binder<'a> {
             self.leaves.len() - 1
         });
         Presence { slot, defined: node.defined }
+    }
+
+    /// A field of the table or of a struct, which a partition may have as its source.
+    fn field(&mut self, node: &'a Node, field: &NestedField, arrow: &DataType) -> Parsed<Source> {
+        let mut source = self.stored(node, &field.field_type, arrow)?;
+        if let Source::Stored { mapped_to, .. } = &mut source {
+            *mapped_to = node.id.is_none().then_some(field.id);
+        }
+        Ok(source)
     }
 
     fn stored(&mut self, node: &'a Node, wanted: &Type, data_type: &DataType) -> Parsed<Source> {
@@ -162,7 +169,7 @@ impl<'a> Binder<'a> {
     ) -> Parsed<Vec<Source>> {
         let child = |(field, arrow): (&NestedFieldRef, &DataType)| match self.find(nodes, field.id)
         {
-            Some(node) => self.stored(node, &field.field_type, arrow),
+            Some(node) => self.field(node, field, arrow),
             None => literal_array(field.initial_default.as_ref(), &field.field_type, arrow)
                 .map(|default| Source::Absent { id: field.id, default, parent: None }),
         };
@@ -180,7 +187,8 @@ impl<'a> Binder<'a> {
             Some(slot) => Presence { slot, defined: node.defined },
             None => self.presence(node),
         };
-        Source::Stored { presence, name: node.name.clone(), data_type: data_type.clone(), parts }
+        let (name, data_type) = (node.name.clone(), data_type.clone());
+        Source::Stored { presence, name, mapped_to: None, data_type, parts }
     }
 }
 

@@ -26,6 +26,14 @@ pub struct FileFacts {
     pub sequence_number: i64,
 }
 
+impl FileFacts {
+    /// The partition's value for a field, if the file is partitioned by it.
+    pub(super) fn constant(&self, id: i32) -> Option<Option<&Constant>> {
+        let found = self.constants.iter().find(|(field, _)| *field == id);
+        found.map(|(_, value)| value.as_ref())
+    }
+}
+
 /// A primitive value. The type of its field gives it meaning, so it survives a promotion.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Constant(Value);

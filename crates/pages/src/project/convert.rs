@@ -31,6 +31,7 @@ pub fn convert(leaf: &Leaf, plain: Buffer, count: usize, target: &DataType) -> P
         (From::Int64, Means::Plain, To::Int32 | To::Int64) => stored_as(To::Int64),
         (From::Int64, Means::Unsigned, To::Int64) => stored_as(To::UInt64),
         (From::Float, _, To::Float32 | To::Float64) => stored_as(To::Float32),
+        (From::Fixed(2), Means::Float16, To::Float32 | To::Float64) => stored_as(To::Float16),
         (From::Double, _, To::Float64) => stored_as(To::Float64),
         (From::Int32, Means::Date | Means::Plain, To::Date32) => stored_as(To::Date32),
         (From::Int64, Means::Plain, To::Time64(_) | To::Timestamp(..)) => stored_as(target.clone()),

@@ -1,5 +1,5 @@
-//! Iceberg's rules for reading a file under a later schema: fields are found by id, or else by the
-//! name mapping, and a field that the file lacks takes its partition value, its default or null.
+//! Iceberg's rules for reading a file under a later schema: fields are found by id. One whose id
+//! the file lacks takes its partition value, or else its column by the name mapping, its default or null.
 
 mod assemble;
 mod bind;

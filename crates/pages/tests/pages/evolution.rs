@@ -128,6 +128,21 @@ async fn partition_values_stand_in_for_missing_columns() {
 }
 
 #[tokio::test]
+async fn a_partition_value_goes_before_a_column_that_is_found_by_its_name() {
+    let stored = Arc::new(StringArray::from(vec![Some("plant"), None])) as ArrayRef;
+    let batch = RecordBatch::try_from_iter([("site", stored.clone())]).unwrap();
+    let mut file = TestFile::write(&batch, Default::default()).await;
+    let table = schema(r#"{"id": 1, "name": "site", "required": false, "type": "string"}"#);
+    let mapping = serde_json::from_str(r#"[{"field-id": 1, "names": ["site"]}]"#).unwrap();
+    let projection = Projection::new(&table, &[1], Some(&mapping)).unwrap();
+    file.facts.constants = vec![(1, Some((&PrimitiveLiteral::String("lab".into())).into()))];
+    file.check(&projection, &[Arc::new(StringArray::from(vec!["lab"; 2]))]).await;
+    // PyIceberg records null for an imported file that has no statistics.
+    file.facts.constants = vec![(1, None)];
+    file.check(&projection, &[stored]).await;
+}
+
+#[tokio::test]
 async fn rows_inherit_the_lineage_that_they_lack() {
     let stored = Arc::new(Int64Array::from(vec![Some(7), None])) as ArrayRef;
     let arrow =
