@@ -202,7 +202,8 @@ impl IndexSpec {
     }
 }
 
-fn is_vector(found: &Type) -> bool {
+/// Whether a column of this type holds vectors, indexed or not.
+pub fn is_vector(found: &Type) -> bool {
     use PrimitiveType::{Double, Float};
     matches!(found, Type::List(list) if matches!(*list.element_field.field_type, Type::Primitive(Float | Double)))
 }

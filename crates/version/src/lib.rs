@@ -27,7 +27,7 @@ pub use admin::{alter, create, drop_index, indexed_tables};
 pub use collect::{Collected, Collector};
 pub use commit::Timing;
 pub use damage::{DAMAGE_EXTENSION, report_damage};
-pub use definition::{Definition, IndexSpec};
+pub use definition::{Definition, IndexSpec, is_vector};
 pub use error::{Error, Result};
 pub use keep::{Kept, keep, kept, release};
 pub use log::Versions;

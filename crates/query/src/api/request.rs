@@ -20,7 +20,7 @@ pub struct SearchRequest {
     /// A SQL `WHERE` expression over filter columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
-    /// The columns of each hit. Default: all but the indexed vectors and binary columns.
+    /// The columns of each hit. Default: all but vectors and binary columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub select: Option<Vec<String>>,
     /// The most hits to return. Default 10, at most 10,000.

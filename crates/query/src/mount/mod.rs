@@ -17,7 +17,7 @@ use lakepin_cluster::Members;
 use lakepin_pages::Projection;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::{Mask, RowMap, RowSet, Segment};
-use lakepin_version::{Root, SegmentEntry};
+use lakepin_version::{Root, SegmentEntry, is_vector};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -85,8 +85,6 @@ impl Version {
 
     /// The columns of a query that selects none: all but vectors and binary columns, variants too.
     pub fn default_fields(&self, as_written: bool) -> Vec<i32> {
-        let is_vector =
-            |field| self.root.columns.vectors.iter().any(|column| column.field == field);
         let is_binary = |kind: &Type| {
             matches!(
                 kind,
@@ -95,7 +93,7 @@ impl Version {
         };
         let columns = self.schema(as_written).as_struct().fields().iter();
         columns
-            .filter(|column| !is_vector(column.id) && !is_binary(&column.field_type))
+            .filter(|column| !is_vector(&column.field_type) && !is_binary(&column.field_type))
             .map(|column| column.id)
             .collect()
     }

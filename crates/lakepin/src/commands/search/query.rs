@@ -30,7 +30,7 @@ pub struct Query {
     /// A SQL WHERE expression over filter columns
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     filter: Option<String>,
-    /// The columns of each hit [default: all but the indexed vectors and binary columns]
+    /// The columns of each hit [default: all but vectors and binary columns]
     #[arg(long, value_name = "COL,…")]
     select: Option<Vec<ColumnList>>,
     /// The most hits, up to 10,000 [default: 10]
