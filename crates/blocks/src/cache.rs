@@ -55,35 +55,48 @@ impl Cache for NoCache {
     fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
 }
 
-/// A memory tier without a limit, and no disk: for tests and benchmarks of warm searches.
+/// Both tiers without a limit, for tests and benchmarks. Its disk is a copy from memory, and holds
+/// only objects that were kept from their start.
 #[derive(Default)]
-pub struct UnboundedCache(RwLock<foldhash::HashMap<CacheKey, (Value, usize)>>);
+pub struct UnboundedCache {
+    /// The values, each with its weight.
+    pub memory: RwLock<foldhash::HashMap<CacheKey, (Value, usize)>>,
+    /// The objects.
+    pub disk: RwLock<foldhash::HashMap<ObjectId, Bytes>>,
+}
 
 type Value = Arc<dyn Any + Send + Sync>;
 
 impl UnboundedCache {
     /// The memory that its values take, in bytes.
     pub fn weight(&self) -> usize {
-        self.0.read().values().map(|(_, bytes)| bytes).sum()
+        self.memory.read().values().map(|(_, bytes)| bytes).sum()
     }
 }
 
 impl Cache for UnboundedCache {
-    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
-        self.0.read().get(&key).map(|(value, _)| value.clone())
+    fn value(&self, key: CacheKey) -> Option<Value> {
+        self.memory.read().get(&key).map(|(value, _)| value.clone())
     }
 
-    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, bytes: usize) {
-        self.0.write().insert(key, (value, bytes));
+    fn keep_value(&self, key: CacheKey, value: Value, bytes: usize) {
+        self.memory.write().insert(key, (value, bytes));
     }
 
-    fn stored(&self, _: ObjectId, _: Range<u64>) -> Option<Bytes> {
-        None
+    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        let range = range.start as usize..range.end as usize;
+        self.disk.read().get(&object)?.get(range).map(Bytes::copy_from_slice)
     }
 
-    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
+    fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes) {
+        if offset == 0 {
+            self.disk.write().insert(object, bytes);
+        }
+    }
 
-    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
+    fn forget_stored(&self, object: ObjectId, _: Range<u64>) {
+        self.disk.write().remove(&object);
+    }
 }
 
 /// A value that the memory tier can hold.

@@ -6,9 +6,6 @@
 //! Times are CPU time. The vector column is called `embedding`.
 //! Each fetched row is compared with what the `parquet` crate reads.
 
-use std::any::Any;
-use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -18,46 +15,18 @@ use bytes::Bytes;
 use cpu_time::ProcessTime;
 use iceberg::arrow::arrow_schema_to_schema_auto_assign_ids;
 use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, PrimitiveType, Schema};
-use lakepin_blocks::{Cache, CacheKey, NoCache, ObjectId, Reads, Weight};
+use lakepin_blocks::{NoCache, Reads, UnboundedCache, Weight};
 use lakepin_pages::{
     Fetcher, FileFacts, FileSource, MappedFile, PageMap, Projection, Scan, ScanOptions,
 };
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 
 const FETCHES: usize = 2000;
-
-/// Keeps everything, so that warm fetches can be timed without a disk.
-#[derive(Default)]
-struct Unbounded {
-    memory: Mutex<HashMap<CacheKey, Arc<dyn Any + Send + Sync>>>,
-    disk: Mutex<HashMap<ObjectId, Bytes>>,
-}
-
-impl Cache for Unbounded {
-    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
-        self.memory.lock().get(&key).cloned()
-    }
-
-    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, _: usize) {
-        self.memory.lock().insert(key, value);
-    }
-
-    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
-        Some(self.disk.lock().get(&object)?.slice(range.start as usize..range.end as usize))
-    }
-
-    fn keep_stored(&self, object: ObjectId, _: u64, bytes: Bytes) {
-        self.disk.lock().insert(object, bytes);
-    }
-
-    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
-}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
@@ -111,11 +80,11 @@ async fn measure(path: &str, bytes: Bytes) -> Result<()> {
         field.field_type.as_primitive_type().is_some_and(|of| *of != PrimitiveType::Binary)
     };
     let narrow = project(&schema, &table, is_narrow)?;
-    let cache = Arc::<Unbounded>::default();
+    let cache = Arc::<UnboundedCache>::default();
     let fetcher = Fetcher::new(cache.clone());
     let start = ProcessTime::now();
     fetcher.warm(file, &narrow.0).await?;
-    let kept = cache.disk.lock().values().map(Bytes::len).sum::<usize>() as f64 / rows as f64;
+    let kept = cache.disk.read().values().map(Bytes::len).sum::<usize>() as f64 / rows as f64;
     println!("  warming: {:.2} us a row, {kept:.1} bytes a row on disk", micros_a_row(start));
     fetch_rows(&format!("{} warm cells", narrow.1.len()), &fetcher, file, &narrow).await
 }

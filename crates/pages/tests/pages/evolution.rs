@@ -264,7 +264,7 @@ async fn rows_that_span_pages_and_int96_timestamps_are_right() {
     );
     for (projection, expected) in [(every_field(&schema), batch.columns().to_vec()), ragged] {
         let map = file.check(&projection, &expected).await;
-        let cached = Fetcher::new(Arc::<TestCache>::default());
+        let cached = Fetcher::new(Arc::<UnboundedCache>::default());
         cached.warm(file.mapped(&map), &projection).await.unwrap();
         for position in 0..60 {
             file.check_fetch(&uncached(), &map, (&projection, &expected), &[position]).await;

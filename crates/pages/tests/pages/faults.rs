@@ -135,10 +135,10 @@ async fn a_corrupt_cache_is_read_around() {
     let (file, map, projection, expected) = numbers().await;
     let all: Vec<u64> = (0..1000).collect();
     for at in [0, 9, 100, 2000] {
-        let cache = Arc::<TestCache>::default();
+        let cache = Arc::<UnboundedCache>::default();
         let fetcher = Fetcher::new(cache.clone());
         fetcher.warm(file.mapped(&map), &projection).await.unwrap();
-        for kept in cache.disk.lock().values_mut() {
+        for kept in cache.disk.write().values_mut() {
             let mut bytes = kept.to_vec();
             bytes[at] ^= 1;
             *kept = bytes.into();

@@ -46,7 +46,7 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     let narrow = (&Projection::new(&schema, &[1, 2], None).unwrap(), &batch.columns()[..2]);
     let hits = (&Projection::new(&schema, &[1, 2, 3], None).unwrap(), &batch.columns()[..3]);
     let (_, map) = file.scan(hits.0, None).await.unwrap();
-    let cache = Arc::<TestCache>::default();
+    let cache = Arc::<UnboundedCache>::default();
     let fetcher = Fetcher::new(cache.clone());
     assert!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().bytes < 100_000);
     assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap(), Cost::default());
@@ -60,7 +60,7 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     assert_eq!((cost.requests, cost.waves, file.store.reads.lock().len()), (2, 1, 2));
     assert_eq!(file.check_fetch(&fetcher, &map, hits, &[701, 2900]).await, Cost::default());
 
-    cache.memory.lock().clear();
+    cache.memory.write().clear();
     assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[1, 2500]).await, Cost::default());
 }
 
@@ -94,11 +94,11 @@ async fn the_scan_leaves_pictures_alone_and_fetches_find_them() {
         let read: u64 = file.store.reads.lock().iter().map(|range| range.end - range.start).sum();
         assert!(read <= file.source.size - stored as u64 + (64 << 10));
 
-        let cache = Arc::<TestCache>::default();
+        let cache = Arc::<UnboundedCache>::default();
         let fetcher = Fetcher::new(cache.clone());
         let first = file.check_fetch(&fetcher, &map, pictures, &[5, 1500]).await;
         assert_eq!(first.waves, if has_offset_index { 1 } else { 2 });
-        cache.memory.lock().clear();
+        cache.memory.write().clear();
         let later = file.check_fetch(&fetcher, &map, pictures, &[900]).await;
         assert!(later.waves == 1 && later.bytes < 200_000, "{later:?}");
     }

@@ -105,7 +105,7 @@ async fn scans_and_fetches_give_what_was_written() {
         let first = Projection::new(&schema, &[1], None).unwrap();
         let (scanned, map) = file.scan(&first, part.clone()).await.unwrap();
         assert_eq!(scanned.column(0), expected.column(0));
-        let fetcher = Fetcher::new(Arc::<TestCache>::default());
+        let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
         for count in [1, 5, 40, 5, 0] {
             let positions = random_positions(rng, rows, count);
             let cost =

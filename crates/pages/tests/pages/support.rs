@@ -1,6 +1,5 @@
-//! A store that counts and misbehaves, a cache in memory, and random tables.
+//! A store that counts and misbehaves, and random tables.
 
-use std::any::Any;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +14,8 @@ use fastrand::Rng;
 use futures::stream::BoxStream;
 use iceberg::arrow::{arrow_schema_to_schema, schema_to_arrow_schema};
 use iceberg::spec::Schema;
-use lakepin_blocks::{Cache, CacheKey, NoCache, ObjectId, Reads};
+pub use lakepin_blocks::UnboundedCache;
+use lakepin_blocks::{NoCache, Reads};
 use lakepin_pages::*;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -101,35 +101,6 @@ impl ObjectStore for TestStore {
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> StoreResult<()> {
         self.objects.copy_opts(from, to, options).await
-    }
-}
-
-#[derive(Default)]
-pub struct TestCache {
-    pub memory: Mutex<HashMap<CacheKey, Arc<dyn Any + Send + Sync>>>,
-    pub disk: Mutex<HashMap<ObjectId, Bytes>>,
-}
-
-impl Cache for TestCache {
-    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
-        self.memory.lock().get(&key).cloned()
-    }
-
-    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, _: usize) {
-        self.memory.lock().insert(key, value);
-    }
-
-    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
-        Some(self.disk.lock().get(&object)?.slice(range.start as usize..range.end as usize))
-    }
-
-    fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes) {
-        assert_eq!(offset, 0);
-        self.disk.lock().insert(object, bytes);
-    }
-
-    fn forget_stored(&self, object: ObjectId, _: Range<u64>) {
-        self.disk.lock().remove(&object);
     }
 }
 

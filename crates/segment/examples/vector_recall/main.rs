@@ -3,7 +3,6 @@
 mod data;
 mod kinds;
 
-use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,9 +11,8 @@ use arrow::array::{FixedSizeListArray, Float32Array};
 use arrow::datatypes::{DataType, Field};
 use bytes::Bytes;
 use clap::Parser;
-use foldhash::HashMap;
 use itertools::Itertools;
-use lakepin_blocks::{Cache, CacheKey, Error, NoCache, ObjectId, ObjectWriter, Reads};
+use lakepin_blocks::{Error, NoCache, ObjectId, ObjectWriter, Reads, UnboundedCache};
 use lakepin_segment::vector::{self, Metric, Scope, Search, VectorBuilder, VectorPart};
 use lakepin_segment::{Numbering, RowBits, RowSet};
 use parking_lot::RwLock;
@@ -82,36 +80,10 @@ fn build(data: &Data, rows: Range<usize>, metric: Metric) -> Built {
     })
 }
 
-/// A cache that holds everything. Its disk is a copy from memory.
-struct Warm {
-    values: RwLock<HashMap<CacheKey, Arc<dyn Any + Send + Sync>>>,
-    objects: HashMap<ObjectId, Bytes>,
-}
-
-impl Cache for Warm {
-    fn value(&self, key: CacheKey) -> Option<Arc<dyn Any + Send + Sync>> {
-        self.values.read().get(&key).cloned()
-    }
-
-    fn keep_value(&self, key: CacheKey, value: Arc<dyn Any + Send + Sync>, _: usize) {
-        self.values.write().insert(key, value);
-    }
-
-    fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
-        Some(Bytes::copy_from_slice(
-            &self.objects[&object][range.start as usize..range.end as usize],
-        ))
-    }
-
-    fn keep_stored(&self, _: ObjectId, _: u64, _: Bytes) {}
-
-    fn forget_stored(&self, _: ObjectId, _: Range<u64>) {}
-}
-
 struct Index {
     data: Data,
     segments: Vec<Built>,
-    cache: Arc<Warm>,
+    cache: Arc<UnboundedCache>,
     metric: Metric,
     limit: usize,
 }
@@ -177,7 +149,7 @@ impl Index {
             cold[0] += 1.0;
             for (object, range) in reads.take_wave() {
                 let bytes =
-                    self.cache.objects[&object].slice(range.start as usize..range.end as usize);
+                    self.cache.disk.read()[&object].slice(range.start as usize..range.end as usize);
                 (cold[1], cold[2]) = (cold[1] + 1.0, cold[2] + bytes.len() as f64 / 1e6);
                 reads.supply(object, range.start, bytes);
             }
@@ -249,7 +221,8 @@ fn main() {
         1.0 / a_row(|built| built.part.cells() as f64),
     );
     let objects = segments.iter().map(|built| (built.object, built.bytes.clone())).collect();
-    let cache = Arc::new(Warm { values: RwLock::default(), objects });
+    let cache =
+        Arc::new(UnboundedCache { disk: RwLock::new(objects), ..UnboundedCache::default() });
     let index = Index { data, segments, cache, metric: options.metric, limit: options.limit };
 
     println!("{:24} recall candidates   cells warm ms | second wave requests      MB", "kind");
