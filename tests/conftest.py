@@ -1,12 +1,11 @@
 import os
-import shutil
 
 import pytest
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 pytest.register_assert_rewrite("harness")
 
-from harness import Lake, Service  # noqa: E402
+from harness import Lake, Service, kept_on_failure  # noqa: E402
 from harness.outside import SKIPS_FAIL  # noqa: E402
 
 
@@ -18,13 +17,16 @@ def pytest_sessionfinish(session):
 
 
 @pytest.fixture(scope="module")
-def lake(request, tmp_path_factory):
-    """A store and a catalog for one module. Their folder is kept if a test failed."""
-    folder, failed_before = tmp_path_factory.mktemp("lake"), request.session.testsfailed
-    with Lake(folder) as lake:
+def module_folder(request, tmp_path_factory):
+    with kept_on_failure(tmp_path_factory.mktemp(request.path.stem), request.session) as folder:
+        yield folder
+
+
+@pytest.fixture(scope="module")
+def lake(module_folder):
+    """A store and a catalog for one module."""
+    with Lake(module_folder) as lake:
         yield lake
-    if request.session.testsfailed == failed_before:
-        shutil.rmtree(folder)
 
 
 @pytest.fixture(scope="module")

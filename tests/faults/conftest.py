@@ -1,6 +1,5 @@
-import shutil
-
 import pytest
+from harness import kept_on_failure
 from history.check import check
 from history.rig import Rig
 
@@ -8,10 +7,8 @@ from history.rig import Rig
 @pytest.fixture
 def rig(request, tmp_path):
     """A rig to `launch`. Afterwards, all that its clients saw must keep every promise."""
-    failed_before = request.session.testsfailed
-    with Rig(tmp_path) as rig:
-        yield rig
-        rig.note_crashes()
-    assert check(tmp_path).examples == {}
-    if request.session.testsfailed == failed_before:
-        shutil.rmtree(tmp_path)
+    with kept_on_failure(tmp_path, request.session):
+        with Rig(tmp_path) as rig:
+            yield rig
+            rig.note_crashes()
+        assert check(tmp_path).examples == {}

@@ -4,7 +4,7 @@ from .frames import FRAME_INDEX, frames
 from .lake import Lake
 from .oracle import Oracle
 from .outside import outside_data, program
-from .processes import LAKEPIN, eventually, free_ports
+from .processes import LAKEPIN, eventually, free_ports, kept_on_failure
 from .service import Refused, Service
 
 __all__ = [
@@ -17,6 +17,7 @@ __all__ = [
     "eventually",
     "frames",
     "free_ports",
+    "kept_on_failure",
     "outside_data",
     "program",
 ]

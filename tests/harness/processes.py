@@ -1,11 +1,12 @@
-"""Ports, child processes and waiting."""
+"""Ports, child processes, their folders, and waiting."""
 
 import os
 import random
+import shutil
 import socket
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[2]
@@ -42,6 +43,15 @@ def eventually(probe, timeout=120, every=0.05):
             last = error
         time.sleep(every)
     raise TimeoutError(f"not true after {timeout} s: {last!r}")
+
+
+@contextmanager
+def kept_on_failure(folder, session):
+    """Removes `folder` afterwards, unless the block raised or a test failed meanwhile."""
+    failed_before = session.testsfailed
+    yield folder
+    if session.testsfailed == failed_before:
+        shutil.rmtree(folder)
 
 
 class Processes(ExitStack):

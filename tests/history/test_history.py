@@ -1,7 +1,6 @@
 """A short run keeps every promise, and the checker catches each bug planted in its record."""
 
 import copy
-import shutil
 
 import pytest
 
@@ -11,12 +10,9 @@ from history.run import Settings, record
 
 
 @pytest.fixture(scope="module")
-def folder(request, tmp_path_factory):
-    folder, failed_before = tmp_path_factory.mktemp("history"), request.session.testsfailed
-    record(folder, Settings())
-    yield folder
-    if request.session.testsfailed == failed_before:
-        shutil.rmtree(folder)
+def folder(module_folder):
+    record(module_folder, Settings())
+    return module_folder
 
 
 @pytest.fixture(scope="module")

@@ -3,21 +3,10 @@
 import pytest
 from changes.checks import EVERY_ROW, check, check_exact, pins
 from changes.scan import entries
-from engines import Session, Trino, rest_lake
+from engines import Session, Trino
 from harness import FRAME_INDEX, frames
 
 pytestmark = pytest.mark.engines
-
-
-@pytest.fixture(scope="module")
-def lake(tmp_path_factory):
-    with rest_lake(tmp_path_factory.mktemp("engines")) as lake:
-        yield lake
-
-
-@pytest.fixture(scope="module")
-def spark(lake):
-    return Session(lake, "spark")
 
 
 @pytest.fixture(scope="module")

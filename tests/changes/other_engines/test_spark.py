@@ -14,7 +14,6 @@ from changes.checks import (
     pins,
     refusal,
 )
-from engines import Session, rest_lake
 from harness import FRAME_INDEX, eventually, frames
 
 pytestmark = pytest.mark.engines
@@ -25,17 +24,6 @@ LAYOUTS = {
     "v3-copy-on-write": (3, "copy-on-write"),
     "v3-deletion-vectors": (3, "merge-on-read"),
 }
-
-
-@pytest.fixture(scope="module")
-def lake(tmp_path_factory):
-    with rest_lake(tmp_path_factory.mktemp("spark")) as lake:
-        yield lake
-
-
-@pytest.fixture(scope="module")
-def spark(lake):
-    return Session(lake, "spark")
 
 
 class Table:
