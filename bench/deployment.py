@@ -185,10 +185,13 @@ class Deployment(ExitStack):
     def describe(self) -> Json:
         return dict(json.loads(self.run_sandbox("describe")))
 
-    def index(self, indexers: int, max_segment_rows: int | None) -> Json:
+    def index(
+        self, indexers: int, max_segment_rows: int | None, threads: int | None = None
+    ) -> Json:
         """Starts indexers, which stay. The first time, also builds the index and measures that."""
         running = [
-            self.start_under_test(f"indexer-{n}", "indexer", "indexer") for n in range(indexers)
+            self.start_under_test(f"indexer-{n}", "indexer", "indexer", *flags(threads=threads))
+            for n in range(indexers)
         ]
         record = self.folder / "index.json"
         if record.exists():

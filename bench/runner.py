@@ -45,6 +45,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--nodes", type=int, default=3, help="query nodes")
     add("--node-threads", type=int, help="of each query node, if not one a core")
     add("--indexers", type=int, default=1, help="indexers")
+    add("--indexer-threads", type=int, help="of each indexer, if not one a core")
     add("--stores", type=int, default=2, help="store processes")
     add("--cache-scale", type=float, default=1, help="times the reference caches; 0 is cold")
     add("--warm-up", type=int, default=30, help="seconds of load before measuring")
@@ -93,7 +94,7 @@ def run_once(scenario: Scenario, args: argparse.Namespace, lakepin: Path, work: 
     with Deployment(work, lakepin, args.sandbox, args.cores) as deployment:
         deployment.start_store(args.stores)
         table = deployment.describe()
-        index = deployment.index(args.indexers, args.max_segment_rows)
+        index = deployment.index(args.indexers, args.max_segment_rows, args.indexer_threads)
         index["ready_seconds"] = deployment.start_nodes(
             args.nodes, args.cache_scale, args.node_threads
         )

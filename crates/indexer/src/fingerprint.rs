@@ -11,7 +11,8 @@ use arrow::datatypes::{
     Time64MicrosecondType, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
 };
 use bytes::Bytes;
-use lakepin_blocks::{Block, ObjectRef, ObjectWriter, Reads};
+use itertools::Itertools;
+use lakepin_blocks::{Block, ObjectRef, ObjectWriter, Reads, all};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::{Error, Result};
@@ -19,7 +20,9 @@ use crate::{Error, Result};
 /// Equal for two rows that a segment could not tell apart.
 pub type Fingerprint = u128;
 
-const ROWS_PER_BLOCK: usize = 1 << 20;
+/// Few, so that a compaction reads little more than the fingerprints of the rows that it moved.
+const ROWS_PER_BLOCK: u32 = 1024;
+const BLOCK_BYTES: u32 = ROWS_PER_BLOCK * size_of::<Fingerprint>() as u32 + Block::OVERHEAD;
 const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 
 /// The fingerprints of `rows` rows, whose `columns` hold the values of `fields`.
@@ -34,24 +37,37 @@ pub fn of_rows(fields: &[i32], columns: &[ArrayRef], rows: usize) -> Result<Vec<
     Ok(sums)
 }
 
-/// Lays `fingerprints` out as an object.
+/// Lays `fingerprints` out as an object. Its blocks are of one size, so its header says nothing.
 pub fn write(fingerprints: &[Fingerprint]) -> (ObjectRef, Bytes) {
     let mut out = ObjectWriter::default();
-    let blocks: Vec<Block> = fingerprints
-        .chunks(ROWS_PER_BLOCK)
-        .map(|chunk| {
-            out.block(chunk.iter().map(|one| one.to_le_bytes()).collect::<Vec<_>>().as_flattened())
-        })
-        .collect();
-    out.finish(&blocks)
+    for chunk in fingerprints.chunks(ROWS_PER_BLOCK as usize) {
+        out.block(chunk.iter().map(|one| one.to_le_bytes()).collect::<Vec<_>>().as_flattened());
+    }
+    out.finish(&())
 }
 
-/// The inverse of [`write`].
-pub fn read(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Vec<Fingerprint>> {
-    let blocks: Vec<Block> = reads.header(object)?;
-    let blocks = lakepin_blocks::all(blocks.iter().map(|block| reads.bytes(object.id, *block)))?;
-    let stored = blocks.iter().flat_map(|block| block.as_chunks().0);
-    Ok(stored.map(|bytes| u128::from_le_bytes(*bytes)).collect())
+/// The fingerprints of the ascending `rows` of what [`write`] wrote. Takes one wave.
+pub fn read(
+    reads: &Reads,
+    object: ObjectRef,
+    rows: impl Iterator<Item = u32> + Clone,
+) -> lakepin_blocks::Result<Vec<Fingerprint>> {
+    let block = |index: u32| {
+        let offset = u64::from(index) * u64::from(BLOCK_BYTES);
+        let len = object.header.offset.saturating_sub(offset).min(BLOCK_BYTES.into()) as u32;
+        reads.bytes(object.id, Block { offset, len })
+    };
+    let blocks = all(rows.clone().map(|row| row / ROWS_PER_BLOCK).dedup().map(block))?;
+    let mut fingerprints = Vec::new();
+    for (block, (_, rows)) in blocks.iter().zip(&rows.chunk_by(|row| row / ROWS_PER_BLOCK)) {
+        for row in rows {
+            let lacking =
+                || lakepin_blocks::Error::Corrupt(format!("{} lacks row {row}", object.id));
+            let stored = block.as_chunks().0.get((row % ROWS_PER_BLOCK) as usize);
+            fingerprints.push(u128::from_le_bytes(*stored.ok_or_else(lacking)?));
+        }
+    }
+    Ok(fingerprints)
 }
 
 /// Hashes the value in a row that is not null.
@@ -134,7 +150,6 @@ mod tests {
         Date32Array, Float32Array, Int32Array, ListArray, StringArray, new_null_array,
     };
     use arrow::compute::cast;
-    use itertools::Itertools;
 
     use super::*;
 
@@ -169,6 +184,19 @@ mod tests {
             let before = of_column(column.clone());
             assert!(before.iter().all_unique(), "{promoted}");
             assert_eq!(before, of_column(cast(&column, &promoted).unwrap()), "{promoted}");
+        }
+    }
+
+    #[test]
+    fn any_rows_are_read_back_in_one_wave() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (count, one_in) in [(1, 1), (2048, 1), (5000, 3), (50_000, 4000)] {
+            let stored = (0..count).map(|_| random.u128(..)).collect_vec();
+            let (object, bytes) = write(&stored);
+            let rows = (0..count).filter(|_| random.u32(..one_in) == 0).collect_vec();
+            let read = |reads: &Reads| read(reads, object, rows.iter().copied());
+            let found = lakepin_blocks::run_in_memory(&[(object.id, bytes)], read).unwrap();
+            assert_eq!(found, (rows.iter().map(|row| stored[*row as usize]).collect(), 1));
         }
     }
 

@@ -140,6 +140,15 @@ impl Machine {
         self.memory_bytes / 2
     }
 
+    /// The running tasks a core that a new one of this `urgency` would compete with. A fresh task
+    /// shares only the network with those of the background, so they count half.
+    pub fn load(&self, urgency: Urgency) -> f64 {
+        let shares = |load: &Load| load.tables.values().map(|one| one.shares).sum::<u64>() as f64;
+        let [fresh, background] = self.loads.lock().each_ref().map(shares);
+        let weight = if urgency == Urgency::Fresh { 0.5 } else { 1.0 };
+        (fresh + weight * background) / (SHARES_PER_CORE * self.cores as u64) as f64
+    }
+
     /// Room for a task of `table`, if there is any now. A task that is alone in its urgency always
     /// fits. Room that comes free goes to the waiting table that has the least.
     pub fn try_admit(self: &Arc<Self>, table: ObjectId, demand: Demand) -> Option<Permit> {

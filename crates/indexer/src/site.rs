@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_version::{IndexState, IndexStore, Timing};
 use parking_lot::Mutex;
@@ -180,6 +180,20 @@ impl Site {
             self.note_damage([object.id]);
         }
         Ok(read?)
+    }
+
+    /// What `compute` makes of those parts of `object` that it asks for.
+    pub async fn read<T>(
+        &self,
+        object: ObjectRef,
+        compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
+        let computed = self.store.run(compute).await;
+        if computed.is_err() {
+            // Tells damage from a store that fails.
+            self.get_verified(object).await?;
+        }
+        Ok(computed?)
     }
 
     /// Records objects as lost or corrupt.

@@ -163,18 +163,15 @@ impl Check<'_> {
             };
             let (segment, layout) =
                 (Segment::open(&reads, entry.segment)?, Layout::read(&reads, &entry)?);
-            let counts = (
-                segment.rows() as usize,
-                layout.places.len(),
-                layout.places.iter().flatten().count(),
-            );
-            if counts != (entry.rows as usize, entry.rows as usize, entry.live as usize) {
+            let live: u32 = layout.spans.iter().map(|span| span.len).sum();
+            if (segment.rows(), layout.rows, live) != (entry.rows, entry.rows, entry.live) {
                 self.problem(format!("segment {} has other rows than the root says", segment.id()));
             }
             let has_other_columns = segment.fields().any(|field| !fields.contains(&field));
-            let fingerprints = fingerprint::read(&reads, entry.fingerprints)?;
-            for (place, fingerprint) in layout.places.iter().zip(fingerprints) {
-                let Some((file, position)) = *place else { continue };
+            let rows = layout.spans.iter().flat_map(|span| span.rows());
+            let fingerprints = fingerprint::read(&reads, entry.fingerprints, rows)?;
+            let places = layout.spans.iter().flat_map(|span| span.places());
+            for ((_, (file, position)), fingerprint) in places.zip(fingerprints) {
                 let rows = mapped.entry(layout.files[file as usize].clone()).or_default();
                 rows.add(position, fingerprint);
                 rows.has_other_columns |= has_other_columns;

@@ -18,7 +18,7 @@ pub mod vector;
 
 pub use columns::{Columns, TextColumn, VectorColumn};
 pub use mask::Mask;
-pub use row_map::{Address, RowMap};
+pub use row_map::{Address, RowMap, Span};
 pub use rows::{Partition, RowBits, RowSet};
 pub use segment::{BuiltSegment, Segment, SegmentBuilder};
 

@@ -74,7 +74,10 @@ fn addresses_equal_the_list() {
         let map = &fixture.map;
         let address =
             |(file, position)| Address { file: map.files()[file as usize].clone(), position };
-        let places: Vec<Place> = fixture.in_one_wave(|reads| map.read_all(reads));
+        let mut places: Vec<Place> = vec![None; map.rows() as usize];
+        for span in fixture.in_one_wave(|reads| map.spans(reads)) {
+            span.places().for_each(|(row, place)| places[row as usize] = Some(place));
+        }
         assert!(places.iter().map(|place| place.map(address)).eq(fixture.model.clone()));
         let files = fixture.live().map(|(_, address)| address.file).sorted().dedup().collect_vec();
         assert_eq!(map.files(), files);

@@ -144,7 +144,7 @@ impl Mounted {
             self.nearest(reads, &[0.5; DIMENSIONS]).is_err(),
             self.best(reads, "cup the OR \"the grip\" OR -lost", usize::MAX).is_err(),
             self.filter(reads, "notes LIKE 'the%' OR model IS NULL OR id IN (3, 500)").is_err(),
-            self.map.read_all(reads).is_err(),
+            self.map.spans(reads).is_err(),
         ];
         for part in columns().filters.into_iter().flat_map(|field| self.segment.filter(field)) {
             failed.push(part.facets(reads, object, &rows).is_err());

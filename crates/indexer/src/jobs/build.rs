@@ -13,7 +13,7 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use super::remap::Layout;
+use super::layout::Layout;
 use super::scan::{Piece, open_all};
 use crate::fingerprint::{self, Fingerprint};
 use crate::plan::contents::Dimensions;

@@ -8,9 +8,12 @@ use futures::future::try_join_all;
 use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_lake::Table;
 use lakepin_pages::Projection;
+use lakepin_segment::Span;
+use lakepin_version::SegmentEntry;
 use rayon::ThreadPool;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::fingerprint::{self, Fingerprint};
 use crate::plan::shape::Shape;
 use crate::site::Site;
 use crate::{Error, Result};
@@ -53,6 +56,16 @@ impl<'a> Context<'a> {
             self.site.get_verified(object).await.map(|bytes| (object.id, bytes))
         };
         Ok(Reads::of_objects(try_join_all(objects.into_iter().map(get)).await?))
+    }
+
+    /// The fingerprints of a segment's rows in `spans`, in one wave.
+    pub async fn fingerprints(
+        &self,
+        entry: &SegmentEntry,
+        spans: &[Span],
+    ) -> Result<Vec<Fingerprint>> {
+        let (object, rows) = (entry.fingerprints, spans.iter().flat_map(|span| span.rows()));
+        self.site.read(object, |reads| fingerprint::read(reads, object, rows.clone())).await
     }
 
     /// Returns the objects that the task wrote, once the store has them all.

@@ -3,11 +3,13 @@
 
 mod build;
 mod context;
+mod layout;
 mod remap;
 mod scan;
 
 pub use build::{Build, Built, Merge};
-pub use remap::{Kill, Killed, Layout, Rebase, Remap, Remapped};
+pub use layout::Layout;
+pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use scan::{Piece, Surveyed};
 
 use std::sync::Arc;
@@ -26,6 +28,9 @@ use crate::plan::shape::Shape;
 use crate::plan::sizes;
 use crate::site::Site;
 
+/// One core masks or matches this many rows in about half a second.
+const QUICK_MATCHED_ROWS: u64 = 2_000_000;
+
 /// What a task does. Each variant names the type of its value.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
@@ -43,6 +48,21 @@ pub enum Job {
     Deletes(Vec<LiveFile>),
     /// Masks rows. Yields [`Killed`].
     Kill(Kill),
+}
+
+impl Job {
+    /// Its name in logs.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Build(_) => "build",
+            Self::Merge(_) => "merge",
+            Self::Survey(_) => "survey",
+            Self::Remap(_) => "remap",
+            Self::Rebase(_) => "rebase",
+            Self::Deletes(_) => "deletes",
+            Self::Kill(_) => "kill",
+        }
+    }
 }
 
 /// A job with all that is needed to run it.
@@ -80,10 +100,12 @@ impl Task {
             Job::Survey(files) => rows_of(files),
             Job::Remap(remap) => {
                 let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();
-                remap.donors.iter().map(|donor| donor.rows.into()).fold(arriving, u64::max)
+                arriving.max(remap.costs().sum())
             }
-            Job::Rebase(rebase) => rebase.merged.rows.into(),
-            Job::Kill(kill) => kill.segments.iter().map(|entry| u64::from(entry.rows)).sum(),
+            Job::Rebase(Rebase { merged, gone_rows, .. }) => {
+                (2 * Layout::cost(merged)).max(*gone_rows).min(merged.rows.into())
+            }
+            Job::Kill(kill) => kill.segments.iter().map(Layout::cost).sum(),
             // Mostly waiting for the store, whatever the size of the data files.
             Job::Deletes(_) => 0,
         };
@@ -95,6 +117,14 @@ impl Task {
             _ => sizes::SCAN_BYTES + rows * Unclaimed::BYTES_PER_ROW,
         };
         Demand { urgency, rows, memory_bytes }
+    }
+
+    /// Whether it takes about as long as handing it to another indexer would, or less.
+    pub fn is_quick(&self, demand: Demand) -> bool {
+        match self.job {
+            Job::Kill(_) | Job::Remap(_) | Job::Rebase(_) => demand.rows <= QUICK_MATCHED_ROWS,
+            _ => !demand.is_busy(),
+        }
     }
 
     /// Runs the task on this machine.

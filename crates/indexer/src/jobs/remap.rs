@@ -1,122 +1,19 @@
 //! Follows indexed rows as they die or move, with new masks and row maps and no new segments.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{ObjectRef, Reads};
-use lakepin_segment::{Mask, RowMap, RowSet};
+use itertools::Itertools;
+use lakepin_segment::Span;
 use lakepin_version::SegmentEntry;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Surveyed};
-use crate::fingerprint::{self, Fingerprint};
-use crate::plan::matching::{Place, Unclaimed};
-use crate::{Error, Result};
-
-/// How many segments' or files' objects are read ahead of their use.
-const READS_AHEAD: usize = 16;
-/// Fewer are, where they have more rows than this between them.
-const ROWS_AHEAD: u64 = 4_000_000;
-
-/// Where the live rows of a segment lie.
-pub struct Layout {
-    /// The files that places refer to.
-    pub files: Vec<Arc<str>>,
-    /// By row number. A dead row has none.
-    pub places: Vec<Option<Place>>,
-}
-
-impl Layout {
-    /// The objects that [`Self::read`] needs.
-    pub fn objects(entry: &SegmentEntry) -> impl Iterator<Item = ObjectRef> + use<> {
-        entry.mask.into_iter().chain([entry.row_map])
-    }
-
-    /// Reads a segment's row map and mask.
-    pub fn read(reads: &Reads, entry: &SegmentEntry) -> lakepin_blocks::Result<Self> {
-        let map = RowMap::open(reads, entry.row_map)?;
-        let mut places = map.read_all(reads)?;
-        if let Some(mask) = entry.mask {
-            for row in Mask::open(reads, mask)?.dead().iter_range(0..places.len() as u32) {
-                places[row as usize] = None;
-            }
-        }
-        Ok(Self { files: map.files().to_vec(), places })
-    }
-
-    /// How many segments or files of these sizes to read ahead of their use.
-    pub fn ahead(rows: impl Iterator<Item = u64>) -> usize {
-        ((ROWS_AHEAD / rows.max().unwrap_or(0).max(1)) as usize).clamp(1, READS_AHEAD)
-    }
-
-    /// How many live rows each of the files holds.
-    pub fn count(self) -> Vec<(Arc<str>, u64)> {
-        let mut counts = vec![0; self.files.len()];
-        self.places.iter().flatten().for_each(|(file, _)| counts[*file as usize] += 1);
-        self.files.into_iter().zip(counts).collect()
-    }
-
-    /// The positions of the live rows in each of the files.
-    pub fn positions_by_file(&self) -> Vec<RoaringTreemap> {
-        let mut positions = vec![RoaringTreemap::new(); self.files.len()];
-        for (file, position) in self.places.iter().flatten() {
-            positions[*file as usize].insert(*position);
-        }
-        positions
-    }
-
-    /// Gives each live row in a file that `has_gone` one of the `unclaimed` places in `new_files`.
-    /// A row that finds none dies if these are the `last` places. Returns how many found one.
-    fn move_rows(
-        &mut self,
-        fingerprints: &[Fingerprint],
-        has_gone: impl Fn(&Arc<str>) -> bool,
-        (unclaimed, new_files): (&mut Unclaimed, &[Arc<str>]),
-        last: bool,
-    ) -> usize {
-        let gone: Vec<bool> = self.files.iter().map(has_gone).collect();
-        let first_new = self.files.len() as u32;
-        self.files.extend_from_slice(new_files);
-        let mut moved = 0;
-        for (place, fingerprint) in self.places.iter_mut().zip(fingerprints) {
-            if place.is_some_and(|(file, _)| gone[file as usize]) {
-                let found = unclaimed.claim(*fingerprint).map(|(file, at)| (first_new + file, at));
-                moved += usize::from(found.is_some());
-                *place = found.or(place.filter(|_| !last));
-            }
-        }
-        moved
-    }
-
-    /// Stores this as the new layout of `entry`. Its row map is kept unless rows have `moved`.
-    async fn write(
-        &self,
-        context: &Context<'_>,
-        mut entry: SegmentEntry,
-        moved: bool,
-    ) -> Result<SegmentEntry> {
-        let dead = (0..).zip(&self.places).filter(|(_, place)| place.is_none());
-        let dead = RowSet::from_sorted(dead.map(|(row, _)| row));
-        let live = entry.rows - dead.len();
-        if live != entry.live && live > 0 {
-            entry.mask = Some(context.put(Mask::write(&dead)).await?);
-        }
-        if moved {
-            entry.row_map = context.put(RowMap::write(&self.files, &self.places)).await?;
-        }
-        Ok(SegmentEntry { live, ..entry })
-    }
-}
-
-async fn read_rows(
-    context: &Context<'_>,
-    entry: &SegmentEntry,
-) -> Result<(Layout, Vec<Fingerprint>)> {
-    let reads = context.get(Layout::objects(entry).chain([entry.fingerprints])).await?;
-    Ok((Layout::read(&reads, entry)?, fingerprint::read(&reads, entry.fingerprints)?))
-}
+use super::{Context, Layout, Surveyed};
+use crate::plan::matching::Unclaimed;
+use crate::{Error, Result, fingerprint};
 
 /// Masks the rows at some positions.
 #[derive(Clone, Serialize, Deserialize)]
@@ -140,27 +37,21 @@ pub struct Killed {
 
 impl Kill {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Killed> {
-        let read = async |entry: &SegmentEntry| {
-            Ok::<_, Error>(Layout::read(&context.get(Layout::objects(entry)).await?, entry)?)
-        };
-        let ahead = Layout::ahead(self.segments.iter().map(|entry| entry.rows.into()));
-        let mut layouts = std::pin::pin!(stream::iter(&self.segments).map(read).buffered(ahead));
+        let ahead = Layout::ahead(self.segments.iter().map(Layout::cost));
+        let layouts = stream::iter(&self.segments).map(|entry| Layout::load(context, entry));
+        let mut layouts = std::pin::pin!(layouts.buffered(ahead));
         let mut killed = Killed::default();
         while let Some(mut layout) = layouts.try_next().await? {
-            let dying: Vec<_> = layout.files.iter().map(|file| self.dying.get(file)).collect();
-            let gone: Vec<_> = layout.files.iter().map(|file| self.gone.contains(file)).collect();
-            let is_dying = |(file, position): &mut Place| {
-                gone[*file as usize]
-                    || dying[*file as usize].is_some_and(|positions| positions.contains(*position))
-            };
-            let mut deaths = vec![0; layout.files.len()];
-            for (file, _) in layout.places.iter_mut().filter_map(|place| place.take_if(is_dying)) {
-                deaths[file as usize] += 1;
-            }
-            let deaths = layout.files.iter().cloned().zip(deaths);
-            killed.deaths.extend(deaths.filter(|(_, rows)| *rows > 0));
+            let dead = layout.take(|file| {
+                let (is_gone, dying) = (self.gone.contains(file), self.dying.get(file));
+                let dies = move |at| is_gone || dying.is_some_and(|dying| dying.contains(at));
+                (is_gone || dying.is_some()).then_some(dies)
+            });
+            let deaths = dead.iter().map(|span| (span.file as usize, u64::from(span.len)));
+            let deaths = deaths.into_grouping_map().sum().into_iter();
+            killed.deaths.extend(deaths.map(|(file, rows)| (layout.files[file].clone(), rows)));
             let entry = self.segments[killed.segments.len()];
-            killed.segments.push(layout.write(context, entry, false).await?);
+            killed.segments.push(layout.write(context, entry).await?);
         }
         Ok(killed)
     }
@@ -173,6 +64,8 @@ pub struct Remap {
     pub donors: Vec<SegmentEntry>,
     /// The removed files.
     pub gone: BTreeSet<Arc<str>>,
+    /// The live rows that they had.
+    pub gone_rows: u64,
     /// The added files.
     pub arrivals: Vec<Surveyed>,
     /// Whether no other added files follow, so that the rows that match none of these are dead.
@@ -205,19 +98,30 @@ impl Remapped {
 }
 
 impl Remap {
+    /// About how many rows it goes through in each donor, if they share the removed rows evenly.
+    pub fn costs(&self) -> impl Iterator<Item = u64> {
+        let live: u64 = self.donors.iter().map(|donor| u64::from(donor.live)).sum();
+        let share = (self.gone_rows as f64 / live as f64).min(1.0);
+        let moved = move |donor: &SegmentEntry| (f64::from(donor.live) * share) as u64;
+        self.donors.iter().map(move |donor| Layout::cost(donor).max(moved(donor)))
+    }
+
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Remapped> {
-        let mut unclaimed = self.read_arrivals(context).await?;
+        let read = async |donor: &SegmentEntry| {
+            let mut layout = Layout::load(context, donor).await?;
+            let moving = layout.take(|file| self.gone.contains(file).then_some(|_| true));
+            let fingerprints = context.fingerprints(donor, &moving).await?;
+            Ok::<_, Error>((layout, moving, fingerprints))
+        };
+        let donors = stream::iter(&self.donors).map(read).buffered(Layout::ahead(self.costs()));
+        let mut donors = std::pin::pin!(donors.peekable());
+        let (unclaimed, _) = tokio::join!(self.read_arrivals(context), donors.as_mut().peek());
+        let (mut unclaimed, mut segments) = (unclaimed?, Vec::new());
         let new_files: Vec<_> = self.arrivals.iter().map(|file| file.location.clone()).collect();
-        let donors = stream::iter(&self.donors).map(|donor| read_rows(context, donor));
-        let ahead = Layout::ahead(self.donors.iter().map(|donor| donor.rows.into()));
-        let mut donors = std::pin::pin!(donors.buffered(ahead));
-        let mut segments = Vec::new();
-        while let Some((mut layout, fingerprints)) = donors.try_next().await? {
-            let has_gone = |file: &Arc<str>| self.gone.contains(file);
-            let places = (&mut unclaimed, &new_files[..]);
-            let moved = layout.move_rows(&fingerprints, has_gone, places, self.last);
-            let donor = self.donors[segments.len()];
-            segments.push(layout.write(context, donor, moved > 0).await?);
+        while let Some((mut layout, moving, fingerprints)) = donors.try_next().await? {
+            let found = fingerprints.into_iter().map(|one| unclaimed.claim(one));
+            layout.put_back(&moving, &new_files, found, !self.last);
+            segments.push(layout.write(context, self.donors[segments.len()]).await?);
         }
         Ok(Remapped { segments, unmatched: unclaimed.into_rest(new_files.len()) })
     }
@@ -227,7 +131,8 @@ impl Remap {
         let mut unclaimed = Unclaimed::with_capacity(rows().sum::<u64>() as usize);
         let read = async |(index, file): (u32, &Surveyed)| {
             let reads = context.get([file.fingerprints]).await?;
-            Ok::<_, Error>((index, fingerprint::read(&reads, file.fingerprints)?))
+            let rows = 0..file.live.len() as u32;
+            Ok::<_, Error>((index, fingerprint::read(&reads, file.fingerprints, rows)?))
         };
         let files =
             stream::iter((0..).zip(&self.arrivals)).map(read).buffered(Layout::ahead(rows()));
@@ -249,24 +154,56 @@ pub struct Rebase {
     pub merged: SegmentEntry,
     /// Its inputs as they are now.
     pub inputs: Vec<SegmentEntry>,
+    /// The files that were removed or replaced meanwhile.
+    pub gone: BTreeSet<Arc<str>>,
+    /// The live rows that they had.
+    pub gone_rows: u64,
 }
 
 impl Rebase {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<SegmentEntry> {
-        let mut unclaimed = Unclaimed::with_capacity(self.merged.live as usize);
-        let mut files = Vec::new();
-        for input in &self.inputs {
-            let (layout, fingerprints) = read_rows(context, input).await?;
-            for (place, fingerprint) in layout.places.into_iter().zip(fingerprints) {
-                if let Some((file, position)) = place {
-                    unclaimed.insert(fingerprint, (files.len() as u32 + file, position));
-                }
+        let entries = self.inputs.iter().chain([&self.merged]).collect_vec();
+        let layouts = entries.iter().map(|entry| Layout::load(context, entry));
+        let mut layouts = try_join_all(layouts).await?;
+        let (merged, inputs) = layouts.split_last().expect("the merged segment comes last");
+        let changed = self.changed_places(merged, inputs);
+        let take = |layout: &mut Layout| {
+            layout.take(|file| changed.get(file).map(|places| |at| places.contains(at)))
+        };
+        let taken: Vec<Vec<Span>> = layouts.iter_mut().map(take).collect();
+        let read =
+            entries.iter().zip(&taken).map(|(entry, rows)| context.fingerprints(entry, rows));
+        let mut parts = itertools::izip!(layouts, &taken, try_join_all(read).await?);
+        let (mut merged, moving, wanted) = parts.next_back().expect("it is still there");
+
+        let (mut unclaimed, mut files) = (Unclaimed::with_capacity(wanted.len()), Vec::new());
+        for (input, arrived, fingerprints) in parts {
+            let places = arrived.iter().flat_map(|span| span.places());
+            for ((_, (file, position)), fingerprint) in places.zip(fingerprints) {
+                unclaimed.insert(fingerprint, (files.len() as u32 + file, position));
             }
-            files.extend(layout.files);
+            files.extend(input.files);
         }
-        let (mut layout, fingerprints) = read_rows(context, &self.merged).await?;
-        layout.move_rows(&fingerprints, |_| true, (&mut unclaimed, &files), true);
-        layout.write(context, self.merged, true).await
+        merged.put_back(moving, &files, wanted.into_iter().map(|one| unclaimed.claim(one)), false);
+        merged.write(context, self.merged).await
+    }
+
+    /// The places that do not hold the same row for `merged` as for its `inputs`.
+    fn changed_places(
+        &self,
+        merged: &Layout,
+        inputs: &[Layout],
+    ) -> HashMap<Arc<str>, RoaringTreemap> {
+        let mut changed: HashMap<Arc<str>, RoaringTreemap> = HashMap::new();
+        // No two inputs share a place, so one that both sides hold comes up twice.
+        for layout in inputs.iter().chain([merged]) {
+            for (file, positions) in layout.files.iter().zip(layout.positions_by_file()) {
+                let places = changed.entry(file.clone()).or_default();
+                if self.gone.contains(file) { *places |= positions } else { *places ^= positions }
+            }
+        }
+        changed.retain(|_, places| !places.is_empty());
+        changed
     }
 }
 

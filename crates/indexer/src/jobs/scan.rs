@@ -4,18 +4,20 @@ use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter_record_batch;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectRef;
-use lakepin_lake::LiveFile;
-use lakepin_pages::{Scan, ScanOptions};
+use lakepin_lake::{LiveFile, Table};
+use lakepin_pages::{Projection, Scan, ScanOptions};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Context;
 use crate::{Error, Result, fingerprint};
 
-/// How many files are opened ahead of the one that is being read, at most.
+/// How many files are open at once, at most.
 const FILES_AHEAD: u64 = 32;
-/// Fewer are, where they hold more than this between them.
-const BYTES_AHEAD: u64 = 64 << 20;
+/// Fewer are, where they hold more than this between them. The next is always open, or each would
+/// begin with a wait for two reads.
+const BYTES_AHEAD: u64 = 128 << 20;
 
 /// Some rows of one file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,19 +54,24 @@ pub fn open_all<'a>(
     pieces: &'a [Piece],
 ) -> impl Stream<Item = Result<Reader>> + 'a {
     let largest = pieces.iter().map(|piece| piece.file.size).max().unwrap_or(0);
-    let ahead = (BYTES_AHEAD / largest.max(1)).clamp(1, FILES_AHEAD) as usize;
-    stream::iter(pieces).map(|piece| Reader::open(context, piece)).buffered(ahead)
+    let ahead = (BYTES_AHEAD / largest.max(1)).clamp(2, FILES_AHEAD) as usize;
+    // Spawned, since this stream is not polled while a file is being read.
+    let open = |piece: &Piece| {
+        let (table, projection) = (context.table.clone(), context.projection.clone());
+        AbortOnDropHandle::new(tokio::spawn(Reader::open(table, projection, piece.clone())))
+    };
+    stream::iter(pieces).map(open).buffered(ahead).map(|opened| opened?)
 }
 
 impl Reader {
-    async fn open(context: &Context<'_>, piece: &Piece) -> Result<Self> {
-        let Piece { file, positions, map_pages } = piece;
+    async fn open(table: Table, projection: Projection, piece: Piece) -> Result<Self> {
+        let Piece { file, positions, map_pages } = &piece;
         let rows = positions.min().unwrap_or(0)..positions.max().map_or(0, |last| last + 1);
         let options = ScanOptions { rows: Some(rows.clone()), map_pages: *map_pages };
-        let source = context.table.storage.source(&file.location, file.size)?;
+        let source = table.storage.source(&file.location, file.size)?;
         let (scan, deleted) = tokio::join!(
-            Scan::open(&source, &context.projection, &file.facts, options),
-            context.table.deleted_positions(file),
+            Scan::open(&source, &projection, &file.facts, options),
+            table.deleted_positions(file),
         );
         let scan = scan?;
         if scan.file_rows() != file.rows {

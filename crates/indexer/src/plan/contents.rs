@@ -1,6 +1,6 @@
 //! The segments and files of one index version, as the planner changes them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
@@ -68,6 +68,19 @@ impl Contents {
     /// The rows that queries can find.
     pub fn live_rows(&self) -> u64 {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()
+    }
+
+    /// Those of them that lie in `files`.
+    pub fn live_rows_in(&self, files: &BTreeSet<Arc<str>>) -> u64 {
+        files.iter().filter_map(|file| self.files.get(file)).map(|entry| entry.live).sum()
+    }
+
+    /// The files that `later` lacks, or has read anew because another may have taken the name.
+    pub fn files_gone_in(&self, later: &Self) -> BTreeSet<Arc<str>> {
+        let is_gone = |file: &&Arc<FileEntry>| {
+            later.files.get(&file.location).is_none_or(|now| now.page_map != file.page_map)
+        };
+        self.files.values().filter(is_gone).map(|file| file.location.clone()).collect()
     }
 
     /// Adds a file's entry, in place of any earlier one.

@@ -25,15 +25,17 @@ const LEAST_FAN_IN: usize = 3;
 /// Segments below this size share the lowest tier.
 const LOWEST_TIER_ROWS: u64 = 128;
 
-/// The memory of a scan that reads ahead.
-pub const SCAN_BYTES: u64 = 64 << 20;
+/// The memory of the scans of one task, which read ahead.
+pub const SCAN_BYTES: u64 = 128 << 20;
 /// The vector builder holds a copy of at most this many rows, and only codes of the others.
 const COPIED_ROWS: u64 = 1 << 20;
 
 /// An estimate of the peak memory of building a segment whose rows have `dimensions` in all.
 pub fn build_bytes(rows: u64, dimensions: u64) -> u64 {
-    // Codes, and about 300 bytes of postings, addresses and fingerprints, each also in its object.
-    SCAN_BYTES + rows * (dimensions * 3 / 2 + 300) + rows.min(COPIED_ROWS) * dimensions
+    // Codes, and about 150 bytes of postings, addresses and fingerprints.
+    let held_bytes = rows * (dimensions * 3 / 4 + 150);
+    // They are copied into objects only once the scans have ended.
+    held_bytes + held_bytes.max(SCAN_BYTES) + rows.min(COPIED_ROWS) * dimensions
 }
 
 /// `rows`, halved until a segment of that size can be built in `memory_bytes`.

@@ -160,7 +160,7 @@ impl Planner {
         };
         let mut missing: HashMap<Arc<str>, i64> =
             contents.files.values().map(|file| (file.location.clone(), file.live as i64)).collect();
-        let largest = contents.segments.iter().map(|entry| entry.rows.into());
+        let largest = contents.segments.iter().map(Layout::cost);
         let counts = stream::iter(contents.segments.clone()).map(count);
         let mut counts = std::pin::pin!(counts.buffer_unordered(Layout::ahead(largest)));
         while let Some(counts) = counts.try_next().await? {

@@ -43,6 +43,8 @@ pub struct Merger {
 pub struct Finished {
     /// The inputs as they were when their rows were last looked at.
     inputs: Vec<SegmentEntry>,
+    /// The version that they were then part of.
+    seen: Arc<Contents>,
     /// The segment that holds those rows, unless the merge failed.
     merged: Option<SegmentEntry>,
     was_rebased: bool,
@@ -61,9 +63,9 @@ impl Merger {
         let groups = sizes::merges(&free.iter().map(size).collect_vec(), most_rows);
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.running.len())) {
             let inputs = group.into_iter().map(|index| *free[index]).collect_vec();
-            let (contents, tasks) = (contents.clone(), new_tasks());
-            let work = merge(inputs.clone(), contents, tasks.clone());
-            self.spawn(Finished { inputs, merged: None, was_rebased: false, tasks }, work);
+            let (seen, tasks) = (contents.clone(), new_tasks());
+            let work = merge(inputs.clone(), seen.clone(), tasks.clone());
+            self.spawn(Finished { inputs, seen, merged: None, was_rebased: false, tasks }, work);
         }
     }
 
@@ -82,7 +84,7 @@ impl Merger {
     pub async fn adopt(
         &mut self,
         finished: Finished,
-        contents: &Contents,
+        contents: &Arc<Contents>,
         fresh_tasks: impl Fn() -> Tasks,
     ) -> Result<Option<(Contents, Vec<Arc<Batch>>)>> {
         let ids: HashSet<ObjectId> = finished.inputs.iter().map(|entry| entry.segment.id).collect();
@@ -107,11 +109,13 @@ impl Merger {
         let mut batches = vec![finished.tasks.batch.clone()];
         if inputs != finished.inputs {
             tracing::debug!(again = finished.was_rebased, "rows died or moved during a merge");
-            let job = Job::Rebase(Rebase { merged, inputs: inputs.clone() });
+            let gone = finished.seen.files_gone_in(contents);
+            let gone_rows = finished.seen.live_rows_in(&gone);
+            let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone, gone_rows });
             if !finished.was_rebased {
                 self.announced.extend(announcement);
-                let tasks = finished.tasks.clone();
-                let again = Finished { inputs, merged: None, was_rebased: true, ..finished };
+                let (seen, tasks) = (contents.clone(), finished.tasks.clone());
+                let again = Finished { inputs, seen, merged: None, was_rebased: true, ..finished };
                 self.spawn(again, async move { tasks.run(job).await });
                 return Ok(None);
             }
@@ -119,7 +123,7 @@ impl Merger {
             coming.merged = tasks.run(job).await?;
             batches.push(tasks.batch);
         }
-        let mut next = contents.clone();
+        let mut next = Contents::clone(contents);
         coming.replace_inputs(&mut next.segments);
         if next.live_rows() != contents.live_rows() {
             return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
@@ -162,7 +166,6 @@ async fn merge(
     let files = locations.into_iter().filter_map(|location| contents.files.get(location));
     let files =
         files.map(without_deletes).sorted_by_key(|file| file.facts.sequence_number).collect();
-    drop(contents);
     let built: Built = tasks.run(Job::Merge(Merge { inputs, files })).await?;
     built.segments.into_iter().exactly_one().map_err(|_| Error::Bug("a merge lost its rows".into()))
 }

@@ -28,12 +28,12 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::tasks::Tasks;
+use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::contents::Contents;
 use crate::plan::shape::Shape;
 use crate::site::Site;
 use crate::work::{Exchange, Progress};
-use crate::{Error, Result};
 
 const PARALLEL_READS: usize = 64;
 
@@ -109,12 +109,8 @@ impl Planner {
         if let Some(files) = self.row_map_files.lock().get(&row_map.id) {
             return Ok(files.clone());
         }
-        let opened = self.site.store.run(|reads| RowMap::open(reads, row_map)).await;
-        if opened.is_err() {
-            // Tells damage from a store that fails.
-            self.site.get_verified(row_map).await?;
-        }
-        let files: Arc<[Arc<str>]> = opened.map_err(Error::from)?.files().into();
+        let opened = self.site.read(row_map, |reads| RowMap::open(reads, row_map)).await?;
+        let files: Arc<[Arc<str>]> = opened.files().into();
         self.row_map_files.lock().insert(row_map.id, files.clone());
         Ok(files)
     }

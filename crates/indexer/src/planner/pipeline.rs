@@ -33,9 +33,9 @@ use crate::work::Batch;
 /// next step covers them all.
 const QUEUE_ROOM: u32 = 96;
 /// The room that a step takes if it changes old rows, which it does while all later steps wait.
-const SLOW_STEP_ROOM: u32 = 24;
+const SLOW_STEP_ROOM: u32 = 8;
 /// More new snapshots than this are covered by one step, and the others get their versions later.
-const MOST_STEPS_AT_ONCE: usize = 8;
+const MOST_STEPS_AT_ONCE: usize = 16;
 
 /// What a pipeline builds, and for whom.
 pub struct Pipeline {
@@ -45,6 +45,10 @@ pub struct Pipeline {
     pub definition: Definition,
     /// How rows are read and indexed. The pipeline ends when the table no longer agrees.
     pub shape: Arc<Shape>,
+    /// Whether to begin with a step for each snapshot since the base, as the last planner did. Its
+    /// tasks are then asked for again, and many have outcomes. Otherwise one step goes to the head,
+    /// past any snapshot that cannot be indexed.
+    pub resumes: bool,
     /// Takes the versions, in order.
     pub output: tokio::sync::mpsc::UnboundedSender<Sealed>,
 }
@@ -67,7 +71,8 @@ impl Pipeline {
     pub async fn run(self, base: Base) -> Result<()> {
         let (queue, queued) = unbounded();
         let latest = watch::Sender::new(base.version.contents.clone());
-        let admitting = self.admit(base.inventory, &latest, queue);
+        let resumed = base.version.root.snapshot_id().filter(|_| self.resumes);
+        let admitting = self.admit(base.inventory, resumed, &latest, queue);
         let mut applying = std::pin::pin!(self.apply(base.version, base.batches, &latest, queued));
         tokio::select! {
             end = admitting => match end {
@@ -81,6 +86,7 @@ impl Pipeline {
     async fn admit(
         &self,
         mut inventory: Inventory,
+        mut resumed: Option<i64>,
         latest: &watch::Sender<Arc<Contents>>,
         queue: UnboundedSender<Queued>,
     ) -> Result<End> {
@@ -93,12 +99,19 @@ impl Pipeline {
             if !self.shape.is_current(&table) {
                 return Ok(End::AfterQueue);
             }
-            let snapshots = match tip.map(|tip| since(&table.metadata, tip)) {
-                Some(None) => return Ok(End::Now),
-                Some(Some(new)) if new.len() <= MOST_STEPS_AT_ONCE => {
-                    new.into_iter().map(Some).collect()
-                }
-                _ => vec![table.metadata.current_snapshot().cloned()],
+            let new = match tip {
+                Some(tip) => match since(&table.metadata, tip) {
+                    None => return Ok(End::Now),
+                    new => new,
+                },
+                None => resumed
+                    .take()
+                    .and_then(|base| since(&table.metadata, Some(base)))
+                    .filter(|new| !new.is_empty()),
+            };
+            let snapshots = match new.filter(|new| new.len() <= MOST_STEPS_AT_ONCE) {
+                Some(new) => new.into_iter().map(Some).collect(),
+                None => vec![table.metadata.current_snapshot().cloned()],
             };
             let listed = snapshots.iter().map(|snapshot| live_files(&table, snapshot.as_ref()));
             let listed = try_join_all(listed.collect::<Vec<_>>()).await?;
@@ -147,6 +160,8 @@ impl Pipeline {
                     let Some((prepared, next)) = next else { return Ok(()) };
                     let contents = prepared??.apply(&version.contents, &next.tasks).await?;
                     version.advance(next.root, &self.shape, contents);
+                    let sequence_number = version.root.snapshot.map(|one| one.sequence_number);
+                    tracing::debug!(sequence_number, "applied");
                     batches.push(next.tasks.batch);
                 }
                 Some(finished) = merger.next() => {

@@ -73,7 +73,7 @@ impl Planner {
         current: Option<&Root>,
         replaces: Option<ObjectRef>,
     ) -> Result<Table> {
-        let mut older: Vec<Root> = Vec::new();
+        let (mut older, started) = (Vec::<Root>::new(), Instant::now());
         for version in versions {
             version.stored.await??;
             older.retain(|earlier| earlier.snapshot != version.root.snapshot);
@@ -88,7 +88,8 @@ impl Planner {
         let table = published?;
         if let Some(root) = current {
             let (snapshot, segments) = (root.snapshot_id(), root.segments.len());
-            tracing::info!(snapshot, segments, older = older.len(), "published");
+            let (older, took) = (older.len(), started.elapsed());
+            tracing::info!(snapshot, segments, older, ?took, "published");
         }
         let versions = older.len() as u64 + u64::from(current.is_some());
         metrics::counter!("lakepin_versions_published_total").increment(versions);

@@ -39,10 +39,12 @@ impl Planner {
     ) {
         let served = || self.site.state_of(&self.site.table()).ok().and_then(|state| state.current);
         let (mut backoff, mut handover) = (Backoff::default(), None);
+        let mut is_first_try = true;
         loop {
+            let resumes = std::mem::take(&mut is_first_try);
             let (before, mut damaged) = (served(), self.site.damaged.subscribe());
             let result = tokio::select! {
-                result = self.serve_once(handover.take(), &mut older) => result,
+                result = self.serve_once(handover.take(), resumes, &mut older) => result,
                 _ = damaged.changed() => continue,
                 Some(next) = handovers.recv() => {
                     handover = Some(next);
@@ -84,6 +86,7 @@ impl Planner {
     async fn serve_once(
         self: &Arc<Self>,
         handover: Option<Handover>,
+        resumes: bool,
         older: &mut mpsc::Receiver<Older>,
     ) -> Result<()> {
         let table = self.site.refresh().await?;
@@ -100,7 +103,7 @@ impl Planner {
         let build = async {
             let shape = Shape::new(&table, &definition, table.metadata.current_schema())?;
             let base = self.base_for_head(&table, &definition, &shape, at_hand).await?;
-            Pipeline { planner: self.clone(), definition, shape, output }.run(base).await
+            Pipeline { planner: self.clone(), definition, shape, resumes, output }.run(base).await
         };
         // What was built before an error is still published.
         let build = async { Ok(build.await) };
@@ -120,8 +123,9 @@ impl Planner {
     ) -> Result<Base> {
         let mut state = self.site.state_of(table)?;
         let snapshot = table.metadata.current_snapshot();
-        let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
-        let files = live_files(table, snapshot).await?;
+        let versions = Versions::load_what_is_left(&mut state, &self.site.store);
+        let (versions, files) = tokio::join!(versions, live_files(table, snapshot));
+        let (versions, files) = (versions?, files?);
         let mut target =
             Target { table, definition, shape: shape.clone(), snapshot, files: &files };
 

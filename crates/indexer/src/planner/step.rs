@@ -92,7 +92,8 @@ impl Prepared {
         for file in &surveyed {
             contents.set_file(entry_of(files[&*file.location], file.page_map, file.live.len()));
         }
-        let unmatched = remap(&mut contents, gone, surveyed, tasks).await?;
+        let gone_rows = base.live_rows_in(&gone);
+        let unmatched = remap(&mut contents, (gone, gone_rows), surveyed, tasks).await?;
         let piece = |(location, positions): (Arc<str>, RoaringTreemap)| {
             let file = LiveFile { deletes: Vec::new(), ..files[&*location].clone() };
             Piece { file, positions, map_pages: false }
@@ -145,7 +146,7 @@ async fn mask(
 /// Returns the arrivals' rows that no segment holds.
 async fn remap(
     contents: &mut Contents,
-    gone: BTreeSet<Arc<str>>,
+    (gone, gone_rows): (BTreeSet<Arc<str>>, u64),
     arrivals: Vec<Surveyed>,
     tasks: &Tasks,
 ) -> Result<Vec<(Arc<str>, RoaringTreemap)>> {
@@ -156,7 +157,8 @@ async fn remap(
         let last = matches!(position, itertools::Position::Last | itertools::Position::Only);
         let donors = tasks.holding(&contents.segments, |file| gone.contains(file)).await?;
         let locations = arrivals.iter().map(|file| file.location.clone()).collect_vec();
-        let remapped = tasks.remap(Remap { donors, gone: gone.clone(), arrivals, last }).await?;
+        let remap = Remap { donors, gone: gone.clone(), gone_rows, arrivals, last };
+        let remapped = tasks.remap(remap).await?;
         contents.update_segments(remapped.segments);
         unmatched.extend(locations.into_iter().zip(remapped.unmatched));
     }

@@ -17,16 +17,21 @@ use serde::de::DeserializeOwned;
 use super::Planner;
 use super::step::Step;
 use crate::Result;
-use crate::jobs::{Build, Built, Job, Kill, Killed, Piece, Remap, Remapped, Surveyed, Task};
+use crate::jobs::{
+    Build, Built, Job, Kill, Killed, Layout, Piece, Remap, Remapped, Surveyed, Task,
+};
 use crate::plan::contents::Dimensions;
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::Shape;
 use crate::plan::sizes::{self, Slice};
 use crate::work::Batch;
 
-/// The most rows that one task surveys, or reads deletes for, unless one file has more.
+/// The most rows that one task surveys, unless one file has more.
 const SCAN_TASK_ROWS: u64 = 500_000;
-/// The most rows of segments that one task masks, unless one segment has more.
+/// A smaller compaction is surveyed in this many tasks, since later snapshots wait for it.
+const SCAN_TASKS: u64 = 8;
+const LEAST_SCAN_TASK_ROWS: u64 = 200_000;
+/// The most rows that one task goes through to mask some, unless one segment or file has more.
 const KILL_TASK_ROWS: u64 = 4_000_000;
 
 /// How many rows are read to learn the lengths of the vectors.
@@ -112,12 +117,19 @@ impl Tasks {
         let job = |slices: Vec<Slice>| {
             Job::Build(Build { pieces: slices.into_iter().map(cut).collect(), segment_rows })
         };
-        self.run_all(sizes::pack(rows(), task_rows).into_iter().map(job)).await
+        let mut groups = sizes::pack(rows(), task_rows);
+        // Every query pays for each segment of a commit until it is merged.
+        if !self.is_first && groups.len() > 1 && rows().sum::<u64>() <= task_rows {
+            groups = vec![groups.concat()];
+        }
+        self.run_all(groups.into_iter().map(job)).await
     }
 
     /// Maps the pages of `files` and takes the fingerprints of their rows.
     pub async fn survey(&self, files: &[LiveFile]) -> Result<Vec<Surveyed>> {
-        let jobs = groups(files, |file| file.rows, SCAN_TASK_ROWS).map(Job::Survey);
+        let rows: u64 = files.iter().map(|file| file.rows).sum();
+        let task_rows = (rows / SCAN_TASKS).clamp(LEAST_SCAN_TASK_ROWS, SCAN_TASK_ROWS);
+        let jobs = groups(files, |file| file.rows, task_rows).map(Job::Survey);
         Ok(self.run_all::<Vec<_>>(jobs).await?.concat())
     }
 
@@ -137,7 +149,7 @@ impl Tasks {
         let has_dying = |file: &Arc<str>| dying.get(file).is_some_and(|rows| !rows.is_empty());
         let hit = self.holding(segments, |file| has_dying(file) || gone.contains(file)).await?;
         let mut jobs = Vec::new();
-        for segments in groups(&hit, |entry| entry.rows.into(), KILL_TASK_ROWS) {
+        for segments in groups(&hit, Layout::cost, KILL_TASK_ROWS) {
             let files = self.planner.files_of(&segments).await?;
             let files = files.iter().flat_map(|files| files.iter());
             let gone = files.clone().filter(|file| gone.contains(*file)).cloned().collect();
@@ -177,13 +189,17 @@ impl Tasks {
         Ok(dimensions)
     }
 
-    /// Runs `whole`. Where its donors have many more rows than arrive, they are shared among tasks,
+    /// Runs `whole`. Where its donors cost much more than what arrives, they are shared among tasks,
     /// unless two of these then take the same place, as equal rows in different segments do.
     pub async fn remap(&self, whole: Remap) -> Result<Remapped> {
         let arriving: u64 = whole.arrivals.iter().map(|file| file.live.len()).sum();
         let most_rows = KILL_TASK_ROWS.max(2 * arriving);
-        let parts = groups(&whole.donors, |entry| entry.rows.into(), most_rows);
-        let parts = parts.map(|donors| Job::Remap(Remap { donors, ..whole.clone() })).collect_vec();
+        let donors = whole.donors.iter().copied().zip(whole.costs()).collect_vec();
+        let part = |donors: Vec<(SegmentEntry, u64)>| {
+            let donors = donors.into_iter().map(|(donor, _)| donor).collect();
+            Job::Remap(Remap { donors, ..whole.clone() })
+        };
+        let parts = groups(&donors, |(_, cost)| *cost, most_rows).map(part).collect_vec();
         if parts.len() > 1
             && let Some(joined) = Remapped::join(self.run_all(parts).await?, arriving)
         {

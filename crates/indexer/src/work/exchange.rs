@@ -26,6 +26,8 @@ use crate::site::Site;
 const STRAY_OFFER_AGE: Duration = Duration::from_secs(5);
 /// The same for an outcome, which is in nobody's way and may have taken long.
 const STRAY_OUTCOME_AGE: Duration = Duration::from_secs(120);
+/// A build keeps about two cores busy, so beyond this load another indexer would finish it sooner.
+const FULL_LOAD: f64 = 0.5;
 const PARALLEL_REQUESTS: usize = 32;
 
 /// What a worker reports: an outcome, or none if the task failed.
@@ -145,7 +147,10 @@ impl Batch {
         let name = task.name();
         let offer = Offer { demand: task.demand(self.urgency), order: self.order };
         self.ledger.lock().rows_asked += offer.demand.rows;
+        let (job, asked_at) = (task.job.kind(), Instant::now());
         let outcome = self.outcome(task, name, offer).await?;
+        let (rows, took) = (offer.demand.rows, asked_at.elapsed());
+        tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
         ledger.rows_done += offer.demand.rows;
         ledger.objects.extend(outcome.objects);
@@ -162,9 +167,11 @@ impl Batch {
         let site = &self.exchange.site;
         let listing = site.first_listing().await;
         let found = listing.tasks.get(&name).copied();
-        let is_short = offer.demand.rows <= FRESH_TASK_ROWS;
+        let has_idle_cores = site.machine.load(self.urgency) < FULL_LOAD;
+        let is_short =
+            task.is_quick(offer.demand) || offer.demand.rows <= FRESH_TASK_ROWS && has_idle_cores;
         if is_short && found.is_none() && !is_queued(&listing, offer) {
-            // The common case, a commit that this machine has room for, takes no round trip.
+            // The common case, a commit that this machine has cores for, takes no round trip.
             if let Some(permit) = site.machine.try_admit(site.me, offer.demand) {
                 return self.run_here(task, name, offer, permit).await;
             }

@@ -17,7 +17,7 @@ const IDLE_BEAT_INTERVAL: Duration = Duration::from_secs(20);
 /// How long an idle table may go without a planner. Only pins and clean-up wait for one.
 const IDLE_BEAT_TIMEOUT: Duration = Duration::from_secs(45);
 /// How often the planner looks whether the lease is due.
-const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_millis(100);
 
 /// How far a table's planner has come with the work that it has found.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -14,7 +15,7 @@ use super::BEAT_INTERVAL;
 use super::folder::{File, Listing, Offer, TaskName};
 use crate::Result;
 use crate::jobs::Task;
-use crate::machine::Permit;
+use crate::machine::{Demand, Permit};
 use crate::site::Site;
 
 /// The pause between listings while tasks are offered or likely.
@@ -26,15 +27,24 @@ const STALLED_PAUSE: Duration = Duration::from_secs(1);
 /// How long after a commit tasks are likely.
 const LIKELY_FOR: Duration = Duration::from_secs(3);
 
-/// After one listing a worker claims a large task for every so many of its cores,
+/// After one listing a worker stops claiming once it has this many rows for so many of its cores,
+const CLAIMED_ROWS: u64 = 200_000;
 const CORES_PER_CLAIM: usize = 4;
-/// or for every so many open offers if that is more.
+/// or for so many open offers if that is more.
 const OFFERS_PER_CLAIM: usize = 32;
+/// A worker with a task a core leaves a task to others for this long a row, and one with fewer for
+/// less. So the task goes to the least loaded, although none knows the load of another.
+const DEFERENCE_A_ROW: Duration = Duration::from_micros(2);
+const LONGEST_DEFERENCE: Duration = Duration::from_millis(1200);
+/// With more open offers than this, there are enough for all.
+const PLENTY_OFFERS: usize = 16;
+/// A worker that has seen no claim of another for this long has nobody to defer to.
+const ALONE_AFTER: Duration = Duration::from_secs(10);
 
 /// Keeps the site's listing up to date, and runs as many of its tasks as the machine admits.
 pub async fn serve(site: Arc<Site>) -> Infallible {
     let site = &site;
-    let mut worker = Worker { site, running: HashMap::new(), threads: JoinSet::new() };
+    let mut worker = Worker::new(site);
     let mut changes = site.table.subscribe();
     let mut changed_at = Instant::now();
     loop {
@@ -42,7 +52,7 @@ pub async fn serve(site: Arc<Site>) -> Infallible {
         let mut offered = false;
         match site.folder.list(earlier.as_deref()).await {
             Ok(listing) => {
-                worker.drop_ended(&listing);
+                worker.take_in(&listing);
                 worker.take_open(&listing);
                 offered = listing.tasks.values().any(|task| task.offer.is_some());
                 site.listing.send_replace(Some(Arc::new(listing)));
@@ -67,49 +77,91 @@ pub async fn serve(site: Arc<Site>) -> Infallible {
 
 struct Worker<'a> {
     site: &'a Arc<Site>,
-    running: HashMap<TaskName, AbortHandle>,
+    running: HashMap<TaskName, Running>,
     threads: JoinSet<()>,
+    /// When each open offer was first listed.
+    open_since: HashMap<TaskName, Instant>,
+    saw_others_at: Option<Instant>,
 }
 
-impl Worker<'_> {
-    /// Stops what the planner has withdrawn or another worker has finished.
-    fn drop_ended(&mut self, listing: &Listing) {
-        self.running.retain(|name, thread| {
+struct Running {
+    thread: AbortHandle,
+    demand: Demand,
+    since: Instant,
+}
+
+impl<'a> Worker<'a> {
+    fn new(site: &'a Arc<Site>) -> Self {
+        let (running, threads, open_since) = Default::default();
+        Self { site, running, threads, open_since, saw_others_at: None }
+    }
+
+    /// Stops what the planner has withdrawn or another worker has finished, and notes what is new.
+    fn take_in(&mut self, listing: &Listing) {
+        self.running.retain(|name, Running { thread, .. }| {
             if listing.tasks.get(name).is_none_or(|task| task.offer.is_none() || task.done) {
                 thread.abort();
             }
             !thread.is_finished()
         });
+        let mut open_since = HashMap::new();
+        for (name, task) in
+            listing.tasks.iter().filter(|(name, _)| !self.running.contains_key(name))
+        {
+            if task.open_offer().is_some() {
+                open_since.insert(*name, *self.open_since.get(name).unwrap_or(&Instant::now()));
+            } else if task.offer.is_some() && !task.done {
+                self.saw_others_at = Some(listing.at);
+            }
+        }
+        self.open_since = open_since;
+    }
+
+    /// Whether a worker with less to do might yet claim an open task.
+    fn defers(&self, name: &TaskName, demand: Demand) -> bool {
+        let Demand { urgency, rows, .. } = demand;
+        let is_alone = self.site.is_planner.load(Ordering::Relaxed)
+            && self.saw_others_at.is_none_or(|at| at.elapsed() > ALONE_AFTER);
+        let like = |task: &&Running| task.demand.urgency == urgency && task.demand.is_busy();
+        let claims = self.running.values().filter(like).map(|task| task.since);
+        let waited = claims.fold(self.open_since[name], Instant::max).elapsed();
+        let due = DEFERENCE_A_ROW
+            .mul_f64(rows as f64)
+            .min(LONGEST_DEFERENCE)
+            .mul_f64(self.site.machine.load(urgency));
+        demand.is_busy() && !is_alone && self.open_since.len() <= PLENTY_OFFERS && waited < due
     }
 
     fn take_open(&mut self, listing: &Listing) {
-        let open = listing.tasks.iter().filter(|(name, _)| !self.running.contains_key(name));
-        let open = open.filter_map(|(name, task)| Some((*name, task.open_offer()?)));
+        let open = self.open_since.keys();
+        let open = open.filter_map(|name| Some((*name, listing.tasks[name].open_offer()?)));
+        let open = open.filter(|(name, offer)| !self.defers(name, offer.demand));
         // Each worker orders equals in its own way, so that they seldom reach for the same task.
         let rank = |(name, offer): &(TaskName, Offer)| {
             (offer.demand.urgency, offer.order, ObjectId::derived((self.site.me, name)))
         };
         let open = open.sorted_by_cached_key(rank);
         // A few at a time, or the first workers to look would take all and the others would idle.
-        let mut quota =
-            (self.site.machine.cores / CORES_PER_CLAIM).max(open.len() / OFFERS_PER_CLAIM).max(1);
+        let claims = (self.site.machine.cores / CORES_PER_CLAIM).max(open.len() / OFFERS_PER_CLAIM);
+        let mut quota_rows = claims.max(1) as u64 * CLAIMED_ROWS;
         let mut full = None;
         for (name, offer) in open {
-            if full == Some(offer.demand.urgency) || (quota == 0 && offer.demand.is_busy()) {
+            if full == Some(offer.demand.urgency) || (quota_rows == 0 && offer.demand.is_busy()) {
                 continue;
             }
             let Some(permit) = self.site.machine.try_admit(self.site.me, offer.demand) else {
                 full = Some(offer.demand.urgency);
                 continue;
             };
-            quota -= usize::from(offer.demand.is_busy());
+            quota_rows = quota_rows.saturating_sub(offer.demand.rows.min(CLAIMED_ROWS));
             let site = self.site.clone();
             let thread = self.threads.spawn(async move {
                 if let Err(error) = claim_and_run(&site, name, offer, permit).await {
                     tracing::warn!(task = %name, %error, "cannot take a task or report on it");
                 }
             });
-            self.running.insert(name, thread);
+            self.running
+                .insert(name, Running { thread, demand: offer.demand, since: Instant::now() });
         }
     }
 }

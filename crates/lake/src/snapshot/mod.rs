@@ -22,7 +22,7 @@ use self::manifests::Content;
 use self::scope::DeleteIndex;
 use crate::{Error, Result, Table};
 
-const PARALLEL_READS: usize = 64;
+const PARALLEL_READS: usize = 256;
 const CACHE_BYTES: u64 = 512 << 20;
 
 /// A data file of a snapshot.

@@ -5,6 +5,7 @@
 //! run of consecutive ordinals starts, and one bit-packed value for each run.
 
 mod runs;
+mod span;
 
 use std::collections::BinaryHeap;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::inlined::Inlined;
 use crate::{MAX_SEGMENT_ROWS, RowSet};
 use runs::{BLOCK_ROWS, Runs};
+pub use span::Span;
 
 /// A row's place in the table. Addresses sort by file, then position.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,9 +60,19 @@ impl RowMap {
     /// Lays out a row map as a new object. `addresses` gives each row number an index into `files`
     /// and a position; only a dead row may have none.
     pub fn write(files: &[Arc<str>], addresses: &[Option<(u32, u64)>]) -> (ObjectRef, Bytes) {
+        let mut spans = Vec::new();
+        for (row, address) in (0..).zip(addresses) {
+            address.inspect(|address| Span::push(&mut spans, row, *address));
+        }
+        Self::write_spans(files, addresses.len() as u32, &spans)
+    }
+
+    /// The same for a segment of `rows` rows, whose live ones are all in the ascending `spans`.
+    pub fn write_spans(files: &[Arc<str>], rows: u32, spans: &[Span]) -> (ObjectRef, Bytes) {
         let mut lengths = vec![0; files.len()];
-        for &(file, position) in addresses.iter().flatten() {
-            lengths[file as usize] = u64::max(lengths[file as usize], position + 1);
+        for span in spans {
+            let length = &mut lengths[span.file as usize];
+            *length = span.positions().end.max(*length);
         }
         let used = files.iter().zip(lengths).filter(|&(_, length)| length > 0);
         let (mut sorted, mut file_starts) = (Vec::new(), vec![0]);
@@ -70,17 +82,22 @@ impl RowMap {
         }
         let start_of = |file| file_starts[sorted.partition_point(|other| other < file)];
         let starts = files.iter().map(start_of).collect_vec();
-        let ordinal = |&(file, position): &(u32, u64)| starts[file as usize] + position;
 
         let mut out = ObjectWriter::default();
-        let write_block = |addresses: &[Option<(u32, u64)>]| {
-            let ordinals = addresses.iter().map(|at| at.as_ref().map(ordinal)).collect_vec();
-            let span = ordinals.iter().flatten().minmax().into_option();
-            let block = out.block(&Runs::encode(&ordinals));
-            BlockEntry { block, ordinals: span.map_or(0..0, |(low, high)| *low..high + 1) }
+        let write_block = |first_row: u32| {
+            let end = rows.min(first_row + BLOCK_ROWS);
+            let later = &spans[spans.partition_point(|span| span.rows().end <= first_row)..];
+            let run = |span: &Span| {
+                let part = span.part(span.row.max(first_row)..end);
+                (part.rows(), starts[part.file as usize] + part.position)
+            };
+            let runs = later.iter().take_while(|span| span.row < end).map(run).collect_vec();
+            let lowest = runs.iter().map(|(_, ordinal)| *ordinal).min();
+            let beyond = runs.iter().map(|(rows, ordinal)| ordinal + rows.len() as u64).max();
+            let block = out.block(&Runs::encode(first_row..end, &runs));
+            BlockEntry { block, ordinals: lowest.unwrap_or(0)..beyond.unwrap_or(0) }
         };
-        let blocks = addresses.chunks(BLOCK_ROWS as usize).map(write_block).collect();
-        let rows = addresses.len() as u32;
+        let blocks = (0..rows).step_by(BLOCK_ROWS as usize).map(write_block).collect();
         let inlined = Inlined::since(0, &out, rows);
         out.finish(&Header { rows, files: sorted, file_starts, blocks, inlined })
     }
@@ -192,18 +209,24 @@ impl RowMap {
         found.map(|(ordinal, row)| Ok((row, self.address(ordinal)?))).collect()
     }
 
-    /// For each row number, an index into [`RowMap::files`] and a position. Takes one wave.
-    pub fn read_all(&self, reads: &Reads) -> Result<Vec<Option<(u32, u64)>>> {
+    /// All rows that have an address, in order, with indexes into [`RowMap::files`]. Takes one wave.
+    pub fn spans(&self, reads: &Reads) -> Result<Vec<Span>> {
         let blocks =
             all((0..self.header.blocks.len() as u32).map(|index| self.runs(reads, index)))?;
-        let mut addresses = Vec::with_capacity(self.rows() as usize);
+        let mut spans = Vec::new();
         for (index, runs) in (0..).zip(blocks) {
-            let mut cursor = runs.cursor();
-            for row in self.rows_of(index) {
-                addresses.push(cursor.ordinal(row).map(|at| self.locate(at)).transpose()?);
+            for (mut rows, mut ordinal) in runs.iter(self.rows_of(index)) {
+                // A run goes on from the end of one file into the next.
+                while !rows.is_empty() {
+                    let (file, position) = self.locate(ordinal)?;
+                    let left_in_file = self.header.file_starts[file as usize + 1] - ordinal;
+                    let len = left_in_file.min(rows.len() as u64) as u32;
+                    spans.push(Span { row: rows.start, len, file, position });
+                    (rows.start, ordinal) = (rows.start + len, ordinal + u64::from(len));
+                }
             }
         }
-        Ok(addresses)
+        Ok(spans)
     }
 
     /// Blocks by their lowest ordinal, among them all that hold a row of `among`.

@@ -1,5 +1,7 @@
 //! One block of a row map: runs of consecutive ordinals.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use lakepin_blocks::{Error, Result, Weight};
 
@@ -18,13 +20,18 @@ pub struct Runs {
 }
 
 impl Runs {
-    /// The stored form of up to [`BLOCK_ROWS`] rows.
-    pub fn encode(ordinals: &[Option<u64>]) -> Vec<u8> {
-        let shift = |(offset, ordinal): (u32, &Option<u64>)| {
-            (offset, ordinal.map_or(0, |ordinal| ordinal + u64::from(BLOCK_ROWS - offset)))
-        };
-        let runs = (0..).zip(ordinals).map(shift).dedup_by(|a, b| a.1 == b.1);
-        let (starts, shifts): (Vec<u32>, Vec<u64>) = runs.unzip();
+    /// The stored form of a `block` of rows. Each of the ascending `runs` has its first ordinal.
+    pub fn encode(block: Range<u32>, runs: &[(Range<u32>, u64)]) -> Vec<u8> {
+        let (mut shifted, mut next_row) = (Vec::with_capacity(runs.len()), block.start);
+        for (rows, ordinal) in runs {
+            shifted.extend((next_row < rows.start).then_some((next_row - block.start, 0)));
+            let offset = rows.start - block.start;
+            shifted.push((offset, ordinal + u64::from(BLOCK_ROWS - offset)));
+            next_row = rows.end;
+        }
+        shifted.extend((next_row < block.end).then_some((next_row - block.start, 0)));
+        let (starts, shifts): (Vec<u32>, Vec<u64>) =
+            shifted.into_iter().dedup_by(|a, b| a.1 == b.1).unzip();
         let mut bytes = Vec::new();
         Ranks::put(&starts, &mut bytes);
         Packed::put(&shifts, &mut bytes);
@@ -38,6 +45,15 @@ impl Runs {
         }
         let shifts = Packed::take(&mut bytes, starts.rows().len() as usize)?;
         Ok(Self { starts, shifts })
+    }
+
+    /// The runs that have addresses, each with its first ordinal, if this covers `block`.
+    pub fn iter(&self, block: Range<u32>) -> impl Iterator<Item = (Range<u32>, u64)> {
+        let bounds = self.starts.rows().iter().chain([BLOCK_ROWS]).tuple_windows();
+        bounds.zip(self.shifts.iter()).filter_map(move |((start, end), shift)| {
+            let ordinal = shift.checked_sub(u64::from(BLOCK_ROWS - start))?;
+            Some((block.start + start..block.end.min(block.start + end), ordinal))
+        })
     }
 
     pub fn cursor(&self) -> RunCursor<'_> {

@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Commit to searchable while three writers append and a fourth relabels, compacts and expires."""
+
+import argparse
+import json
+import time
+
+import runner
+from deployment import Deployment, Json, cpu_seconds, say
+
+APPENDERS = 3
+UPKEEP = {"relabel_every": "2s", "compact_every": "30s", "expire_every": "30s"}
+
+
+def planner(deployment: Deployment) -> str:
+    """The running indexer whose log last says that it plans."""
+    for name in deployment.servers:
+        log = (deployment.folder / "logs" / f"{name}.log").read_text()
+        if log.rfind("is now the planner") > log.rfind("is no longer the planner"):
+            return name
+    raise RuntimeError("no indexer is the planner")
+
+
+def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
+    roles: list[Json] = [
+        {"rate": args.ingest, "turn": f"{n}/{APPENDERS}"} for n in range(APPENDERS)
+    ]
+    common = {"file_rows": args.file_rows, "duration": f"{args.warm_up + args.seconds}s"}
+    indexers = {name: one for name, one in deployment.servers.items() if "indexer" in name}
+    before = {name: cpu_seconds(one.pid) for name, one in indexers.items()}
+    writers = [
+        deployment.start(f"writer-{n}", deployment.sandbox_command("write", **role, **common), "w")
+        for n, role in enumerate([*roles, UPKEEP])
+    ]
+    times = {"warm_up": f"{args.warm_up}s", "duration": f"{args.seconds}s"}
+    with deployment.loading(quiet=True, rate=args.rate, check=args.check, **times) as report:
+        if args.kill_planner:
+            time.sleep(args.seconds / 2)
+            name = planner(deployment)
+            del indexers[name]
+            deployment.servers.pop(name).kill()
+    used = [round(cpu_seconds(one.pid) - before[name]) for name, one in indexers.items()]
+    if any(writer.wait() != 0 for writer in writers):
+        raise RuntimeError(f"a writer failed: see {deployment.folder / 'logs'}")
+    say(f"{deployment.index_size()['segments']} segments; the indexers used {used} CPU s")
+    say(f"commit to searchable: {json.dumps(report['commit_to_searchable'])}")
+    return {"loads": [report], "indexer_cpu_seconds": used}
+
+
+if __name__ == "__main__":
+    parser = runner.parser(__doc__)
+    parser.add_argument("--ingest", type=int, default=200_000, help="rows a second")
+    parser.add_argument("--rate", type=int, default=20, help="queries a second")
+    parser.add_argument("--kill-planner", action="store_true", help="half way through")
+    parser.set_defaults(indexers=3, indexer_threads=4, file_rows=50_000, warm_up=10, seconds=90)
+    parser.set_defaults(check=0)
+    runner.main(parser, scenario)
