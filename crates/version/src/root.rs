@@ -172,6 +172,11 @@ impl Root {
         self.snapshot.map(|snapshot| snapshot.id)
     }
 
+    /// The rows that it serves.
+    pub fn live_rows(&self) -> u64 {
+        self.segments.iter().map(|entry| u64::from(entry.live)).sum()
+    }
+
     /// The entry for this root, once it is stored as `root`.
     pub fn entry(&self, root: ObjectRef) -> Entry {
         let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());

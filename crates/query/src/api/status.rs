@@ -1,5 +1,8 @@
 //! What a node reports about a table.
 
+use iceberg::spec::Schema;
+use lakepin_segment::Columns;
+use lakepin_version::Root;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -50,6 +53,25 @@ pub struct IndexStatus {
     pub text: Vec<TextColumnStatus>,
     /// Filter columns.
     pub filter: Vec<String>,
+}
+
+impl IndexStatus {
+    /// Those of `columns` that `schema` still has. Only a `root` knows the vectors' dimensions.
+    pub fn new(columns: &Columns, schema: &Schema, root: Option<&Root>) -> Self {
+        let name = |field| schema.name_by_field_id(field).map(String::from);
+        let vector = columns.vectors.iter().filter_map(|column| {
+            Some(VectorColumnStatus {
+                column: name(column.field)?,
+                metric: column.metric.to_string(),
+                dimensions: root.and_then(|root| root.dimensions.get(&column.field).copied()),
+            })
+        });
+        let text = columns.texts.iter().filter_map(|column| {
+            Some(TextColumnStatus { column: name(column.field)?, stem: column.analyzer.stem })
+        });
+        let filter = columns.filters.iter().copied().filter_map(name);
+        Self { vector: vector.collect(), text: text.collect(), filter: filter.collect() }
+    }
 }
 
 /// An indexed vector column.

@@ -4,8 +4,7 @@ use iceberg::spec::Type;
 use itertools::Itertools;
 
 use super::Table;
-use crate::api::{ColumnStatus, IndexStatus, TableStatus, TextColumnStatus, VectorColumnStatus};
-use crate::mount::Version;
+use crate::api::{ColumnStatus, IndexStatus, TableStatus};
 use crate::node::Node;
 
 impl Table {
@@ -21,7 +20,7 @@ impl Table {
         let state = self.state.borrow();
         let facts = &state.news.facts;
         let version = state.served.as_ref().map(|served| &*served.version);
-        let root = version.map(|version| &version.root);
+        let root = version.map(|version| &*version.root);
         let is_head = facts.up_to_date
             && state.read_error.is_none()
             && version.map(|version| version.name.root) == facts.root;
@@ -36,41 +35,21 @@ impl Table {
                     r#type: type_name(&field.field_type),
                 })
                 .collect(),
-            index: version.map(index_status).unwrap_or_default(),
+            index: root
+                .map(|it| IndexStatus::new(&it.columns, &it.schema, root))
+                .unwrap_or_default(),
             snapshot: version.and_then(|version| version.snapshot_name(false)),
             snapshots: facts.snapshots.clone(),
             lag_ms: lag.map(|lag| {
                 if is_head && state.fresh(0).is_some() { 0 } else { lag.as_millis() as u64 }
             }),
-            rows: root
-                .iter()
-                .flat_map(|root| &root.segments)
-                .map(|entry| u64::from(entry.live))
-                .sum(),
+            rows: root.map_or(0, |root| root.live_rows()),
             segments: root.map_or(0, |root| root.segments.len()),
             index_bytes: root.map_or(0, |root| root.index_bytes),
             nodes: node.cluster.members().nodes().len(),
             error: trouble.map(ToString::to_string).or_else(|| facts.indexer_error.clone()),
         }
     }
-}
-
-fn index_status(version: &Version) -> IndexStatus {
-    let root = &version.root;
-    let name = |field| root.schema.name_by_field_id(field).map(String::from);
-    let vector = root.columns.vectors.iter().filter_map(|column| {
-        let dimensions = root.dimensions.get(&column.field).copied();
-        Some(VectorColumnStatus {
-            column: name(column.field)?,
-            metric: column.metric.to_string(),
-            dimensions,
-        })
-    });
-    let text = (root.columns.texts.iter()).filter_map(|column| {
-        Some(TextColumnStatus { column: name(column.field)?, stem: column.analyzer.stem })
-    });
-    let filter = root.columns.filters.iter().copied().filter_map(name);
-    IndexStatus { vector: vector.collect(), text: text.collect(), filter: filter.collect() }
 }
 
 fn type_name(kind: &Type) -> String {

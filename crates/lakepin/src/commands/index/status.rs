@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use indicatif::HumanCount;
 use lakepin_indexer::Progress;
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_query::api::{IndexStatus, SnapshotId, TextColumnStatus, VectorColumnStatus};
+use lakepin_query::api::{IndexStatus, SnapshotId};
 use lakepin_version::{Definition, IndexStore, Root};
 
 #[derive(serde::Serialize)]
@@ -61,9 +61,7 @@ impl Status {
             None => None,
         };
         let head = table.metadata.current_snapshot_id();
-        let segments = root.as_ref().map_or(&[][..], |root| &root.segments);
-        let shown = state.current.map(|entry| (entry.snapshot_id, entry.schema_id));
-        let is_current = shown == Some((head, table.metadata.current_schema_id()));
+        let is_current = state.is_caught_up(table);
         let is_settled = is_current && state.pending.is_none();
         Ok(Self {
             name: table.name.to_string(),
@@ -78,8 +76,8 @@ impl Status {
             location: state.definition.location,
             table_snapshot: head.map(SnapshotId),
             indexed_snapshot: state.current.and_then(|entry| entry.snapshot_id).map(SnapshotId),
-            rows: segments.iter().map(|segment| u64::from(segment.live)).sum(),
-            segments: segments.len(),
+            rows: root.as_ref().map_or(0, Root::live_rows),
+            segments: root.as_ref().map_or(0, |root| root.segments.len()),
             index_bytes: root.as_ref().map_or(0, |root| root.index_bytes),
             progress: if is_settled { None } else { progress(&store).await },
             error: state.error.map(|error| error.message),
@@ -126,22 +124,7 @@ impl Status {
 
 fn columns(definition: &Definition, table: &Table, root: Option<&Root>) -> IndexStatus {
     let schema = table.metadata.current_schema();
-    let columns = definition.columns_in(&table.metadata, schema);
-    let name = |field| schema.name_by_field_id(field).unwrap_or_default().to_owned();
-    let vector = columns.vectors.iter().map(|vector| VectorColumnStatus {
-        column: name(vector.field),
-        metric: vector.metric.to_string(),
-        dimensions: root.and_then(|root| root.dimensions.get(&vector.field).copied()),
-    });
-    let text = columns
-        .texts
-        .iter()
-        .map(|text| TextColumnStatus { column: name(text.field), stem: text.analyzer.stem });
-    IndexStatus {
-        vector: vector.collect(),
-        text: text.collect(),
-        filter: columns.filters.iter().copied().map(name).collect(),
-    }
+    IndexStatus::new(&definition.columns_in(&table.metadata, schema), schema, root)
 }
 
 fn describe(index: &IndexStatus) -> String {
