@@ -25,6 +25,7 @@ def table(lake, service):
         PRICE: pa.array(map(Decimal, ["-1.5", "0", "1", "2", "3"]), pa.decimal128(9, 1)),
         "emb.64": pa.array([[n, 1.0] for n in range(5)], pa.list_(pa.float64(), 2)),
         "_score": [7] * 5,
+        "other model": pa.array([[0.5]] * 5, pa.list_(pa.float32())),
     }
     table = lake.create_table(TABLE, pa.table(rows))
     columns = ["--vector=emb.64", "--metric=l2", "--text=body text,名前", f'--filter=id,"{PRICE}"']
@@ -36,6 +37,11 @@ def table(lake, service):
 def search(lake, service, table):
     url = f"--url={service.urls[0]}"
     return lambda *flags, **options: lake.lakepin("search", TABLE, url, *flags, **options)
+
+
+def test_the_default_select_leaves_out_vectors_that_are_not_indexed(service, table):
+    row = service.search(table, limit=1)["hits"][0]["row"]
+    assert list(row) == ["ID", "名前", "Body Text", PRICE, "_score"]
 
 
 def test_null_stands_for_any_absent_field(service, table):
@@ -81,6 +87,16 @@ def test_a_flag_replaces_only_its_own_field_of_a_request(search):
     request = json.dumps({"text": {"column": "Body Text", "query": "red"}, "select": ["ID"]})
     found = search("--request=-", "--text=lamp", "--format=jsonl", input=request)
     assert json.loads(found.stdout)["row"] == {"ID": 3}
+
+
+def test_files_from_windows_are_read(search, service, tmp_path):
+    vector, request = tmp_path / "vector.json", tmp_path / "request.json"
+    vector.write_text("[3, 1]\r\n", "utf-8-sig")
+    request.write_text('{"limit": 1, "deadline_ms": 60000}\r\n', "utf-8-sig")
+    found = search("--vector", vector, "--request", request, "--format=jsonl")
+    assert json.loads(found.stdout)["row"]["ID"] == 3
+    sent = service.http.post(f"{service.urls[0]}/v1/tables/{TABLE}/search", request.read_bytes())
+    assert len(sent.json()["hits"]) == 1
 
 
 @pytest.mark.parametrize(

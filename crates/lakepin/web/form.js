@@ -157,9 +157,8 @@ function offer(select, options) {
 }
 
 function usualColumns(table) {
-  const isVector = (name) => table.index.vector.some(({ column }) => column === name);
   const isShown = ({ name, type }) =>
-    /\bbinary\b/.test(type) ? PICTURE_NAME.test(name) : !isVector(name);
+    /\bbinary\b/.test(type) ? PICTURE_NAME.test(name) : !/^list<(float|double)>$/.test(type);
   return table.schema.filter(isShown).map(({ name }) => name);
 }
 

@@ -48,6 +48,7 @@ export function cards(table, query, hits, onSimilar) {
 
 /** A value as JSON writes it, but with bare strings, and with `BigInt`s. */
 export function valueText(value) {
+  if (value === "") return '""';
   if (value === null || typeof value !== "object") return String(value);
   if (Array.isArray(value)) return `[${value.map(valueText).join(", ")}]`;
   return `{${Object.entries(value)

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use access::Access;
 pub use error::ErrorBody;
+pub use request::without_byte_order_mark;
 pub use server::Server;
 pub use tables::ARROW_STREAM;
 

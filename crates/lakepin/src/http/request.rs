@@ -57,7 +57,13 @@ async fn read_body(body: Body) -> Result<(Vec<u8>, SemaphorePermit<'static>), Qu
 }
 
 /// The body is JSON whatever its `Content-Type`, so that a plain `curl -d` works.
+/// Windows tools start a file with one, and JSON's standard lets a reader ignore it.
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
 fn parse_request(body: &[u8]) -> Result<SearchRequest, QueryError> {
+    let body = without_byte_order_mark(body);
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(ErrorCode::BadRequest.because("the body is not a JSON object"));
     }

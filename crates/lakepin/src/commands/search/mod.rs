@@ -65,14 +65,15 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     write_answer(request, client, output, args.all).await
 }
 
-/// A file's bytes, or for `-` those of standard input.
+/// A file's bytes, or for `-` those of standard input, without a byte order mark.
 fn read_input(file: &Path) -> io::Result<Vec<u8>> {
-    if file != "-" {
-        return std::fs::read(file);
-    }
     let mut bytes = Vec::new();
-    io::stdin().read_to_end(&mut bytes)?;
-    Ok(bytes)
+    if file == "-" {
+        io::stdin().read_to_end(&mut bytes)?;
+    } else {
+        bytes = std::fs::read(file)?;
+    }
+    Ok(crate::http::without_byte_order_mark(&bytes).to_vec())
 }
 
 /// Tags the snapshot that would answer `request`, before an export can outlast it. A request that is
