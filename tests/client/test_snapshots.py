@@ -1,6 +1,7 @@
 """The Python client reads its own writes, and never goes back."""
 
-import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 from harness import FRAME_INDEX, Service, frames
@@ -42,7 +43,9 @@ def test_a_table_without_a_snapshot_answers(lake, service):
 
 def test_a_node_that_is_behind_is_passed_over(lake, service, table):
     # A node of its own, on a copy of the catalog that hears of no later commit.
-    shutil.copy(lake.folder / "catalog.db", copy := lake.folder / "stale.db")
+    # The indexer may be committing, so the file cannot simply be copied.
+    with closing(sqlite3.connect(lake.folder / "catalog.db")) as catalog:
+        catalog.execute("VACUUM INTO ?", [str(copy := lake.folder / "stale.db")])
     with Service(lake, nodes=1, indexers=0, LAKEPIN_CATALOG=f"sqlite:///{copy}") as stale:
         stale.catch_up(table)
         first = table.current_snapshot()

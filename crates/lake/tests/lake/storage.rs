@@ -63,10 +63,10 @@ async fn a_refusal_names_its_cause_and_no_secret() {
 
 #[tokio::test]
 async fn a_conditional_write_that_meets_another_operation_is_tried_again() {
-    let answer = |earlier, _, _| async move {
+    let answer = |earlier, _, headers: HeaderMap| async move {
         match earlier {
             0 => StatusCode::CONFLICT.into_response(),
-            1 => StatusCode::NOT_FOUND.into_response(),
+            _ if !headers.contains_key("if-none-match") => StatusCode::NOT_FOUND.into_response(),
             _ => [("etag", "1")].into_response(),
         }
     };
@@ -91,7 +91,9 @@ async fn encryption_headers(settings: &[(&str, &str)]) -> Result<Vec<String>, Er
     storage.put("s3://lake/a", "bytes".into()).await?;
     storage.get("s3://lake/a").await?;
     let mut seen = seen.lock().clone();
+    // A read that is slow is sent twice.
     seen.sort();
+    seen.dedup();
     Ok(seen)
 }
 

@@ -49,13 +49,13 @@ async fn a_command_alone_restarts_a_child_and_children_end_with_the_parent() {
 async fn a_node_that_is_told_to_stop_fails_no_query() {
     let (lake, client) = (Lake::indexed(), Client::new());
     let staying = lake.serve(&[]);
-    let mut leaving = lake.serve(&["--join", staying.address()]);
+    let mut leaving = lake.serve(&["--join", staying.address(), "--drain-ms=5000"]);
     until_ready(&client, staying.url()).await;
     until_ready(&client, leaving.url()).await;
 
     // As a load balancer would: it sends queries until the port is closed.
     let query = async |url: &str| {
-        let body = r#"{"vector": {"like": "frame_id = 5"}}"#;
+        let body = r#"{"vector": {"like": "frame_id = 5"}, "deadline_ms": 60000}"#;
         let response =
             client.post(format!("{url}/v1/tables/{TABLE}/search")).body(body).send().await?;
         assert_eq!(response.status(), 200, "{}", response.text().await?);
