@@ -1,41 +1,51 @@
 //! How requests reach S3: with patience that fits each kind, and without echoed credentials.
 
+use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
+use hyper::Uri;
+use hyper_util::client::proxy::matcher::Matcher;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::direct::Connections;
+
+pub(super) const USER_AGENT: &str = concat!("lakepin/", env!("CARGO_PKG_VERSION"));
 /// A read with no reply after this long is sent again, and the first reply wins.
-const RESEND_READ_AFTER: Duration = Duration::from_secs(1);
+pub(super) const RESEND_READ_AFTER: Duration = Duration::from_secs(1);
 /// A read fails after this long without a byte, and is then retried from where it stopped.
-const READ_SILENCE: Duration = Duration::from_secs(3);
-const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+pub(super) const READ_SILENCE: Duration = Duration::from_secs(3);
+pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 /// A write or a listing gets this long, plus the time for its body at the slowest rate.
 const WRITE_LIMIT: Duration = Duration::from_secs(10);
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 500e3;
 const TOTAL_WRITE_LIMIT: Duration = Duration::from_secs(120);
 /// S3 closes idle connections after about 20 s.
-const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
+pub(super) const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
 
 /// The connections of a process to its stores. A pool has no bound, since every read of a wave
 /// needs a connection of its own.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(super) struct Transport {
     reads: reqwest::Client,
     writes: reqwest::Client,
+    /// By server.
+    direct: Arc<Mutex<HashMap<Uri, Arc<Connections>>>>,
 }
 
 impl Transport {
     pub fn new() -> reqwest::Result<Self> {
         let client = || {
             reqwest::Client::builder()
-                .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
+                .user_agent(USER_AGENT)
                 .http1_only()
                 .no_gzip()
                 .connect_timeout(CONNECT_LIMIT)
@@ -44,7 +54,23 @@ impl Transport {
         Ok(Self {
             reads: client().read_timeout(READ_SILENCE).build()?,
             writes: client().timeout(TOTAL_WRITE_LIMIT).build()?,
+            direct: Arc::default(),
         })
+    }
+
+    /// The connections for ranges from the server of `bucket`, unless it takes more than a socket to
+    /// reach: a proxy, or a user's name.
+    pub fn direct(&self, bucket: &Uri) -> Option<Arc<Connections>> {
+        let (scheme, host) = (bucket.scheme()?, bucket.authority()?);
+        if host.as_str().contains('@') || Matcher::from_system().intercept(bucket).is_some() {
+            return None;
+        }
+        let origin: Uri = format!("{scheme}://{host}").parse().ok()?;
+        let mut direct = self.direct.lock();
+        if !direct.contains_key(&origin) {
+            direct.insert(origin.clone(), Connections::new(origin.clone()).ok()?);
+        }
+        direct.get(&origin).cloned()
     }
 
     async fn read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -66,6 +92,12 @@ impl Transport {
             Ok(reply) => reply.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause)),
             Err(elapsed) => Err(HttpError::new(HttpErrorKind::Request, elapsed)),
         }
+    }
+}
+
+impl std::fmt::Debug for Transport {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Transport").finish_non_exhaustive()
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reaches the files that Iceberg locations name, on S3 or the local file system.
 
+mod direct;
 mod file_io;
 mod http;
 mod local;
@@ -121,7 +122,7 @@ impl Storage {
         let vended = grant.map(|grant| Arc::new(self.vended[grant].clone()) as _);
         let client = s3::connect(bucket, &self.properties, vended, self.transport()?)
             .map_err(|cause| Error::Config(format!("cannot reach bucket {bucket}: {cause}")))?;
-        Ok((clients.entry(key).or_insert(Arc::new(client)).clone(), path))
+        Ok((clients.entry(key).or_insert(client).clone(), path))
     }
 
     fn transport(&self) -> Result<Transport> {

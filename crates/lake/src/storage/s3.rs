@@ -1,12 +1,15 @@
 //! An S3 client from Iceberg's properties and the standard `AWS_*` variables.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use hyper::Uri;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::aws::{AwsCredential, AwsCredentialProvider};
-use object_store::{BackoffConfig, RetryConfig, StaticCredentialProvider};
+use object_store::{BackoffConfig, ObjectStore, RetryConfig, StaticCredentialProvider};
 
 use super::Properties;
+use super::direct::{Direct, Signer};
 use super::http::Transport;
 
 /// A store that refuses connections or answers 503 fails a call after about a second. One that is
@@ -63,13 +66,13 @@ pub(super) fn connect(
     properties: &Properties,
     vended: Option<AwsCredentialProvider>,
     transport: Transport,
-) -> Result<AmazonS3, String> {
+) -> Result<Arc<dyn ObjectStore>, String> {
     let is_true = |value: &String| value.eq_ignore_ascii_case("true");
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
         .with_allow_http(true)
         .with_retry(RETRIES)
-        .with_http_connector(transport);
+        .with_http_connector(transport.clone());
     if let Some(endpoint) = properties.get("s3.endpoint") {
         builder = builder.with_endpoint(endpoint).with_config(Key::S3Endpoint, endpoint);
     }
@@ -80,8 +83,7 @@ pub(super) fn connect(
     if let Some(credentials) = vended {
         builder = builder.with_credentials(credentials);
     } else if let Some(keys) = keys(properties) {
-        builder =
-            builder.with_credentials(std::sync::Arc::new(StaticCredentialProvider::new(keys)));
+        builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(keys)));
     } else if properties.get("s3.anonymous").is_some_and(is_true) {
         builder = builder.with_skip_signature(true);
     } else if !has_own_credentials(properties)
@@ -90,7 +92,33 @@ pub(super) fn connect(
         // `object_store` does not know this variable, and would ask the instance all the same.
         return Err("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".to_owned());
     }
-    builder.build().map_err(|error| error.to_string())
+    let plain = plain_bucket(&builder, bucket);
+    let client = builder.build().map_err(|error| error.to_string())?;
+    let Some((connections, (url, region))) =
+        plain.and_then(|plain| Some((transport.direct(&plain.0)?, plain)))
+    else {
+        return Ok(Arc::new(client));
+    };
+    Ok(Arc::new(Direct { client, signer: Signer::new(url, region), connections }))
+}
+
+/// The URL and region of a bucket whose reads take a signature and nothing else.
+fn plain_bucket(builder: &AmazonS3Builder, bucket: &str) -> Option<(Uri, String)> {
+    let value = |name: &str| builder.get_config_value(&name.parse().ok()?);
+    let is_set = |name| value(name).is_some_and(|value| !value.eq_ignore_ascii_case("false"));
+    let extras = ["skip_signature", "s3_express", "request_payer", "sse_customer_key_base64"];
+    if extras.into_iter().any(is_set) {
+        return None;
+    }
+    let region = value("region").unwrap_or_else(|| "us-east-1".to_owned());
+    let endpoint = builder.get_config_value(&Key::S3Endpoint).or_else(|| value("endpoint"));
+    let url = match (endpoint, is_set("virtual_hosted_style_request")) {
+        (Some(endpoint), true) => endpoint,
+        (Some(endpoint), false) => format!("{}/{bucket}", endpoint.trim_end_matches('/')),
+        (None, true) => format!("https://{bucket}.s3.{region}.amazonaws.com"),
+        (None, false) => format!("https://s3.{region}.amazonaws.com/{bucket}"),
+    };
+    Some((url.parse().ok()?, region))
 }
 
 /// Server-side encryption, by Java's names or PyIceberg's. Without either, the bucket's default holds.

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
 use lakepin_lake::{Error, Storage};
 use parking_lot::Mutex;
 
@@ -43,6 +46,61 @@ async fn a_read_outlasts_throttling_and_a_stall() {
         }
     };
     assert_eq!(s3(answer).await.get("s3://lake/a").await.unwrap(), "at last");
+}
+
+/// The reply to a request for bytes 2 to 4 of "replaced", but for `range` and `body`.
+fn part(range: &str, body: impl Into<Body>) -> Response {
+    let range = [("content-range", format!("bytes {range}/8"))];
+    (StatusCode::PARTIAL_CONTENT, range, body.into()).into_response()
+}
+
+fn in_pieces(pieces: [std::io::Result<&'static str>; 2]) -> Body {
+    Body::from_stream(stream::iter(pieces).then(|piece| async {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        piece
+    }))
+}
+
+#[tokio::test]
+async fn a_plain_range_takes_one_request() {
+    let answer = |earlier: usize, _, headers: HeaderMap| async move {
+        assert_eq!(headers["range"], "bytes=2-4");
+        match earlier {
+            0 => part("2-4", "one"),
+            1 => ([("content-length", "3")], part("2-4", in_pieces([Ok("t"), Ok("wo")])))
+                .into_response(),
+            2 => ([("connection", "close")], part("2-4", "end")).into_response(),
+            3 => ([("x-amz-meta-long", "x".repeat(5_000))], part("2-4", "new")).into_response(),
+            _ => StatusCode::FORBIDDEN.into_response(),
+        }
+    };
+    let storage = s3(answer).await;
+    for expected in ["one", "two", "end", "new"] {
+        assert_eq!(storage.get_range("s3://lake/a", 2..5).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_range_outlasts_any_other_reply() {
+    let answer = |earlier: usize, _, _| async move {
+        match earlier {
+            0 => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+            2 => part("3-5", "lac"),
+            4 => part("2-4", in_pieces([Ok("p"), Ok("la")])),
+            6 => {
+                let cut = in_pieces([Ok("x"), Err(std::io::ErrorKind::BrokenPipe.into())]);
+                ([("content-length", "3")], part("2-4", cut)).into_response()
+            }
+            8 => std::future::pending().await,
+            10.. => StatusCode::NOT_FOUND.into_response(),
+            _ => part("2-4", "pla"),
+        }
+    };
+    let (storage, file) = (s3(answer).await, "s3://lake/a");
+    for _ in 0..5 {
+        assert_eq!(storage.get_range(file, 2..5).await.unwrap(), "pla");
+    }
+    assert_eq!(storage.get_range(file, 2..5).await, Err(Error::Missing(file.into())));
 }
 
 #[tokio::test]

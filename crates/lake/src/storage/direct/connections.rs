@@ -1,0 +1,191 @@
+//! Kept-alive connections to one server. An idle one has no task and no buffer, and a reply is read
+//! straight into the memory that its caller keeps.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, Once, Weak};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use hyper::Uri;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tower_service::Service;
+
+use crate::storage::http::{CONNECT_LIMIT, IDLE_CONNECTION_LIMIT, READ_SILENCE};
+
+const USUAL_HEAD_BYTES: usize = 1 << 10;
+const MAX_HEAD_BYTES: usize = 64 << 10;
+const MAX_HEADERS: usize = 48;
+
+/// Boxed, since the state of TLS is large even where it is absent.
+type Socket = Box<TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>>;
+
+/// Has no bound, since every read of a wave needs a connection of its own.
+pub struct Connections {
+    origin: Uri,
+    connector: HttpsConnector<HttpConnector>,
+    /// By the time of their last use.
+    idle: Mutex<VecDeque<(Instant, Socket)>>,
+    closing_unused: Once,
+}
+
+/// A reply whose head has promised the range that was asked for.
+pub struct Reply<'a> {
+    connections: &'a Arc<Connections>,
+    socket: Socket,
+    head: Head,
+    received: Vec<u8>,
+}
+
+struct Head {
+    length: usize,
+    body_length: usize,
+    object_size: u64,
+    keeps_alive: bool,
+}
+
+impl Connections {
+    pub fn new(origin: Uri) -> io::Result<Arc<Self>> {
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_LIMIT));
+        #[allow(deprecated, reason = "the other HTTP clients use ring already")]
+        let provider = Arc::new(crypto::ring::default_provider());
+        let tls = if origin.scheme_str() == Some("https") {
+            HttpsConnectorBuilder::new().with_provider_and_native_roots(provider)?
+        } else {
+            let unused = ClientConfig::builder_with_provider(provider);
+            let unused = unused.with_safe_default_protocol_versions().map_err(io::Error::other)?;
+            let unused = unused.with_root_certificates(RootCertStore::empty());
+            HttpsConnectorBuilder::new().with_tls_config(unused.with_no_client_auth())
+        };
+        let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
+        Ok(Arc::new(Self {
+            origin,
+            connector,
+            idle: Mutex::default(),
+            closing_unused: Once::new(),
+        }))
+    }
+
+    /// Sends a `request` for `range`. Any reply but exactly that range is an error.
+    pub async fn ask(
+        self: &Arc<Self>,
+        request: String,
+        range: &Range<u64>,
+    ) -> io::Result<Reply<'_>> {
+        let mut socket = match self.take_idle() {
+            Some(socket) => socket,
+            None => self.connect().await?,
+        };
+        socket.write_all(request.as_bytes()).await?;
+        socket.flush().await?;
+        let mut received =
+            Vec::with_capacity(USUAL_HEAD_BYTES + (range.end - range.start) as usize);
+        loop {
+            receive(&mut socket, &mut received).await?;
+            if let Some(head) = Head::parse(&received, range)? {
+                return Ok(Reply { connections: self, socket, head, received });
+            }
+        }
+    }
+
+    async fn connect(&self) -> io::Result<Socket> {
+        let stream = self.connector.clone().call(self.origin.clone()).await;
+        Ok(Box::new(TokioIo::new(stream.map_err(io::Error::other)?)))
+    }
+
+    /// The connection that was used last, of those that the server has neither closed nor written to.
+    fn take_idle(&self) -> Option<Socket> {
+        loop {
+            let (_, mut socket) = self.idle.lock().pop_back()?;
+            if socket.read(&mut [0]).now_or_never().is_none() {
+                return Some(socket);
+            }
+        }
+    }
+
+    fn keep_idle(self: &Arc<Self>, socket: Socket) {
+        self.closing_unused.call_once(|| drop(tokio::spawn(close_unused(Arc::downgrade(self)))));
+        self.idle.lock().push_back((Instant::now(), socket));
+    }
+}
+
+async fn close_unused(connections: Weak<Connections>) {
+    loop {
+        sleep(IDLE_CONNECTION_LIMIT / 8).await;
+        let Some(connections) = connections.upgrade() else { return };
+        let _closed_outside_the_lock: Vec<_> = {
+            let mut idle = connections.idle.lock();
+            let unused = idle.partition_point(|(since, _)| since.elapsed() > IDLE_CONNECTION_LIMIT);
+            idle.drain(..unused).collect()
+        };
+    }
+}
+
+impl Reply<'_> {
+    /// The range's bytes, and the size of the whole object.
+    pub async fn body(mut self) -> io::Result<(Bytes, u64)> {
+        let end = self.head.length + self.head.body_length;
+        self.received.reserve_exact(end.saturating_sub(self.received.len()));
+        while self.received.len() < end {
+            timeout(READ_SILENCE, receive(&mut self.socket, &mut self.received)).await??;
+        }
+        if self.received.len() > end {
+            return Err(io::Error::other("the reply is longer than it says"));
+        }
+        if self.head.keeps_alive {
+            self.connections.keep_idle(self.socket);
+        }
+        Ok((Bytes::from(self.received).slice(self.head.length..), self.head.object_size))
+    }
+}
+
+async fn receive(socket: &mut Socket, received: &mut Vec<u8>) -> io::Result<()> {
+    match socket.read_buf(received).await? {
+        0 => Err(ErrorKind::UnexpectedEof.into()),
+        _ => Ok(()),
+    }
+}
+
+impl Head {
+    /// None while it is incomplete.
+    fn parse(received: &[u8], range: &Range<u64>) -> io::Result<Option<Self>> {
+        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+        let mut reply = httparse::Response::new(&mut headers);
+        let length = match reply.parse(received).map_err(io::Error::other)? {
+            httparse::Status::Complete(length) => length,
+            httparse::Status::Partial if received.len() < MAX_HEAD_BYTES => return Ok(None),
+            httparse::Status::Partial => return Err(io::Error::other("the head is too long")),
+        };
+        let unusual = || format!("status {} is not just the range", reply.code.unwrap_or_default());
+        Self::of(&reply, length, range).map(Some).ok_or_else(|| io::Error::other(unusual()))
+    }
+
+    fn of(reply: &httparse::Response, length: usize, range: &Range<u64>) -> Option<Self> {
+        let header = |name: &str| {
+            let found = reply.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
+            found.map(|header| str::from_utf8(header.value).unwrap_or_default())
+        };
+        let (span, size) = header("content-range")?.strip_prefix("bytes ")?.split_once('/')?;
+        let (first, last) = span.split_once('-')?;
+        let body_length = range.end - range.start;
+        let is_the_range = reply.code == Some(206)
+            && header("transfer-encoding").is_none()
+            && header("content-length")?.parse() == Ok(body_length)
+            && (first.parse(), last.parse()) == (Ok(range.start), Ok(range.end - 1));
+        let keeps_alive = reply.version == Some(1)
+            && header("connection").is_none_or(|value| value.eq_ignore_ascii_case("keep-alive"));
+        let (body_length, object_size) = (body_length as usize, size.parse().ok()?);
+        is_the_range.then_some(Self { length, body_length, object_size, keeps_alive })
+    }
+}
