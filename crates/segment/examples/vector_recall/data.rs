@@ -47,7 +47,7 @@ impl Data {
     /// Episodes of about 200 frames that wander about a point near their scene, with three episodes
     /// a scene. Value `i` has a variance in proportion to `(i + 1)^-decay`. Median distances are
     /// about 0.12 to the next frame, 0.35 to 30 frames on, 0.57 within a scene and 0.75 at random.
-    pub fn episodes(rows: usize, dimensions: usize, decay: f32, queries: usize) -> Self {
+    pub fn episodes(rows: usize, dimensions: usize, decay: f32, queries: usize, seed: u64) -> Self {
         let sizes: Vec<f32> =
             (1..=dimensions).map(|rank| (rank as f32).powf(-decay / 2.0)).collect();
         let total = sizes.iter().map(|size| size * size).sum::<f32>().sqrt();
@@ -56,8 +56,9 @@ impl Data {
         };
         let (count, offset) = (rows.div_ceil(200), 0.85 / (dimensions as f32).sqrt());
         let episode = |index: usize| {
-            let mut rng = Rng::with_seed(index as u64);
-            let scene = draw(&mut Rng::with_seed(!rng.u64(..count.div_ceil(3) as u64)), 0.335);
+            let mut rng = Rng::with_seed(seed << 32 | index as u64);
+            let scene = seed << 32 | rng.u64(..count.div_ceil(3) as u64);
+            let scene = draw(&mut Rng::with_seed(!scene), 0.335);
             let (place, frames) = (draw(&mut rng, 0.27), rng.usize(80..=320));
             let terms: Vec<_> = (1..=TRAJECTORY_TERMS)
                 .map(|term| draw(&mut rng, 0.25 / (term as f32).powf(0.8)))

@@ -16,6 +16,8 @@ pub enum Source {
     Like,
     /// Mostly a direction that no row has, like a text prompt's among images.
     Far,
+    /// A held-out row, moved across a gap that is the same for all queries, as between modalities.
+    Prompt,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +63,9 @@ pub const KINDS: &[Kind] = {
         kind("like, episodes 2%", Like, Episodes(0.02)),
         kind("far", Far, Rows(1.0)),
         kind("far, rows 1%", Far, Rows(0.01)),
+        kind("prompt", Prompt, Rows(1.0)),
+        kind("prompt, rows 1%", Prompt, Rows(0.01)),
+        kind("prompt, episodes 2%", Prompt, Episodes(0.02)),
     ]
 };
 
@@ -123,19 +128,25 @@ pub fn cases(data: &Data, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<
 
 fn query_of(data: &Data, source: Source, index: usize) -> (Vec<f32>, Option<usize>) {
     let (mut rng, held_out) = (Rng::with_seed(!(index as u64) << 8), &data.held_out[index]);
+    let size = (-Metric::Dot.distance(held_out, held_out) as f32 / data.dimensions as f32).sqrt();
     match source {
         Source::HeldOut => (held_out.clone(), None),
         Source::Like => {
             let row = rng.usize(..data.rows());
             (data.row(row).to_vec(), Some(row))
         }
-        Source::Far => {
-            let size =
-                (-Metric::Dot.distance(held_out, held_out) as f32 / data.dimensions as f32).sqrt();
-            (
-                held_out.iter().map(|value| 0.3 * value + 0.95 * size * bell(&mut rng)).collect(),
-                None,
-            )
+        Source::Far => (
+            held_out.iter().map(|value| 0.3 * value + 0.95 * size * bell(&mut rng)).collect(),
+            None,
+        ),
+        Source::Prompt => {
+            let mut gap = Rng::with_seed(data.values[0].to_bits().into());
+            let moved = held_out.iter().enumerate().map(|(axis, value)| {
+                let mean = data.held_out.iter().map(|row| row[axis]).sum::<f32>()
+                    / data.held_out.len() as f32;
+                value - 0.75 * mean + size * (0.85 * bell(&mut gap) + 0.5 * bell(&mut rng))
+            });
+            (moved.collect(), None)
         }
     }
 }

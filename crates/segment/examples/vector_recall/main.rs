@@ -32,6 +32,9 @@ struct Options {
     /// How fast the variance of episodes falls from one dimension to the next. 0 is hardest.
     #[arg(long, default_value_t = 0.8)]
     decay: f32,
+    /// Of the episodes.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
     /// The rows of each cluster of a mixture.
     #[arg(long, default_value_t = 40)]
     cluster_rows: usize,
@@ -187,9 +190,13 @@ impl Index {
 fn main() {
     let options = Options::parse();
     let mut data = match options.data.as_str() {
-        "episodes" => {
-            Data::episodes(options.rows, options.dimensions, options.decay, options.queries)
-        }
+        "episodes" => Data::episodes(
+            options.rows,
+            options.dimensions,
+            options.decay,
+            options.queries,
+            options.seed,
+        ),
         "gaussian" => Data::gaussian(options.rows, options.dimensions, options.queries),
         "mixture" => {
             Data::mixture(options.rows, options.cluster_rows, options.dimensions, options.queries)

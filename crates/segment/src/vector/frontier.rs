@@ -57,6 +57,7 @@ pub(super) struct Frontier<'a> {
     groups: Vec<Option<Box<[u64]>>>,
     /// The cells that were admitted last, which show what to expect of those that were not.
     fringe: Range<usize>,
+    is_far: bool,
     pub scanned: usize,
 }
 
@@ -69,6 +70,7 @@ impl<'a> Frontier<'a> {
             prospects: Prospects::new(query.is_dot),
             groups: Vec::new(),
             fringe: 0..0,
+            is_far: is_far(query),
             scanned: 0,
         };
         while frontier.admit() && query.search.exhaustive {}
@@ -83,14 +85,7 @@ impl<'a> Frontier<'a> {
     /// they can show too little by chance. From a far query every cell's arm is much the same, and
     /// the headers' sample, which is of many cells, holds for all.
     pub fn least_deviation(&self) -> f64 {
-        let is_far = |target: &&Target| {
-            target.arm_length > FAR_LENGTHS * f64::from(target.part.typical_length())
-        };
-        let Query { targets, is_dot, .. } = self.query;
-        if *is_dot
-            || self.scanned >= TELLING_CELLS
-            || targets.iter().filter(is_far).count() * 2 <= targets.len()
-        {
+        if !self.is_far || self.scanned >= TELLING_CELLS {
             return 0.0;
         }
         FAR_MARGIN * self.ranking.spread.deviation()
@@ -302,6 +297,14 @@ impl<'a> Frontier<'a> {
         });
         groups.iter().map(|&group| cuts.for_group(Some(group))).fold(f64::NEG_INFINITY, f64::max)
     }
+}
+
+/// Whether the query is far from the rows of most targets.
+fn is_far(query: &Query) -> bool {
+    let is_far = |target: &&Target| {
+        target.arm_length > FAR_LENGTHS * f64::from(target.part.typical_length())
+    };
+    !query.is_dot && query.targets.iter().filter(is_far).count() * 2 > query.targets.len()
 }
 
 /// The indexes of the greatest `risks`: as few as leave no more than `tolerance`, and at most

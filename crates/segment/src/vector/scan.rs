@@ -87,7 +87,6 @@ pub(super) struct Scan<'a> {
     /// Cells with shorter arms are the query's own surroundings. Their rows lean towards it far
     /// more than those of any cell that is left, so they do not count in the spread.
     pub least_telling_arm: f64,
-    pub rows: u64,
     survivors: Vec<Survivor>,
     arm: Vec<f32>,
     arm_bytes: Vec<i8>,
@@ -106,7 +105,6 @@ impl<'a> Scan<'a> {
             cuts: Cuts::of(std::iter::empty(), query.limit),
             spread: Spread::new(query.width),
             least_telling_arm: 0.0,
-            rows: 0,
             survivors: Vec::new(),
             arm: vec![0.0; query.width],
             arm_bytes: vec![0; query.width],
@@ -162,7 +160,6 @@ impl<'a> Scan<'a> {
         if pivot.arm_length >= self.least_telling_arm {
             self.spread.observe(arm, &self.sums, self.sums.len().min(INDEPENDENT_ROWS));
         }
-        self.rows += picks.len() as u64;
 
         let (width, step, cut) = (query.width as f64, f64::from(arm.step), self.cuts.overall);
         let outer = f64::from(target.part.header.cells[open.cell as usize].outer);

@@ -96,8 +96,6 @@ pub struct Found {
     pub candidates: Vec<Candidate>,
     /// The cells that were scanned.
     pub cells: u32,
-    /// The rows that were scanned.
-    pub rows_scanned: u64,
 }
 
 /// Finds the rows of `scopes` that may be nearest to the query.
@@ -136,7 +134,7 @@ pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found>
         // The next cells are more like the last than like the first.
         scan.spread = scan.spread.scaled(0.5);
     }
-    Ok(Found { cells: frontier.scanned as u32, rows_scanned: scan.rows, candidates: scan.finish() })
+    Ok(Found { cells: frontier.scanned as u32, candidates: scan.finish() })
 }
 
 fn scan_round(scan: &mut Scan, frontier: &Frontier, mut cells: &[usize]) -> Result<()> {
