@@ -7,12 +7,14 @@
 //! reads of a cold one can be counted.
 
 mod cache;
+mod join;
 mod object;
 mod reads;
 
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
+pub use join::{JOINED_GAP_BYTES, join};
 pub use object::{Block, FORMAT_VERSION, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};
-pub use reads::{Reads, all, run_in_memory};
+pub use reads::{Reads, Wave, all, run_in_memory};
 
 /// Why a computation over blocks has no result.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -2,21 +2,21 @@
 
 use std::any::TypeId;
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
 use crate::object::parse_header_payload;
-use crate::{Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectRef, Result, Weight};
+use crate::{Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectRef, Result, Weight, join};
 
-/// Ranges this close are read as one: the bytes between them cost less than a request.
-const JOINED_GAP_BYTES: u64 = 128 << 10;
-/// Joining stops at this length, whose transfer takes about 10 ms.
-const JOINED_MAX_BYTES: u64 = 1 << 20;
+/// Ranges to fetch side by side, in the order of their objects.
+pub type Wave = Vec<(ObjectId, Range<u64>)>;
 
 /// Hands out the blocks that need no network, and remembers the others for the next wave.
 ///
@@ -105,26 +105,35 @@ impl Reads {
 
     /// The ranges to fetch after a computation returned [`Error::Pending`]: what was missed or
     /// hinted and is not at hand, with near ranges joined.
-    pub fn take_wave(&self) -> Vec<(ObjectId, Range<u64>)> {
+    pub fn take_wave(&self) -> Wave {
         let mut wanted = std::mem::take(&mut *self.wanted.lock());
-        wanted.sort_unstable_by_key(|(object, block)| (*object, block.offset, !block.len));
-        let mut wave: Vec<(ObjectId, Range<u64>)> = Vec::new();
-        for (object, block) in wanted {
-            let range = block.range();
-            match wave.last_mut() {
-                Some((last, joined)) if *last == object && range.end <= joined.end => {}
-                _ if self.fetched(object, range.clone()).is_some() => {}
-                Some((last, joined))
-                    if *last == object
-                        && range.start <= joined.end.saturating_add(JOINED_GAP_BYTES)
-                        && range.end - joined.start <= JOINED_MAX_BYTES =>
-                {
-                    joined.end = range.end;
-                }
-                _ => wave.push((object, range)),
+        wanted.retain(|(object, block)| self.fetched(*object, block.range()).is_none());
+        wanted.sort_unstable_by_key(|(object, _)| *object);
+        let requests = |blocks: &[(ObjectId, Block)]| {
+            let (object, ranges) = (blocks[0].0, blocks.iter().map(|(_, block)| block.range()));
+            join(ranges.collect()).into_iter().map(move |range| (object, range))
+        };
+        wanted.chunk_by(|a, b| a.0 == b.0).flat_map(requests).collect()
+    }
+
+    /// Alternates between `compute` and `fetch`, which supplies a wave, until nothing is missed.
+    pub async fn run<T, E, C, F>(
+        &self,
+        mut compute: impl FnMut() -> C,
+        mut fetch: impl FnMut(Wave) -> F,
+    ) -> std::result::Result<T, E>
+    where
+        C: Future<Output = Result<T>>,
+        F: Future<Output = std::result::Result<(), E>>,
+        E: From<Error>,
+    {
+        loop {
+            match compute().await {
+                Err(Error::Pending) => {}
+                done => return Ok(done?),
             }
+            fetch(self.take_wave()).await?;
         }
-        wave
     }
 
     /// Hands over the `bytes` that were fetched from `offset` of `object`.
@@ -184,23 +193,19 @@ pub fn run_in_memory<T>(
     objects: &[(ObjectId, Bytes)],
     mut compute: impl FnMut(&Reads) -> Result<T>,
 ) -> Result<(T, usize)> {
-    let reads = Reads::new(Arc::new(NoCache));
-    let mut waves = 0;
-    loop {
-        match compute(&reads) {
-            Err(Error::Pending) => waves += 1,
-            done => return done.map(|value| (value, waves)),
-        }
-        for (object, range) in reads.take_wave() {
-            let (_, bytes) = objects
-                .iter()
-                .find(|(id, bytes)| *id == object && range.end <= bytes.len() as u64)
-                .ok_or_else(|| Error::Corrupt(format!("{object} has no bytes {range:?}")))?;
-            reads.supply(
-                object,
-                range.start,
-                bytes.slice(range.start as usize..range.end as usize),
-            );
-        }
-    }
+    let (reads, mut waves) = (Reads::new(Arc::new(NoCache)), 0);
+    let supply = |(object, range): (ObjectId, Range<u64>)| {
+        let (_, bytes) = objects
+            .iter()
+            .find(|(id, bytes)| *id == object && range.end <= bytes.len() as u64)
+            .ok_or_else(|| Error::Corrupt(format!("{object} has no bytes {range:?}")))?;
+        reads.supply(object, range.start, bytes.slice(range.start as usize..range.end as usize));
+        Result::Ok(())
+    };
+    let fetch = |wave: Wave| {
+        waves += 1;
+        ready(wave.into_iter().try_for_each(supply))
+    };
+    let value = reads.run(|| ready(compute(&reads)), fetch).now_or_never();
+    Ok((value.expect("nothing here waits")?, waves))
 }

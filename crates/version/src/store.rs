@@ -1,20 +1,21 @@
 //! The folder of an index's objects.
 
 use std::collections::HashMap;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{NoCache, ObjectId, ObjectRef, Reads};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use lakepin_blocks::{NoCache, ObjectId, ObjectRef, Reads, Wave};
 use lakepin_lake::{Storage, Table};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::log::Chunk;
-use crate::{Definition, Error, Result};
+use crate::{Definition, Result};
 
 const PARALLEL_READS: usize = 256;
 /// A write that took longer does not count, since it might have been repeated after clean-up had
@@ -108,22 +109,13 @@ impl IndexStore {
         &self,
         mut compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
-        let reads = Reads::new(Arc::new(NoCache));
-        loop {
-            match compute(&reads) {
-                Err(lakepin_blocks::Error::Pending) => {}
-                done => return Ok(done?),
-            }
-            let fetch = |(object, range): (ObjectId, Range<u64>)| {
-                let reads = &reads;
-                async move {
-                    reads.supply(object, range.start, self.get(object, range).await?);
-                    Ok::<_, Error>(())
-                }
-            };
-            let fetches = reads.take_wave().into_iter().map(fetch).collect();
-            in_parallel(fetches).await?;
-        }
+        let reads = &Reads::new(Arc::new(NoCache));
+        let supply = |(object, range): (ObjectId, Range<u64>)| async move {
+            reads.supply(object, range.start, self.get(object, range).await?);
+            Ok(())
+        };
+        let fetch = |wave: Wave| in_parallel(wave.into_iter().map(supply).collect()).map_ok(drop);
+        reads.run(|| ready(compute(reads)), fetch).await
     }
 
     pub(crate) async fn exists(&self, object: ObjectId) -> Result<bool> {

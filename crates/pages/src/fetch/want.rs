@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lakepin_blocks::JOINED_GAP_BYTES;
 use lakepin_blocks::{CacheKey, Weight};
 
 use super::kept::{Shelf, read_rows};
 use super::load::{Column, Loaded};
-use super::wave::JOINED_GAP_BYTES;
 use crate::error::Parsed;
 use crate::excerpt::Excerpt;
 use crate::format::{Cells, RowReader};

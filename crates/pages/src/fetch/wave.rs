@@ -9,16 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
+use lakepin_blocks::join;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Cost;
 use crate::FileSource;
 use crate::error::Result;
 
-/// Ranges this close are read as one: receiving the gap takes less CPU than another request.
-pub const JOINED_GAP_BYTES: u64 = 64 << 10;
-/// Joining stops at this length, whose transfer takes about 10 ms.
-const JOINED_MAX_BYTES: u64 = 1 << 20;
 /// What a node's usual waves may hold at once, and as much again its large ones, behind which the
 /// usual ones then never wait.
 const IN_FLIGHT_KIB: u32 = 128 << 10;
@@ -123,22 +120,4 @@ impl Wave {
         };
         futures::future::try_join_all(ranges.map(read)).await
     }
-}
-
-fn join(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    let mut joined: Vec<Range<u64>> = Vec::new();
-    for range in ranges {
-        match joined.last_mut() {
-            Some(last)
-                if range.start < last.end
-                    || range.start - last.end <= JOINED_GAP_BYTES
-                        && range.end - last.start <= JOINED_MAX_BYTES =>
-            {
-                last.end = last.end.max(range.end);
-            }
-            _ => joined.push(range),
-        }
-    }
-    joined
 }

@@ -1,6 +1,6 @@
 //! The live rows that a query's text and filter allow. They are exact, and take one wave.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::RowSet;
@@ -9,22 +9,63 @@ use super::Scope;
 use crate::mount::MountedSegment;
 use crate::protocol::{Order, RowId, Step, Task};
 
-/// The matching rows of each of `segments` that has any.
-pub(super) fn scopes(
-    reads: &Reads,
-    segments: &[(u32, Arc<MountedSegment>)],
-    step: &Step,
-) -> Result<Vec<Scope>> {
-    let mut possible = Vec::new();
-    let scopes = all(segments.iter().filter_map(|(index, mounted)| {
-        let rows = matching_rows(reads, mounted, step);
-        if rows.as_ref().is_ok_and(RowSet::is_empty) {
-            return None;
-        }
-        possible.push(mounted);
-        Some(rows.map(|rows| Scope { index: *index, mounted: mounted.clone(), rows }))
-    }));
-    scopes.inspect_err(|_| possible.iter().for_each(|mounted| hint_ranking(reads, mounted, step)))
+/// The matching rows of each of a step's segments, as far as they are known.
+pub(super) struct Matches(Vec<Progress>);
+
+#[derive(Clone, Default)]
+struct Progress {
+    /// A header often decides the filter a wave before the words' postings come.
+    filtered: OnceLock<RowSet>,
+    matching: OnceLock<RowSet>,
+}
+
+fn once(kept: &OnceLock<RowSet>, compute: impl FnOnce() -> Result<RowSet>) -> Result<RowSet> {
+    match kept.get() {
+        Some(rows) => Ok(rows.clone()),
+        None => compute().inspect(|rows| _ = kept.set(rows.clone())),
+    }
+}
+
+impl Matches {
+    pub fn new(segments: usize) -> Self {
+        Self(vec![Progress::default(); segments])
+    }
+
+    /// Those of the step's segment at `place`.
+    pub fn of(
+        &self,
+        reads: &Reads,
+        place: usize,
+        mounted: &MountedSegment,
+        step: &Step,
+    ) -> Result<RowSet> {
+        let Progress { filtered, matching } = &self.0[place];
+        once(matching, || {
+            let filter = step.matching.filter.as_ref();
+            let filtered = filter.map(|filter| once(filtered, || mounted.filter(reads, filter)));
+            matching_rows(reads, mounted, step, filtered)
+        })
+    }
+
+    /// Those of each of `segments` that has any.
+    pub fn scopes(
+        &self,
+        reads: &Reads,
+        segments: &[(u32, Arc<MountedSegment>)],
+        step: &Step,
+    ) -> Result<Vec<Scope>> {
+        let mut possible = Vec::new();
+        let scopes = all(segments.iter().enumerate().filter_map(|(place, (index, mounted))| {
+            let rows = self.of(reads, place, mounted, step);
+            if rows.as_ref().is_ok_and(RowSet::is_empty) {
+                return None;
+            }
+            possible.push(mounted);
+            Some(rows.map(|rows| Scope { index: *index, mounted: mounted.clone(), rows }))
+        }));
+        scopes
+            .inspect_err(|_| possible.iter().for_each(|mounted| hint_ranking(reads, mounted, step)))
+    }
 }
 
 /// Removes the example row, which is known only after the other matches are.
@@ -37,9 +78,13 @@ pub(super) fn leave_out(scopes: &mut [Scope], example: Option<RowId>) {
     }
 }
 
-fn matching_rows(reads: &Reads, mounted: &MountedSegment, step: &Step) -> Result<RowSet> {
+fn matching_rows(
+    reads: &Reads,
+    mounted: &MountedSegment,
+    step: &Step,
+    filtered: Option<Result<RowSet>>,
+) -> Result<RowSet> {
     let (segment, matching) = (&mounted.segment, &step.matching);
-    let filtered = matching.filter.as_ref().map(|filter| mounted.filter(reads, filter));
     if filtered.as_ref().is_some_and(|rows| rows.as_ref().is_ok_and(RowSet::is_empty)) {
         return Ok(RowSet::empty());
     }

@@ -7,14 +7,14 @@ mod rows;
 mod session;
 mod tally;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use lakepin_blocks::{Reads, all};
+use foldhash::HashMap;
+use lakepin_blocks::{ObjectId, Reads, all};
 use lakepin_segment::RowSet;
 use lakepin_segment::text::Statistics;
 use serde::Serialize;
-use tokio::time::Instant;
 
 pub use session::Sessions;
 pub use tally::merge_tallies;
@@ -25,6 +25,9 @@ use crate::node::{Node, reply};
 use crate::protocol::{Cost, Reply, RowId, Step, Task};
 use crate::shortlist::keep_contenders;
 use session::Session;
+
+/// However little it asks of each, a step over more segments than this is not light.
+const LIGHT_SEGMENTS: usize = 100;
 
 /// The matching rows of one segment.
 #[derive(Clone)]
@@ -62,10 +65,13 @@ impl Node {
         let matching = &step.matching;
         match &step.task {
             Task::Example { like, field } => {
-                leaf.look_ahead(|reads| nearest::examples(reads, &leaf.segments, like, *field))
-                    .await
+                leaf.example(|reads| nearest::examples(reads, &leaf.segments, like, *field)).await
             }
-            Task::Statistics => leaf.look_ahead(|reads| leaf.statistics(reads)).await,
+            Task::Statistics => {
+                let session = leaf.new_session();
+                let value = leaf.look_ahead(&session, |reads| leaf.statistics(reads)).await?;
+                Ok(reply(Reply { value, cost: leaf.suspend(session) }))
+            }
             Task::Nearest { column, query, exhaustive, depth, distinct_by } => {
                 let search = nearest::Nearest {
                     column: *column,
@@ -91,23 +97,37 @@ impl Node {
 }
 
 impl Leaf<'_> {
-    /// Runs a step that another will follow. The matching rows are found in the same wave, and kept.
-    async fn look_ahead<T: Serialize>(
+    /// Finds the example row. Its few reads wait for none of those that find the matching rows.
+    async fn example<T: Serialize>(
         &self,
-        compute: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
+        find: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
-        let (mut session, mut cost) = (Session::new(self.node), Cost::default());
-        let value = self
-            .drive(&mut session, &mut cost, |session| {
-                let (matched, value) = (self.find_scopes(session), compute(&session.reads));
-                if let (Some(field), Some(scopes)) = (self.step.grouped, &session.scopes) {
-                    matching::Groups::of(&session.reads, scopes, field)?;
-                }
-                matched.and(value)
-            })
-            .await?;
-        self.node.sessions.keep(self.session_key(), session);
+        let (finding, matching) = (Session::new(self.node, 0), self.new_session());
+        let (value, ()) = tokio::try_join!(
+            biased;
+            self.drive(&finding, || find(&finding.reads), drop),
+            self.look_ahead(&matching, |_| Ok(())),
+        )?;
+        let mut cost = self.suspend(matching);
+        cost += finding.take_cost();
         Ok(reply(Reply { value, cost }))
+    }
+
+    /// Runs a step that another will follow. The matching rows are found in the same wave.
+    async fn look_ahead<T>(
+        &self,
+        session: &Session,
+        compute: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
+        self.drive_matching(session, |scopes| {
+            let value = compute(&session.reads);
+            let scopes = scopes?;
+            if let Some(field) = self.step.grouped {
+                matching::Groups::of(&session.reads, &scopes, field)?;
+            }
+            value
+        })
+        .await
     }
 
     /// Runs a session's last step, on the matching rows.
@@ -115,9 +135,9 @@ impl Leaf<'_> {
         &self,
         compute: impl Fn(&Reads, &[Scope]) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
-        let mut cost = Cost::default();
-        let value = self.on_matches(&mut self.resume(), &mut cost, compute).await?;
-        Ok(reply(Reply { value, cost }))
+        let session = self.resume();
+        let value = self.on_matches(&session, compute).await?;
+        Ok(reply(Reply { value, cost: session.take_cost() }))
     }
 
     /// An exhaustive search may read more than fits in memory, so it lets go of what each pass read.
@@ -126,71 +146,88 @@ impl Leaf<'_> {
         search: &nearest::Nearest<'_>,
         distinct_by: Option<i32>,
     ) -> Result<Bytes> {
-        let (mut session, mut cost) = (self.resume(), Cost::default());
+        let mut session = self.resume();
         let plan = |reads: &Reads, scopes: &[Scope]| search.passes(reads, scopes);
         let mut best = Vec::new();
-        for scopes in self.on_matches(&mut session, &mut cost, plan).await? {
-            let pass = |session: &mut Session| search.run(&session.reads, &scopes, distinct_by);
-            best.extend(self.drive(&mut session, &mut cost, pass).await?);
+        for scopes in self.on_matches(&session, plan).await? {
+            let pass = || search.run(&session.reads, &scopes, distinct_by);
+            best.extend(self.drive(&session, pass, drop).await?);
             keep_contenders(&mut best, search.depth, true);
-            session = Session::new(self.node);
+            session.let_go(self.node);
             // A warm pass never waits, and a query that was given up must end.
             tokio::task::yield_now().await;
         }
-        Ok(reply(Reply { value: best, cost }))
+        Ok(reply(Reply { value: best, cost: session.take_cost() }))
+    }
+
+    fn new_session(&self) -> Session {
+        Session::new(self.node, self.segments.len())
+    }
+
+    /// Keeps `session` for the next step, and tells what this one cost.
+    fn suspend(&self, session: Session) -> Cost {
+        let cost = session.take_cost();
+        self.node.sessions.keep(self.session_key(), session);
+        cost
     }
 
     fn resume(&self) -> Session {
-        self.node.sessions.take(self.session_key()).unwrap_or_else(|| Session::new(self.node))
+        self.node.sessions.take(self.session_key()).unwrap_or_else(|| self.new_session())
     }
 
     async fn on_matches<T>(
         &self,
-        session: &mut Session,
-        cost: &mut Cost,
+        session: &Session,
         compute: impl Fn(&Reads, &[Scope]) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
-        self.drive(session, cost, |session| {
-            self.find_scopes(session)?;
-            let scopes = session.scopes.as_deref_mut().unwrap_or_default();
-            matching::leave_out(scopes, self.step.matching.except);
-            compute(&session.reads, scopes)
+        self.drive_matching(session, |scopes| {
+            let mut scopes = scopes?;
+            matching::leave_out(&mut scopes, self.step.matching.except);
+            compute(&session.reads, &scopes)
         })
         .await
     }
 
-    /// Alternates between `compute` and a wave of reads until it has all that it needs.
-    async fn drive<T>(
+    /// Drives a computation that starts from the matching rows, or from their miss. Where that is
+    /// light work, a segment is matched as soon as its postings come, while others are awaited.
+    async fn drive_matching<T>(
         &self,
-        session: &mut Session,
-        cost: &mut Cost,
-        compute: impl Fn(&mut Session) -> lakepin_blocks::Result<T>,
+        session: &Session,
+        compute: impl Fn(lakepin_blocks::Result<Vec<Scope>>) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
-        loop {
-            let timed = || {
-                let started = Instant::now();
-                let outcome = compute(session);
-                cost.search_us += started.elapsed().as_micros() as u64;
-                outcome
-            };
-            let outcome = self.node.compute(self.step.light, timed).await;
-            match outcome {
-                Ok(value) => return Ok(value),
-                Err(lakepin_blocks::Error::Pending) => {
-                    self.version
-                        .restore(self.node, self.segments.iter().map(|(place, _)| *place as usize));
-                    session.fetch_wave(&self.version.objects, cost).await?;
-                }
-                Err(error) => return Err(self.version.objects.note_damage(&session.reads, error)),
+        let Session { reads, matches, .. } = session;
+        let places = LazyLock::new(|| {
+            let places = self.segments.iter().enumerate();
+            places.map(|(place, (_, mounted))| (mounted.id(), place)).collect::<HashMap<_, _>>()
+        });
+        let arrived = |object| {
+            if self.step.light
+                && let Some(&place) = places.get(&object)
+            {
+                // An error shows again when the rows are needed.
+                _ = session.timed(|| matches.of(reads, place, &self.segments[place].1, self.step));
             }
-        }
+        };
+        self.drive(session, || compute(matches.scopes(reads, &self.segments, self.step)), arrived)
+            .await
     }
 
-    fn find_scopes(&self, session: &mut Session) -> lakepin_blocks::Result<()> {
-        if session.scopes.is_none() {
-            session.scopes = Some(matching::scopes(&session.reads, &self.segments, self.step)?);
-        }
-        Ok(())
+    /// Runs `compute` until the session has fetched all that it needs.
+    async fn drive<T>(
+        &self,
+        session: &Session,
+        compute: impl Fn() -> lakepin_blocks::Result<T>,
+        arrived: impl Fn(ObjectId) + Copy,
+    ) -> Result<T> {
+        let (reads, objects) = (&session.reads, &self.version.objects);
+        let is_light = self.step.light && self.segments.len() <= LIGHT_SEGMENTS;
+        let in_turn = || self.node.compute(is_light, || session.timed(&compute));
+        let fetch = |wave| async move {
+            self.version.restore(self.node, self.segments.iter().map(|(place, _)| *place as usize));
+            session.admit(&wave)?;
+            objects.fetch_wave(reads, wave, arrived).await
+        };
+        reads.run(in_turn, fetch).await.inspect_err(|_| objects.note_damage(reads))
     }
 
     fn statistics(&self, reads: &Reads) -> lakepin_blocks::Result<Vec<Statistics>> {
@@ -212,8 +249,8 @@ impl Leaf<'_> {
     }
 
     /// A node may be asked about other segments in a later step, if their owner has failed since.
-    fn session_key(&self) -> lakepin_blocks::ObjectId {
+    fn session_key(&self) -> ObjectId {
         let indexes: Vec<u32> = self.segments.iter().map(|(index, _)| *index).collect();
-        lakepin_blocks::ObjectId::derived((self.step.session, self.version.name.root, indexes))
+        ObjectId::derived((self.step.session, self.version.name.root, indexes))
     }
 }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use lakepin_blocks::{ObjectId, Reads};
+use lakepin_blocks::{ObjectId, Reads, Wave};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Scope;
+use super::matching::Matches;
 use crate::failure::Result;
-use crate::mount::Objects;
 use crate::node::Node;
 use crate::protocol::Cost;
 use crate::room::{Room, Taken};
@@ -21,26 +20,52 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 /// The blocks that a query has fetched, and the rows that it matches.
 pub struct Session {
     pub(super) reads: Reads,
-    pub(super) scopes: Option<Vec<Scope>>,
+    pub(super) matches: Matches,
     room: Room,
-    taken: Vec<Taken>,
+    taken: Mutex<Vec<Taken>>,
+    cost: Mutex<Cost>,
 }
 
 impl Session {
-    pub fn new(node: &Node) -> Self {
-        let room = node.index_room.clone();
-        Self { reads: Reads::new(node.cache.clone()), scopes: None, room, taken: Vec::new() }
+    pub fn new(node: &Node, segments: usize) -> Self {
+        Self {
+            reads: Reads::new(node.cache.clone()),
+            matches: Matches::new(segments),
+            room: node.index_room.clone(),
+            taken: Mutex::default(),
+            cost: Mutex::default(),
+        }
     }
 
-    /// Fetches what the last computation missed.
-    pub async fn fetch_wave(&mut self, objects: &Arc<Objects>, cost: &mut Cost) -> Result<()> {
-        let wave = self.reads.take_wave();
+    /// Takes room for a wave, and counts it.
+    pub fn admit(&self, wave: &Wave) -> Result<()> {
         let bytes: u64 = wave.iter().map(|(_, range)| range.end - range.start).sum();
-        self.taken.push(self.room.take(bytes)?);
+        let taken = self.room.take(bytes)?;
+        self.taken.lock().push(taken);
+        let mut cost = self.cost.lock();
         cost.waves += 1;
         cost.requests += wave.len() as u64;
         cost.bytes += bytes;
-        objects.fetch_wave(&self.reads, wave).await
+        Ok(())
+    }
+
+    /// Frees the blocks that were fetched.
+    pub fn let_go(&mut self, node: &Node) {
+        self.reads = Reads::new(node.cache.clone());
+        self.taken.get_mut().clear();
+    }
+
+    /// Counts the time of `compute` as searching.
+    pub fn timed<T>(&self, compute: impl FnOnce() -> T) -> T {
+        let started = Instant::now();
+        let outcome = compute();
+        self.cost.lock().search_us += started.elapsed().as_micros() as u64;
+        outcome
+    }
+
+    /// What was spent since the last call.
+    pub fn take_cost(&self) -> Cost {
+        std::mem::take(&mut self.cost.lock())
     }
 }
 

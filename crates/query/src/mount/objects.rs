@@ -1,13 +1,14 @@
 //! One table's index objects on a node. Their parsed headers are shared between versions.
 
 use std::any::Any;
-use std::ops::Range;
+use std::cmp::Reverse;
+use std::future::ready;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
 use lakepin_version::IndexStore;
@@ -70,23 +71,33 @@ impl Objects {
         &self.data_files
     }
 
-    /// Fetches the ranges of `wave` side by side, for `reads` and for the disk cache.
+    /// Fetches the ranges of `wave` side by side, for `reads` and for the disk cache. Tells `arrived`
+    /// of each object as soon as it has all of its ranges.
     pub async fn fetch_wave(
         self: &Arc<Self>,
         reads: &Reads,
-        wave: Vec<(ObjectId, Range<u64>)>,
+        mut wave: Wave,
+        arrived: impl Fn(ObjectId),
     ) -> Result<()> {
-        // Thousands of requests take too long to sign and to receive on one thread.
-        let mut loads = JoinSet::new();
+        // Long reads go first, so that they end with the others.
+        wave.sort_by_key(|(_, range)| Reverse(range.end - range.start));
+        // Thousands of requests take too long to send and to receive on one thread.
+        let (mut loads, mut awaited) = (JoinSet::new(), HashMap::<_, usize>::default());
         for (object, range) in wave {
             let ranges = self.ranges.clone();
             loads.spawn(async move { (object, range.start, ranges.load(object, range).await) });
+            *awaited.entry(object).or_default() += 1;
         }
         while let Some(loaded) = loads.join_next().await {
             let (object, offset, bytes) =
                 loaded.map_err(|error| ErrorCode::Internal.because(error))?;
             let bytes = bytes.inspect_err(|failure| self.note_loss(object, failure))?;
             bytes.into_iter().for_each(|bytes| reads.supply(object, offset, bytes));
+            let left = awaited.entry(object).or_default();
+            *left -= 1;
+            if *left == 0 {
+                arrived(object);
+            }
         }
         Ok(())
     }
@@ -158,10 +169,9 @@ impl Objects {
         self.reported.lock().clear();
     }
 
-    /// The failure of a computation over `reads`. If the store's bytes are at fault, the indexer is told.
-    pub fn note_damage(self: &Arc<Self>, reads: &Reads, error: lakepin_blocks::Error) -> Failure {
+    /// Tells the indexer if a computation over `reads` failed for what the store holds.
+    pub fn note_damage(self: &Arc<Self>, reads: &Reads) {
         reads.damaged().into_iter().for_each(|object| self.report_damage(object));
-        error.into()
     }
 
     fn note_loss(self: &Arc<Self>, object: ObjectId, failure: &Failure) {
@@ -191,20 +201,15 @@ impl Objects {
         object: ObjectRef,
         parse: Parse<T>,
     ) -> Result<Arc<T>> {
-        loop {
+        let open = || {
             if let Some(opened) = self.opened(object.id) {
                 return Ok(opened);
             }
-            match parse(&reads, object).map(Arc::new) {
-                Ok(opened) => {
-                    self.opened.lock().insert(object.id, Arc::downgrade(&opened) as _);
-                    return Ok(opened);
-                }
-                Err(lakepin_blocks::Error::Pending) => {
-                    self.fetch_wave(&reads, reads.take_wave()).await?
-                }
-                Err(error) => return Err(self.note_damage(&reads, error)),
-            }
-        }
+            let opened = Arc::new(parse(&reads, object)?);
+            self.opened.lock().insert(object.id, Arc::downgrade(&opened) as _);
+            Ok(opened)
+        };
+        let opened = reads.run(|| ready(open()), |wave| self.fetch_wave(&reads, wave, drop)).await;
+        opened.inspect_err(|_| self.note_damage(&reads))
     }
 }
