@@ -29,6 +29,15 @@ def metadata(deployment: Deployment) -> Json:
     return dict(json.loads(path.read_bytes()))
 
 
+def served_snapshot(table: Json) -> int:
+    return int(json.loads(table["properties"]["lakepin.head"])["current"]["snapshot_id"])
+
+
+def is_caught_up(deployment: Deployment) -> bool:
+    table = metadata(deployment)
+    return served_snapshot(table) == int(table["current-snapshot-id"])
+
+
 def delays_of_commits(deployment: Deployment, **writing: object) -> list[float]:
     """Runs a writer. Returns the seconds from each of its commits to a version that covers it."""
     known = {snapshot["snapshot-id"] for snapshot in metadata(deployment)["snapshots"]}
@@ -41,7 +50,7 @@ def delays_of_commits(deployment: Deployment, **writing: object) -> list[float]:
         numbers = {one["snapshot-id"]: one["sequence-number"] for one in table["snapshots"]}
         waiting |= {numbers[snapshot]: now for snapshot in numbers.keys() - known}
         known |= numbers.keys()
-        served = json.loads(table["properties"]["lakepin.head"])["current"]["snapshot_id"]
+        served = served_snapshot(table)
         covered = [number for number in waiting if number <= numbers[served]]
         delays += [now - waiting.pop(number) for number in covered]
         if has_ended and not waiting:
