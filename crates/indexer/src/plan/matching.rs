@@ -1,6 +1,5 @@
 //! Pairs indexed rows with the places that rows of the same values have moved to.
 
-use foldhash::{HashMap, HashMapExt};
 use roaring::RoaringTreemap;
 
 use crate::fingerprint::Fingerprint;
@@ -8,51 +7,82 @@ use crate::fingerprint::Fingerprint;
 /// A file, by its index in some list, and a position in it.
 pub type Place = (u32, u64);
 
+/// Ends a chain.
+const END: u32 = u32::MAX;
+
 /// A multiset of places whose rows no segment has claimed yet.
+///
+/// Fingerprints are hashes already, so their low bits choose a chain. A general hash table took
+/// twice the memory, and a tenth of a compaction's time.
 pub struct Unclaimed {
-    /// For each fingerprint, the start of its chain in `places`.
-    first: HashMap<Fingerprint, usize>,
+    /// The start of each chain in `places`.
+    chains: Vec<u32>,
     places: Vec<Link>,
+    /// Rows mostly move in runs, so the place after the last one claimed is tried first.
+    likely: usize,
 }
 
 struct Link {
-    file: u32,
-    claimed: bool,
+    fingerprint: Fingerprint,
     position: u64,
-    /// The next place with the same fingerprint, or this one at the end of a chain.
-    next: usize,
+    /// None once the place is claimed.
+    file: Option<u32>,
+    next: u32,
 }
 
 impl Unclaimed {
-    /// The memory that a row takes, at the table's emptiest.
+    /// The memory that a row takes, here and in the layout that it is taken from.
     pub const BYTES_PER_ROW: u64 = 96;
 
-    /// An empty set with room for `rows`.
+    /// An empty set for about so many `rows`.
     pub fn with_capacity(rows: usize) -> Self {
-        Self { first: HashMap::with_capacity(rows), places: Vec::with_capacity(rows) }
+        let chains = vec![END; rows.next_power_of_two()];
+        Self { chains, places: Vec::with_capacity(rows), likely: 0 }
     }
 
     /// Records that a row with this `fingerprint` lies at a place.
     pub fn insert(&mut self, fingerprint: Fingerprint, (file, position): Place) {
-        let this = self.places.len();
-        let next = self.first.insert(fingerprint, this).unwrap_or(this);
-        self.places.push(Link { file, claimed: false, position, next });
+        let this = u32::try_from(self.places.len()).expect("a task's rows are bounded by memory");
+        let chain = self.chain_of(fingerprint);
+        let next = std::mem::replace(&mut self.chains[chain], this);
+        self.places.push(Link { fingerprint, position, file: Some(file), next });
     }
 
     /// Takes one place that holds a row with this `fingerprint`.
     pub fn claim(&mut self, fingerprint: Fingerprint) -> Option<Place> {
-        let first = self.first.get_mut(&fingerprint)?;
-        let link = &mut self.places[*first];
-        *first = link.next;
-        let was_claimed = std::mem::replace(&mut link.claimed, true);
-        (!was_claimed).then_some((link.file, link.position))
+        let fits = |link: &Link| link.fingerprint == fingerprint && link.file.is_some();
+        let is_likely = self.places.get(self.likely).is_some_and(fits);
+        let index = if is_likely { self.likely } else { self.find(fingerprint)? };
+        self.likely = index + 1;
+        let link = &mut self.places[index];
+        Some((link.file.take()?, link.position))
+    }
+
+    /// Unlinks the claimed places that it passes, so that equal rows cost no more than others.
+    fn find(&mut self, fingerprint: Fingerprint) -> Option<usize> {
+        let chain = self.chain_of(fingerprint);
+        let (mut before, mut index) = (None::<usize>, self.chains[chain] as usize);
+        loop {
+            let Link { fingerprint: found, file, next, .. } = *self.places.get(index)?;
+            match (file, before) {
+                (Some(_), _) if found == fingerprint => return Some(index),
+                (Some(_), _) => before = Some(index),
+                (None, Some(before)) => self.places[before].next = next,
+                (None, None) => self.chains[chain] = next,
+            }
+            index = next as usize;
+        }
+    }
+
+    fn chain_of(&self, fingerprint: Fingerprint) -> usize {
+        fingerprint as usize & (self.chains.len() - 1)
     }
 
     /// The positions that are left in each of the `files`.
     pub fn into_rest(self, files: usize) -> Vec<RoaringTreemap> {
         let mut rest = vec![RoaringTreemap::new(); files];
-        for link in self.places.iter().filter(|link| !link.claimed) {
-            rest[link.file as usize].insert(link.position);
+        for Link { file, position, .. } in self.places {
+            file.map(|file| rest[file as usize].insert(position));
         }
         rest
     }
@@ -67,7 +97,7 @@ mod tests {
         for seed in 0..50 {
             let mut random = fastrand::Rng::with_seed(seed);
             let rows: Vec<Fingerprint> = (0..100).map(|_| random.u128(..30)).collect();
-            let mut unclaimed = Unclaimed::with_capacity(0);
+            let mut unclaimed = Unclaimed::with_capacity(seed as usize);
             for (position, fingerprint) in rows.iter().enumerate() {
                 unclaimed.insert(*fingerprint, (0, position as u64));
             }

@@ -27,6 +27,11 @@ pub struct Cells {
 }
 
 impl Cells {
+    /// No rows, and room for so many bytes of values.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { runs: Vec::new(), values: Vec::with_capacity(bytes) }
+    }
+
     pub fn append(&mut self, other: &Self) {
         self.runs.extend_from_slice(&other.runs);
         self.values.extend_from_slice(&other.values);

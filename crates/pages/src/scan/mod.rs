@@ -198,16 +198,18 @@ impl Decoder {
         // All chunks move on together, in the order in which they are read ahead.
         let is_walked_whole = self.maps_pages || wanted.end == group_rows;
         let last = if is_walked_whole { group_rows } else { wanted.end };
-        let mut start = 0;
+        let (mut start, mut room) = (0, vec![0; decoded]);
         while start < last && !(walks.is_empty() && start >= wanted.end) {
             let stop = [wanted.start, wanted.end].into_iter().find(|&stop| stop > start);
             let end = stop.unwrap_or(last).min(start.saturating_add(self.batch_rows));
             let rows = if wanted.contains(&start) { start..end } else { end..end };
-            let mut cells = vec![Cells::default(); decoded];
+            let mut cells: Vec<_> = room.iter().map(|&bytes| Cells::with_capacity(bytes)).collect();
             for ((walk, reader), out) in walks.iter_mut().zip(&mut readers).zip(&mut cells) {
                 reader.read(rows.clone(), out, || walk.next_page(&mut self.reads))?;
             }
             walks[decoded..].iter_mut().try_for_each(|walk| walk.pass(end, &mut self.reads))?;
+            // The next batch is much like this one, and growing it would copy it.
+            room = cells.iter().map(|cells| cells.values.len()).collect();
             self.emit(cells, first_row, rows)?;
             start = end;
         }

@@ -121,7 +121,7 @@ struct Vocabulary {
     analyzer: Analyzer,
     terms: HashMap<Box<str>, u32>,
     /// Spares stemming a word twice. A key of up to 16 bytes is compared without a pointer.
-    short_words: HashMap<[u8; 16], u32>,
+    short_words: HashMap<u128, u32>,
 }
 
 impl Vocabulary {
@@ -135,10 +135,10 @@ impl Vocabulary {
                 next_id
             })
         };
-        let mut key = [0; 16];
-        let Some(prefix) = key.get_mut(..word.len()) else { return look_up() };
-        prefix.copy_from_slice(word.as_bytes());
-        *short_words.entry(key).or_insert_with(look_up)
+        match short_key(word.as_bytes()) {
+            Some(key) => *short_words.entry(key).or_insert_with(look_up),
+            None => look_up(),
+        }
     }
 
     /// The terms in order. Each of `ids` becomes an index into them.
@@ -147,6 +147,23 @@ impl Vocabulary {
         let new_ids = Numbering::new(old_ids).number_of;
         ids.iter_mut().for_each(|id| *id = new_ids[*id as usize]);
         terms
+    }
+}
+
+/// A `word` of up to 16 bytes, padded with zeros. It is put together from two loads that overlap,
+/// since reading a copy back would stall on the copy's short writes.
+#[inline]
+fn short_key(word: &[u8]) -> Option<u128> {
+    fn ends<const BYTES: usize>(word: &[u8], load: fn([u8; BYTES]) -> u128) -> Option<u128> {
+        let (first, last) = (load(*word.first_chunk()?), load(*word.last_chunk()?));
+        Some(first | last << (8 * (word.len() - BYTES)))
+    }
+    match word.len() {
+        8..=16 => ends(word, |bytes| u64::from_le_bytes(bytes).into()),
+        4..8 => ends(word, |bytes| u32::from_le_bytes(bytes).into()),
+        2..4 => ends(word, |bytes| u16::from_le_bytes(bytes).into()),
+        1 => Some(word[0].into()),
+        _ => None,
     }
 }
 
@@ -194,5 +211,21 @@ impl Texts<'_> {
             }
             first_id += next_slots.len();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_key_is_its_word_padded() {
+        let letters = *b"abcdefghijklmnopq";
+        for len in 1..=16 {
+            let mut padded = [0; 16];
+            padded[..len].copy_from_slice(&letters[..len]);
+            assert_eq!(short_key(&letters[..len]), Some(u128::from_le_bytes(padded)));
+        }
+        assert_eq!(short_key(&letters), None);
     }
 }

@@ -48,7 +48,12 @@ impl Huffman {
 
     /// The bits that `literals` take.
     pub fn coded_bits(&self, literals: &[u8]) -> u32 {
-        literals.iter().map(|&byte| u32::from(self.lengths[usize::from(byte)])).sum()
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx512vbmi") {
+            // SAFETY: the processor has the feature that the function is compiled for.
+            return unsafe { sum_of_lookups_avx512(&self.lengths, literals) };
+        }
+        sum_of_lookups(&self.lengths, literals)
     }
 
     /// Decodes `count` literals, the first of whose codes lies just before bit `top` of `stream`.
@@ -71,6 +76,29 @@ impl Huffman {
     }
 }
 
+fn sum_of_lookups(table: &[u8; 256], bytes: &[u8]) -> u32 {
+    bytes.iter().map(|&byte| u32::from(table[usize::from(byte)])).sum()
+}
+
+/// Holds the table in four registers. Every byte of every vector that is indexed comes through here.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512vbmi")]
+fn sum_of_lookups_avx512(table: &[u8; 256], bytes: &[u8]) -> u32 {
+    use std::arch::x86_64::*;
+    // SAFETY: it reads the 64 bytes of `chunk`, and needs no alignment.
+    let load = |chunk: &[u8; 64]| unsafe { _mm512_loadu_si512(chunk.as_ptr().cast()) };
+    let [a, b, c, d] = [0, 1, 2, 3].map(|quarter| load(&table.as_chunks().0[quarter]));
+    let ((chunks, rest), mut sums) = (bytes.as_chunks(), _mm512_setzero_si512());
+    for chunk in chunks {
+        let chunk = load(chunk);
+        let (low, high) =
+            (_mm512_permutex2var_epi8(a, chunk, b), _mm512_permutex2var_epi8(c, chunk, d));
+        let found = _mm512_mask_blend_epi8(_mm512_movepi8_mask(chunk), low, high);
+        sums = _mm512_add_epi64(sums, _mm512_sad_epu8(found, _mm512_setzero_si512()));
+    }
+    _mm512_reduce_add_epi64(sums) as u32 + sum_of_lookups(table, rest)
+}
+
 fn weights(input: &mut &[u8]) -> Option<Vec<u8>> {
     let header = usize::from(*input.split_off_first()?);
     if header >= 128 {
@@ -90,4 +118,19 @@ fn weights(input: &mut &[u8]) -> Option<Vec<u8>> {
     }
     weights.push(current.symbol);
     Some(weights)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn coded_bits_are_the_sum_of_the_codes_lengths() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let code = Huffman { lengths: [0; _].map(|_| random.u8(..12)), lookup: [0; _] };
+        for len in (0..300).chain([8192]) {
+            let literals: Vec<u8> = (0..len).map(|_| random.u8(..)).collect();
+            assert_eq!(code.coded_bits(&literals), sum_of_lookups(&code.lengths, &literals));
+        }
+    }
 }
