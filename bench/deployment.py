@@ -185,6 +185,12 @@ class Deployment(ExitStack):
     def describe(self) -> Json:
         return dict(json.loads(self.run_sandbox("describe")))
 
+    def create_index(self, max_segment_rows: int | None = None) -> subprocess.Popen[bytes]:
+        """Starts the command that declares the index, and ends once that is built."""
+        columns = flags(vector=VECTOR, metric="cosine", text=TEXT, filter=FILTERS)
+        create = [str(self.lakepin), "index", "create", *self.table, "--wait", *columns]
+        return self.start("create", create + flags(max_segment_rows=max_segment_rows), "operator")
+
     def index(
         self, indexers: int, max_segment_rows: int | None, threads: int | None = None
     ) -> Json:
@@ -197,12 +203,8 @@ class Deployment(ExitStack):
         if record.exists():
             return dict(json.loads(record.read_text()))
         say("indexing")
-        columns = flags(vector=VECTOR, metric="cosine", text=TEXT, filter=FILTERS)
-        create = [str(self.lakepin), "index", "create", *self.table, "--wait", *columns]
         started = time.monotonic()
-        waiting = self.start(
-            "create", create + flags(max_segment_rows=max_segment_rows), "operator"
-        )
+        waiting = self.create_index(max_segment_rows)
         while waiting.poll() is None:
             self.check_servers()
             time.sleep(0.1)

@@ -8,16 +8,14 @@ import time
 from pathlib import Path
 
 import runner
-from deployment import FILTERS, TEXT, VECTOR, Deployment, cpu_seconds, flags, say
+from deployment import Deployment, cpu_seconds, say
 from indexing import is_caught_up
 
 COMMIT_ROWS, FILE_ROWS = 200_000, 50_000
 
 
 def create_index(deployment: Deployment) -> None:
-    columns = flags(vector=VECTOR, metric="cosine", text=TEXT, filter=FILTERS)
-    create = [str(deployment.lakepin), "index", "create", *deployment.table, "--wait", *columns]
-    if deployment.start("create", create, "operator").wait() != 0:
+    if deployment.create_index().wait() != 0:
         raise RuntimeError((deployment.folder / "logs" / "create.log").read_text())
 
 
