@@ -78,7 +78,6 @@ fn roots_and_file_lists() {
         live: 8,
     };
     let root = Root {
-        table_uuid: uuid::Uuid::nil(),
         definition: object.id,
         snapshot: None,
         ancestors: vec![1, 2],

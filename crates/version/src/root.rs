@@ -10,7 +10,6 @@ use lakepin_lake::Table;
 use lakepin_pages::FileFacts;
 use lakepin_segment::Columns;
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
 
 use crate::{Definition, Entry, Error, Result};
 
@@ -19,8 +18,6 @@ const MAX_ANCESTORS: usize = 128;
 /// All that a query needs to know of one version of an index.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Root {
-    /// The table.
-    pub table_uuid: Uuid,
     /// The id of the definition that it was built for.
     pub definition: ObjectId,
     /// The snapshot that it covers, or none if the table had none.
@@ -133,7 +130,6 @@ impl Root {
         let written_with =
             snapshot.and_then(|snapshot| metadata.schema_by_id(snapshot.schema_id()?));
         Ok(Self {
-            table_uuid: metadata.uuid(),
             definition: definition.id,
             snapshot: snapshot.map(|snapshot| SnapshotInfo {
                 id: snapshot.snapshot_id(),
