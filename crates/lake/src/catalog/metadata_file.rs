@@ -12,6 +12,7 @@ use serde_json::{Map, Value};
 
 use super::Loaded;
 use crate::metadata::{parse_metadata, parse_refs};
+use crate::storage::is_encryption;
 use crate::{Error, Result, Storage};
 
 const DEFAULT_LOG_LENGTH: usize = 100;
@@ -69,8 +70,11 @@ pub(super) async fn store(
     number: u32,
     json: Vec<u8>,
 ) -> Result<Loaded> {
-    let default_folder = format!("{}/metadata", table.location());
-    let folder = table.properties().get("write.metadata.path").unwrap_or(&default_folder);
+    let folder = match table.properties().get("write.metadata.path").map_or("metadata", |path| path)
+    {
+        absolute if absolute.contains(":/") || absolute.starts_with('/') => absolute.to_owned(),
+        relative => format!("{}/{relative}", table.location()),
+    };
     let stem = format!("{}/{number:05}-{}", folder.trim_end_matches('/'), uuid::Uuid::new_v4());
     let json = Bytes::from(json);
     let (location, stored) = if property_is(table, "write.metadata.compression-codec", "gzip") {
@@ -80,7 +84,10 @@ pub(super) async fn store(
     } else {
         (format!("{stem}.metadata.json"), json.clone())
     };
-    storage.put(&location, stored).await?;
+    // Nobody could read a file under a customer's key that only the file itself holds.
+    let is_readable = !property_is(table, "s3.sse.type", "custom");
+    let encryption = table.properties().iter().filter(|(key, _)| is_readable && is_encryption(key));
+    storage.with_properties(encryption).put(&location, stored).await?;
     Ok(Loaded { location, json, storage: storage.clone(), etag: None })
 }
 

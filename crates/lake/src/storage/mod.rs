@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use self::http::Transport;
 use self::location::Location;
 pub use self::location::is_within;
-pub(crate) use self::s3::is_credential;
+pub(crate) use self::s3::{is_credential, is_encryption};
 use self::vended::Vended;
 pub(crate) use self::vended::{Grants, Renew};
 use crate::error::with_causes;

@@ -46,6 +46,11 @@ pub(crate) fn is_credential(key: &str) -> bool {
     ["access-key-id", "secret-access-key", "session-token"].iter().any(|name| key.contains(name))
 }
 
+/// Whether a property asks for server-side encryption.
+pub(crate) fn is_encryption(key: &str) -> bool {
+    key.starts_with("s3.sse") || key == "s3.server-side-encryption"
+}
+
 /// The keys in `properties`. They come as a whole: a token never joins keys from elsewhere.
 pub(super) fn keys(properties: &Properties) -> Option<AwsCredential> {
     Some(AwsCredential {

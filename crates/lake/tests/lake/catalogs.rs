@@ -2,11 +2,17 @@
 
 use std::sync::Arc;
 
+use axum::Router;
+use axum::extract::State;
+use axum::http::{HeaderMap, Uri};
+use bytes::Bytes;
 use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, CatalogConfig, Error, Table, TableName};
+use parking_lot::Mutex;
 
 use crate::writer::{creation, new_head, sqlite};
+use crate::{s3_settings, serve};
 
 pub fn set(key: &str, value: &str) -> TableUpdate {
     TableUpdate::SetProperties { updates: [(key.to_owned(), value.to_owned())].into() }
@@ -169,5 +175,33 @@ async fn bad_settings_are_refused_without_quoting_secrets() {
         let config = CatalogConfig { token: Some("hush".into()), ..CatalogConfig::new(uri) };
         let error = Catalog::connect(&config).await.err().unwrap().to_string();
         assert!(error.contains(cause) && !format!("{error}{config:?}").contains("hush"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_metadata_file_lies_where_the_table_says_and_is_encrypted_as_it_says() {
+    let written = Arc::new(Mutex::new((String::new(), HeaderMap::new())));
+    let note = async |last: State<Arc<Mutex<_>>>, uri: Uri, headers: HeaderMap, _: Bytes| {
+        *last.lock() = (uri.path().to_owned(), headers);
+        [("etag", "1")]
+    };
+    let s3 = serve(Router::new().fallback(note).with_state(written.clone())).await;
+    let folder = tempfile::tempdir().unwrap();
+    let config = CatalogConfig {
+        create: true,
+        properties: s3_settings(&s3, "key").into_iter().collect(),
+        ..CatalogConfig::new(format!("sqlite:///{}/catalog.db", folder.path().display()))
+    };
+    let catalog = Catalog::connect(&config).await.unwrap();
+    for (kind, sent) in [("kms", Some("aws:kms")), ("custom", None)] {
+        let mut creation = creation("s3://lake/frames".into());
+        let properties = [("s3.sse.type", kind), ("write.metadata.path", "notes/")];
+        creation.properties = properties.map(|(key, value)| (key.into(), value.into())).into();
+        let table = catalog.create_table(&format!("db.{kind}").parse().unwrap(), creation).await;
+        catalog.commit(&table.unwrap(), Vec::new(), vec![set("ours", "yes")]).await.unwrap();
+        let (path, headers) = written.lock().clone();
+        assert!(path.starts_with("/lake/frames/notes/00001-"), "{path}");
+        let encryption = headers.iter().find(|(name, _)| name.as_str().contains("encryption"));
+        assert_eq!(encryption.map(|(_, value)| value.to_str().unwrap()), sent);
     }
 }
