@@ -49,8 +49,7 @@ fields by name against a schema of its own making, and an optional field that it
   nothing, the refusal above peaked at 1,697 MiB (3,569 before).
 - The encoded answer, and the tied candidates of an `exact` search (no vectors), are outside the nodes' budgets.
 - Without a cluster key, which only loopback allows, anyone can sign a cursor.
-- Still refused: selecting a shredded variant, S3 keys with `//`, and v1 snapshots without a manifest list.
-  `s3.sse.*` settings are ignored, so index files get the bucket's default encryption.
+- What was still refused or ignored then is taken up in the [second reading](spec-review-2.md).
 
 One more was fixed afterwards, without a test on a real suspension: the monotonic clock stands still while a machine
 sleeps, so a node that woke without its catalog could serve a stale snapshot. It now compares that clock with the time since boot.
