@@ -23,7 +23,9 @@ TABLE = "robots.frames"
 )
 def test_a_stored_index_opens_whole(tmp_path, archive):
     with Lake(tmp_path) as lake, tarfile.open(archive) as stored:
-        stored.extractall(lake.objects, filter="data")
+        # Filters came with Python 3.11.4, and Debian 12 has 3.11.2.
+        stored.extraction_filter = getattr(tarfile, "data_filter", None)
+        stored.extractall(lake.objects)
         lake.catalog.create_namespace("robots")
         table = lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
         service = Service(lake, indexers=0)
