@@ -9,7 +9,7 @@ import sys
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,7 +30,6 @@ FILTERS = [
     "site",
     "robot_id",
 ]
-INDEXED = [VECTOR, TEXT, *FILTERS]
 
 # The reference caches of the whole cluster, as shares of the indexed columns' Parquet bytes.
 MEMORY_SHARE, DISK_SHARE = 0.1, 0.5
@@ -72,8 +71,8 @@ def flags(**values: object) -> list[str]:
 
 
 def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    """Reads the process's CPU clock, whose id Linux derives from the pid."""
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 def memory_bytes(pid: int, kind: str) -> int:
@@ -109,11 +108,13 @@ class Deployment(ExitStack):
     writer and load drive it.
     """
 
+    name, text, filters = TABLE, TEXT, FILTERS
+
     def __init__(self, folder: Path, lakepin: Path, sandbox: Path, cores: set[int]) -> None:
         super().__init__()
         self.folder, self.lakepin, self.sandbox, self.cores = folder, lakepin, sandbox, cores
         self.store_url = f"http://{free_address()}"
-        self.table = [TABLE, f"--catalog=sqlite:///{folder / 'catalog.db'}"]
+        self.table = [self.name, f"--catalog=sqlite:///{folder / 'catalog.db'}"]
         self.nodes: list[Node] = []
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
         self.loads_sent = 0
@@ -180,14 +181,17 @@ class Deployment(ExitStack):
     def indexed_bytes(self, kind: str) -> int:
         """The indexed columns' `parquet_bytes` or `raw_bytes`."""
         columns = self.describe()["columns"]
-        return sum(columns[name][kind] for name in INDEXED)
+        return sum(columns[name][kind] for name in [VECTOR, self.text, *self.filters])
+
+    def write(self, **shape: Any) -> None:
+        self.run_sandbox("write", location=f"s3://{BUCKET}/robots/frames", **shape)
 
     def describe(self) -> Json:
         return dict(json.loads(self.run_sandbox("describe")))
 
     def create_index(self, max_segment_rows: int | None = None) -> subprocess.Popen[bytes]:
         """Starts the command that declares the index, and ends once that is built."""
-        columns = flags(vector=VECTOR, metric="cosine", text=TEXT, filter=FILTERS)
+        columns = flags(vector=VECTOR, metric="cosine", text=self.text, filter=self.filters)
         create = [str(self.lakepin), "index", "create", *self.table, "--wait", *columns]
         return self.start("create", create + flags(max_segment_rows=max_segment_rows), "operator")
 
@@ -223,6 +227,12 @@ class Deployment(ExitStack):
 
     def start_nodes(self, count: int, cache_scale: float, threads: int | None = None) -> float:
         """Starts query nodes with empty caches, and returns the seconds until all were ready."""
+        started = self.launch_nodes(count, cache_scale, threads)
+        self.wait_for(is_ready)
+        return time.monotonic() - started
+
+    def launch_nodes(self, count: int, cache_scale: float, threads: int | None = None) -> float:
+        """Returns when the first was started."""
         share = self.indexed_bytes("parquet_bytes") * cache_scale / count
         # A free port of one address might go to an outgoing connection before its node starts.
         port = free_address().rpartition(":")[2]
@@ -240,13 +250,16 @@ class Deployment(ExitStack):
             )
             process = self.start_under_test(f"node-{number}", "query", "serve", *settings)
             self.nodes.append(Node(f"http://{address}", process))
-        unready = self.nodes
-        while unready := [node for node in unready if not is_ready(node.url)]:
+        return started
+
+    def wait_for(self, test: Callable[[str], bool], nodes: int | None = None) -> None:
+        """Waits until the URL of each node, or of the first `nodes`, has passed the test."""
+        unready, started = self.nodes[:nodes], time.monotonic()
+        while unready := [node for node in unready if not test(node.url)]:
             self.check_servers()
             if time.monotonic() - started > STARTUP_S:
                 raise TimeoutError(f"the nodes are not ready after {STARTUP_S} s")
             time.sleep(0.05)
-        return time.monotonic() - started
 
     def stop_nodes(self) -> None:
         for node in self.nodes:
@@ -256,7 +269,7 @@ class Deployment(ExitStack):
         self.nodes.clear()
 
     def index_size(self) -> Json:
-        status = json.loads(call(f"{self.nodes[0].url}/v1/tables/{TABLE}"))
+        status = json.loads(call(f"{self.nodes[0].url}/v1/tables/{self.name}"))
         return {
             "segments": status["segments"],
             "index_bytes": status["index_bytes"],
@@ -296,8 +309,12 @@ class Deployment(ExitStack):
 
 
 def is_ready(url: str) -> bool:
+    return answers(f"{url}/readyz")
+
+
+def answers(url: str, method: str = "GET", body: Json | None = None) -> bool:
     try:
-        call(f"{url}/readyz")
+        call(url, method, body)
     except (urllib.error.URLError, ConnectionError):
         return False
     return True

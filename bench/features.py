@@ -1,100 +1,213 @@
 #!/usr/bin/env python3
-"""Times each feature alone, one query at a time, with values that do not repeat."""
+"""Times each feature alone, one query at a time, through HTTP, the CLI and the Python client.
+Needs `pip install ./clients/python numpy 'pyiceberg[sql-sqlite,pyarrow]'`."""
 
 import argparse
 import json
 import random
-import statistics
+import re
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from statistics import mean, median
+from typing import Any
+from urllib.error import HTTPError
 
+import lakepin
 import runner
-from deployment import TABLE, Deployment, Json, call, cpu_seconds, say
+from deployment import VECTOR, Deployment, Json, call, cpu_seconds, peak_memory_bytes, say
+from frames import Frames
+from lakepin.query import request_for
+from reviews import Reviews
 
-WORDS = ["cup", "gripper", "towel", "drawer", "arm", "blue", "shelf", "left", "steady", "grasp"]
-PHRASES = ["pick up the", "on the shelf", "in the drawer", "blue cup", "near the sink"]
+TABLES = {"frames": Frames, "reviews": Reviews}
+PATIENT: Any = {"deadline_ms": 60_000}
+EXPORTED_ROWS = 500_000
+COLUMNS = ["HTTP ms", "worst", "CLI ms", "Python ms", "CPU ms", "search ms", "waves", "requests"]
 
 
-def features(rows: int, rng: random.Random) -> dict[str, Callable[[], Json]]:
-    def like() -> Json:
-        return {"vector": {"like": f"frame_id = {rng.randrange(rows)}"}}
-
-    def words(count: int, between: str = " ") -> Json:
-        return {"text": {"query": between.join(rng.sample(WORDS, count))}}
-
-    def wide_range() -> Json:
-        first = rng.randrange(rows // 2)
-        return {"filter": f"frame_id BETWEEN {first} AND {first + rows // 2}"}
+def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Json]]:
+    """Each makes new arguments for the Python client's `search`."""
+    rng = random.Random(1)
 
     def keys(count: int) -> Json:
-        return {"filter": f"frame_id IN ({','.join(map(str, rng.sample(range(rows), count)))})"}
+        literals = map(table.key_literal, rng.sample(range(table.rows), count))
+        return {"filter": f"{table.key} IN ({','.join(literals)})"}
+
+    live = client.search(**keys(5_000), select=[table.key], limit=5_000, **PATIENT).to_list()
+    live.sort(key=lambda row: row[table.key])
+
+    def like() -> Json:
+        return {"like": f"{table.key} = {rng.choice(live)[table.key]!r}"}
+
+    def words(count: int, between: str = " ") -> Json:
+        return {"text": between.join(rng.sample(table.common_words, count))}
+
+    def wide_range() -> Json:
+        return {"filter": table.share_of_rows(rng, 0.5)}
 
     return {
-        "key": lambda: keys(1),
-        "IN 10,000": lambda: keys(10_000) | like(),
-        "wide range": lambda: wide_range() | like(),
-        "phrase": lambda: {"text": {"query": f'"{rng.choice(PHRASES)}" {rng.choice(WORDS)}'}},
-        "common words": lambda: {"text": {"query": f"the {rng.choice(WORDS)}"}} | wide_range(),
+        "key": lambda: {"filter": like()["like"]},
+        "vector": like,
+        "vector, IN 10,000": lambda: keys(10_000) | like(),
+        "vector, wide range": lambda: wide_range() | like(),
+        "vector, word, wide range": lambda: wide_range() | like() | words(1),
+        "phrase": lambda: {"text": f'"{rng.choice(table.phrases)}" {words(1)["text"]}'},
+        "common words": lambda: words(2) | wide_range(),
         "OR of 5": lambda: words(5, " OR "),
         "vector, limit 1,000": lambda: like() | {"limit": 1000},
         "vector, limit 10,000": lambda: like() | {"limit": 10_000},
+        "BM25, limit 1,000": lambda: words(2) | {"limit": 1000},
         "BM25, limit 10,000": lambda: words(2) | {"limit": 10_000},
         "filter, limit 10,000": lambda: wide_range() | {"limit": 10_000},
         "count": lambda: words(1) | wide_range() | {"count": True, "limit": 0},
-        "facets": lambda: words(1) | wide_range() | {"facets": ["model", "site", "robot_id"]},
-        "order_by": lambda: words(1) | wide_range() | {"order_by": "captured_at DESC"},
-        "vector, distinct episodes": lambda: like() | {"distinct_by": "episode_id"},
-        "vector, distinct models": lambda: like() | {"distinct_by": "model"},
-        "BM25, distinct episodes": lambda: words(2) | {"distinct_by": "episode_id"},
-        "BM25, distinct models": lambda: words(1) | {"distinct_by": "model"},
+        "facets": lambda: words(1) | wide_range() | {"facets": table.facets},
+        "order_by": lambda: words(1) | wide_range() | {"order_by": f"{table.time} DESC"},
+        "vector, distinct of many": lambda: like() | {"distinct_by": table.group},
+        "vector, distinct of few": lambda: like() | {"distinct_by": table.label},
+        "BM25, distinct of many": lambda: words(2) | {"distinct_by": table.group},
+        "BM25, distinct of few": lambda: words(1) | {"distinct_by": table.label},
         "fusion": lambda: like() | words(2) | {"rank": "fusion"},
         "exact": lambda: like() | {"exact": True},
-        "pictures": lambda: like() | {"select": ["frame_id", "thumbnail"]},
+        "wide column": lambda: like() | {"select": [table.key, table.wide_column]},
+        "10,000 vectors": lambda: wide_range() | {"limit": 10_000, "select": [VECTOR]},
         "vector, page 20": lambda: like() | {"limit": 100, "page": 20},
         "BM25, page 20": lambda: words(2) | {"limit": 100, "page": 20},
     }
 
 
-def measure(deployment: Deployment, request: Json) -> Json:
-    """Times the request over HTTP, and then again, now warmer, through the CLI."""
-    url = deployment.nodes[0].url
-    search = f"{url}/v1/tables/{TABLE}/search"
-    request |= {"deadline_ms": 60_000, "explain": True}
-    for _ in range(request.pop("page", 1) - 1):
-        request["cursor"] = json.loads(call(search, "POST", request))["next_cursor"]
-    pids = [node.process.pid for node in deployment.nodes]
-    cpu_s, started = sum(map(cpu_seconds, pids)), time.monotonic()
-    answer = call(search, "POST", request)
-    http_ms = (time.monotonic() - started) * 1e3
-    cpu_ms = (sum(map(cpu_seconds, pids)) - cpu_s) * 1e3
-    command = [str(deployment.lakepin), "search", TABLE, f"--url={url}", "--request=/dev/stdin"]
+def elapsed_ms(action: Callable[..., object], *arguments: Any, **options: Any) -> float:
     started = time.monotonic()
-    subprocess.run(command, input=json.dumps(request).encode(), capture_output=True, check=True)
-    cli_ms = (time.monotonic() - started) * 1e3
-    explain = json.loads(answer)["explain"]
-    search_ms = sum(stage["search_ms"] for stage in explain["stages"])
-    times = {"HTTP ms": http_ms, "CLI ms": cli_ms, "CPU ms": cpu_ms, "search ms": search_ms}
-    return times | {"waves": explain["waves"], "requests": explain["store_requests"]}
+    action(*arguments, **options)
+    return (time.monotonic() - started) * 1e3
 
 
-def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
-    deployment.load(True, check=0, rate=100, duration=f"{args.warm_up}s")
-    means: Json = {}
-    for name, request in features(deployment.describe()["rows"], random.Random(1)).items():
-        if args.only in name:
-            runs = [measure(deployment, request()) for _ in range(args.queries)]
-            mean = {figure: statistics.mean(run[figure] for run in runs) for figure in runs[0]}
-            if not means:
-                say(f"{'mean':<26}{''.join(f'{figure:>10}' for figure in mean)}")
-            say(f"{name:<26}{''.join(f'{value:>10.1f}' for value in mean.values())}")
-            means[name] = mean
-    return {"features": means}
+class Ways:
+    """The three ways to ask a node."""
+
+    def __init__(self, table: Frames) -> None:
+        self.table, self.url = table, table.nodes[0].url
+        self.client = lakepin.Client(self.url).table(table.name)
+
+    def turned(self, query: Json) -> Any:
+        """The query for its `page`, which it takes the pages before to find."""
+        for _ in range(query.pop("page", 1) - 1):
+            query["cursor"] = self.client.search(**query, **PATIENT).next_cursor
+        return query | PATIENT
+
+    def cpu_ms(self) -> float:
+        return 1e3 * sum(cpu_seconds(node.process.pid) for node in self.table.nodes)
+
+    def http(self, query: Any) -> Json:
+        request, cpu_ms = request_for(query) | {"explain": True}, self.cpu_ms()
+        started = time.monotonic()
+        answer = call(f"{self.url}/v1/tables/{self.table.name}/search", "POST", request)
+        times = {"HTTP ms": (time.monotonic() - started) * 1e3, "CPU ms": self.cpu_ms() - cpu_ms}
+        explain = json.loads(answer)["explain"]
+        times["search ms"] = sum(stage["search_ms"] for stage in explain["stages"])
+        return times | {"waves": explain["waves"], "requests": explain["store_requests"]}
+
+    def cli(self, query: Any, *options: str) -> None:
+        command = [str(self.table.lakepin), "search", self.table.name, f"--url={self.url}"]
+        request = json.dumps(request_for(query)).encode()
+        subprocess.run(
+            [*command, "--request=/dev/stdin", *options],
+            input=request,
+            capture_output=True,
+            check=True,
+        )
+
+    def measure(self, make: Callable[[], Json], count: int) -> Json:
+        """Median times, and the means of the costs. Each way has queries of its own."""
+        runs = [
+            self.http(self.turned(make()))
+            | {"CLI ms": elapsed_ms(self.cli, self.turned(make()))}
+            | {"Python ms": elapsed_ms(self.client.search, **self.turned(make()))}
+            for _ in range(count)
+        ]
+        values = {name: [run[name] for run in runs] for name in runs[0]}
+        medians = {name: median(values[name]) for name in ("HTTP ms", "CLI ms", "Python ms")}
+        means = {name: mean(figures) for name, figures in values.items()}
+        return means | medians | {"worst": max(values["HTTP ms"])}
+
+    def export(self) -> Json:
+        """Writes the same rows to Parquet through the CLI, and then through Python."""
+        share = min(1, EXPORTED_ROWS / self.table.rows)
+        query: Any = {"filter": self.table.share_of_rows(random.Random(1), share)}
+        path, cpu_ms = self.table.folder / "export.parquet", self.cpu_ms()
+        rows = self.client.search(**query, count=True, limit=0).count or 0
+        cli_ms = elapsed_ms(self.cli, query, "--all", f"--output={path}")
+        cpu_ms = self.cpu_ms() - cpu_ms
+        python_ms = elapsed_ms(self.client.export, path, **query)
+        path.unlink()
+        figures = {"rows": rows, "CLI ms": cli_ms, "Python ms": python_ms, "CPU ms": cpu_ms}
+        say(f"export: {', '.join(f'{value:.0f} {name}' for name, value in figures.items())}")
+        return figures
+
+
+def crowd(ways: Ways, makers: dict[str, Callable[[], Json]], args: argparse.Namespace) -> Json:
+    """Many clients that each send first pages of random features without a pause, to all nodes."""
+    end = time.monotonic() + args.seconds
+
+    def client(number: int) -> Counter[str]:
+        rng, outcomes = random.Random(number), Counter[str]()
+        while time.monotonic() < end:
+            query: Any = rng.choice([*makers.values()])() | {"deadline_ms": 20_000}
+            query.pop("page", None)
+            url = f"{rng.choice(ways.table.nodes).url}/v1/tables/{ways.table.name}/search"
+            try:
+                call(url, "POST", request_for(query))
+                outcomes["200"] += 1
+            except HTTPError as refusal:
+                outcomes[str(refusal.code)] += 1
+        return outcomes
+
+    with ThreadPoolExecutor(args.crowd) as pool:
+        outcomes = sum(pool.map(client, range(args.crowd)), Counter[str]())
+    say(f"{args.crowd} clients at once, by status: {dict(outcomes)}")
+    return dict(outcomes)
+
+
+def time_features(ways: Ways, args: argparse.Namespace) -> Json:
+    results: Json = {}
+    say(f"{'':<26}{''.join(f'{column:>10}' for column in COLUMNS)}")
+    every = features(ways.table, ways.client)
+    makers = {name: make for name, make in every.items() if re.search(args.only, name)}
+    for name, make in makers.items() if args.queries else ():
+        results[name] = ways.measure(make, args.queries)
+        say(f"{name:<26}{''.join(f'{results[name][column]:>10.1f}' for column in COLUMNS)}")
+    if args.queries and re.search(args.only, "export"):
+        results["export"] = ways.export()
+    if args.crowd:
+        results["crowd"] = crowd(ways, makers, args)
+    peaks = [peak_memory_bytes(node.process.pid) for node in ways.table.nodes]
+    say(f"peak memory of the nodes, MB: {[peak // 10**6 for peak in peaks]}")
+    return results | {"peak_memory_bytes": peaks}
+
+
+def scenario(table: Deployment, args: argparse.Namespace) -> Json:
+    assert isinstance(table, Frames)
+    ways = Ways(table)
+    results = {"features": time_features(ways, args)}
+    if args.delete:
+        with table.fast_store():
+            snapshot = table.delete_a_third()
+            ways.client.search(at_least=snapshot, limit=0, **PATIENT)
+        time.sleep(args.warm_up)
+        say("with a third of the rows deleted")
+        results["after deletes"] = time_features(ways, args)
+    return results
 
 
 if __name__ == "__main__":
     parser = runner.parser(__doc__)
-    parser.add_argument("--queries", type=int, default=10, help="of each feature")
-    parser.add_argument("--only", default="", help="the features whose names hold this")
-    parser.set_defaults(warm_up=5)
+    add = parser.add_argument
+    add("--table", type=TABLES.get, dest="deployment", default="frames", help="or reviews")
+    add("--delete", action="store_true", help="then delete a third of the rows, and time again")
+    add("--queries", type=int, default=5, help="of each feature, in each way")
+    add("--crowd", type=int, default=0, help="then this many clients at once, for the peak memory")
+    add("--only", default="", help="the features whose names match this regular expression")
+    parser.set_defaults(warm_up=10)
     runner.main(parser, scenario)

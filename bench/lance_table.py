@@ -238,10 +238,11 @@ def held_out_recall(setting: Setting, path: Path, part: slice) -> float:
     return float(measure(table, read_queries(path, part), setting.nearest)["recall"])
 
 
-def first_query_ms(setting: Setting, path: Path, number: int) -> float:
-    """For a new process. Opening the table is left out."""
+def first_query_ms(setting: Setting, path: Path, number: int) -> tuple[float, float]:
+    """For a new process: the time to open the table, and that of the query."""
     request = read_queries(path, slice(number, number + 1))[0]["request"]
-    table = open_table(setting.version, prewarm=False)
     started = time.monotonic()
+    table = open_table(setting.version, prewarm=False)
+    opened = time.monotonic()
     table.to_table(**scan_options(request, setting.nearest))
-    return (time.monotonic() - started) * 1e3
+    return (opened - started) * 1e3, (time.monotonic() - opened) * 1e3

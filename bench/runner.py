@@ -37,6 +37,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--work", type=Path, help="keeps one binary's index and logs for later runs")
     add("--rows", type=int, default=10_000_000, help="of a new table")
     add("--dimensions", type=int, default=256, help="of a new table")
+    add("--seed", type=int, default=1, help="of a new table")
     add("--layout", default="pyiceberg", help="of a new table: see `sandbox write`")
     add("--file-rows", type=int, help="of a new table")
     add("--shuffle", action="store_true", help="scatter a new table's episodes")
@@ -52,6 +53,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--seconds", type=int, default=30, help="of each measurement")
     add("--check", type=int, default=100, help="answers of each kind to check")
     add("--out", type=Path, help="append each run's whole result to this file, as a line of JSON")
+    result.set_defaults(deployment=Deployment)
     return result
 
 
@@ -62,13 +64,12 @@ def generate(data: Path, args: argparse.Namespace) -> None:
     if data.exists() and any(data.iterdir()):
         sys.exit(f"{data} holds no finished table: empty it, or name another folder")
     say(f"generating {args.rows:,} rows")
-    with Deployment(data, args.sandbox, args.sandbox, args.cores) as deployment:
+    with args.deployment(data, args.sandbox, args.sandbox, args.cores) as deployment:
         deployment.start_store(1)
         with deployment.fast_store():
             started = time.monotonic()
-            deployment.run_sandbox(
-                "write",
-                location=f"s3://{BUCKET}/robots/frames",
+            deployment.write(
+                seed=args.seed,
                 rows=args.rows,
                 dimensions=args.dimensions,
                 layout=args.layout,
@@ -91,7 +92,7 @@ def copy_table(data: Path, work: Path) -> None:
 
 
 def run_once(scenario: Scenario, args: argparse.Namespace, lakepin: Path, work: Path) -> Json:
-    with Deployment(work, lakepin, args.sandbox, args.cores) as deployment:
+    with args.deployment(work, lakepin, args.sandbox, args.cores) as deployment:
         deployment.start_store(args.stores)
         table = deployment.describe()
         index = deployment.index(args.indexers, args.max_segment_rows, args.indexer_threads)

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""lakepin and Lance on the same rows, queries, store and cores. Needs `pip install pylance`."""
+"""lakepin and Lance on the same rows, queries, store and cores.
+Needs `pip install pylance numpy pandas`."""
 
 import argparse
 import json
@@ -14,14 +15,14 @@ from typing import Any, TypeVar
 
 import lance_table
 import runner
-from deployment import BUCKET, TABLE, VECTOR, Deployment, Json, call, pinned, say
+from deployment import BUCKET, TABLE, VECTOR, Deployment, Json, answers, pinned, say
 from lance_load import Workers
 from lance_table import Setting
 from peak import LIGHT_RATE, find_peak, lakepin_peak, shown
 
 # Lance has no search by example, so the combined query is the one with a raw vector.
 COMBINED = "typical-values"
-TUNING_QUERIES, HELD_OUT_QUERIES, ALL_QUERIES = 200, 200, 40_000
+TUNING_QUERIES, HELD_OUT_QUERIES, ALL_QUERIES = 200, 200, 10_000
 COLD_STARTS = 3
 HEAVY_CPU_MS = 50
 
@@ -74,15 +75,15 @@ def tuned(deployment: Deployment, kind: str, path: Path, built: Json) -> Json:
     versions = {index: figures["version"] for index, figures in built["vector"].items()}
     setting, recall = Setting(*next(iter(versions.items())), nearest={}), None
     trials: list[Json] = []
-    answers = 0 if kind == "bm25" else TUNING_QUERIES + HELD_OUT_QUERIES
+    solved = 0 if kind == "bm25" else TUNING_QUERIES + HELD_OUT_QUERIES
     with deployment.fast_store(), pinned(cores):
-        lines = deployment.run_sandbox("queries", kind=kind, count=ALL_QUERIES, answers=answers)
+        lines = deployment.run_sandbox("queries", kind=kind, count=ALL_QUERIES, answers=solved)
         path.write_bytes(lines)
-        if answers:
+        if solved:
             setting, trials = in_new_process(
                 cores, lance_table.tune, versions, path, TUNING_QUERIES
             )
-            held_out = slice(TUNING_QUERIES, answers)
+            held_out = slice(TUNING_QUERIES, solved)
             recall = in_new_process(cores, lance_table.held_out_recall, setting, path, held_out)
     result = {"setting": vars(setting), "recall": recall, "tuning": trials}
     record.write_text(json.dumps(result))
@@ -105,19 +106,29 @@ def lance_peak(deployment: Deployment, tuning: Json, path: Path, seconds: int) -
 def first_queries(
     deployment: Deployment, args: argparse.Namespace, setting: Setting, path: Path
 ) -> Json:
-    """Medians over new processes. Opening the table, or mounting it, is left out of both."""
-    ours, theirs = [], []
-    for number, query in enumerate(lance_table.read_queries(path, slice(COLD_STARTS))):
-        deployment.start_nodes(args.nodes, args.cache_scale)
-        started = time.monotonic()
-        call(f"{deployment.nodes[0].url}/v1/tables/{TABLE}/search", "POST", query["request"])
-        ours.append((time.monotonic() - started) * 1e3)
+    """Medians over new processes. Nodes fill their caches before they are ready, so the query
+    alone is timed on nodes that have none. Lance's start leaves out Python and its imports."""
+
+    def answered_ms(query: Json, since: float) -> float:
+        search = f"/v1/tables/{TABLE}/search"
+        deployment.wait_for(lambda url: answers(url + search, "POST", query["request"]), nodes=1)
+        elapsed_ms = (time.monotonic() - since) * 1e3
         deployment.stop_nodes()
-        theirs.append(
-            in_new_process(deployment.cores, lance_table.first_query_ms, setting, path, number)
-        )
-    say(f"first query ms: lakepin {sorted(map(round, ours))}, Lance {sorted(map(round, theirs))}")
-    return {"lakepin": statistics.median(ours), "lance": statistics.median(theirs)}
+        return elapsed_ms
+
+    alone, from_start = [], []
+    for number, query in enumerate(lance_table.read_queries(path, slice(COLD_STARTS))):
+        theirs = in_new_process(deployment.cores, lance_table.first_query_ms, setting, path, number)
+        deployment.start_nodes(args.nodes, cache_scale=0)
+        alone.append((answered_ms(query, time.monotonic()), theirs[1]))
+        started = deployment.launch_nodes(args.nodes, args.cache_scale)
+        from_start.append((answered_ms(query, started), sum(theirs)))
+    figures = {}
+    for name, runs in {"first query ms": alone, "start and first query ms": from_start}.items():
+        lakepin, lance = (sorted(map(round, times)) for times in zip(*runs, strict=True))
+        say(f"{name}: lakepin {lakepin}, Lance {lance}")
+        figures[name] = {"lakepin": statistics.median(lakepin), "lance": statistics.median(lance)}
+    return figures
 
 
 def compare_indexing(deployment: Deployment, built: Json, vector_index: str) -> Json:
@@ -142,7 +153,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
         setting = Setting(**theirs["setting"])
         say(f"setting {setting.index} {setting.nearest}, recall {shown(theirs['recall'], 3)}")
         if kind == COMBINED:
-            figures["first query ms"] = first_queries(deployment, args, setting, path)
+            figures |= first_queries(deployment, args, setting, path)
             figures["rows per CPU-second"] = compare_indexing(deployment, built, setting.index)
         theirs |= lance_peak(deployment, theirs, path, args.seconds)
         say(f"{kind}: lakepin")

@@ -18,6 +18,7 @@ pub enum Stream {
     Query,
     PopularQuery,
     Arrival,
+    Deletion,
 }
 
 impl Stream {

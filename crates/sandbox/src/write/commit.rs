@@ -33,6 +33,8 @@ pub enum Kind {
     Append(Range<u64>),
     /// Deletes rows of this file and adds them again.
     Relabel(Box<LiveFile>),
+    /// Deletes rows of these files.
+    Delete(Vec<LiveFile>),
     /// Replaces these files.
     Compact(Vec<LiveFile>),
 }
@@ -42,6 +44,7 @@ impl Change {
         match self.kind {
             Kind::Append(_) => Operation::Append,
             Kind::Relabel(_) => Operation::Overwrite,
+            Kind::Delete(_) => Operation::Delete,
             Kind::Compact(_) => Operation::Replace,
         }
     }
@@ -57,7 +60,7 @@ impl Change {
             Kind::Append(new) if frames(table)? == new.start => return Ok(()),
             Kind::Append(_) => bail!("another writer has appended the same frames"),
             Kind::Relabel(file) => std::slice::from_ref(&**file),
-            Kind::Compact(files) => files,
+            Kind::Delete(files) | Kind::Compact(files) => files,
         };
         let live = generated.current_files(table).await?;
         let is_unchanged = |file: &LiveFile| live.get(file.data.file_path()) == Some(file);

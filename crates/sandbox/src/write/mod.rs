@@ -71,6 +71,9 @@ pub struct WriteArgs {
     /// Relabel once
     #[arg(long)]
     relabel: bool,
+    /// Delete this share of the rows, such as 0.33, at random and by position deletes
+    #[arg(long)]
+    delete_share: Option<f64>,
     /// Rewrite every file once, in a new order
     #[arg(long)]
     compact: bool,
@@ -145,6 +148,9 @@ impl Writer {
         }
         if args.relabel {
             self.relabel(args.relabel_rows).await?;
+        }
+        if let Some(share) = args.delete_share {
+            self.delete(share).await?;
         }
         if args.compact {
             self.compact(true).await?;

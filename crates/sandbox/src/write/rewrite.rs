@@ -1,6 +1,6 @@
-//! Changes to rows that are already in the table: relabelling and compaction.
+//! Changes to rows that are already in the table: relabelling, deletion and compaction.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::interleave_record_batch;
 use arrow::datatypes::Int64Type;
@@ -39,6 +39,24 @@ impl Writer {
             write_deletes(&table, &file.data, positions),
         )?;
         self.commit(Change { kind: Kind::Relabel(file.into()), added: vec![data, deletes] }).await
+    }
+
+    /// Deletes each row with the probability `share`.
+    pub(super) async fn delete(&self, share: f64) -> Result<()> {
+        ensure!((0.0..=1.0).contains(&share), "--delete-share is from 0 to 1, not {share}");
+        let table = self.generated.load().await?;
+        let mut rng = Stream::Deletion.rng(table.metadata.next_sequence_number() as u64, []);
+        let files: Vec<_> = self.generated.current_files(&table).await?.into_values().collect();
+        let mut added = Vec::new();
+        for file in &files {
+            let deleted = self.generated.deleted(&table, file).await?;
+            let is_chosen = |position: &u64| rng.f64() < share && !deleted.contains(*position);
+            let positions: Vec<_> = (0..file.data.record_count()).filter(is_chosen).collect();
+            if !positions.is_empty() {
+                added.push(write_deletes(&table, &file.data, &positions).await?);
+            }
+        }
+        self.commit(Change { kind: Kind::Delete(files), added }).await
     }
 
     /// Rewrites small files and files with deletes, or `all` files, into full ones in a new order.

@@ -58,6 +58,15 @@ async fn relabelling_changes_some_rows_and_compaction_none() {
 }
 
 #[tokio::test]
+async fn deletion_takes_its_share_of_the_live_rows() {
+    let lake = TestLake::new();
+    lake.write("--rows 2000 --dimensions 5 --file-rows 700 --delete-share 0.5").await;
+    lake.write("--delete-share 0.5").await;
+    let generated = lake.open().await;
+    assert!((400..600).contains(&rows_of(&generated, head_id(&generated).await).await.len()));
+}
+
+#[tokio::test]
 async fn expiry_deletes_files_unless_a_tag_needs_them() {
     let lake = TestLake::new();
     lake.write("--rows 600 --dimensions 5 --file-rows 200").await;

@@ -1,0 +1,30 @@
+"""What `features.py` needs to know of a table, here of the sandbox's."""
+
+import json
+import random
+from functools import cached_property
+
+from deployment import Deployment
+
+
+class Frames(Deployment):
+    key, label, group, time = "frame_id", "model", "episode_id", "captured_at"
+    facets, wide_column = ["model", "site", "robot_id"], "thumbnail"
+    common_words = ["the", "cup", "gripper", "towel", "drawer", "arm", "blue", "shelf", "left"]
+    phrases = ["pick up the", "on the shelf", "in the drawer", "blue cup", "near the sink"]
+
+    @cached_property
+    def rows(self) -> int:
+        return int(self.describe()["rows"])
+
+    def key_literal(self, number: int) -> str:
+        return str(number)
+
+    def share_of_rows(self, rng: random.Random, share: float) -> str:
+        """A range that holds this share."""
+        least = rng.uniform(0, 1 - share)
+        return f"frame_id BETWEEN {int(least * self.rows)} AND {int((least + share) * self.rows)}"
+
+    def delete_a_third(self) -> int:
+        """Returns the new snapshot's id."""
+        return int(json.loads(self.run_sandbox("write", delete_share=1 / 3))["snapshot"])
