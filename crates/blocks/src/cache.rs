@@ -29,6 +29,11 @@ pub trait Cache: Send + Sync {
         false
     }
 
+    /// Whether the disk would have to evict, or could not keep anything at all.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// Keeps `bytes` on disk as the part of `object` that starts at `offset`.
     fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes);
 

@@ -157,6 +157,11 @@ impl Cache for NodeCache {
         self.disk.as_ref().is_some_and(|disk| disk.holds(object, range))
     }
 
+    fn is_full(&self) -> bool {
+        // An eviction leaves a little free.
+        self.free_disk_bytes() <= self.disk_capacity() / 64
+    }
+
     fn value(&self, key: CacheKey) -> Option<Value> {
         self.memory.get(&key).map(|(value, _)| value)
     }

@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use lakepin_blocks::ObjectId;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
-use super::load::{Column, Flight, Load, Loaded};
+use super::load::{Column, Flight, Load, Loaded, Purpose};
 use super::want::Want;
 use super::wave::Wave;
 use super::{Cost, Fetched, Fetcher, MappedFile};
@@ -23,6 +25,7 @@ use crate::{FileSource, Projection};
 const WAVE_BYTES: u64 = 32 << 20;
 /// Decoding more rows than this takes too long for an async thread.
 const INLINE_ROWS: usize = 32;
+const ARRIVALS_AT_ONCE: usize = 16;
 
 /// How the rows of a [`Want`] are coming.
 enum Coming {
@@ -67,15 +70,7 @@ impl<'a> Call<'a> {
             if batch.is_empty() {
                 break;
             }
-            let (arrived, _wave, _loads) = self.read(&batch, bytes).await?;
-            let take = |(want, arrived): (&mut &mut Want, Arrived)| match arrived {
-                Arrived::Page(pages) => want.take_page(&pages, shelf),
-                Arrived::Excerpt(stored) => {
-                    want.take_excerpt(&stored, shelf);
-                    Ok(())
-                }
-            };
-            compute(rows, || batch.iter_mut().zip(arrived).try_for_each(take))?;
+            self.read(&mut batch, bytes, Purpose::Rows).await?;
         }
         let mut slots = vec![Cells::default(); plan.leaves.len()];
         wants.into_iter().for_each(|want| want.append_to(&mut slots[want.slot]));
@@ -107,9 +102,8 @@ impl<'a> Call<'a> {
         let mut wants: Vec<_> =
             missing.map(|page| Want::new(0, column.clone(), page, Vec::new())).collect();
         while !wants.is_empty() {
-            let (batch, bytes) = next_wave(wants.iter_mut());
-            let (_, _, loads) = self.read(&batch, bytes).await?;
-            join_all(loads).await;
+            let (mut batch, bytes) = next_wave(wants.iter_mut());
+            join_all(self.read(&mut batch, bytes, Purpose::Warming).await?).await;
             let done = batch.len();
             wants.drain(..done);
         }
@@ -184,19 +178,20 @@ impl<'a> Call<'a> {
         flight.outcome(self.file.source).await
     }
 
-    /// Reads the `bytes` that `wants` lack, in one wave. Also returns the wave, which accounts for the
-    /// memory of what arrived, and the tasks that go on to cache whole pages.
+    /// Reads the `bytes` that `wants` lack, in one wave. Each takes its rows as they arrive, so that
+    /// few decoded pages are held at once. Returns the tasks that go on to cache whole pages.
     async fn read(
         &mut self,
-        wants: &[&mut Want],
+        wants: &mut [&mut Want],
         bytes: u64,
-    ) -> Parsed<(Vec<Arrived>, Arc<Wave>, Vec<JoinHandle<()>>)> {
+        purpose: Purpose,
+    ) -> Parsed<Vec<JoinHandle<()>>> {
         let Fetcher { limits, shelf, page_loads, .. } = self.fetcher;
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
         // the others that joined.
         let (mut coming, mut loads, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
-        for want in wants {
+        for want in &*wants {
             if let Some(excerpt) = want.excerpt_ranges() {
                 ranges.extend(excerpt.iter().cloned());
                 coming.push(Coming::Excerpt(excerpt));
@@ -211,12 +206,26 @@ impl<'a> Call<'a> {
         ranges.extend(loads.iter().flat_map(Load::ranges));
         let source = self.file.source;
         let wave = Arc::new(Wave::new(source, limits, ranges, reserved));
-        let spawn = |load: Load| tokio::spawn(load.run(wave.clone(), shelf.clone()));
+        let spawn = |load: Load| tokio::spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
         let tasks = loads.into_iter().map(spawn).collect();
         self.cost += wave.cost();
-        let arrived =
-            try_join_all(coming.into_iter().map(|coming| coming.arrive(&wave, source))).await?;
-        Ok((arrived, wave, tasks))
+        let mut arrivals = (wants.iter_mut().zip(coming))
+            .map(|(want, coming)| coming.arrive(&wave, source).map_ok(|arrived| (want, arrived)))
+            .collect::<FuturesUnordered<_>>()
+            .ready_chunks(ARRIVALS_AT_ONCE);
+        while let Some(arrivals) = arrivals.next().await {
+            let arrivals = arrivals.into_iter().collect::<Parsed<Vec<_>>>()?;
+            let rows = arrivals.iter().map(|(want, _)| want.row_count()).sum();
+            let take = |(want, arrived): (&mut &mut Want, Arrived)| match arrived {
+                Arrived::Page(pages) => want.take_page(&pages, shelf),
+                Arrived::Excerpt(stored) => {
+                    want.take_excerpt(&stored, shelf);
+                    Ok(())
+                }
+            };
+            compute(rows, || arrivals.into_iter().try_for_each(take))?;
+        }
+        Ok(tasks)
     }
 }
 

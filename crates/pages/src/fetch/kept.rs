@@ -19,6 +19,9 @@ const PIECE_BYTES: usize = 2048;
 const MAX_PIECE_ROWS: usize = 1024;
 /// The rows that are read to estimate their size.
 const SAMPLED_ROWS: u32 = 256;
+/// Keeping a page costs about four times what decoding it does, and on a full disk it also pushes
+/// out another. So there it is kept after one load in this many, which soon admits a hot page.
+const LOADS_PER_KEEP_WHEN_FULL: u32 = 16;
 const LENGTH_BLOCK: Block = Block { offset: 0, len: 4 + Block::OVERHEAD };
 
 /// A directory, and where the pieces after it start.
@@ -44,6 +47,11 @@ impl Weight for Pieces {
 pub struct Shelf(pub Arc<dyn Cache>);
 
 impl Shelf {
+    /// Whether to keep a page that a fetch had to load.
+    pub fn admits(&self) -> bool {
+        !self.0.is_full() || fastrand::u32(..LOADS_PER_KEEP_WHEN_FULL) == 0
+    }
+
     /// Keeps the `rows` rows that start in the first of `pages`.
     pub fn keep_page(&self, id: ObjectId, leaf: Leaf, pages: &[Cursor], rows: u32) -> Parsed<()> {
         let mut piece = Cells::default();

@@ -12,6 +12,7 @@ use futures::future::Shared;
 use lakepin_blocks::ObjectId;
 use parking_lot::Mutex;
 
+use super::Fetcher;
 use super::kept::Shelf;
 use super::wave::Wave;
 use crate::FileSource;
@@ -20,7 +21,7 @@ use crate::format::{Codec, Cursor, Leaf};
 use crate::map::{Extent, Pages};
 
 /// Decoding this much takes less than handing it to another thread.
-const INLINE_BYTES: u64 = 64 << 10;
+const INLINE_BYTES: usize = 64 << 10;
 
 /// The loads that are under way.
 pub struct Flights<T>(Arc<Mutex<HashMap<ObjectId, Flight<T>>>>);
@@ -124,6 +125,13 @@ impl Column {
 /// A page and those that its last row reaches into, decoded.
 pub type Loaded = Arc<Vec<Cursor>>;
 
+/// Why pages are loaded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Rows,
+    Warming,
+}
+
 /// Pages of one column that are loaded together, so that their dictionary is decoded once.
 pub struct Load {
     column: Column,
@@ -144,57 +152,66 @@ impl Load {
         dictionary.into_iter().chain(data).map(Extent::range)
     }
 
-    /// Reads and decodes the pages, hands them to those who wait, and then keeps narrow ones.
-    pub async fn run(mut self, wave: Arc<Wave>, shelf: Arc<Shelf>) {
-        let stored = wave.read(self.ranges()).await;
-        let is_quick = self.column.is_wide
-            && self.ranges().map(|range| range.end - range.start).sum::<u64>() <= INLINE_BYTES;
-        let decode = move || {
-            let loaded = stored.map_err(Fault::from).and_then(|stored| self.decode(stored));
-            for (index, (_, pilot)) in self.pages.iter_mut().enumerate() {
-                pilot.land(loaded.as_ref().map(|pages| pages[index].clone()).map_err(Fault::clone));
-            }
-            let Column { leaf, rows, ref pages, is_wide, .. } = self.column;
-            let narrow = loaded.into_iter().flatten().filter(|_| !is_wide);
-            for ((page, _), loaded) in self.pages.iter().zip(narrow) {
-                let rows = pages.rows_of(*page, rows).len() as u32;
-                // A page that cannot be cut is not kept, and fails the fetch that needs its bad row.
-                let _ = shelf.keep_page(self.column.page_id(*page), leaf, &loaded, rows);
-            }
-            drop(wave);
+    /// Reads the pages, and decodes them in its turn.
+    pub async fn run(self, wave: Arc<Wave>, fetcher: Fetcher, purpose: Purpose) {
+        let stored = match wave.read(self.ranges()).await {
+            Ok(stored) => stored,
+            Err(error) => return fail(self.pages, &error.into()),
         };
-        if is_quick {
-            return decode();
+        let bytes: usize = stored.iter().map(Bytes::len).sum();
+        if self.column.is_wide && bytes <= INLINE_BYTES {
+            return self.deliver(stored, &fetcher.shelf, purpose);
         }
+        let _turn = fetcher.limits.decoding_turn().await;
+        let shelf = fetcher.shelf.clone();
         // Should it not finish, the dropped pilots tell those who wait.
-        let _ = tokio::task::spawn_blocking(decode).await;
+        let _ = tokio::task::spawn_blocking(move || self.deliver(stored, &shelf, purpose)).await;
     }
 
     fn extents(&self) -> (Option<Extent>, Vec<Extent>) {
         self.column.extents(self.pages.iter().map(|(page, _)| *page))
     }
 
-    /// Decodes the `stored` bytes of [`Self::ranges`].
-    fn decode(&self, stored: Vec<Bytes>) -> Parsed<Vec<Loaded>> {
-        let Column { leaf, codec, pages, .. } = &self.column;
+    /// Decodes the `stored` bytes of [`Self::ranges`] a page at a time. Each goes to those who wait,
+    /// and a narrow one then to the disk.
+    fn deliver(self, stored: Vec<Bytes>, shelf: &Shelf, purpose: Purpose) {
+        let Column { leaf, codec, rows, ref pages, is_wide, .. } = self.column;
         let mut stored = stored.into_iter();
         let mut next = |extent: Extent| {
             let page = extent.verify(stored.next().ok_or_else(Fault::truncated)?)?;
-            page.decompress(*codec).map(|body| (page, body))
+            page.decompress(codec).map(|body| (page, body))
         };
-        let dictionary = self.extents().0.map(&mut next).transpose()?;
-        let dictionary = dictionary.map(|(page, body)| page.dictionary(leaf, body)).transpose()?;
-        let mut loaded = Vec::new();
-        for (first, _) in &self.pages {
-            let cursors = pages.spanned_from(*first).iter().map(|page| {
+        let dictionary = self.extents().0.map(|extent| {
+            let (page, body) = next(extent)?;
+            page.dictionary(&leaf, body)
+        });
+        let dictionary = match dictionary.transpose() {
+            Ok(dictionary) => dictionary,
+            Err(fault) => return fail(self.pages, &fault),
+        };
+        let mut due = self.pages.into_iter();
+        while let Some((first, mut pilot)) = due.next() {
+            let cursors = pages.spanned_from(first).iter().map(|page| {
                 let (page, body) = next(page.extent)?;
-                let page = page.data(leaf, &body)?;
-                page.values(leaf, dictionary.as_ref()).map(|values| Cursor::new(page.runs, values))
+                let page = page.data(&leaf, &body)?;
+                page.values(&leaf, dictionary.as_ref()).map(|values| Cursor::new(page.runs, values))
             });
-            loaded.push(Arc::new(cursors.collect::<Parsed<_>>()?));
+            let loaded = match cursors.collect::<Parsed<_>>() {
+                Ok(cursors) => Arc::new(cursors),
+                Err(fault) => return fail(due.chain([(first, pilot)]), &fault),
+            };
+            pilot.land(Ok(Arc::clone(&loaded)));
+            if !is_wide && (purpose == Purpose::Warming || shelf.admits()) {
+                let rows = pages.rows_of(first, rows).len() as u32;
+                // A page that cannot be cut is not kept, and fails the fetch that needs its bad row.
+                let _ = shelf.keep_page(self.column.page_id(first), leaf, &loaded, rows);
+            }
         }
-        Ok(loaded)
     }
+}
+
+fn fail(pages: impl IntoIterator<Item = (usize, Pilot<Loaded>)>, fault: &Fault) {
+    pages.into_iter().for_each(|(_, mut pilot)| pilot.land(Err(fault.clone())));
 }
 
 #[cfg(test)]

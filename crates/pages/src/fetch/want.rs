@@ -37,6 +37,10 @@ impl Want {
         Self { slot, column, page, rows, found, excerpt: None }
     }
 
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn is_met(&self) -> bool {
         self.found.iter().all(Option::is_some)
     }

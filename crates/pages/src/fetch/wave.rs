@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
 use lakepin_blocks::join;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::Cost;
 use crate::FileSource;
@@ -35,6 +36,8 @@ pub struct Limits {
     usual_kibibytes: Arc<Semaphore>,
     large_kibibytes: Arc<Semaphore>,
     bulk_requests: Semaphore,
+    /// One for each core. More would only hold more decoded pages and threads.
+    decoding_turns: Semaphore,
     credits: AtomicU32,
 }
 
@@ -44,6 +47,7 @@ impl Default for Limits {
             usual_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
             large_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
             bulk_requests: Semaphore::new(BULK_REQUESTS),
+            decoding_turns: Semaphore::new(available_parallelism().map_or(1, usize::from)),
             credits: AtomicU32::new(MAX_CREDITS),
         }
     }
@@ -57,6 +61,11 @@ impl Limits {
             if bytes <= USUAL_WAVE_BYTES { &self.usual_kibibytes } else { &self.large_kibibytes };
         let permit = lane.clone().acquire_many_owned(kibibytes).await;
         permit.expect("the semaphore is never closed")
+    }
+
+    /// Waits until the node may decode another column's pages.
+    pub async fn decoding_turn(&self) -> SemaphorePermit<'_> {
+        self.decoding_turns.acquire().await.expect("the semaphore is never closed")
     }
 
     async fn hedged_read(&self, source: &FileSource, range: Range<u64>) -> Result<Bytes> {
