@@ -172,6 +172,7 @@ def crowd(ways: Ways, makers: dict[str, Callable[[], Json]], args: argparse.Name
 
 def time_features(ways: Ways, args: argparse.Namespace) -> Json:
     results: Json = {}
+    time.sleep(args.warm_up)
     say(f"{'':<26}{''.join(f'{column:>10}' for column in COLUMNS)}")
     every = features(ways.table, ways.client)
     makers = {name: make for name, make in every.items() if re.search(args.only, name)}
@@ -195,7 +196,6 @@ def scenario(table: Deployment, args: argparse.Namespace) -> Json:
         with table.fast_store():
             snapshot = table.delete_a_third()
             ways.client.search(at_least=snapshot, limit=0, **PATIENT)
-        time.sleep(args.warm_up)
         say("with a third of the rows deleted")
         results["after deletes"] = time_features(ways, args)
     return results

@@ -44,7 +44,7 @@ def reviews(numbers: range, dimensions: int, seed: int) -> pa.Table:
         "stars": rng.integers(1, 6, count, np.int32),
         "country": words.take(zipf(rng, 40, count)),
         "price": rng.random(count).round(4) * 100,
-        "posted_at": pa.array(rng.integers(1.5e15, 1.8e15, count), pa.timestamp("us")),
+        "posted_at": pa.array(rng.integers(15 * 10**14, 18 * 10**14, count), pa.timestamp("us")),
         "body": pc.binary_join(body, " "),
         VECTOR: lists(np.full(count, dimensions), pa.array(vectors.ravel())),
     }

@@ -1,9 +1,11 @@
-"""The reference benchmark runs to its end, and its own full scan agrees with the service."""
+"""The benchmarks run to their end, and the sandbox's own full scan agrees with the service."""
 
 import json
+import os
 import subprocess
 import sys
 
+import pytest
 from harness.processes import LAKEPIN, REPOSITORY
 
 
@@ -22,3 +24,17 @@ def test_the_reference_benchmark_finds_no_wrong_answer_during_ingest(tmp_path):
     assert report["commit_to_searchable"]["count"] > 0
     assert report["per_query"]["cpu_ms"] > 0 and report["per_query"]["store_requests"] > 0
     assert {"append", "overwrite"} <= {commit["operation"] for commit in result["commits"]}
+
+
+@pytest.mark.parametrize("table", ["frames", "reviews"])
+def test_features_are_timed_before_and_after_deletes(table, tmp_path):
+    out = tmp_path / "result.jsonl"
+    shape = [f"--table={table}", "--rows=12000", "--dimensions=8", f"--data={tmp_path / 'data'}"]
+    plan = ["--only=key|facets|export", "--queries=1", "--delete", "--warm-up=0", "--nodes=1"]
+    script = [sys.executable, REPOSITORY / "bench" / "features.py", LAKEPIN, "--cache-scale=200"]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "clients" / "python" / "src")}
+    subprocess.run([*script, *shape, *plan, f"--out={out}"], check=True, env=environment)
+
+    result = json.loads(out.read_text())
+    assert result["features"]["export"]["rows"] == 12_000
+    assert 7_500 < result["after deletes"]["export"]["rows"] < 8_500

@@ -68,6 +68,8 @@ pub struct UnboundedCache {
     pub memory: RwLock<foldhash::HashMap<CacheKey, (Value, usize)>>,
     /// The objects.
     pub disk: RwLock<foldhash::HashMap<ObjectId, Bytes>>,
+    /// What it says of its disk.
+    pub is_full: bool,
 }
 
 type Value = Arc<dyn Any + Send + Sync>;
@@ -91,6 +93,10 @@ impl Cache for UnboundedCache {
     fn stored(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
         let range = range.start as usize..range.end as usize;
         self.disk.read().get(&object)?.get(range).map(Bytes::copy_from_slice)
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_full
     }
 
     fn keep_stored(&self, object: ObjectId, offset: u64, bytes: Bytes) {

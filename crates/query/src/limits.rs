@@ -13,6 +13,8 @@ pub const FACET_VALUES: usize = 100_000;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;
 
+/// Rows are in memory about this many times over while they become a reply or an answer.
+pub(crate) const ROW_COPIES: usize = 3;
 /// Rows up to this size need no room on a node, so that large answers cannot crowd them out.
 pub(crate) const SMALL_ROW_BYTES: usize = 512 << 10;
 

@@ -123,6 +123,9 @@ async fn serve_connection(
     drained: CancellationToken,
 ) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
+    // An answer takes room on the node until it is sent, so a client that stops reading is dropped.
+    #[cfg(target_os = "linux")]
+    rustix::net::sockopt::set_tcp_user_timeout(&stream, LAST_REQUEST_LIMIT.as_millis() as u32)?;
     let stream = match tls {
         Some(tls) => Either::Left(Box::new(
             timeout(TLS_HANDSHAKE_LIMIT, Box::pin(tls.accept(stream))).await??,

@@ -206,7 +206,8 @@ impl<'a> Call<'a> {
         ranges.extend(loads.iter().flat_map(Load::ranges));
         let source = self.file.source;
         let wave = Arc::new(Wave::new(source, limits, ranges, reserved));
-        let spawn = |load: Load| tokio::spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
+        let spawn =
+            |load: Load| tokio::spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
         let tasks = loads.into_iter().map(spawn).collect();
         self.cost += wave.cost();
         let mut arrivals = (wants.iter_mut().zip(coming))

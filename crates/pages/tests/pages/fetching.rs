@@ -64,6 +64,27 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[1, 2500]).await, Cost::default());
 }
 
+#[tokio::test]
+async fn a_full_disk_takes_pages_that_are_warmed_or_often_loaded() {
+    let (schema, batch) = frames();
+    let file = TestFile::write(&batch, small_pages(false)).await;
+    let narrow = (&Projection::new(&schema, &[1, 2], None).unwrap(), &batch.columns()[..2]);
+    let (_, map) = file.scan(narrow.0, None).await.unwrap();
+    let cache = Arc::new(UnboundedCache { is_full: true, ..Default::default() });
+    let fetcher = Fetcher::new(cache.clone());
+    let one_a_page = Vec::from_iter((0..ROWS as u64).step_by(200));
+    let mut fetches = 0;
+    while file.check_fetch(&fetcher, &map, narrow, &one_a_page).await != Cost::default() {
+        fetches += 1;
+        assert!(fetches < 100_000);
+    }
+    assert!(fetches > 5);
+
+    let fetcher = Fetcher::new(Arc::new(UnboundedCache { is_full: true, ..Default::default() }));
+    fetcher.warm(file.mapped(&map), narrow.0).await.unwrap();
+    assert_eq!(file.check_fetch(&fetcher, &map, narrow, &one_a_page).await, Cost::default());
+}
+
 #[tokio::test(start_paused = true)]
 async fn concurrent_fetches_share_a_load_even_if_its_starter_gives_up() {
     let (schema, batch) = frames();

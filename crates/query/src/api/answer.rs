@@ -7,12 +7,14 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray}
 use arrow::datatypes::{Field, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
 use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{ErrorCode, QueryError, SnapshotId, json};
+use super::{ErrorCode, JsonRows, QueryError, SnapshotId};
+use crate::room::Taken;
 
 /// An answer before it is encoded.
 #[derive(Debug)]
@@ -21,6 +23,8 @@ pub struct Answer {
     pub body: AnswerBody,
     /// The selected columns, a row for each hit.
     pub rows: RecordBatch,
+    /// The share of the node's memory that large rows take.
+    pub(crate) room: Vec<Taken>,
 }
 
 /// An answer as JSON.
@@ -154,18 +158,17 @@ pub struct Stage {
 
 impl Answer {
     /// The answer as an [`AnswerBody`].
-    pub fn to_json(mut self) -> Result<Vec<u8>, QueryError> {
-        for (hit, row) in self.body.hits.iter_mut().zip(json::rows(&self.rows).map_err(unwritable)?)
-        {
-            hit.row = row;
-        }
-        serde_json::to_vec(&self.body).map_err(unwritable)
+    pub fn to_json(self) -> Result<Bytes, QueryError> {
+        let (rows, mut bytes) = (JsonRows::new(&self.rows).map_err(unwritable)?, Vec::new());
+        let mut serializer = serde_json::Serializer::with_formatter(&mut bytes, rows);
+        self.body.serialize(&mut serializer).map_err(unwritable)?;
+        Ok(Bytes::from_owner(Encoded { bytes, _room: self.room }))
     }
 
     /// The hits as an Arrow stream: the selected columns, then `_score`, `_file` and `_position`.
     /// One whose name is taken gets more underscores. The schema's metadata holds each other
     /// field of the answer, as JSON.
-    pub fn to_arrow(mut self) -> Result<Vec<u8>, QueryError> {
+    pub fn to_arrow(mut self) -> Result<Bytes, QueryError> {
         let hits = std::mem::take(&mut self.body.hits);
         let about: [(&str, ArrayRef); 3] = [
             ("_score", Arc::new(Float64Array::from_iter(hits.iter().map(|hit| hit.score)))),
@@ -189,19 +192,51 @@ impl Answer {
         let others = body.as_object().into_iter().flatten().filter(|(name, _)| *name != "hits");
         let metadata = others.map(|(name, value)| (name.clone(), value.to_string())).collect();
         let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
-        RecordBatch::try_new(schema, columns)
-            .and_then(|batch| arrow_stream(&batch))
-            .map_err(unwritable)
+        let batch = RecordBatch::try_new(schema, columns).map_err(unwritable)?;
+        let bytes = arrow_stream(&batch).map_err(unwritable)?;
+        Ok(Bytes::from_owner(Encoded { bytes, _room: self.room }))
+    }
+}
+
+/// An answer keeps its room until it has been sent, however slowly its client reads.
+struct Encoded {
+    bytes: Vec<u8>,
+    _room: Vec<Taken>,
+}
+
+impl AsRef<[u8]> for Encoded {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
 /// One batch in Arrow's streaming format.
 pub(crate) fn arrow_stream(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+    const FRAMING_BYTES_PER_COLUMN: usize = 512;
+    let bytes = batch.get_array_memory_size() + FRAMING_BYTES_PER_COLUMN * batch.num_columns();
+    let mut writer = StreamWriter::try_new(Vec::with_capacity(bytes), batch.schema_ref())?;
     writer.write(batch)?;
     writer.into_inner()
 }
 
 fn unwritable(cause: impl std::fmt::Display) -> QueryError {
     ErrorCode::BadRequest.because(format!("cannot write the selected columns: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::room::Room;
+
+    #[test]
+    fn an_encoded_answer_keeps_its_room_until_it_is_dropped() {
+        for encode in [Answer::to_json, Answer::to_arrow] {
+            let (room, rows) = (Room::new("rows"), RecordBatch::new_empty(Schema::empty().into()));
+            let taken = vec![room.take(600 << 20).unwrap()];
+            let bytes = encode(Answer { body: AnswerBody::default(), rows, room: taken }).unwrap();
+            assert!(room.take(600 << 20).is_err());
+            drop(bytes);
+            assert!(room.take(600 << 20).is_ok());
+        }
+    }
 }

@@ -1,8 +1,8 @@
 //! Rows as JSON. Arrow's encoders write most types; these write the ones where lakepin differs.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
@@ -13,27 +13,51 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use lakepin_pages::UUID_EXTENSION;
 use serde::Serialize;
-use serde_json::value::RawValue;
+use serde_json::ser::Formatter;
 use uuid::Uuid;
 
-/// Each row of `batch` as an object.
-pub fn rows(batch: &RecordBatch) -> Result<Vec<Box<RawValue>>, ArrowError> {
-    let options =
-        EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Values));
-    let mut columns = Vec::new();
-    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        columns.push((field.name(), make_encoder(field, column, &options)?));
+static OPTIONS: LazyLock<EncoderOptions> = LazyLock::new(|| {
+    EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Values))
+});
+
+/// The rows of a batch as JSON objects, one after another.
+pub struct JsonRows<'a> {
+    /// Each column's quoted name and its colon, and its values.
+    columns: Vec<(Vec<u8>, NullableEncoder<'a>)>,
+    ahead: Range<usize>,
+    object: Vec<u8>,
+}
+
+impl<'a> JsonRows<'a> {
+    /// Starts before the first row.
+    pub fn new(batch: &'a RecordBatch) -> Result<Self, ArrowError> {
+        let mut columns = Vec::new();
+        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            let mut name = Vec::new();
+            write_json(field.name(), &mut name);
+            name.push(b':');
+            columns.push((name, make_encoder(field, column, &OPTIONS)?));
+        }
+        Ok(Self { columns, ahead: 0..batch.num_rows(), object: Vec::new() })
     }
-    let object = |row| {
-        let mut out = Vec::with_capacity(256);
-        enclose(b"{}", &mut columns, &mut out, |(name, column), out| {
-            write_json(name, out);
-            out.push(b':');
+
+    /// The next row, if any remains.
+    pub fn next_row(&mut self) -> Option<&[u8]> {
+        let row = self.ahead.next()?;
+        self.object.clear();
+        enclose(b"{}", &mut self.columns, &mut self.object, |(name, column), out| {
+            out.extend_from_slice(name);
             write_nullable(column, row, out);
         });
-        serde_json::from_slice(&out).map_err(|error| ArrowError::JsonError(error.to_string()))
-    };
-    (0..batch.num_rows()).map(object).collect()
+        Some(&self.object)
+    }
+}
+
+/// Writes the next row in the place of each raw value, so that no row is parsed or held twice.
+impl Formatter for JsonRows<'_> {
+    fn write_raw_fragment<W: Write + ?Sized>(&mut self, out: &mut W, raw: &str) -> io::Result<()> {
+        out.write_all(self.next_row().unwrap_or(raw.as_bytes()))
+    }
 }
 
 #[derive(Debug)]

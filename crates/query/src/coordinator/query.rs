@@ -22,6 +22,7 @@ use crate::failure::Result;
 use crate::mount::Version;
 use crate::node::Node;
 use crate::protocol::{Call, Matching, Step, Task};
+use crate::room::Taken;
 
 /// What a partial answer keeps back from its deadline to fetch the rows that it did find.
 const ROW_FETCH_RESERVE: Duration = Duration::from_millis(300);
@@ -43,6 +44,7 @@ pub struct Query<'a> {
 pub struct Page {
     pub hits: Vec<Hit>,
     pub rows: RecordBatch,
+    pub room: Vec<Taken>,
     /// Present if more hits remain.
     pub next: Option<Progress>,
 }
@@ -87,7 +89,7 @@ impl<'a> Query<'a> {
                 _ => self.exact_page(None).await,
             }
         };
-        let (Page { hits, rows, next }, (count, facets)) =
+        let (Page { hits, rows, room, next }, (count, facets)) =
             tokio::try_join!(page, self.count_and_facets(except))?;
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
@@ -105,7 +107,7 @@ impl<'a> Query<'a> {
             next_cursor: next.map(cursor),
             explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
         };
-        Ok(Answer { body, rows })
+        Ok(Answer { body, rows, room })
     }
 
     /// Runs a step on every segment, and returns what each of their owners found.
@@ -170,6 +172,7 @@ impl<'a> Query<'a> {
 }
 
 /// Whether the request's columns, filter and words are few enough to be quick to parse and to evaluate.
+/// A phrase of common words is not: it compares positions in every row that holds them all.
 pub fn is_short(request: &SearchRequest) -> bool {
     const FILTER_BYTES: usize = 1024;
     const NAMES: usize = 100;
@@ -177,10 +180,9 @@ pub fn is_short(request: &SearchRequest) -> bool {
     let like = request.vector.as_ref().and_then(|vector| vector.like.as_ref());
     request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
         && request.filter.iter().chain(like).all(|filter| filter.len() <= FILTER_BYTES)
-        && request
-            .text
-            .as_ref()
-            .is_none_or(|text| text.query.split_whitespace().nth(WORDS).is_none())
+        && request.text.as_ref().is_none_or(|text| {
+            text.query.split_whitespace().nth(WORDS).is_none() && !text.query.contains('"')
+        })
 }
 
 /// A hit whose row is still to be written.

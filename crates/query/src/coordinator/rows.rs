@@ -19,7 +19,7 @@ use super::query::{Page, Query};
 use super::scatter::Scatter;
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
-use crate::limits::{ROW_BYTES, SMALL_ROW_BYTES, check_row_bytes};
+use crate::limits::{ROW_BYTES, ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::file_owners;
 use crate::protocol::{Call, FileRows, Selection};
 use crate::room::{Room, Taken};
@@ -132,7 +132,7 @@ impl Rows {
             self.bytes += stream.len();
             check_row_bytes(self.bytes, ROW_BYTES)?;
             if self.bytes > SMALL_ROW_BYTES {
-                self.taken.push(room.take(stream.len() as u64)?);
+                self.taken.push(room.take((stream.len() * ROW_COPIES) as u64)?);
             }
             self.add_batch(addresses, stream)?;
         }
@@ -168,7 +168,7 @@ impl Rows {
     }
 
     /// Those of `hits` that were read, with their first fields, which are the `select`ed ones.
-    pub fn page(&self, mut hits: Vec<Hit>, select: &[i32], next: Option<Progress>) -> Result<Page> {
+    pub fn page(self, mut hits: Vec<Hit>, select: &[i32], next: Option<Progress>) -> Result<Page> {
         let mut places = Vec::new();
         hits.retain(|hit| {
             let place =
@@ -191,6 +191,7 @@ impl Rows {
         Ok(Page {
             hits,
             rows: RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)?,
+            room: self.taken,
             next,
         })
     }

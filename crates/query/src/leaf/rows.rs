@@ -8,13 +8,10 @@ use parking_lot::Mutex;
 
 use crate::api::arrow_stream;
 use crate::failure::Result;
-use crate::limits::{SMALL_ROW_BYTES, check_row_bytes};
+use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::Version;
 use crate::node::{Node, reply};
 use crate::protocol::{Cost, FileRows, Reply, Selection};
-
-/// Rows are in memory this many times over while they become a reply.
-const COPIES: usize = 3;
 
 impl Node {
     /// Fetches `columns` of the rows of `files` in one wave, and encodes the reply. It gives up as
@@ -33,7 +30,7 @@ impl Node {
             *bytes += more;
             check_row_bytes(*bytes, most_bytes)?;
             if *bytes > SMALL_ROW_BYTES {
-                taken.push(self.row_room.take((more * COPIES) as u64)?);
+                taken.push(self.row_room.take((more * ROW_COPIES) as u64)?);
             }
             Ok(())
         };

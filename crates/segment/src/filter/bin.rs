@@ -125,10 +125,11 @@ pub(super) fn for_each_posting<'a>(
 fn parse_keys(stored: StoredKeys<'_>, count: usize) -> Result<Keys> {
     let mut keys = Keys::default();
     match stored {
-        StoredKeys::Numbers { first, unit, mut steps } => {
-            if steps.is_empty() {
-                steps.resize(count.saturating_sub(1), 1);
-            }
+        StoredKeys::Numbers { first, unit, steps } if steps.is_empty() => {
+            let number = |index| first.wrapping_add_unsigned(unit.wrapping_mul(index as u128));
+            keys = Keys::of_numbers((0..count).map(number).collect());
+        }
+        StoredKeys::Numbers { first, unit, steps } => {
             let mut number = first;
             let next = |step| {
                 number = number.wrapping_add_unsigned(unit.wrapping_mul(step));

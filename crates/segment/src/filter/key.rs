@@ -175,4 +175,14 @@ impl Keys {
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
         Key::Bytes(&self.bytes[start..self.ends[index]])
     }
+
+    /// The first index from `start` on whose key is not below `key`, or the length.
+    pub fn first_from(&self, key: KeyRef<'_>, mut start: usize) -> usize {
+        let mut end = self.len();
+        while start < end {
+            let middle = start.midpoint(end);
+            if self.get(middle) < key { start = middle + 1 } else { end = middle }
+        }
+        start
+    }
 }

@@ -168,14 +168,16 @@ impl FilterPart {
         let Some(keys) = keys else {
             return for_each_posting(&payload, self.rows, |posting| posting.add_to(bits)).map(drop);
         };
-        let (mut inside, mut change) = keys.at(bin.span.start.as_ref());
-        for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
-            if change.is_some_and(|change| change.as_ref() <= key) {
-                (inside, change) = keys.at(key);
-            }
+        let Entries { keys: held, postings } = Entries::parse(&payload, self.rows)?;
+        let mut start = 0;
+        while start < held.len() {
+            let (inside, change) = keys.at(held.get(start));
+            let end =
+                change.map_or(held.len(), |change| held.first_from(change.as_ref(), start + 1));
             if inside {
-                posting.add_to(bits)?;
+                postings[start..end].iter().try_for_each(|posting| posting.add_to(bits))?;
             }
+            start = end;
         }
         Ok(())
     }

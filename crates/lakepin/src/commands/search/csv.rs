@@ -5,7 +5,7 @@ use std::io::Write;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
 use itertools::Itertools;
-use lakepin_query::api::json_rows;
+use lakepin_query::api::JsonRows;
 
 use super::output::cells;
 
@@ -17,8 +17,9 @@ pub fn write_header(schema: &Schema, out: &mut impl Write) -> std::io::Result<()
 }
 
 pub fn write_rows(batch: &RecordBatch, out: &mut impl Write) -> anyhow::Result<()> {
-    for row in json_rows(batch)? {
-        let values = cells(&row)?.into_values().zip(batch.schema_ref().fields());
+    let mut rows = JsonRows::new(batch)?;
+    while let Some(row) = rows.next_row() {
+        let values = cells(row)?.into_values().zip(batch.schema_ref().fields());
         let mut line = values.map(|(value, field)| match (value, field.data_type()) {
             (None, _) => String::new(),
             (Some(value), kind) if kind.is_primitive() || *kind == DataType::Boolean => value,

@@ -13,6 +13,7 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, SearchRequest, SnapshotChoice};
+use tokio::task::spawn_blocking;
 
 use crate::exit;
 use crate::settings::Settings;
@@ -113,19 +114,22 @@ async fn write_answer(
 
     let mut whole = AnswerBody::default();
     let mut hit_count = 0;
-    loop {
-        let body = client.search(&request, output.media_type()).await?;
-        let (hits, mut page) = output.write_page(body)?;
+    let mut upcoming = Some(client.search(&request, output.media_type()).await?);
+    while let Some(body) = upcoming.take() {
+        request.cursor = if all_pages { output.next_cursor(&body)? } else { None };
+        // The next page is fetched while this one is written.
+        let media_type = output.media_type();
+        let writing = spawn_blocking(move || output.write_page(body).map(|page| (page, output)));
+        let fetched = match request.cursor {
+            Some(_) => Some(client.search(&request, media_type).await),
+            None => None,
+        };
+        let ((hits, mut page), written) = writing.await??;
+        (output, upcoming) = (written, fetched.transpose()?);
         hit_count += hits;
         progress.set_position(hit_count);
         whole.skipped.append(&mut page.skipped);
         whole = AnswerBody { skipped: whole.skipped, ..page };
-        match &whole.next_cursor {
-            Some(cursor) if all_pages => {
-                request = SearchRequest { cursor: Some(cursor.clone()), ..request }
-            }
-            _ => break,
-        }
     }
     output.finish()?;
     progress.finish_and_clear();

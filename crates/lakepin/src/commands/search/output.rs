@@ -25,6 +25,7 @@ use super::csv;
 use crate::exit;
 use crate::http::ARROW_STREAM;
 
+const FOREIGN_ANSWER: &str = "the answer is not lakepin's";
 const MAX_CELL_CHARS: usize = 200;
 /// Bounds the memory that an export takes.
 const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
@@ -85,6 +86,19 @@ impl Output {
         if needs_types { ARROW_STREAM } else { "application/json" }
     }
 
+    /// An answer's `next_cursor`, which takes far less to find than its hits take to write.
+    pub fn next_cursor(&self, body: &[u8]) -> anyhow::Result<Option<String>> {
+        #[derive(serde::Deserialize)]
+        struct Onward {
+            next_cursor: Option<String>,
+        }
+        if self.media_type() == ARROW_STREAM {
+            let about = StreamReader::try_new(body, None)?.schema().metadata.clone();
+            return Ok(answer_of(about)?.next_cursor);
+        }
+        Ok(serde_json::from_slice::<Onward>(body).context(FOREIGN_ANSWER)?.next_cursor)
+    }
+
     /// Writes an answer's hits. Returns their number, and the answer without them.
     pub fn write_page(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
         match self.format {
@@ -101,8 +115,7 @@ impl Output {
         body: Bytes,
         render: fn(&[u8], &[Hit]) -> anyhow::Result<Vec<u8>>,
     ) -> anyhow::Result<(u64, AnswerBody)> {
-        let mut answer: AnswerBody =
-            serde_json::from_slice(&body).context("the answer is not lakepin's")?;
+        let mut answer: AnswerBody = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
         let hits = std::mem::take(&mut answer.hits);
         self.sink.write_all(&render(&body, &hits)?)?;
         Ok((hits.len() as u64, answer))
@@ -184,10 +197,13 @@ fn answer_of(mut about: HashMap<String, String>) -> serde_json::Result<AnswerBod
 }
 
 /// A row's values by column: strings bare, null as `None`, and the rest as JSON, digit for digit.
-pub fn cells(row: &RawValue) -> serde_json::Result<IndexMap<String, Option<String>>> {
-    let row: IndexMap<String, &RawValue> = serde_json::from_str(row.get())?;
-    let text = |json: &str| serde_json::from_str(json).unwrap_or_else(|_| Some(json.to_owned()));
-    Ok(row.into_iter().map(|(name, value)| (name, text(value.get()))).collect())
+pub fn cells(row: &[u8]) -> serde_json::Result<IndexMap<String, Option<String>>> {
+    let row: IndexMap<String, &RawValue> = serde_json::from_slice(row)?;
+    let text = |json: &str| match json.starts_with(['"', 'n']) {
+        true => serde_json::from_str(json),
+        false => Ok(Some(json.to_owned())),
+    };
+    row.into_iter().map(|(name, value)| Ok((name, text(value.get())?))).collect()
 }
 
 fn as_lines(hits: &[Hit]) -> anyhow::Result<Vec<u8>> {
@@ -202,7 +218,7 @@ fn as_lines(hits: &[Hit]) -> anyhow::Result<Vec<u8>> {
 fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
     let Some(first) = hits.first() else { return Ok(String::new()) };
     let mut table = crate::commands::plain_table();
-    let names = cells(&first.row)?.into_keys();
+    let names = cells(first.row.get().as_bytes())?.into_keys();
     table.set_header(
         first
             .score
@@ -211,7 +227,7 @@ fn as_table(hits: &[Hit]) -> anyhow::Result<String> {
             .chain(names.map(|name| printable(&name))),
     );
     for hit in hits {
-        let values = cells(&hit.row)?
+        let values = cells(hit.row.get().as_bytes())?
             .into_values()
             .map(|value| printable(value.as_deref().unwrap_or("NULL")));
         table.add_row(hit.score.map(|score| format!("{score:.4}")).into_iter().chain(values));
