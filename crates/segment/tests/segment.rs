@@ -118,6 +118,7 @@ impl Mounted {
             limit: 10,
             exhaustive: false,
             group_of: None,
+            hubs: vector::Hubs::NONE,
             will_need: &|_, rows| self.map.hint(reads, rows),
         };
         let found = vector::search(reads, &search, &[vector::Scope { object, part, rows }])?;

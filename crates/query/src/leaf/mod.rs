@@ -78,6 +78,8 @@ impl Node {
                     query,
                     exhaustive: *exhaustive,
                     depth: *depth,
+                    hubs: version.objects.hubs.lock().entry(column.field).or_default().clone(),
+                    objects: &version.objects,
                 };
                 if *exhaustive {
                     return leaf.search_in_passes(&search, *distinct_by).await;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::VectorColumn;
 use lakepin_segment::filter::Predicate;
-use lakepin_segment::vector::{self, Approximate};
+use lakepin_segment::vector::{self, Approximate, Hubs};
 
 use super::Scope;
 use super::matching::Groups;
-use crate::mount::MountedSegment;
+use crate::mount::{MountedSegment, Objects};
 use crate::protocol::{Candidate, Example, RowId};
 use crate::shortlist::keep_contenders;
 
@@ -21,6 +21,9 @@ pub(super) struct Nearest<'a> {
     pub query: &'a Approximate,
     pub exhaustive: bool,
     pub depth: usize,
+    /// As they were when the step began, so that a search that runs again needs the same cells.
+    pub hubs: Hubs,
+    pub objects: &'a Objects,
 }
 
 impl Nearest<'_> {
@@ -66,10 +69,12 @@ impl Nearest<'_> {
             metric: self.column.metric,
             limit: self.depth,
             exhaustive: self.exhaustive,
+            hubs: &self.hubs,
             group_of: group_of.as_ref().map(|group_of| group_of as _),
             will_need: &|scope, rows| scopes[places[scope]].mounted.row_map.hint(reads, rows),
         };
-        let mut found = vector::search(reads, &search, &searched)?.candidates;
+        let vector::Found { candidates: mut found, hubs, .. } =
+            vector::search(reads, &search, &searched)?;
         found.sort_unstable_by_key(|found| (found.scope, found.row));
         let located = all(found.chunk_by(|a, b| a.scope == b.scope).map(|found| {
             let scope = &scopes[places[found[0].scope]];
@@ -80,6 +85,9 @@ impl Nearest<'_> {
                 Candidate { row: scope.row(row), address, group, estimate, lower, upper }
             }))
         }))?;
+        if let Some(hubs) = hubs {
+            self.objects.hubs.lock().entry(self.column.field).or_default().learn(&hubs);
+        }
         let mut candidates = located.into_iter().flatten().collect();
         keep_contenders(&mut candidates, self.depth, self.exhaustive);
         Ok(candidates)

@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
+use lakepin_segment::vector::Hubs;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -38,6 +39,8 @@ pub struct Objects {
     data_files: Storage,
     pub(super) ranges: Arc<Ranges>,
     pub standing: Standing,
+    /// By the field of their vector column.
+    pub hubs: Mutex<HashMap<i32, Hubs>>,
     pub(super) holders: Mutex<Holders>,
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
     relayed: Mutex<HashMap<ObjectRef, Relayed>>,
@@ -56,6 +59,7 @@ impl Objects {
             data_files,
             ranges: Ranges::new(store, cache),
             standing: Standing::default(),
+            hubs: Mutex::default(),
             holders: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use clap::Parser;
 use itertools::Itertools;
 use lakepin_blocks::{Error, NoCache, ObjectId, ObjectWriter, Reads, UnboundedCache};
-use lakepin_segment::vector::{self, Metric, Scope, Search, VectorBuilder, VectorPart};
+use lakepin_segment::vector::{self, Hubs, Metric, Scope, Search, VectorBuilder, VectorPart};
 use lakepin_segment::{Numbering, RowBits, RowSet};
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -128,7 +128,12 @@ impl Index {
         segment.rows.start + segment.numbering.arrival_of[number as usize] as usize
     }
 
-    fn search(&self, reads: &Reads, prepared: &Prepared) -> lakepin_blocks::Result<vector::Found> {
+    fn search(
+        &self,
+        reads: &Reads,
+        prepared: &Prepared,
+        hubs: &Hubs,
+    ) -> lakepin_blocks::Result<vector::Found> {
         let scopes = self.segments.iter().zip(&prepared.rows);
         let scopes =
             scopes.map(|(built, rows)| Scope { object: built.object, part: &built.part, rows });
@@ -139,6 +144,7 @@ impl Index {
             metric: self.metric,
             limit: self.limit,
             exhaustive: false,
+            hubs,
             group_of: prepared.case.groups.map(|_| &group_of as _),
             will_need: &|_, _| {},
         };
@@ -146,9 +152,9 @@ impl Index {
     }
 
     /// Recall, candidates, cells, and then a cold search's further waves, requests and megabytes.
-    fn measure(&self, prepared: &Prepared) -> [f64; 6] {
+    fn measure(&self, prepared: &Prepared, hubs: &Hubs) -> [f64; 6] {
         let (reads, mut cold) = (Reads::new(Arc::new(NoCache)), [0.0; 3]);
-        while self.search(&reads, prepared) == Err(Error::Pending) {
+        while self.search(&reads, prepared, hubs) == Err(Error::Pending) {
             cold[0] += 1.0;
             for (object, range) in reads.take_wave() {
                 let bytes =
@@ -157,7 +163,7 @@ impl Index {
                 reads.supply(object, range.start, bytes);
             }
         }
-        let found = self.search(&Reads::new(self.cache.clone()), prepared).unwrap();
+        let found = self.search(&Reads::new(self.cache.clone()), prepared, hubs).unwrap();
         let rows = found.candidates.iter().map(|row| self.arrival(row.scope, row.row));
         let scored = rows.map(|row| {
             (self.exact_metric().distance(&prepared.case.query, self.data.row(row)), row)
@@ -246,11 +252,20 @@ fn main() {
 }
 
 fn report(index: &Index, name: &str, cases: &[Prepared]) {
-    let measured: Vec<_> = cases.par_iter().map(|case| index.measure(case)).collect();
+    // Each search has the hubs that those before it found, as on a node that has just started.
+    let mut hubs = Hubs::default();
+    let search = |case| {
+        let before = hubs.clone();
+        let found = index.search(&Reads::new(index.cache.clone()), case, &before).unwrap();
+        found.hubs.iter().for_each(|found| hubs.learn(found));
+        (case, before)
+    };
+    let cases = cases.iter().map(search).collect_vec();
+    let measured: Vec<_> = cases.par_iter().map(|(case, hubs)| index.measure(case, hubs)).collect();
 
     let start = Instant::now();
-    for case in cases {
-        index.search(&Reads::new(index.cache.clone()), case).unwrap();
+    for (case, hubs) in &cases {
+        index.search(&Reads::new(index.cache.clone()), case, hubs).unwrap();
     }
     let warm_ms = start.elapsed().as_secs_f64() * 1e3 / cases.len() as f64;
     let mean = |column| measured.iter().map(|row| row[column]).sum::<f64>() / cases.len() as f64;

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::hubs::Hub;
 use super::query::{Pivot, Query, Target};
 use super::ranking::Ranking;
 use super::risk::Prospects;
@@ -21,12 +22,13 @@ const ADMITTED_A_SCANNED: usize = 4;
 const FRINGE_TOLERANCES: f64 = 1.5;
 /// The best rows' cells are no surprise if this share of them was to be expected.
 const EXPLAINED_SHARE: f64 = 0.6;
-/// A query is far when it lies this many times as far from the centre as rows do.
-const FAR_LENGTHS: f64 = 1.5;
-/// A bell curve's tail is a little too light for the cosines of a far query.
-const FAR_MARGIN: f64 = 1.12;
-/// From this many scanned cells on, they tell the spread better than the headers do.
-const TELLING_CELLS: usize = 512;
+/// A filter can leave rows that mostly lean away from the query, and hide the few that do not. So
+/// the deviation is at least this share of the headers'.
+const LEAST_DEVIATION: f64 = 0.8;
+/// A search that explores for hubs takes it to be this much, until it has scanned so many cells.
+const EXPLORING: (f64, usize) = (1.12, 512);
+/// A cell is a hub if it holds a best row that needed a cosine of this many deviations.
+const HUB_DEVIATIONS: f64 = 2.5;
 /// The groups of a cell's rows are looked at once this many cells were scanned.
 const GROUPS_FROM_CELLS: usize = 192;
 
@@ -57,7 +59,8 @@ pub(super) struct Frontier<'a> {
     groups: Vec<Option<Box<[u64]>>>,
     /// The cells that were admitted last, which show what to expect of those that were not.
     fringe: Range<usize>,
-    is_far: bool,
+    /// So many of the first cells are known hubs.
+    pub hubs: usize,
     pub scanned: usize,
 }
 
@@ -70,9 +73,17 @@ impl<'a> Frontier<'a> {
             prospects: Prospects::new(query.is_dot),
             groups: Vec::new(),
             fringe: 0..0,
-            is_far: is_far(query),
+            hubs: 0,
             scanned: 0,
         };
+        for &(object, cell) in query.search.hubs.cells.iter().filter(|_| query.is_far) {
+            let is_home =
+                |target: &Target| target.object == object && (cell as usize) < target.part.cells();
+            if let Some(target) = query.targets.iter().position(is_home) {
+                frontier.admit_cell(target as u32, cell);
+            }
+        }
+        frontier.hubs = frontier.cells.len();
         while frontier.admit() && query.search.exhaustive {}
         frontier
     }
@@ -81,14 +92,33 @@ impl<'a> Frontier<'a> {
         self.ranking.spread
     }
 
-    /// The least deviation that scanned cells may suggest. They are few and their rows are alike, so
-    /// they can show too little by chance. From a far query every cell's arm is much the same, and
-    /// the headers' sample, which is of many cells, holds for all.
+    /// The least deviation that scanned cells may suggest.
     pub fn least_deviation(&self) -> f64 {
-        if !self.is_far || self.scanned >= TELLING_CELLS {
-            return 0.0;
-        }
-        FAR_MARGIN * self.ranking.spread.deviation()
+        let explores = self.query.is_far && self.query.search.hubs.is_time_to_explore();
+        let share =
+            if explores && self.scanned < EXPLORING.1 { EXPLORING.0 } else { LEAST_DEVIATION };
+        share * self.ranking.spread.deviation()
+    }
+
+    /// Whether most of `cells` are wider than their centroids are far from the centre. Such cells
+    /// mix clusters, and a few rows of a cluster often lie in cells that say nothing of it.
+    pub fn are_mixed(&self, cells: &[usize]) -> bool {
+        let is_mixed = |&&index: &&usize| {
+            let Near { target, cell, .. } = self.cells[index];
+            let part = self.query.targets[target as usize].part;
+            part.header.cells[cell as usize].typical > part.sketch.lengths[cell as usize]
+        };
+        cells.iter().filter(is_mixed).count() * 2 >= cells.len()
+    }
+
+    /// Those of the cells with the best rows, the `winners`, that the headers gave little chance.
+    pub fn hubs_among(&self, winners: &[usize], cut: f64) -> Vec<Hub> {
+        let least_cosine = HUB_DEVIATIONS * self.ranking.spread.deviation();
+        let is_hub = |&&index: &&usize| {
+            index < self.hubs || self.prospects.needed_cosine(index, cut) > least_cosine
+        };
+        let hubs = winners.iter().filter(is_hub).map(|&index| self.cells[index]);
+        hubs.map(|near| (self.query.targets[near.target as usize].object, near.cell)).collect()
     }
 
     /// The deviation of the cosines, from the headers alone.
@@ -148,12 +178,9 @@ impl<'a> Frontier<'a> {
             self.prospects.reserve(taken.len());
             for (&(index, cell), next) in taken.iter().zip(AHEAD..) {
                 taken.get(next).map(prefetch);
-                let target = &self.query.targets[index as usize];
-                let matches = target.matches_in(cell);
-                if matches > 0 {
-                    let stored = &target.part.header.cells[cell as usize];
-                    self.prospects.push(self.query.pivot(target, cell), stored, matches);
-                    self.cells.push(Near { target: index, cell, is_scanned: false });
+                let is_this = |hub: &Near| (hub.target, hub.cell) == (index, cell);
+                if !self.cells[..self.hubs].iter().any(is_this) {
+                    self.admit_cell(index, cell);
                 }
             }
             // Where few cells held a match, a filter has emptied the query's surroundings.
@@ -165,6 +192,17 @@ impl<'a> Frontier<'a> {
             self.fringe = before..self.cells.len();
         }
         self.cells.len() > before
+    }
+
+    #[inline]
+    fn admit_cell(&mut self, index: u32, cell: u32) {
+        let target = &self.query.targets[index as usize];
+        let matches = target.matches_in(cell);
+        if matches > 0 {
+            let stored = &target.part.header.cells[cell as usize];
+            self.prospects.push(self.query.pivot(target, cell), stored, matches);
+            self.cells.push(Near { target: index, cell, is_scanned: false });
+        }
     }
 
     /// Admits cells until they hold `wanted` matches, if no cell counts for more than `most`.
@@ -211,8 +249,9 @@ impl<'a> Frontier<'a> {
     /// than all the others. Only finding them shows that, and then more are likely to be about.
     pub fn explaining(&self, winners: &[usize], cut: f64, measured: f64) -> f64 {
         let cosine = |index: usize| self.prospects.needed_cosine(index, cut);
+        let unforeseen = winners.iter().filter(|&&index| index >= self.hubs);
         let cosines =
-            winners.iter().map(|&index| cosine(index)).sorted_by(f64::total_cmp).collect_vec();
+            unforeseen.map(|&index| cosine(index)).sorted_by(f64::total_cmp).collect_vec();
         let unlikely = &cosines[cosines.len() / 2..];
         if unlikely.len() < 2 || unlikely[0] <= 0.0 {
             return measured;
@@ -297,14 +336,6 @@ impl<'a> Frontier<'a> {
         });
         groups.iter().map(|&group| cuts.for_group(Some(group))).fold(f64::NEG_INFINITY, f64::max)
     }
-}
-
-/// Whether the query is far from the rows of most targets.
-fn is_far(query: &Query) -> bool {
-    let is_far = |target: &&Target| {
-        target.arm_length > FAR_LENGTHS * f64::from(target.part.typical_length())
-    };
-    !query.is_dot && query.targets.iter().filter(is_far).count() * 2 > query.targets.len()
 }
 
 /// The indexes of the greatest `risks`: as few as leave no more than `tolerance`, and at most

@@ -5,7 +5,7 @@
 //!
 //! Searching: `ranking` roughly orders the cells that hold matches, `frontier` picks from them until
 //! the `risk` of a better row in the others is small, and `scan` scores their rows. `search` ties
-//! these together.
+//! these together, and starts a far query from the `hubs` that earlier ones found.
 
 mod builder;
 mod clustering;
@@ -13,6 +13,7 @@ mod codes;
 mod encoder;
 mod floats;
 mod frontier;
+mod hubs;
 mod metric;
 mod order;
 mod part;
@@ -32,6 +33,7 @@ mod tests;
 mod waiting;
 
 pub use builder::VectorBuilder;
+pub use hubs::{Hub, Hubs};
 pub use metric::{Metric, values};
 pub use part::{Approximate, VectorPart};
 pub use search::{Candidate, Found, Scope, Search, search};

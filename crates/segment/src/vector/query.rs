@@ -27,6 +27,8 @@ const USUAL_ROUNDING: f64 = 0.1;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
+/// A query is far when it lies this many times as far from the centre as rows do.
+const FAR_LENGTHS: f64 = 1.5;
 /// With fewer best rows than this, where they were found would say little about where others are.
 const MIN_TRACKED: usize = 8;
 
@@ -36,6 +38,8 @@ pub(super) struct Query<'a> {
     pub limit: usize,
     pub width: usize,
     pub is_dot: bool,
+    /// Whether it is far from the rows of most targets, as a text prompt is from images.
+    pub is_far: bool,
     pub targets: Vec<Target<'a>>,
     rotated: Vec<f32>,
     length: f64,
@@ -97,6 +101,7 @@ impl<'a> Query<'a> {
             limit: search.limit.max(MIN_TRACKED),
             width: rotated.len(),
             is_dot,
+            is_far: false,
             targets: Vec::new(),
             length: norm(&rotated),
             error: f64::from(search.query_error) * scale * SHRINK,
@@ -106,7 +111,21 @@ impl<'a> Query<'a> {
             |(_, scope): &(usize, &Scope)| !scope.rows.is_empty() && scope.part.cells() > 0;
         let scopes = scopes.iter().enumerate().filter(useful);
         query.targets = all(scopes.map(|(index, scope)| query.target(reads, index, scope)))?;
+        let far = query.targets.iter().filter(|target| query.is_far_from(target));
+        query.is_far = far.count() * 2 > query.targets.len();
         Ok(query)
+    }
+
+    fn is_far_from(&self, target: &Target) -> bool {
+        let (spread, centre) = (f64::from(target.part.typical_length()), target.part.centre_length);
+        let mut squared_distance = target.base;
+        if self.is_dot {
+            // Only the query's direction matters, so it is taken to be as long as a row.
+            let length = spread.hypot(centre);
+            squared_distance =
+                length * (length + 2.0 * target.base / self.length) + centre * centre;
+        }
+        squared_distance > (FAR_LENGTHS * spread).powi(2)
     }
 
     fn target(&self, reads: &Reads, index: usize, scope: &Scope<'a>) -> Result<Target<'a>> {

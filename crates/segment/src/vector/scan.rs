@@ -71,6 +71,8 @@ struct Open<'a> {
     picks: Range<usize>,
     pivot: Pivot,
     layer: Layer,
+    /// Whether its rows count in the spread. A hub was chosen for not being like other cells.
+    is_telling: bool,
     /// What rounding may add to its rows' estimates, as well as their codes' errors.
     slack: f64,
 }
@@ -138,7 +140,9 @@ impl<'a> Scan<'a> {
             let matching = target.places.iter_range(places.clone());
             matching.for_each(|place| self.picks.push(place - places.start));
         }
-        Ok(Open { near, target, cell, picks: first..self.picks.len(), pivot, layer, slack: 0.0 })
+        let is_telling = near >= frontier.hubs && pivot.arm_length >= self.least_telling_arm;
+        let picks = first..self.picks.len();
+        Ok(Open { near, target, cell, picks, pivot, layer, is_telling, slack: 0.0 })
     }
 
     fn prefetch(&self, open: &Open) {
@@ -157,7 +161,7 @@ impl<'a> Scan<'a> {
         let arm = quantise(&self.arm, &mut self.arm_bytes);
         self.sums.resize(picks.len(), 0);
         masked_sums(&self.arm_bytes, rows, picks, &mut self.sums);
-        if pivot.arm_length >= self.least_telling_arm {
+        if open.is_telling {
             self.spread.observe(arm, &self.sums, self.sums.len().min(INDEPENDENT_ROWS));
         }
 

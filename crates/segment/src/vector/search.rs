@@ -14,7 +14,7 @@ use super::query::Query;
 use super::scan::Scan;
 use super::shortlist::Cuts;
 
-use super::{Metric, VectorPart};
+use super::{Hub, Hubs, Metric, VectorPart};
 use crate::RowSet;
 
 /// The first round scans this many cells, those with the best centroids.
@@ -36,8 +36,14 @@ const SPARE_CELLS: (usize, usize) = (192, 1536);
 /// they chose holds this many times the root of that number, which is counted up to a limit.
 const BLIND_CELLS_A_ROOT: usize = 26;
 const MAX_FORESEEN_CELLS: usize = 8192;
+/// They overstate it less as they rule out fewer cells, and not at all once they foresee this share.
+const TRUE_FROM_SHARE: f64 = 0.4;
 /// A wave holds all cells with a match, within that limit, if one in this many seems needed.
 const ALL_FROM_ONE_IN: usize = 3;
+/// Among mixed cells, a search goes on to so many or an eighth of all, if they would be needed at
+/// this many times the deviation.
+const MIXED_CELLS: usize = 384;
+const MIXED_DEVIATIONS: f64 = 2.0;
 /// Every wave holds this many that would be needed if residuals pointed along few directions.
 const WILD_CELLS: usize = 128;
 
@@ -54,6 +60,8 @@ pub struct Search<'a> {
     pub limit: usize,
     /// Whether the candidates must hold the best rows for certain, and not only nearly always.
     pub exhaustive: bool,
+    /// What earlier searches of the column found.
+    pub hubs: &'a Hubs,
     /// The group of a scope's row, if only the best row of each group counts.
     pub group_of: Option<&'a dyn Fn(usize, u32) -> u64>,
     /// Hears of a scope's rows that may become candidates after a wave, so that the caller can add
@@ -96,6 +104,8 @@ pub struct Found {
     pub candidates: Vec<Candidate>,
     /// The cells that were scanned.
     pub cells: u32,
+    /// For [`Hubs::learn`], if the query was far from the rows.
+    pub hubs: Option<Vec<Hub>>,
 }
 
 /// Finds the rows of `scopes` that may be nearest to the query.
@@ -110,11 +120,22 @@ pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found>
     scan.spread = frontier.expected_spread().at_most(EXPECTED_WEIGHT);
     scan.least_telling_arm =
         round.last().map_or(0.0, |&last| 0.75 * frontier.prospect(last).0.arm_length);
+    let mixed_cells = match frontier.are_mixed(&round) {
+        true => MIXED_CELLS.min(frontier.ranked() / 8),
+        false => 0,
+    };
+    round.extend((0..frontier.hubs).filter(|hub| !round.contains(hub)).collect_vec());
     let mut measured_deviation = None;
     while !round.is_empty() {
         let outcome = scan_round(&mut scan, &frontier, &round);
         if outcome == Err(Error::Pending) {
-            round.extend(foresee(&query, &mut frontier, &scan.cuts, measured_deviation));
+            round.extend(foresee(
+                &query,
+                &mut frontier,
+                &scan.cuts,
+                measured_deviation,
+                mixed_cells,
+            ));
             round.extend(frontier.scanned_cells());
             ask_for(
                 reads,
@@ -128,13 +149,18 @@ pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found>
         let deviation =
             frontier.explaining(&scan.winning_cells(), scan.cuts.overall, scanned_deviation);
         let tolerance = tolerance(&query, scan.cuts.contenders, frontier.scanned);
-        round =
-            frontier.needed(Outlook { cuts: &scan.cuts, deviation, tolerance }, frontier.scanned);
+        let outlook = |deviation| Outlook { cuts: &scan.cuts, deviation, tolerance };
+        round = frontier.needed(outlook(deviation), frontier.scanned);
+        if round.is_empty() && frontier.scanned < mixed_cells {
+            let count = frontier.scanned.min(mixed_cells - frontier.scanned);
+            round = frontier.needed(outlook(MIXED_DEVIATIONS * deviation), count);
+        }
         measured_deviation = Some(deviation);
         // The next cells are more like the last than like the first.
         scan.spread = scan.spread.scaled(0.5);
     }
-    Ok(Found { cells: frontier.scanned as u32, candidates: scan.finish() })
+    let hubs = query.is_far.then(|| frontier.hubs_among(&scan.winning_cells(), scan.cuts.overall));
+    Ok(Found { cells: frontier.scanned as u32, hubs, candidates: scan.finish() })
 }
 
 fn scan_round(scan: &mut Scan, frontier: &Frontier, mut cells: &[usize]) -> Result<()> {
@@ -163,6 +189,7 @@ fn foresee(
     frontier: &mut Frontier,
     cuts: &Cuts,
     measured_deviation: Option<f64>,
+    mixed_cells: usize,
 ) -> Vec<usize> {
     let deviation = measured_deviation
         .unwrap_or_else(|| frontier.expected_deviation().max(frontier.least_deviation()));
@@ -184,19 +211,27 @@ fn foresee(
     }
     let mut count = cells.len() + (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
     if is_guess {
-        let believed = SPARE_CELLS.0 + BLIND_CELLS_A_ROOT * cells.len().isqrt();
-        count = count.min(believed.max(query.limit));
+        count = count.min(believed(query, cells.len(), frontier.ranked()).max(query.limit));
         cells.truncate(count);
     }
     cells.extend(frontier.needed(outlook(1.3 * deviation), count));
-    cells.extend(frontier.needed(outlook(0.4), WILD_CELLS));
+    cells.extend(frontier.needed(outlook(0.4), WILD_CELLS.max(2 * mixed_cells)));
     cells.sort_unstable();
     cells.dedup();
     // Reads that are near each other are joined, so a third of the cells cost about as much as all.
-    if query.targets.iter().map(|target| target.part.cells()).sum::<usize>() <= 3 * cells.len() {
+    let total: usize = query.targets.iter().map(|target| target.part.cells()).sum();
+    if total <= 3 * cells.len() && (!is_guess || total <= MAX_FORESEEN_CELLS) {
         cells.extend(frontier.all());
     }
     cells
+}
+
+/// The cells to ask for when the headers alone point to `foreseen` of the `ranked` ones.
+fn believed(query: &Query, foreseen: usize, ranked: usize) -> usize {
+    let usually = SPARE_CELLS.0 + BLIND_CELLS_A_ROOT * foreseen.isqrt();
+    // From a far query all centroids are about as far, however well they fit their rows.
+    let share = if query.is_far { 0.0 } else { foreseen as f64 / ranked as f64 };
+    usually.max((foreseen as f64 * share / TRUE_FROM_SHARE) as usize).min(MAX_FORESEEN_CELLS)
 }
 
 /// Puts both layers of `cells` in the next wave, unless they are at hand.

@@ -117,6 +117,7 @@ impl Table {
             metric,
             limit,
             exhaustive: false,
+            hubs: Hubs::NONE,
             group_of: None,
             will_need: &|_, _| {},
         }
@@ -303,6 +304,43 @@ fn a_cluster_that_is_scattered_over_many_segments_is_found_whole() {
             .sum::<f64>()
             / 40.0;
         assert!(recall >= 0.95, "limit {limit}: {recall}");
+    }
+}
+
+#[test]
+fn rows_that_lean_towards_all_prompts_are_found_once_any_search_has() {
+    const DIMENSIONS: usize = 256;
+    for metric in METRICS {
+        let mut rng = Rng::with_seed(11);
+        let (mut rows, gap) =
+            (walks(&mut rng, 30_000, DIMENSIONS), bell(&mut rng, DIMENSIONS, 6.0));
+        let lean = gap.iter().map(|value| value / 18.0).collect_vec();
+        rows.iter_mut().skip(700).step_by(8_000).for_each(|row| *row = plus(row, &lean));
+        rows.iter_mut().flatten().for_each(|value| *value += 2.0);
+        let table = Table::new(metric, &rows, 10_000);
+        let matches = table.filter(|_| true);
+        let prompts = (0..21).map(|_| plus(&gap, &bell(&mut rng, DIMENSIONS, 0.3))).collect_vec();
+        let recall = |hubs: &Hubs| {
+            let of = |query: &Vec<f32>| {
+                table.recall(query, &Search { hubs, ..table.request(query, 10) }, &matches)
+            };
+            prompts[1..].iter().map(of).sum::<f64>() / 20.0
+        };
+        let mut hubs = Hubs::default();
+        while hubs.is_time_to_explore() {
+            hubs.learn(&[]);
+        }
+        assert!(recall(&hubs) < 0.9, "{metric}: the headers alone lead to the hubs");
+
+        let exact = Search { exhaustive: true, ..table.request(&prompts[0], 10) };
+        hubs.learn(&table.search(&exact, &matches).hubs.expect("a prompt is far"));
+        assert!(!hubs.is_time_to_explore());
+        assert!(recall(&hubs) >= 0.95, "{metric}: {}", recall(&hubs));
+        let near = Search { hubs: &hubs, ..table.request(&rows[5], 10) };
+        assert_eq!(
+            table.search(&near, &matches),
+            table.search(&table.request(&rows[5], 10), &matches)
+        );
     }
 }
 
