@@ -13,6 +13,7 @@ mod error;
 mod excerpt;
 mod fetch;
 mod format;
+mod hedge;
 mod map;
 mod project;
 mod scan;
@@ -20,6 +21,7 @@ mod source;
 
 pub use error::{Error, Result};
 pub use fetch::{Cost, Fetched, Fetcher, MappedFile};
+pub use hedge::Hedges;
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, UUID_EXTENSION};
 pub use scan::{Scan, ScanOptions};

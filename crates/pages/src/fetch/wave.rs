@@ -1,21 +1,18 @@
 //! One wave of parallel reads from a file, with near ranges joined and stalled reads hedged.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::available_parallelism;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, select_ok};
+use futures::future::{BoxFuture, Shared};
 use lakepin_blocks::join;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::Cost;
-use crate::FileSource;
 use crate::error::Result;
+use crate::{FileSource, Hedges};
 
 /// What a node's usual waves may hold at once, and as much again its large ones, behind which the
 /// usual ones then never wait.
@@ -24,12 +21,6 @@ const USUAL_WAVE_BYTES: u64 = 4 << 20;
 /// A wave of more requests than this shares [`BULK_REQUESTS`] with the node's other such waves.
 const USUAL_WAVE_REQUESTS: usize = 128;
 const BULK_REQUESTS: usize = 512;
-/// A read is sent again when it has taken this long, plus its transfer at the rate below.
-const HEDGE_AFTER: Duration = Duration::from_millis(180);
-const HEDGE_BYTES_A_SECOND: f64 = 45e6;
-/// Each read earns one credit and a hedge costs this many, so that hedges add at most 5%.
-const HEDGE_CREDITS: u32 = 20;
-const MAX_CREDITS: u32 = 50 * HEDGE_CREDITS;
 
 /// What a node's waves share.
 pub struct Limits {
@@ -38,7 +29,7 @@ pub struct Limits {
     bulk_requests: Semaphore,
     /// One for each core. More would only hold more decoded pages and threads.
     decoding_turns: Semaphore,
-    credits: AtomicU32,
+    hedges: Hedges,
 }
 
 impl Default for Limits {
@@ -48,7 +39,7 @@ impl Default for Limits {
             large_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
             bulk_requests: Semaphore::new(BULK_REQUESTS),
             decoding_turns: Semaphore::new(available_parallelism().map_or(1, usize::from)),
-            credits: AtomicU32::new(MAX_CREDITS),
+            hedges: Hedges::default(),
         }
     }
 }
@@ -66,23 +57,6 @@ impl Limits {
     /// Waits until the node may decode another column's pages.
     pub async fn decoding_turn(&self) -> SemaphorePermit<'_> {
         self.decoding_turns.acquire().await.expect("the semaphore is never closed")
-    }
-
-    async fn hedged_read(&self, source: &FileSource, range: Range<u64>) -> Result<Bytes> {
-        let credit = |change: fn(u32) -> Option<u32>| {
-            self.credits.fetch_update(Ordering::Relaxed, Ordering::Relaxed, change).is_ok()
-        };
-        credit(|credits| (credits < MAX_CREDITS).then_some(credits + 1));
-        let transfer = (range.end - range.start) as f64 / HEDGE_BYTES_A_SECOND;
-        let patience = HEDGE_AFTER + Duration::from_secs_f64(transfer);
-        let mut first = pin!(source.read(range.clone()));
-        if let Ok(reply) = tokio::time::timeout(patience, &mut first).await {
-            return reply;
-        }
-        if !credit(|credits| credits.checked_sub(HEDGE_CREDITS)) {
-            return first.await;
-        }
-        select_ok([first.boxed(), source.read(range).boxed()]).await.map(|(bytes, _)| bytes)
     }
 }
 
@@ -107,7 +81,7 @@ impl Wave {
             let (source, limits, wanted) = (source.clone(), limits.clone(), range.clone());
             let read = async move {
                 let _turn = if is_bulk { limits.bulk_requests.acquire().await.ok() } else { None };
-                limits.hedged_read(&source, wanted).await
+                limits.hedges.read(wanted, |range| source.read(range)).await
             };
             (range, read.boxed().shared())
         };

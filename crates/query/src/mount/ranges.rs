@@ -13,6 +13,7 @@ use futures::future::{BoxFuture, WeakShared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef};
 use lakepin_cluster::NodeCache;
+use lakepin_pages::Hedges;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -40,6 +41,7 @@ pub struct Ranges {
     turns_beside_copies: Semaphore,
     copies: Mutex<HashMap<ObjectId, Copied>>,
     copy_turns: Semaphore,
+    hedges: Hedges,
 }
 
 /// An object that is on the disk, or on its way there.
@@ -63,6 +65,7 @@ impl Ranges {
             turns_beside_copies: Semaphore::new(LOADS_BESIDE_COPIES),
             copies: Mutex::default(),
             copy_turns: Semaphore::new(COPY_CHUNKS_AT_ONCE),
+            hedges: Hedges::default(),
         })
     }
 
@@ -148,7 +151,7 @@ impl Listed {
         if ranges.cache.holds(*object, range.clone()) {
             return Ok(None);
         }
-        let bytes = ranges.read(*object, range.clone()).await?;
+        let bytes = ranges.hedges.read(range.clone(), |range| ranges.read(*object, range)).await?;
         ranges.cache.keep_stored(*object, range.start, bytes.clone());
         Ok(Some(bytes))
     }
