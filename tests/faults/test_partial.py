@@ -58,6 +58,14 @@ def test_an_unreadable_segment_fails_the_query_or_is_listed(rig, failure):
     eventually(lambda: rig.ask(2, **request).get("hits") == whole)
 
 
+def test_fused_ranks_are_whole_or_the_query_fails(rig):
+    rig.launch(caches=NO_CACHES)
+    request = {"vector": {"values": [1] * 32}, "text": {"query": "cup"}, "rank": "fusion"}
+    best = rig.ask(0, **request)["hits"][0]["file"]
+    with rig.failing("store", key=re.escape(best.removeprefix("s3://")), fault="forbidden"):
+        assert rig.error_code(1, **request, allow_partial=True) in REFUSALS
+
+
 def test_a_stalled_store_ends_queries_at_their_deadline(rig):
     rig.launch(caches=NO_CACHES)
     with rig.failing("store", **FAILURES[1]):

@@ -110,6 +110,11 @@ impl<'a> Query<'a> {
         Ok(Answer { body, rows, room })
     }
 
+    /// A fused score follows from the ranks of all rows, so leaving any out would falsify it.
+    pub fn may_skip(&self) -> bool {
+        self.request.allow_partial && !matches!(self.plan.ranking, Ranking::Fusion(_))
+    }
+
     /// Runs a step on every segment, and returns what each of their owners found.
     pub async fn on_segments<T: DeserializeOwned + Send>(
         &self,
@@ -117,8 +122,7 @@ impl<'a> Query<'a> {
         matching: Matching,
         task: Task,
     ) -> Result<Vec<T>> {
-        let partial =
-            self.request.allow_partial && matches!(task, Task::Nearest { .. } | Task::First { .. });
+        let partial = self.may_skip() && matches!(task, Task::Nearest { .. } | Task::First { .. });
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
         let light = task.is_light() && is_short(self.request);
         let grouped = self.plan.distinct_by.filter(|_| !matches!(task, Task::Tally { .. }));

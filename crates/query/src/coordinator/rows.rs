@@ -110,7 +110,7 @@ impl Query<'_> {
                 most_bytes,
             },
             light: addresses.len() <= LIGHT_ROWS,
-            isolate: self.request.allow_partial,
+            isolate: self.may_skip(),
             until: self.deadline,
         };
         let skip = |file, reason| Skipped {
