@@ -84,7 +84,7 @@ def tuned(deployment: Deployment, kind: str, path: Path, built: Json) -> Json:
                 cores, lance_table.tune, versions, path, TUNING_QUERIES
             )
             held_out = slice(TUNING_QUERIES, solved)
-            recall = in_new_process(cores, lance_table.held_out_recall, setting, path, held_out)
+            setting, recall = in_new_process(cores, lance_table.confirmed, setting, path, held_out)
     result = {"setting": vars(setting), "recall": recall, "tuning": trials}
     record.write_text(json.dumps(result))
     return result
@@ -94,7 +94,8 @@ def lance_peak(deployment: Deployment, tuning: Json, path: Path, seconds: int) -
     """Light queries get a process a core, which avoids Python's lock. Heavy ones would queue on
     their cores, so they get one process with all."""
     setting, cores = Setting(**tuning["setting"]), deployment.cores
-    costs = [trial["cpu_ms"] for trial in tuning["tuning"] if trial["nearest"] == setting.nearest]
+    enough = [trial for trial in tuning["tuning"] if trial["recall"] >= lance_table.TUNING_RECALL]
+    costs = [trial["cpu_ms"] for trial in enough]
     groups = [cores] if min(costs, default=0) > HEAVY_CPU_MS else [{core} for core in cores]
     with deployment.fast_store():
         workers = Workers(setting, path, groups)
