@@ -49,13 +49,17 @@ def test_an_endless_select_is_refused(service, pictures, select):
 def test_an_exact_search_takes_several_passes_and_any_number_of_ties(lake, service):
     values = np.random.default_rng(0).standard_normal((110_000, 1024), dtype=np.float32)
     values[90_000:] = values[90_000]
-    rows = pa.table({"id": range(len(values)), "embedding": vectors(values)})
+    ids = np.arange(len(values))
+    rows = pa.table({"id": ids, "kind": ids % 20, "embedding": vectors(values)})
     table = lake.create_table("large.vectors", rows)
-    service.index(table, "--vector", "embedding", "--metric", "l2")
+    service.index(table, "--vector", "embedding", "--metric", "l2", "--filter", "kind")
     for query in (values[7] + 0.5, values[-1]):
         vector = {"values": query.tolist()}
         hits = service.search(table, vector=vector, exact=True, select=["id"])["hits"]
         distances = ((values - query) ** 2).sum(axis=1)
         assert [hit["score"] for hit in hits] == pytest.approx(np.sort(distances)[:10], rel=1e-4)
+        leaders = service.search(table, vector=vector, exact=True, distinct_by="kind", select=[])
+        best = np.sort(distances.reshape(-1, 20).min(axis=0))[:10]
+        assert [hit["score"] for hit in leaders["hits"]] == pytest.approx(best, rel=1e-4)
         places = [(hit["score"], hit["file"], hit["position"]) for hit in hits]
         assert places == sorted(set(places))

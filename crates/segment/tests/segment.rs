@@ -114,6 +114,7 @@ impl Mounted {
         let search = vector::Search {
             query,
             query_error: 0.0,
+            ceiling: f64::INFINITY,
             metric: Metric::L2,
             limit: 10,
             exhaustive: false,

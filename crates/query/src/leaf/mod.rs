@@ -23,7 +23,6 @@ use crate::failure::Result;
 use crate::mount::{MountedSegment, Version};
 use crate::node::{Node, reply};
 use crate::protocol::{Cost, Reply, RowId, Step, Task};
-use crate::shortlist::keep_contenders;
 use session::Session;
 
 /// However little it asks of each, a step over more segments than this is not light.
@@ -80,9 +79,10 @@ impl Node {
                     depth: *depth,
                     hubs: version.objects.hubs.lock().entry(column.field).or_default().clone(),
                     objects: &version.objects,
+                    ceiling: f64::INFINITY,
                 };
                 if *exhaustive {
-                    return leaf.search_in_passes(&search, *distinct_by).await;
+                    return leaf.search_in_passes(search, *distinct_by).await;
                 }
                 leaf.conclude(|reads, scopes| search.run(reads, scopes, *distinct_by)).await
             }
@@ -145,16 +145,24 @@ impl Leaf<'_> {
     /// An exhaustive search may read more than fits in memory, so it lets go of what each pass read.
     async fn search_in_passes(
         &self,
-        search: &nearest::Nearest<'_>,
+        mut search: nearest::Nearest<'_>,
         distinct_by: Option<i32>,
     ) -> Result<Bytes> {
         let mut session = self.resume();
         let plan = |reads: &Reads, scopes: &[Scope]| search.passes(reads, scopes);
+        let passes = self.on_matches(&session, plan).await?;
+        // Without this, each pass would work out its own best rows, however far they are.
+        if passes.len() > 1 {
+            let find =
+                |reads: &Reads, scopes: &[Scope]| search.likely_best(reads, scopes, distinct_by);
+            let mut likely = self.on_matches(&session, find).await?;
+            search.lower_ceiling(&mut likely);
+        }
         let mut best = Vec::new();
-        for scopes in self.on_matches(&session, plan).await? {
+        for scopes in passes {
             let pass = || search.run(&session.reads, &scopes, distinct_by);
             best.extend(self.drive(&session, pass, drop).await?);
-            keep_contenders(&mut best, search.depth, true);
+            search.lower_ceiling(&mut best);
             session.let_go(self.node);
             // A warm pass never waits, and a query that was given up must end.
             tokio::task::yield_now().await;

@@ -16,6 +16,7 @@ use crate::shortlist::keep_contenders;
 /// The cells that one pass of an exhaustive search reads take about this much.
 const PASS_BYTES: u64 = 64 << 20;
 
+#[derive(Clone)]
 pub(super) struct Nearest<'a> {
     pub column: VectorColumn,
     pub query: &'a Approximate,
@@ -24,6 +25,8 @@ pub(super) struct Nearest<'a> {
     /// As they were when the step began, so that a search that runs again needs the same cells.
     pub hubs: Hubs,
     pub objects: &'a Objects,
+    /// Enough rows are known to score this or less.
+    pub ceiling: f64,
 }
 
 impl Nearest<'_> {
@@ -47,6 +50,29 @@ impl Nearest<'_> {
         Ok(passes)
     }
 
+    /// Lowers the ceiling to what `candidates` with certain bounds are sure to reach, and keeps those
+    /// that may still hit.
+    pub fn lower_ceiling(&mut self, candidates: &mut Vec<Candidate>) {
+        let bounds = |row: &Candidate| (row.lower, row.upper, row.group);
+        self.ceiling = self.ceiling.min(vector::shortlist(candidates, self.depth, bounds));
+    }
+
+    /// The rows that an ordinary search finds, with certain bounds.
+    pub fn likely_best(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        distinct_by: Option<i32>,
+    ) -> Result<Vec<Candidate>> {
+        let found = Self { exhaustive: false, ..self.clone() }.run(reads, scopes, distinct_by)?;
+        let narrowed = scopes.iter().map(|scope| {
+            let rows = found.iter().filter(|found| found.row.segment == scope.index);
+            Scope { rows: rows.map(|found| found.row.number).collect(), ..scope.clone() }
+        });
+        let narrowed: Vec<_> = narrowed.filter(|scope| !scope.rows.is_empty()).collect();
+        self.run(reads, &narrowed, distinct_by)
+    }
+
     /// Takes one wave: the chosen cells, with their rows' addresses.
     pub fn run(
         &self,
@@ -67,6 +93,7 @@ impl Nearest<'_> {
             query: &self.query.values,
             query_error: self.query.error,
             metric: self.column.metric,
+            ceiling: self.ceiling,
             limit: self.depth,
             exhaustive: self.exhaustive,
             hubs: &self.hubs,

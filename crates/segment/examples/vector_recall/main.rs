@@ -141,6 +141,7 @@ impl Index {
         let search = Search {
             query: &prepared.query.0,
             query_error: prepared.query.1,
+            ceiling: f64::INFINITY,
             metric: self.metric,
             limit: self.limit,
             exhaustive: false,

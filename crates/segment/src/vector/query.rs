@@ -18,6 +18,7 @@ use super::order::Order;
 use super::part::VectorPart;
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::search::{Scope, Search};
+use super::shortlist::Cuts;
 use crate::RowSet;
 
 /// The most that rounding moves a vector on its way into a code, as a share of its length.
@@ -236,5 +237,12 @@ impl<'a> Query<'a> {
     pub fn published(&self, score: f64) -> f64 {
         let halved = if self.search.metric == Metric::Cosine { 0.5 } else { 1.0 };
         score * halved / (SHRINK * SHRINK)
+    }
+
+    /// The cuts that these scores make, with their groups.
+    pub fn cuts(&self, scores: impl Iterator<Item = (f64, Option<u64>)>) -> Cuts {
+        let mut cuts = Cuts::of(scores, self.limit);
+        cuts.overall = cuts.overall.min(self.search.ceiling / self.published(1.0));
+        cuts
     }
 }

@@ -104,7 +104,7 @@ impl<'a> Scan<'a> {
             reads,
             contenders: Vec::new(),
             caution: MIN_CAUTION,
-            cuts: Cuts::of(std::iter::empty(), query.limit),
+            cuts: query.cuts(std::iter::empty()),
             spread: Spread::new(query.width),
             least_telling_arm: 0.0,
             survivors: Vec::new(),
@@ -229,7 +229,7 @@ impl<'a> Scan<'a> {
         let (limit, caution) = (self.query.limit, self.caution);
         let uppers =
             self.contenders.iter().map(|row| (row.estimate + row.margin(caution), row.group));
-        self.cuts = Cuts::of(uppers, limit);
+        self.cuts = self.query.cuts(uppers);
         let may_win = |row: &Contender, caution| {
             row.estimate - row.margin(caution) <= self.cuts.for_group(row.group)
         };

@@ -56,6 +56,8 @@ pub struct Search<'a> {
     pub query_error: f32,
     /// The metric that the parts were built for.
     pub metric: Metric,
+    /// Rows that score above this may be left out, even if fewer than `limit` remain.
+    pub ceiling: f64,
     /// How many rows are wanted.
     pub limit: usize,
     /// Whether the candidates must hold the best rows for certain, and not only nearly always.

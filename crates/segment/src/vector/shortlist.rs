@@ -3,17 +3,19 @@
 use foldhash::HashMap;
 
 /// Keeps the `items` that may still be among the best `limit`, in their order. `bounds` gives an
-/// item's least and greatest score, and its group if only the best of each group counts.
+/// item's least and greatest score, and its group if only the best of each group counts. Returns
+/// the score that the last of the best is sure to reach, or infinity if there are too few.
 pub fn shortlist<T>(
     items: &mut Vec<T>,
     limit: usize,
     bounds: impl Fn(&T) -> (f64, f64, Option<u64>),
-) {
+) -> f64 {
     let cuts = Cuts::of(items.iter().map(&bounds).map(|(_, upper, group)| (upper, group)), limit);
     items.retain(|item| {
         let (lower, _, group) = bounds(item);
         lower <= cuts.for_group(group)
     });
+    cuts.overall
 }
 
 /// The scores that a row must reach to be among the best.

@@ -114,6 +114,7 @@ impl Table {
         Search {
             query,
             query_error: 0.0,
+            ceiling: f64::INFINITY,
             metric,
             limit,
             exhaustive: false,
@@ -221,6 +222,11 @@ fn an_exhaustive_search_equals_a_scan_and_its_bounds_hold() {
             }
             let [hits, best] = table.compare(query, &request, &matches, &found);
             assert_eq!(hits, best, "{case}");
+
+            request.ceiling = best.last().copied().unwrap_or(f64::INFINITY);
+            let found = table.search(&request, &matches);
+            let [hits, best] = table.compare(query, &request, &matches, &found);
+            assert_eq!(hits, best, "{case}, under the last score");
         }
     }
 }
