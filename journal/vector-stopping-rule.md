@@ -82,5 +82,15 @@ The first guesses were the rough ranking and mixed cells, and both were wrong. T
 sometimes too small, and the search then stops with nothing to contradict it. The last line is the choice. At 10M rows of 256
 dimensions it takes prompts from 0.988 to 0.995 and from 28 to 38 CPU ms; without the limit of 512 cells they cost 68.
 
-The two constants were chosen on these prompts, so other far queries deserve a check with `lakepin verify`. The figures of
-docs/performance.md were measured before this change, which touches only far queries.
+The two constants were chosen on these prompts, and the explanation was wrong too. [Hubs](vector-hubs.md) has the real cause.
+
+## Two cases near the promise
+
+New seeds and kinds found two more, each over 200 to 400 queries.
+
+| Data | Fault | Before | After | Remedy |
+|---|---|---|---|---|
+| 1.5M shuffled frames, anti-correlated | Most matches lean away from the query, so the scan measures two thirds of the headers' deviation | 0.955 / 2,358 | 0.972 / 2,409 | The deviation is at least 0.8 of the headers'. Other kinds scan up to 15% more cells, and most 0 to 5%. |
+| Clusters of 40 rows in one segment, noisy queries | The search ends after 12 to 96 cells, with strays of the cluster elsewhere | 0.945 / 394 | 0.982 / 625 | Where the nearest cells are wider than their centroids are long, go on to 384 cells at twice the deviation. |
+
+Half the tolerance gave 0.976 / 2,785 and 0.953 / 479. Widening more readily for surprising winners gave 0.957 and 0.948.

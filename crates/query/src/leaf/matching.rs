@@ -4,8 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::RowSet;
+use rayon::prelude::*;
 
-use super::Scope;
+use super::{LIGHT_SEGMENTS, Scope};
 use crate::mount::MountedSegment;
 use crate::protocol::{Order, RowId, Step, Task};
 
@@ -31,6 +32,10 @@ impl Matches {
         Self(vec![Progress::default(); segments])
     }
 
+    fn unknown(&self) -> usize {
+        self.0.iter().filter(|progress| progress.matching.get().is_none()).count()
+    }
+
     /// Those of the step's segment at `place`.
     pub fn of(
         &self,
@@ -54,9 +59,15 @@ impl Matches {
         segments: &[(u32, Arc<MountedSegment>)],
         step: &Step,
     ) -> Result<Vec<Scope>> {
+        let of = |(place, (_, mounted)): (_, &(_, Arc<_>))| self.of(reads, place, mounted, step);
+        // No read goes out before this pass ends, so the cores share a long one.
+        let matching: Vec<_> = if self.unknown() > LIGHT_SEGMENTS {
+            segments.par_iter().enumerate().with_min_len(LIGHT_SEGMENTS / 4).map(of).collect()
+        } else {
+            segments.iter().enumerate().map(of).collect()
+        };
         let mut possible = Vec::new();
-        let scopes = all(segments.iter().enumerate().filter_map(|(place, (index, mounted))| {
-            let rows = self.of(reads, place, mounted, step);
+        let scopes = all(segments.iter().zip(matching).filter_map(|((index, mounted), rows)| {
             if rows.as_ref().is_ok_and(RowSet::is_empty) {
                 return None;
             }
