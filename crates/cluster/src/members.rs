@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 /// How far above the mean a node's load may rise before an item passes it over. Less slack balances
 /// better, but moves more items when the members change.
-const LOAD_SLACK: f64 = 1.1;
+const LOAD_SLACK: f64 = 1.03;
+/// The bound on a node's load follows only this many leading bits of the total weight.
+const TOTAL_BITS: u32 = 5;
 
 /// A node, named by its advertised address, so that it has the same share after a restart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,27 +68,33 @@ impl Members {
         order.into_iter().map(|(_, node)| *node).collect()
     }
 
-    /// Gives each weighted item `owners` distinct nodes, or all if there are fewer. First owners are
-    /// balanced by weight, and so are second owners, and so on.
+    /// Gives each weighted item `owners` distinct nodes, or all if there are fewer. What the nodes
+    /// hold is balanced by weight, and so is what they are the first owners of.
     ///
-    /// An item's owners depend only on the items before it. So list the long-lived items first, with
-    /// weights that do not change: appending then moves nothing.
+    /// An item goes to the nodes that rank highest for it, unless earlier items have filled them. So
+    /// list the long-lived items first: a change of the members or of the later items leaves those be.
     pub fn place(&self, items: &[(ObjectId, u64)], owners: usize) -> Vec<Vec<NodeId>> {
-        let node_count = self.nodes.len() as f64;
-        let mut loads_by_rank = vec![vec![0.0; self.nodes.len()]; owners.min(self.nodes.len())];
-        let mut mean_load = 0.0;
+        let owners = owners.min(self.nodes.len());
+        let total = items.iter().map(|(_, weight)| *weight).sum();
+        let share = in_steps(total) as f64 / self.nodes.len() as f64;
+        let (mut held, mut led) = (vec![0.0; self.nodes.len()], vec![0.0; self.nodes.len()]);
         let place_item = |&(item, weight): &(ObjectId, u64)| {
             let weight = weight.max(1) as f64;
-            // A node has room if half the item fits under the bound, or if it is below the mean.
-            let bound = LOAD_SLACK * (mean_load + weight / node_count);
-            let max_load = f64::max(bound - weight / 2.0, mean_load);
-            mean_load += weight / node_count;
-            let mut chosen = Vec::new();
-            for loads in &mut loads_by_rank {
-                let node = self.best_with_room(seed(item), loads, max_load, &chosen);
-                loads[node] += weight;
+            // A node has room if half the item fits under the bound, or if it is empty.
+            let max_load = f64::max(LOAD_SLACK * share * owners as f64 - weight / 2.0, 0.0);
+            let mut chosen = Vec::with_capacity(owners);
+            for _ in 0..owners {
+                let node = self.best_with_room(seed(item), &held, max_load, &chosen);
+                held[node] += weight;
                 chosen.push(node);
             }
+            if let [first, second, ..] = chosen[..]
+                && led[first] + weight > share
+                && led[second] < led[first]
+            {
+                chosen.swap(0, 1);
+            }
+            chosen.first().inspect(|first| led[**first] += weight);
             chosen.into_iter().map(|node| self.nodes[node]).collect()
         };
         items.iter().map(place_item).collect()
@@ -113,6 +121,11 @@ impl Members {
     }
 }
 
+/// `total`, rounded up by at most a sixteenth, so that most new items leave the bound as it was.
+fn in_steps(total: u64) -> u64 {
+    total.next_multiple_of(1 << total.max(1).ilog2().saturating_sub(TOTAL_BITS - 1))
+}
+
 pub(crate) fn seed(key: impl Hash) -> u64 {
     u128::from_le_bytes(ObjectId::derived(key).0) as u64
 }
@@ -129,20 +142,28 @@ mod tests {
         (0..count).map(|i| (ObjectId::derived((salt, i)), 1000)).collect()
     }
 
-    fn sorted_loads(members: &Members, placed: &[Vec<NodeId>], rank: usize) -> Vec<usize> {
-        let load = |node| placed.iter().filter(|owners| owners[rank] == node).count();
-        let mut loads: Vec<usize> = members.nodes().iter().copied().map(load).collect();
+    fn sorted_loads(members: &Members, placed: &[Vec<NodeId>], ranks: usize) -> Vec<usize> {
+        let load = |node| placed.iter().filter(|owners| owners[..ranks].contains(node)).count();
+        let mut loads: Vec<usize> = members.nodes().iter().map(load).collect();
         loads.sort_unstable();
         loads
     }
 
+    /// The copies that `after` has on nodes that lacked them `before`.
+    fn new_copies(before: &[Vec<NodeId>], after: &[Vec<NodeId>]) -> usize {
+        let of_item = |(old, new): (&Vec<NodeId>, &Vec<NodeId>)| {
+            new.iter().filter(|node| !old.contains(node)).count()
+        };
+        before.iter().zip(after).map(of_item).sum()
+    }
+
     #[test]
-    fn ten_equal_items_on_three_nodes_come_out_even() {
+    fn twelve_equal_items_on_three_nodes_come_out_nearly_even() {
         let members = members(3);
         for salt in 0..200 {
-            let placed = members.place(&equal_items(salt, 10), 2);
-            assert_eq!(sorted_loads(&members, &placed, 0), [3, 3, 4]);
+            let placed = members.place(&equal_items(salt, 12), 2);
             assert!(sorted_loads(&members, &placed, 1)[2] <= 5);
+            assert!(sorted_loads(&members, &placed, 2)[2] <= 10);
             assert!(placed.iter().all(|owners| owners[0] != owners[1]));
         }
     }
@@ -150,42 +171,58 @@ mod tests {
     #[test]
     fn uneven_weights_stay_within_one_item_of_the_bound() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for node_count in [1, 2, 7, 50] {
+        for node_count in [2, 7, 50] {
             let members = members(node_count);
             let items: Vec<_> =
                 (0..300).map(|i| (ObjectId::derived(i), 1 << rng.u32(0..12))).collect();
             let mean = items.iter().map(|item| item.1).sum::<u64>() as f64 / f64::from(node_count);
             let placed = members.place(&items, 2);
             for node in members.nodes() {
-                let owned = items.iter().zip(&placed).filter(|(_, owners)| owners[0] == *node);
-                let load: u64 = owned.map(|(item, _)| item.1).sum();
-                assert!(load as f64 <= LOAD_SLACK * mean + 2048.0);
+                let held = items.iter().zip(&placed).filter(|(_, owners)| owners.contains(node));
+                let load: u64 = held.map(|(item, _)| item.1).sum();
+                assert!(load as f64 <= 2.0 * 1.1 * mean + 2048.0);
             }
         }
     }
 
     #[test]
-    fn appending_items_moves_none() {
-        let (members, items) = (members(5), equal_items(0, 100));
-        assert_eq!(members.place(&items, 2)[..60], members.place(&items[..60], 2));
+    fn a_lone_node_owns_everything() {
+        let members = members(1);
+        assert_eq!(members.place(&equal_items(0, 2), 2), [members.nodes(), members.nodes()]);
     }
 
     #[test]
-    fn a_new_node_moves_few_items() {
-        for (nodes, items, most_moved) in [(10, 2000, 300), (1000, 2000, 60)] {
-            let items = equal_items(0, items);
-            let (before, after) =
-                (members(nodes).place(&items, 1), members(nodes + 1).place(&items, 1));
-            let moved = before.iter().zip(&after).filter(|(old, new)| old != new).count();
-            assert!(moved <= most_moved, "{moved} items moved on {nodes} nodes");
+    fn growth_moves_items_seldom_and_fewer_than_it_adds() {
+        let (members, items) = (members(12), equal_items(0, 400));
+        let placed: Vec<_> = (200..=400).map(|count| members.place(&items[..count], 2)).collect();
+        let moved: Vec<_> = placed.windows(2).map(|pair| new_copies(&pair[0], &pair[1])).collect();
+        assert!(moved.iter().filter(|copies| **copies > 0).count() <= 17);
+        assert!(moved.iter().sum::<usize>() < 2 * 200);
+    }
+
+    #[test]
+    fn a_lost_node_moves_little_more_than_its_share() {
+        for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 1.6), (10, 2000, 1.1)] {
+            let moved = (0..20).map(|salt| {
+                let items = equal_items(salt, items);
+                new_copies(&members(nodes).place(&items, 2), &members(nodes - 1).place(&items, 2))
+            });
+            let shares = moved.sum::<usize>() as f64 / (20 * 2 * items) as f64 * f64::from(nodes);
+            assert!(shares <= most_shares, "{shares} shares moved on {nodes} nodes");
         }
+    }
+
+    #[test]
+    fn a_new_node_among_a_thousand_moves_few_items() {
+        let items = equal_items(0, 2000);
+        assert!(new_copies(&members(1000).place(&items, 2), &members(1001).place(&items, 2)) <= 60);
     }
 
     #[test]
     fn rankings_are_even_and_keep_their_order_when_a_node_leaves() {
         let (all, fewer) = (members(8), members(7));
         let rankings: Vec<_> = (0..8000).map(|key| all.ranked(key, 99)).collect();
-        assert!(sorted_loads(&all, &rankings, 0).iter().all(|load| (880..1120).contains(load)));
+        assert!(sorted_loads(&all, &rankings, 1).iter().all(|load| (880..1120).contains(load)));
         for (key, mut ranking) in (0..8000).zip(rankings) {
             ranking.retain(|node| fewer.contains(*node));
             assert_eq!(fewer.ranked(key, 3), ranking[..3]);

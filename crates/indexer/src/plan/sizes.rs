@@ -8,12 +8,8 @@ use itertools::Itertools;
 const SMALLEST_FULL_SEGMENT_ROWS: u64 = 62_500;
 /// A table is cut into about this many segments, so that a few nodes share it and their caches evenly.
 const SHARES: u64 = 12;
-/// Segments stop growing at this size, until the table is large enough for many nodes.
-const USUAL_SEGMENT_ROWS: u64 = 1_000_000;
 /// The largest segment of any table.
 const LARGEST_SEGMENT_ROWS: u64 = 16_000_000;
-/// Beyond the usual size, segments grow only when the table would have more full ones than this.
-const FULL_SEGMENTS: u64 = 24;
 /// The largest task for an ordinary commit, which one core builds in a few seconds.
 pub const FRESH_TASK_ROWS: u64 = 250_000;
 /// Tasks grow only when a commit would have more than this.
@@ -46,9 +42,11 @@ pub fn within_memory(mut rows: u64, dimensions: u64, memory_bytes: u64) -> u64 {
     rows
 }
 
-/// The most rows that a segment of a table of `table_rows` should have.
+/// The most rows that a segment of a table of `table_rows` should have. A large table's segments grow
+/// in size and in number alike: it has more nodes, and each needs several to be evenly loaded and to
+/// hand its work to several others when it fails.
 pub fn segment_rows(table_rows: u64) -> u64 {
-    let wanted = (table_rows / SHARES).min(USUAL_SEGMENT_ROWS).max(table_rows / FULL_SEGMENTS);
+    let wanted = (table_rows / SHARES).min((table_rows * SMALLEST_FULL_SEGMENT_ROWS).isqrt());
     doubled_until(SMALLEST_FULL_SEGMENT_ROWS, wanted).min(LARGEST_SEGMENT_ROWS)
 }
 
@@ -143,8 +141,8 @@ mod tests {
 
     #[test]
     fn segments_grow_with_the_table_up_to_a_limit() {
-        let sizes = [0, 1_000_000, 20_000_000, 100_000_000, 30_000_000_000].map(segment_rows);
-        assert_eq!(sizes, [62_500, 125_000, 1_000_000, 8_000_000, 16_000_000]);
+        let sizes = [0, 1_000_000, 10_000_000, 100_000_000, 30_000_000_000].map(segment_rows);
+        assert_eq!(sizes, [62_500, 125_000, 1_000_000, 4_000_000, 16_000_000]);
     }
 
     #[test]
