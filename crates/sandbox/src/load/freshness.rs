@@ -20,12 +20,12 @@ impl Load {
     /// an older snapshot is an error.
     pub(super) async fn ask_for(
         &self,
-        node: usize,
+        turn: u64,
         snapshot: &SnapshotRef,
     ) -> Result<Option<Failure>> {
         let at_least = snapshot.snapshot_id().to_string();
         let request = json!({"filter": "frame_id < 0", "snapshot": {"at_least": at_least}});
-        let served = match self.client.search(node, request, FRESHNESS_BOUND).await {
+        let served = match self.search(turn, request, FRESHNESS_BOUND).await.1 {
             Ok(answer) => answer.snapshot,
             Err(failure) => return Ok(Some(failure)),
         };
@@ -53,9 +53,9 @@ impl Load {
     /// Asks one node after another, since any may be down or shedding load.
     async fn probe(self: Arc<Self>, snapshot: SnapshotRef) -> Result<f64> {
         let age_ms = || (chrono::Utc::now().timestamp_millis() - snapshot.timestamp_ms()) as f64;
-        let mut turn = snapshot.sequence_number() as usize;
+        let mut turn = snapshot.sequence_number() as u64;
         while age_ms() < FRESHNESS_BOUND.as_millis() as f64 {
-            if self.ask_for(turn % self.client.nodes(), &snapshot).await?.is_none() {
+            if self.ask_for(turn, &snapshot).await?.is_none() {
                 return Ok(age_ms());
             }
             turn += 1;

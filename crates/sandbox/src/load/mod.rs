@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use humantime::parse_duration;
 use lakepin_lake::{CatalogConfig, TableName};
 use reqwest::Url;
+use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -112,8 +113,8 @@ pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -
     let load = Arc::new(Load { args, generated, client, balancer, frames });
     let snapshot = table.metadata.snapshot_by_id(snapshot_id).expect("the head is a snapshot");
     // Any frame may be an example, so every node must serve them all.
-    for (node, url) in load.args.nodes.iter().enumerate() {
-        if let Some(failure) = load.ask_for(node, snapshot).await? {
+    for (turn, url) in (0..).zip(&load.args.nodes) {
+        if let Some(failure) = load.ask_for(turn, snapshot).await? {
             bail!("{url} does not serve the table's current snapshot: {failure}");
         }
     }
@@ -178,13 +179,9 @@ impl Load {
         let is_sampled = rng.f64() * queries_of_kind < f64::from(*check);
         let mut request = query.request();
         request["explain"] = (rng.f64() < EXPLAINED_SHARE).into();
-        let node = number as usize % self.client.nodes();
         let since_due_ms = || due.elapsed().as_secs_f64() * 1e3;
         let send_delay_ms = since_due_ms();
-        let (node, outcome) = match &self.balancer {
-            Some(balancer) => balancer.search(number, request, *deadline).await,
-            None => (node, self.client.search(node, request, *deadline).await),
-        };
+        let (node, outcome) = self.search(number, request, *deadline).await;
         let (answer, failure) = match outcome {
             Ok(answer) => (Some(answer), None),
             Err(failure) => (None, Some(failure)),
@@ -200,6 +197,20 @@ impl Load {
             explain: answer.as_ref().and_then(|answer| answer.explain),
             sample: answer.filter(|_| is_sampled).map(Box::new),
             verdict: None,
+        }
+    }
+
+    /// Sends a request to the node whose turn is `number`.
+    async fn search(
+        &self,
+        number: u64,
+        request: Value,
+        deadline: Duration,
+    ) -> (usize, Result<Answer, Failure>) {
+        let node = number as usize % self.client.nodes();
+        match &self.balancer {
+            Some(balancer) => balancer.search(number, request, deadline).await,
+            None => (node, self.client.search(node, request, deadline).await),
         }
     }
 
