@@ -84,7 +84,7 @@ impl Node {
                 None => self.pin(&table, request.snapshot.as_ref(), deadline).await,
             };
             let version = pinned.map_err(for_client)?;
-            let _ticket = self.admission.admit()?;
+            let _ticket = self.admission.admit(deadline).await?;
             let plan =
                 || Query::new(self, &version, request, as_written, &progress, arrived..deadline);
             let query = self.compute(is_short(request), plan).await?;
