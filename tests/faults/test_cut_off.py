@@ -4,9 +4,14 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import requests
 from harness import eventually
 from history import faults
 from history.check import FRESH_SECONDS
+
+
+def is_ready(rig, node):
+    return requests.get(f"{rig.urls[node]}/readyz").ok
 
 
 def test_nodes_refuse_without_the_catalog_and_recover(rig):
@@ -21,6 +26,7 @@ def test_nodes_refuse_without_the_catalog_and_recover(rig):
 
 def test_no_isolated_node_answers_from_the_past(rig):
     rig.launch(nodes=4)
+    eventually(lambda: all(is_ready(rig, node) for node in range(4)))
     with (
         ThreadPoolExecutor() as threads,
         faults.cut_from_all(rig, "node-0", random.Random(1)),
@@ -31,6 +37,8 @@ def test_no_isolated_node_answers_from_the_past(rig):
             stale_at = time.monotonic() + FRESH_SECONDS
             rig.catch_up(nodes=[1, 3])
             eventually(lambda: rig.error_code(0) == "catalog_unavailable")
+            assert not is_ready(rig, 0)
+            assert is_ready(rig, 1)
             time.sleep(max(stale_at - time.monotonic(), 0))
             # These are the first things that the node sees when it wakes.
             waiting = [threads.submit(rig.ask, 2) for _ in range(8)]
@@ -40,4 +48,4 @@ def test_no_isolated_node_answers_from_the_past(rig):
         # A node that has lost only the catalog hears from its peers.
         rig.catch_up(nodes=[1, 2, 3])
     rig.catch_up()
-    eventually(lambda: all(rig.members(node) == 4 for node in range(4)))
+    eventually(lambda: all(rig.members(node) == 4 and is_ready(rig, node) for node in range(4)))

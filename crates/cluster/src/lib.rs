@@ -100,6 +100,12 @@ impl Cluster {
         self.membership.joined()
     }
 
+    /// Whether the node has had peers, and now hears none.
+    pub fn is_alone(&self) -> bool {
+        let is_unheard = |node: &NodeId| *node == self.me || self.is_suspect(*node);
+        self.membership.has_had_peers() && self.members().nodes().iter().all(is_unheard)
+    }
+
     /// Follows [`Self::members`].
     pub fn watch(&self) -> watch::Receiver<Arc<Members>> {
         self.membership.watch()
@@ -126,7 +132,7 @@ impl Cluster {
         self.caller.call(node, request, is_held).await
     }
 
-    /// Whether `node` refused a connection or left calls and pings unanswered for 150 to 200 ms.
+    /// Whether `node` refused a connection or left calls and pings unanswered for 100 to 125 ms.
     /// It is probed in the background, and cleared when it answers.
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.caller.is_suspect(node)

@@ -55,6 +55,10 @@ async fn with_room_to_spare_it_holds_exactly_what_was_kept() {
         }
     }
     let held = kept.iter().flatten().filter(|is_kept| **is_kept).count() as u64;
+    for (object, kept) in (0..).zip(&kept) {
+        let held = kept.iter().filter(|is_kept| **is_kept).count() as u64;
+        assert_eq!(cache.disk_bytes_of(id(object)), held);
+    }
     assert_eq!(cache.stats().disk_bytes, held);
     assert_eq!(cache.free_disk_bytes(), cache.disk_capacity() - held);
 }

@@ -20,6 +20,12 @@ pub enum Failure {
     /// The node did not take the call: it is down, starting, or of another release.
     #[error("{0}")]
     Unanswered(String),
+    /// The node declined a call, since it has no copy of these of its segments.
+    #[error("no node that could take the call has a copy of its segments")]
+    Cold(Vec<u32>),
+    /// The node declined a call, since it has been away and has yet to mount the version.
+    #[error("a node has yet to catch up with its peers")]
+    Behind,
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -52,7 +58,9 @@ impl Failure {
     pub fn for_client(self, named: bool) -> QueryError {
         match self {
             Self::Query(error) => error,
-            Self::Unanswered(cause) => ErrorCode::Overloaded.because(cause),
+            Self::Unanswered(_) | Self::Cold(_) | Self::Behind => {
+                ErrorCode::Overloaded.because(self)
+            }
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
             Self::Vanished(cause) | Self::IndexLost(cause) => {
                 ErrorCode::StoreUnavailable.because(cause)

@@ -146,18 +146,17 @@ impl Node {
             Call::Relay { table, object } => {
                 Ok(reply(self.table_named(&table).await?.objects().whole(object).await?))
             }
-            Call::Prepare(version, role) => {
-                Ok(reply(self.version_named(&version).await?.prepare(self, role).await))
+            Call::Prepare { version, segments } => {
+                self.version_named(&version, false).await?.warm(self, &segments).await;
+                Ok(reply(()))
             }
             Call::Search { version, segments, step, spare } => {
-                let version = self.version_named(&version).await?;
-                if spare && version.objects.standing.is_warming() {
-                    return Err(unanswered("the node is warming up"));
-                }
+                let version = self.version_named(&version, spare).await?;
+                version.take_call(self, &segments, spare)?;
                 self.search_segments(&version, segments, &step).await
             }
-            Call::Rows { version, columns, files, most_bytes } => {
-                let version = self.version_named(&version).await?;
+            Call::Rows { version, columns, files, most_bytes, spare } => {
+                let version = self.version_named(&version, spare).await?;
                 self.fetch_rows(&version, &columns, &files, most_bytes).await
             }
         }

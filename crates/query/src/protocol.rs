@@ -25,20 +25,19 @@ pub enum Call {
     Served { table: Arc<str>, generation: u64 },
     /// The bytes of a small object that every node needs.
     Relay { table: Arc<str>, object: ObjectRef },
-    /// The ids of the version's segments for which the node has this role, once it has warmed them.
-    Prepare(VersionName, Role),
-    /// A [`Reply`] with the outcome of `step` on some of the version's segments. A node that has just
-    /// started declines a `spare` call, which another owner can take.
+    /// Nothing, once the node has mounted its share of the version and copied these of its segments.
+    Prepare { version: VersionName, segments: Vec<u32> },
+    /// A [`Reply`] with the outcome of `step` on some of the version's segments. A `spare` call is
+    /// one that another node might take, and is declined by a node that lacks a copy of any.
     Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, spare: bool },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
-    Rows { version: VersionName, columns: Selection, files: Vec<FileRows>, most_bytes: usize },
-}
-
-/// A node's place among a segment's owners.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
-    First,
-    Second,
+    Rows {
+        version: VersionName,
+        columns: Selection,
+        files: Vec<FileRows>,
+        most_bytes: usize,
+        spare: bool,
+    },
 }
 
 /// Names an index version. A node reads its root only from that table's own index folder.

@@ -27,7 +27,8 @@ impl Room {
     pub fn take(&self, bytes: u64) -> Result<Taken, QueryError> {
         let kib = u32::try_from(bytes.div_ceil(1024)).unwrap_or(u32::MAX);
         self.kib.clone().try_acquire_many_owned(kib).map_err(|_| {
-            let cause = format!("no room for {} MiB more of {}", bytes >> 20, self.purpose);
+            let cause =
+                format!("no room for {} MiB more of {}", bytes.div_ceil(1 << 20), self.purpose);
             ErrorCode::Overloaded.because(cause)
         })
     }

@@ -99,6 +99,10 @@ impl Disk {
         self.shared.extents.read().locate(object, range, false).is_some()
     }
 
+    pub fn held_bytes_of(&self, object: ObjectId) -> u64 {
+        self.shared.extents.read().held_bytes_of(object)
+    }
+
     pub fn read(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
         let bytes = self.try_read(object, range);
         if bytes.is_some() { &self.hits } else { &self.misses }.fetch_add(1, Relaxed);

@@ -52,6 +52,7 @@ pub(super) struct Saved(Vec<(Key, Range<u64>)>);
 pub(super) struct Extents {
     by_key: BTreeMap<Key, Extent>,
     by_place: BTreeMap<u64, Key>,
+    bytes_by_object: foldhash::HashMap<u128, u64>,
     holes: Holes,
     /// The objects that go last, by who asked for that.
     protected: HashMap<ObjectId, HashSet<ObjectId>>,
@@ -67,6 +68,7 @@ impl Extents {
         let mut extents = Self {
             by_key: BTreeMap::new(),
             by_place: BTreeMap::new(),
+            bytes_by_object: foldhash::HashMap::default(),
             holes: Holes::default(),
             protected: HashMap::new(),
             max_count,
@@ -92,6 +94,10 @@ impl Extents {
 
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes
+    }
+
+    pub fn held_bytes_of(&self, object: ObjectId) -> u64 {
+        self.bytes_by_object.get(&key(object, 0).0).copied().unwrap_or(0)
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -169,6 +175,7 @@ impl Extents {
         self.by_place.insert(place.start, key(object, offset));
         let extent = Extent { place, serial: self.serials, uses: AtomicU8::new(0) };
         self.held_bytes += extent.len();
+        *self.bytes_by_object.entry(key(object, 0).0).or_default() += extent.len();
         self.by_key.insert(key(object, offset), extent);
     }
 
@@ -215,6 +222,11 @@ impl Extents {
         if let Some(extent) = self.by_key.remove(&key) {
             self.by_place.remove(&extent.place.start);
             self.held_bytes -= extent.len();
+            let bytes = self.bytes_by_object.entry(key.0).or_default();
+            *bytes -= extent.len();
+            if *bytes == 0 {
+                self.bytes_by_object.remove(&key.0);
+            }
             self.holes.free(extent.place);
         }
     }

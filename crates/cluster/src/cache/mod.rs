@@ -134,6 +134,11 @@ impl NodeCache {
         self.disk.as_ref().map_or(0, Disk::free_bytes)
     }
 
+    /// How much of `object` is on the disk.
+    pub fn disk_bytes_of(&self, object: ObjectId) -> u64 {
+        self.disk.as_ref().map_or(0, |disk| disk.held_bytes_of(object))
+    }
+
     /// The current figures.
     pub fn stats(&self) -> CacheStats {
         CacheStats {

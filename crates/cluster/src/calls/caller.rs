@@ -19,10 +19,10 @@ use crate::{Members, NodeId};
 
 /// Silence is counted in ticks and not by the clock, so that a node that was paused itself does not
 /// blame its peers.
-const TICK: Duration = Duration::from_millis(50);
-const SUSPECT_AFTER_TICKS: u32 = 3;
+const TICK: Duration = Duration::from_millis(25);
+const SUSPECT_AFTER_TICKS: u32 = 4;
 /// After a long cut TCP retransmits rarely, so a new connection recovers sooner than the old one.
-const GIVE_UP_AFTER_TICKS: u32 = 100;
+const GIVE_UP_AFTER_TICKS: u32 = 200;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 pub(super) const IDLE_LIMIT: Duration = Duration::from_secs(120);
 

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, header};
@@ -13,6 +14,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
@@ -24,6 +26,7 @@ use tokio_rustls::rustls::{self, DigitallySignedStruct, SignatureScheme};
 use crate::NodeId;
 use crate::key::{Key, TAG_BYTES};
 
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(500);
 pub(super) const PATH: &str = "/internal/peer";
 pub(super) const PROTOCOL: &str = "lakepin-peer/1";
 
@@ -43,7 +46,13 @@ impl Credentials {
     }
 
     pub(super) async fn connect(&self, callee: NodeId) -> io::Result<Stream> {
-        let tcp = TcpStream::connect(callee.0).await?;
+        // TCP would retry ever more rarely, and so be slow to find that a cut has healed.
+        let tcp = loop {
+            if let Ok(connected) = timeout(CONNECT_AGAIN_AFTER, TcpStream::connect(callee.0)).await
+            {
+                break connected?;
+            }
+        };
         tcp.set_nodelay(true)?;
         let (mut stream, certificate) = match &self.tls {
             None => (upgrade(tcp, callee).await?, Vec::new()),

@@ -31,7 +31,8 @@ const RESOLVE_PERIOD: Duration = Duration::from_secs(5);
 pub(crate) struct Membership {
     members: watch::Receiver<Arc<Members>>,
     /// A receiver that never looks, and so tells whether the members ever changed.
-    first_members: Option<watch::Receiver<Arc<Members>>>,
+    first_members: watch::Receiver<Arc<Members>>,
+    expects_peers: bool,
     leave: DropGuard,
 }
 
@@ -53,7 +54,7 @@ impl Membership {
         let protocol =
             Protocol::new(Identity { node: me, generation }, key, rand::random(), Instant::now());
         let (publish, mut members) = watch::channel(protocol.members());
-        let first_members = expects_peers.then(|| members.clone());
+        let first_members = members.clone();
         let (resolved, seeds) = watch::channel(seeds);
         let leave = CancellationToken::new();
         tokio::spawn(keep_resolving(config.join.clone(), config.listen, resolved));
@@ -61,7 +62,7 @@ impl Membership {
         if expects_peers {
             let _ = timeout(JOIN_WAIT, members.changed()).await;
         }
-        Ok((me, Self { members, first_members, leave: leave.drop_guard() }))
+        Ok((me, Self { members, first_members, expects_peers, leave: leave.drop_guard() }))
     }
 
     pub fn members(&self) -> Arc<Members> {
@@ -69,7 +70,11 @@ impl Membership {
     }
 
     pub fn joined(&self) -> bool {
-        self.first_members.as_ref().is_none_or(|first| first.has_changed().unwrap_or(true))
+        !self.expects_peers || self.has_had_peers()
+    }
+
+    pub fn has_had_peers(&self) -> bool {
+        self.first_members.has_changed().unwrap_or(true)
     }
 
     pub fn watch(&self) -> watch::Receiver<Arc<Members>> {

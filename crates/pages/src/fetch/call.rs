@@ -80,25 +80,28 @@ impl<'a> Call<'a> {
     }
 
     pub async fn warm(mut self, projection: &Projection) -> Parsed<Cost> {
-        let layout = &self.file.map.layout;
-        let plan = projection.plan(&layout.schema, self.file.map.schema_id)?;
         // One chunk at a time, so that warming takes at most one core from the queries.
-        for group in &layout.groups {
-            for &leaf in plan.leaves.iter().filter(|&&leaf| !group.chunks[leaf].is_wide) {
-                if let Some(pages) = group.chunks[leaf].pages.clone() {
-                    self.warm_column(self.column(group, leaf, pages)).await?;
-                }
-            }
+        for column in self.narrow_columns(projection)? {
+            self.warm_column(column).await?;
         }
         Ok(self.cost)
     }
 
+    pub fn narrow_columns(&self, projection: &Projection) -> Parsed<Vec<Column>> {
+        let layout = &self.file.map.layout;
+        let plan = projection.plan(&layout.schema, self.file.map.schema_id)?;
+        let chunks = layout.groups.iter().flat_map(|group| {
+            let narrow = plan.leaves.iter().filter(|&&leaf| !group.chunks[leaf].is_wide);
+            narrow.filter_map(|&leaf| {
+                Some(self.column(group, leaf, group.chunks[leaf].pages.clone()?))
+            })
+        });
+        Ok(chunks.collect())
+    }
+
     async fn warm_column(&mut self, column: Column) -> Parsed<()> {
-        let is_missing = |&page: &usize| {
-            !column.pages.rows_of(page, column.rows).is_empty()
-                && !self.fetcher.shelf.has_page(column.page_id(page))
-        };
-        let missing = (0..column.pages.data.len()).filter(is_missing);
+        let missing =
+            column.row_pages().filter(|page| !self.fetcher.shelf.has_page(column.page_id(*page)));
         let mut wants: Vec<_> =
             missing.map(|page| Want::new(0, column.clone(), page, Vec::new())).collect();
         while !wants.is_empty() {

@@ -113,6 +113,11 @@ impl Column {
         ObjectId::derived((self.id, page))
     }
 
+    /// The pages in which some row starts.
+    pub fn row_pages(&self) -> impl Iterator<Item = usize> {
+        (0..self.pages.data.len()).filter(|page| !self.pages.rows_of(*page, self.rows).is_empty())
+    }
+
     /// What to read for the rows that start in `pages`: the dictionary if any needs it, and the rest.
     pub fn extents(&self, pages: impl Iterator<Item = usize>) -> (Option<Extent>, Vec<Extent>) {
         let data: Vec<_> = pages.flat_map(|page| self.pages.spanned_from(page)).collect();

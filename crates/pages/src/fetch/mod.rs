@@ -9,7 +9,7 @@ mod wave;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use lakepin_blocks::Cache;
+use lakepin_blocks::{Cache, ObjectId};
 
 use crate::error::{Error, Result};
 use crate::map::Pages;
@@ -105,6 +105,12 @@ impl Fetcher {
         }
         let fetched = Call::new(self, file).fetch(projection, positions, meter).await;
         fetched.map_err(|fault| fault.in_file(location))?
+    }
+
+    /// The names under which the cache keeps the pages of the narrow columns of `projection`.
+    pub fn narrow_pages(&self, file: MappedFile<'_>, projection: &Projection) -> Vec<ObjectId> {
+        let columns = Call::new(self, file).narrow_columns(projection).unwrap_or_default();
+        columns.iter().flat_map(|column| column.row_pages().map(|at| column.page_id(at))).collect()
     }
 
     /// Loads the pages of the narrow columns of `projection` that the cache lacks.

@@ -134,8 +134,7 @@ impl<'a> Query<'a> {
                 version: self.version.name.clone(),
                 segments: segments.to_vec(),
                 step: step.clone(),
-                // While this node is warming up, so probably are the other owners.
-                spare: spare && !self.version.objects.standing.is_warming(),
+                spare,
             },
             light,
             isolate: partial,

@@ -1,22 +1,15 @@
-//! Relieves a hot node: the second owners of its segments take half of their queries.
+//! Relieves a hot node: the second owners of its segments take half of their queries, if warm.
 
 use lakepin_cluster::NodeId;
 
 use super::query::Query;
-use crate::mount::{OWNERS, Owners};
-
-/// Second owners are warm only if the disks hold every copy, and this much more for narrow columns.
-const SPARE_DISK_PERCENT: u64 = 25;
+use crate::mount::Routes;
 
 impl Query<'_> {
     /// The nodes to ask about each segment. The steps of a `session` go the same way.
-    pub fn routes(&self, session: u64) -> Owners {
-        let members = self.node.cluster.members();
-        let routes = self.version.routes(&members);
-        let disks = self.node.cache.disk_capacity().saturating_mul(members.nodes().len() as u64);
-        let copies =
-            self.version.root.index_bytes / 100 * (100 + SPARE_DISK_PERCENT) * OWNERS as u64;
-        if session.is_multiple_of(2) || disks < copies {
+    pub fn routes(&self, session: u64) -> Routes {
+        let routes = self.version.routes(&self.node.cluster.members());
+        if session.is_multiple_of(2) {
             return routes;
         }
         match self.node.admission.hot_nodes().as_slice() {

@@ -1,9 +1,11 @@
-//! Sends each item of a step to its owner, and to the next owner when that one fails or is slow.
+//! Sends each item of a step to its owner, and on along its route when that one is cold, fails or
+//! is slow.
 
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use lakepin_cluster::NodeId;
@@ -11,7 +13,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::api::ErrorCode;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
+use crate::mount::OWNERS;
 use crate::node::Node;
 use crate::protocol::{Call, Reply};
 
@@ -22,9 +25,9 @@ const RECHECK_EVERY: Duration = Duration::from_millis(100);
 /// One round of calls. Items are indexes into `owners`.
 pub struct Scatter<'a> {
     pub node: &'a Node,
-    /// Each item's owners, in order of preference. Any node can stand in for them.
+    /// Each item's owners, and then the nodes that may be warm for it. Any node can stand in.
     pub owners: &'a [Vec<NodeId>],
-    /// The call for some items, given whether their other owners are yet to be tried.
+    /// The call for some items, given whether the node may decline it as cold.
     pub call: &'a (dyn Fn(&[u32], bool) -> Call + Sync),
     /// Whether the work is small enough to do twice when a live owner is slow.
     pub light: bool,
@@ -40,25 +43,39 @@ pub struct Outcome<T> {
     pub reply: Result<Reply<T>>,
 }
 
+/// What has been tried for some items.
+#[derive(Clone, Default)]
+struct Tried {
+    failed: Vec<NodeId>,
+    cold: Vec<NodeId>,
+    /// Whether a cold node would be no better than one that was tried.
+    needs_warm: bool,
+}
+
+/// A node to ask, and whether it may decline.
+type Target = (NodeId, bool);
+
 impl Scatter<'_> {
     /// Every item is in exactly one outcome.
     pub async fn run<T: DeserializeOwned + Send>(&self) -> Vec<Outcome<T>> {
-        self.ask((0..self.owners.len() as u32).collect(), Vec::new()).await
+        self.ask((0..self.owners.len() as u32).collect(), Tried::default()).await
     }
 
     fn ask<'s, T: DeserializeOwned + Send + 's>(
         &'s self,
         items: Vec<u32>,
-        tried: Vec<NodeId>,
+        tried: Tried,
     ) -> BoxFuture<'s, Vec<Outcome<T>>> {
         Box::pin(async move {
-            let me = self.node.cluster.me();
-            let shares = items
-                .into_iter()
-                .into_group_map_by(|item| self.next_owner(*item, &tried).unwrap_or(me));
-            let asked =
-                shares.into_iter().map(|(owner, items)| self.ask_share(owner, items, &tried));
-            join_all(asked).await.into_iter().flatten().collect()
+            let shares = items.into_iter().into_group_map_by(|item| self.next(*item, &tried));
+            let asked = shares.into_iter().map(async |(target, items)| match target {
+                Some(target) => self.ask_share(target, items, &tried).await,
+                None => {
+                    let (node, reply) = (self.node.cluster.me(), Err(Failure::Cold(Vec::new())));
+                    vec![Outcome { items, node, reply }]
+                }
+            });
+            join_all(asked.collect_vec()).await.into_iter().flatten().collect()
         })
     }
 
@@ -66,64 +83,75 @@ impl Scatter<'_> {
     /// also asked one by one, so that one stalled read does not take the others with it.
     async fn ask_share<T: DeserializeOwned + Send>(
         &self,
-        owner: NodeId,
+        target: Target,
         items: Vec<u32>,
-        tried: &[NodeId],
+        tried: &Tried,
     ) -> Vec<Outcome<T>> {
-        if !self.isolate || items.len() == 1 || !tried.is_empty() {
-            return self.ask_owner(owner, items, tried).await;
+        if !self.isolate || items.len() == 1 || !tried.failed.is_empty() || !tried.cold.is_empty() {
+            return self.ask_node(target, items, tried).await;
         }
         let mut apart = Box::pin(async {
             sleep((self.until - Instant::now()) / 2).await;
-            let asked = items.iter().map(|item| self.ask_owner(owner, vec![*item], tried));
+            let asked = items.iter().map(|item| self.ask_node(target, vec![*item], tried));
             join_all(asked).await.into_iter().flatten().collect()
         });
         tokio::select! {
             biased;
-            together = self.ask_owner(owner, items.clone(), tried) => {
-                let is_whole = together.iter().all(|outcome| outcome.reply.is_ok());
-                if is_whole || Instant::now() < self.until { together } else { apart.await }
+            together = self.ask_node(target, items.clone(), tried) => {
+                if is_whole(&together) || Instant::now() < self.until { together } else { apart.await }
             }
             apart = &mut apart => apart,
         }
     }
 
-    async fn ask_owner<T: DeserializeOwned + Send>(
+    async fn ask_node<T: DeserializeOwned + Send>(
         &self,
-        owner: NodeId,
+        (node, spare): Target,
         items: Vec<u32>,
-        tried: &[NodeId],
+        tried: &Tried,
     ) -> Vec<Outcome<T>> {
-        let tried = [tried, &[owner]].concat();
-        let has_backup = || items.iter().all(|item| self.next_owner(*item, &tried).is_some());
-        // This node would be colder than any slow owner, and so would every other that stood in.
-        let has_other_owner = |item: &u32| {
-            self.next_owner(*item, &tried)
-                .is_some_and(|next| self.owners[*item as usize].contains(&next))
+        let without = |needs_warm: bool| {
+            let mut next = tried.clone();
+            next.failed.push(node);
+            next.needs_warm |= needs_warm;
+            items.iter().all(|item| self.next(*item, &next).is_some()).then_some(next)
         };
-        let mut first = pin!(self.attempt(owner, items.clone(), tried.len() == 1 && has_backup()));
-        let finished = tokio::select! {
+        let mut first = pin!(self.attempt(node, items.clone(), spare));
+        let outcome = tokio::select! {
             biased;
-            outcome = &mut first => Some(outcome),
-            () = self.stalled(owner, items.iter().all(has_other_owner)) => None,
-        };
-        let outcome = match finished {
-            Some(outcome) => outcome,
-            None if has_backup() => {
-                let mut backup = self.ask(items.clone(), tried.clone());
-                return tokio::select! {
-                    outcome = &mut first => if outcome.reply.is_ok() { vec![outcome] } else { backup.await },
-                    outcomes = &mut backup => outcomes,
-                };
-            }
-            None => first.await,
+            outcome = &mut first => outcome,
+            is_down = self.stalled(node) => match without(!is_down) {
+                Some(next) => {
+                    let mut backup = self.ask(items.clone(), next);
+                    tokio::select! {
+                        outcome = &mut first => match outcome.reply {
+                            Err(_) if is_down => return backup.await,
+                            _ => outcome,
+                        },
+                        outcomes = &mut backup => match is_down || is_whole(&outcomes) {
+                            true => return outcomes,
+                            false => first.await,
+                        },
+                    }
+                }
+                None => first.await,
+            },
         };
         match &outcome.reply {
+            Err(Failure::Cold(cold)) if spare => self.ask_around(node, &items, cold, tried).await,
+            Err(Failure::Behind) if spare => self.ask_around(node, &items, &items, tried).await,
             Err(failure)
-                if failure.is_local() && has_backup()
-                    || failure.is_overload() && items.iter().all(has_other_owner) =>
+                if failure.is_local()
+                    && let Some(next) = without(false) =>
             {
-                self.ask(items, tried).await
+                self.ask(items, next).await
+            }
+            Err(failure)
+                if failure.is_overload()
+                    && let Some(next) = without(true) =>
+            {
+                let outcomes = self.ask(items, next).await;
+                if is_whole(&outcomes) { outcomes } else { vec![outcome] }
             }
             Err(failure)
                 if self.isolate
@@ -131,10 +159,32 @@ impl Scatter<'_> {
                     && items.len() > 1
                     && Instant::now() < self.until =>
             {
-                join_all(items.iter().map(|item| self.attempt(owner, vec![*item], false))).await
+                join_all(items.iter().map(|item| self.attempt(node, vec![*item], false))).await
             }
             _ => vec![outcome],
         }
+    }
+
+    /// Asks others about the items for which `node` is `cold`, and it about the rest.
+    fn ask_around<'s, T: DeserializeOwned + Send + 's>(
+        &'s self,
+        node: NodeId,
+        items: &[u32],
+        cold: &[u32],
+        tried: &'s Tried,
+    ) -> BoxFuture<'s, Vec<Outcome<T>>> {
+        let (cold, warm): (Vec<_>, Vec<_>) = items.iter().partition(|item| cold.contains(item));
+        let mut next = tried.clone();
+        next.cold.push(node);
+        let here = async move {
+            if warm.is_empty() {
+                Vec::new()
+            } else {
+                self.ask_share((node, false), warm, tried).await
+            }
+        };
+        let both = join_all([here.boxed(), self.ask(cold, next)]);
+        both.map(|outcomes| outcomes.into_iter().flatten().collect()).boxed()
     }
 
     async fn attempt<T: DeserializeOwned>(
@@ -151,11 +201,12 @@ impl Scatter<'_> {
         Outcome { items, node, reply: reply.unwrap_or_else(|_| Err(late().into())) }
     }
 
-    /// Resolves when `owner` has gone silent, or is slow while the node can afford a second call.
-    async fn stalled(&self, owner: NodeId, has_other_owners: bool) {
+    /// Resolves to true when `owner` has gone silent, and to false when it is slow while this node
+    /// can afford a second call.
+    async fn stalled(&self, owner: NodeId) -> bool {
         let slow = async {
             sleep(HEDGE_AFTER).await;
-            if !self.light || !has_other_owners || !self.node.admission.may_hedge() {
+            if !self.light || !self.node.admission.may_hedge() {
                 pending::<()>().await;
             }
         };
@@ -169,19 +220,31 @@ impl Scatter<'_> {
             }
         };
         tokio::select! {
-            () = silent => {}
-            () = slow => {}
+            () = silent => true,
+            () = slow => false,
         }
     }
 
-    fn next_owner(&self, item: u32, tried: &[NodeId]) -> Option<NodeId> {
-        let cluster = &self.node.cluster;
-        let owners = self.owners[item as usize].iter().copied().chain([cluster.me()]);
-        owners.filter(|owner| !tried.contains(owner)).find(|owner| !self.is_down(*owner))
+    /// The first node of the item's route that may be warm. If none is, an owner has to read the
+    /// store, or this node when they have failed.
+    fn next(&self, item: u32, tried: &Tried) -> Option<Target> {
+        let (route, me) = (&self.owners[item as usize], self.node.cluster.me());
+        let is_up = |node: &NodeId| !tried.failed.contains(node) && !self.is_down(*node);
+        let may_be_warm =
+            route.iter().copied().find(|node| !tried.cold.contains(node) && is_up(node));
+        match may_be_warm {
+            Some(node) => Some((node, route.len() > 1)),
+            None if tried.needs_warm => None,
+            None => Some((route.iter().copied().take(OWNERS).chain([me]).find(is_up)?, false)),
+        }
     }
 
     /// An owner that is silent because its cores are full would only be replaced by a colder one.
     fn is_down(&self, owner: NodeId) -> bool {
         self.node.cluster.is_suspect(owner) && !self.node.admission.is_congested(owner)
     }
+}
+
+fn is_whole<T>(outcomes: &[Outcome<T>]) -> bool {
+    outcomes.iter().all(|outcome| outcome.reply.is_ok())
 }

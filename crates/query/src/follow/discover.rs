@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::Table;
 use crate::api::{ErrorCode, QueryError};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::mount::Version;
 use crate::node::Node;
 use crate::protocol::{Call, VersionName};
@@ -77,10 +77,16 @@ impl Node {
         Ok(followed.clone())
     }
 
+    /// The version that a peer's call names. A `spare` call does not wait for this node to catch up.
     pub(crate) async fn version_named(
         self: &Arc<Self>,
         name: &VersionName,
+        spare: bool,
     ) -> Result<Arc<Version>> {
-        self.table_named(&name.table).await?.version(self, name.root).await
+        let table = self.table_named(&name.table).await?;
+        if spare && table.has_missed(name.root) {
+            return Err(Failure::Behind);
+        }
+        table.version(self, name.root).await
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lakepin_blocks::ObjectId;
 use tokio::time::{sleep, timeout};
 
 use super::Table;
@@ -14,10 +13,10 @@ use super::table::{Served, State};
 use crate::failure::Result;
 use crate::mount::Version;
 use crate::node::Node;
-use crate::protocol::{Call, Role};
+use crate::protocol::Call;
 
-/// No owner, slow or dead, holds a version back for longer.
-const WARM_UP_WAIT: Duration = Duration::from_secs(2);
+/// No slow owner holds a version back for longer, and a silent one does not at all.
+const WARM_UP_WAIT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Table {
@@ -47,7 +46,7 @@ impl Table {
         let version = self.version(node, root).await?;
         let previous = self.state.borrow().served.as_ref().map(|served| served.version.clone());
         if let Some(previous) = previous.filter(|previous| previous.is_prepared()) {
-            drop(version.prepare(node, Role::First));
+            drop(version.prepare(node));
             let warm = async {
                 let served =
                     Call::Served { table: self.name.clone(), generation: news.facts.generation };
@@ -65,6 +64,7 @@ impl Table {
                 version,
                 generation: news.facts.generation,
                 proved_at: news.proved_at(),
+                heard_at: news.read_at,
             });
             state.mount_error = None;
         });
@@ -77,8 +77,8 @@ impl Table {
         _ = self.subscribe().wait_for(|state| state.served.as_ref().is_some_and(has_moved)).await;
     }
 
-    /// Takes up this node's share of the served version, and hands each segment over to its owner.
-    /// It does so again for each version, and whenever the members change.
+    /// Takes up this node's share of the served version: again for each version, and whenever the
+    /// members change.
     async fn follow_members(&self, node: &Arc<Node>) {
         let mut members = node.cluster.watch();
         loop {
@@ -99,8 +99,7 @@ impl Table {
             let is_other = |state: &State| served(state).map(|version| version.name.root) != root;
             let take_up = async {
                 if let Some(version) = version {
-                    drop(version.prepare(node, Role::First));
-                    version.hand_over(node).await;
+                    version.keep_up(node).await;
                 }
                 pending().await
             };
@@ -117,10 +116,10 @@ impl Table {
 /// for a watcher, so that the calls do not grow with the square of the cluster.
 async fn await_owners(node: &Node, version: &Version, previous: &Version) {
     let owners = version.owners_of_additions(previous, &node.cluster.members());
-    let call = Call::Prepare(version.name.clone(), Role::First);
-    join_all(owners.into_iter().map(async |owner| {
+    join_all(owners.into_iter().map(async |(owner, segments)| {
+        let call = Call::Prepare { version: version.name.clone(), segments };
         tokio::select! {
-            _ = node.call::<Vec<ObjectId>>(owner, &call) => {}
+            _ = node.call::<()>(owner, &call) => {}
             () = node.cluster.suspected(owner) => {}
         }
     }))

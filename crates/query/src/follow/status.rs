@@ -10,10 +10,16 @@ use crate::node::Node;
 impl Table {
     /// Whether queries will not wait for this node to mount its share. A table that cannot be served
     /// at all does not count, since that would keep the node from serving the others.
+    ///
+    /// A node that was cut off is not ready until it has caught up, since its peers have let go of
+    /// the segments of its version. One that has lost only the catalog is no worse than the others.
     pub fn is_ready(&self) -> bool {
         let state = self.state.borrow();
         let is_broken = state.mount_error.is_some() || state.news.facts.indexer_error.is_some();
-        is_broken || (state.served.is_some() && self.objects().standing.is_ready())
+        let serves = state.served.as_ref().is_some_and(|served| {
+            state.cut_off_at.is_none_or(|cut_off_at| served.heard_at > cut_off_at)
+        });
+        is_broken || (serves && self.objects().standing.is_ready())
     }
 
     pub fn status(&self, node: &Node) -> TableStatus {

@@ -21,11 +21,13 @@ use crate::protocol::VersionName;
 
 /// A version that is not served stays mounted this long after its last use.
 const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
-/// Other nodes hand a segment over a little later than this one does.
+/// Other nodes move on to a new version a little later than this one does.
 const UNNEEDED_COPY_KEPT: Duration = Duration::from_secs(5);
 const MOST_VERSIONS: usize = 32;
 /// News older than this blames the catalog for a stale version, and not the indexer.
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
+/// News comes at least every second to a node that runs and has peers or the catalog.
+const AWAY_AFTER: Duration = Duration::from_secs(3);
 /// Time enough for the indexer to publish the snapshot that replaced a file.
 const NEWER_VERSION_WAIT: Duration = Duration::from_secs(3);
 
@@ -45,6 +47,8 @@ pub struct State {
     pub(super) read_error: Option<QueryError>,
     /// Why the newest version is not mounted.
     pub(super) mount_error: Option<QueryError>,
+    /// When this node last found that it had neither the catalog nor any of its peers.
+    pub(super) cut_off_at: Option<Instant>,
     /// Whether the table or its index was dropped, so that this value will never change again.
     pub(super) gone: bool,
 }
@@ -54,6 +58,8 @@ pub(super) struct Served {
     pub version: Arc<Version>,
     pub generation: u64,
     pub proved_at: Option<Instant>,
+    /// When it was last known to be the newest.
+    pub heard_at: Instant,
 }
 
 struct Mounting {
@@ -72,7 +78,14 @@ impl Table {
             reader.table.storage.clone(),
             node.cache.clone(),
         );
-        let state = State { news, served: None, read_error: None, mount_error: None, gone: false };
+        let state = State {
+            news,
+            served: None,
+            read_error: None,
+            mount_error: None,
+            cut_off_at: None,
+            gone: false,
+        };
         let (state, reader) = (watch::Sender::new(state), reader.into());
         Ok(Arc::new(Self { name, state, reader, objects, versions: Mutex::default() }))
     }
@@ -115,8 +128,15 @@ impl Table {
             .cloned()
     }
 
-    /// Unmounts the versions that nobody has used lately, and frees what this node no longer answers for.
-    pub(super) fn retire_versions(&self, node: &Node) {
+    /// Whether this node has heard nothing of the table for a while, and has not mounted `root`.
+    pub fn has_missed(&self, root: ObjectRef) -> bool {
+        let is_unheard = |served: &Served| served.heard_at.elapsed() > AWAY_AFTER;
+        self.state.borrow().served.as_ref().is_some_and(is_unheard)
+            && !self.versions.lock().get(&root).is_some_and(|it| it.version.initialized())
+    }
+
+    /// Unmounts the versions that nobody has used lately, and frees the segments that only they had.
+    pub(super) fn retire_versions(&self) {
         let served = self.state.borrow().served.as_ref().map(|served| served.version.name.root);
         let mut versions = self.versions.lock();
         let mut uses: Vec<Instant> = versions.values().map(|mounting| mounting.used_at).collect();
@@ -129,7 +149,7 @@ impl Table {
         let mounted = versions.values().filter_map(|mounting| mounting.version.get().cloned());
         let mounted: Vec<_> = mounted.collect();
         drop(versions);
-        let held = mounted.iter().flat_map(|version| version.objects_held_by(node));
+        let held = mounted.iter().flat_map(|version| version.object_ids());
         self.objects.retire(&held.collect(), UNNEEDED_COPY_KEPT);
     }
 
@@ -187,6 +207,9 @@ impl State {
             return ErrorCode::CatalogUnavailable.because(message);
         }
         self.mount_error.clone().unwrap_or_else(|| match self.news.facts.root {
+            Some(_) if self.has_fresh_news() => {
+                ErrorCode::IndexBehind.because("the newest version is still being mounted")
+            }
             Some(_) => {
                 self.behind("no indexed snapshot is known to have been the head in the last 60 s")
             }

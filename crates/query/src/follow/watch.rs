@@ -114,12 +114,26 @@ impl Table {
     pub(super) async fn watch(&self, node: &Node) {
         loop {
             if !self.hear_from_watcher(node).await {
-                let read = self.read_since(node, Instant::now()).await.map(drop);
-                let pause = if read.is_ok() { READ_EVERY } else { RETRY_AFTER };
-                tokio::join!(sleep(pause), self.hear_from_other_watchers(node, read.is_ok()));
+                // A read that began while this node was cut off may hang long after it is back.
+                let mut members = node.cluster.watch();
+                let changed = async { tokio::join!(sleep(RETRY_AFTER), members.changed()) };
+                let is_read = tokio::select! {
+                    is_read = self.hear_from_catalog(node) => is_read,
+                    _ = changed => false,
+                };
+                if !is_read && node.cluster.is_alone() {
+                    self.state.send_modify(|state| state.cut_off_at = Some(Instant::now()));
+                }
             }
-            self.retire_versions(node);
+            self.retire_versions();
         }
+    }
+
+    async fn hear_from_catalog(&self, node: &Node) -> bool {
+        let is_read = self.read_since(node, Instant::now()).await.is_ok();
+        let pause = if is_read { READ_EVERY } else { RETRY_AFTER };
+        tokio::join!(sleep(pause), self.hear_from_other_watchers(node, is_read));
+        is_read
     }
 
     async fn hear_from_watcher(&self, node: &Node) -> bool {
@@ -197,7 +211,7 @@ impl Table {
                 .filter(|served| Some(served.version.name.root) == news.facts.root)
             {
                 served.proved_at = served.proved_at.max(news.proved_at());
-                served.generation = news.facts.generation;
+                (served.generation, served.heard_at) = (news.facts.generation, news.read_at);
             }
             true
         });

@@ -1,10 +1,11 @@
 //! A version's data files.
 
-use std::sync::Arc;
+use std::num::NonZeroU64;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use futures::future::{BoxFuture, Shared};
-use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cluster::{Members, NodeId};
 use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap, Projection};
 use lakepin_version::{FileEntry, FileList};
@@ -30,7 +31,7 @@ pub struct Files {
 pub struct File {
     pub entry: FileEntry,
     open: OnceCell<OpenFile>,
-    warmed: OnceCell<()>,
+    narrow_pages: OnceLock<Vec<ObjectId>>,
 }
 
 /// A data file whose page map is mounted.
@@ -40,10 +41,21 @@ pub struct OpenFile {
     facts: FileFacts,
 }
 
+/// The narrow columns of one file, which its owners keep on disk.
+pub struct NarrowColumns<'a> {
+    pub file: MappedFile<'a>,
+    pub pages: &'a [ObjectId],
+    /// What they take, if the disk has them all.
+    pub cached_bytes: Option<u64>,
+}
+
 impl Files {
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
         let file = |entry: FileEntry| {
-            (entry.location.clone(), File { entry, open: OnceCell::new(), warmed: OnceCell::new() })
+            (
+                entry.location.clone(),
+                File { entry, open: OnceCell::new(), narrow_pages: OnceLock::new() },
+            )
         };
         let by_location = FileList::open(reads, object)?.into_iter().map(file).collect();
         Ok(Self { by_location, mounting: Derived::default() })
@@ -72,21 +84,13 @@ impl File {
         self.open.get_or_try_init(|| Box::pin(open())).await
     }
 
-    pub fn is_open(&self) -> bool {
-        self.open.initialized()
-    }
-
-    /// Loads its narrow columns into the cache, once.
-    pub async fn warm(
-        &self,
-        node: &Node,
-        objects: &Arc<Objects>,
-        projection: &Projection,
-    ) -> Result<()> {
-        let warm = async || {
-            Ok(node.fetcher.warm(self.open(objects).await?.mapped(), projection).await.map(drop)?)
-        };
-        self.warmed.get_or_try_init(warm).await.copied()
+    /// The file, if it is mounted, and the names of its cached narrow pages.
+    pub fn narrow(&self, node: &Node, projection: &Projection) -> Option<NarrowColumns<'_>> {
+        let file = self.open.get()?.mapped();
+        let pages = self.narrow_pages.get_or_init(|| node.fetcher.narrow_pages(file, projection));
+        let sizes = pages.iter().map(|page| NonZeroU64::new(node.cache.disk_bytes_of(*page)));
+        let cached_bytes = sizes.map(|bytes| bytes.map(u64::from)).sum();
+        Some(NarrowColumns { file, pages, cached_bytes })
     }
 }
 

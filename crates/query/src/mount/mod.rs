@@ -1,10 +1,12 @@
 //! An index version on one node: its root, and all that locates the bytes of the parts in use.
 
+mod disk_plan;
 mod files;
 mod objects;
 mod placement;
 mod ranges;
 mod share;
+mod standing;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,7 +25,7 @@ use tokio::sync::OnceCell;
 
 pub use files::file_owners;
 pub use objects::Objects;
-pub use placement::{OWNERS, Owners};
+pub use placement::{OWNERS, Routes};
 
 use crate::api::{ErrorCode, SnapshotName};
 use crate::failure::Result;
@@ -45,7 +47,7 @@ pub struct Version {
     segments: Vec<OnceCell<Arc<MountedSegment>>>,
     file_lists: Vec<Arc<Files>>,
     placement: Derived<Members, Arc<Placement>>,
-    preparation: Derived<Members, [Preparation; OWNERS]>,
+    preparation: Derived<Members, Preparation>,
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
     old_ancestors: Mutex<VecDeque<i64>>,

@@ -18,9 +18,9 @@ use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::placement::Holders;
+use super::placement::PastOwners;
 use super::ranges::Ranges;
-use super::share::Standing;
+use super::standing::Standing;
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::node::Node;
@@ -41,7 +41,7 @@ pub struct Objects {
     pub standing: Standing,
     /// By the field of their vector column.
     pub hubs: Mutex<HashMap<i32, Hubs>>,
-    pub(super) holders: Mutex<Holders>,
+    pub(super) past_owners: Mutex<PastOwners>,
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
     relayed: Mutex<HashMap<ObjectRef, Relayed>>,
     reported: Mutex<HashSet<ObjectId>>,
@@ -60,7 +60,7 @@ impl Objects {
             ranges: Ranges::new(store, cache),
             standing: Standing::default(),
             hubs: Mutex::default(),
-            holders: Mutex::default(),
+            past_owners: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),
             reported: Mutex::default(),
