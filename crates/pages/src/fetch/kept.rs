@@ -4,6 +4,8 @@
 //! A kept object is a block with the length of its directory, the directory, and then the pieces.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use lakepin_blocks::{Block, Cache, ObjectId, ObjectWriter, Reads, Weight, from_bytes, to_bytes};
@@ -20,8 +22,10 @@ const MAX_PIECE_ROWS: usize = 1024;
 /// The rows that are read to estimate their size.
 const SAMPLED_ROWS: u32 = 256;
 /// Keeping a page costs about four times what decoding it does, and on a full disk it also pushes
-/// out another. So there it is kept after one load in this many, which soon admits a hot page.
-const LOADS_PER_KEEP_WHEN_FULL: u32 = 16;
+/// out another. There it takes this many credits, of which each look-up of a page earns one. So a disk
+/// that mostly hits takes every missed page, and one that mostly misses takes few.
+const KEEP_CREDITS: u32 = 16;
+const MAX_CREDITS: u32 = 256 * KEEP_CREDITS;
 const LENGTH_BLOCK: Block = Block { offset: 0, len: 4 + Block::OVERHEAD };
 
 /// A directory, and where the pieces after it start.
@@ -44,12 +48,20 @@ impl Weight for Pieces {
 }
 
 /// The fetches' view of a node's cache.
-pub struct Shelf(pub Arc<dyn Cache>);
+pub struct Shelf {
+    pub cache: Arc<dyn Cache>,
+    credits: AtomicU32,
+}
 
 impl Shelf {
+    pub fn new(cache: Arc<dyn Cache>) -> Self {
+        Self { cache, credits: AtomicU32::new(0) }
+    }
+
     /// Whether to keep a page that a fetch had to load.
     pub fn admits(&self) -> bool {
-        !self.0.is_full() || fastrand::u32(..LOADS_PER_KEEP_WHEN_FULL) == 0
+        let pay = |credits: u32| credits.checked_sub(KEEP_CREDITS);
+        !self.cache.is_full() || self.credits.fetch_update(Relaxed, Relaxed, pay).is_ok()
     }
 
     /// Keeps the `rows` rows that start in the first of `pages`.
@@ -79,11 +91,13 @@ impl Shelf {
 
     /// Whether the disk holds the page `id`.
     pub fn has_page(&self, id: ObjectId) -> bool {
-        self.0.stored(id, LENGTH_BLOCK.range()).is_some()
+        self.cache.stored(id, LENGTH_BLOCK.range()).is_some()
     }
 
     /// The ascending `rows` of the page `id`, if it is kept.
     pub fn rows(&self, id: ObjectId, leaf: Leaf, rows: &[u32]) -> Option<Cells> {
+        let earn = |credits| (credits < MAX_CREDITS).then_some(credits + 1);
+        _ = self.credits.fetch_update(Relaxed, Relaxed, earn);
         let kept = self.directory::<Pieces>(id)?;
         let Pieces { rows_each, bounds } = &kept.directory;
         let mut cells = Cells::default();
@@ -100,7 +114,7 @@ impl Shelf {
     pub fn keep_chunk_map(&self, id: ObjectId, pages: &Arc<Pages>) {
         let pieces_offset = self.keep(id, pages, &[]);
         let kept = Kept { directory: ChunkMap(pages.clone()), pieces_offset };
-        self.0.keep_value((id, 0), Arc::new(kept), pages.weight());
+        self.cache.keep_value((id, 0), Arc::new(kept), pages.weight());
     }
 
     pub fn chunk_map(&self, id: ObjectId) -> Option<Arc<Pages>> {
@@ -117,12 +131,12 @@ impl Shelf {
         for piece in pieces {
             object.block(piece);
         }
-        self.0.keep_stored(id, 0, object.finish(&()).1);
+        self.cache.keep_stored(id, 0, object.finish(&()).1);
         pieces_offset
     }
 
     fn directory<T: DeserializeOwned + Weight>(&self, id: ObjectId) -> Option<Arc<Kept<T>>> {
-        if let Some(kept) = self.0.value((id, 0)).and_then(|value| value.downcast().ok()) {
+        if let Some(kept) = self.cache.value((id, 0)).and_then(|value| value.downcast().ok()) {
             return Some(kept);
         }
         let len = u32::from_le_bytes(*self.block(id, LENGTH_BLOCK)?.first_chunk()?);
@@ -130,12 +144,12 @@ impl Shelf {
         let directory: T = from_bytes(&self.block(id, block)?).ok()?;
         let weight = size_of::<Kept<T>>() + directory.weight();
         let kept = Arc::new(Kept { directory, pieces_offset: block.range().end });
-        self.0.keep_value((id, 0), kept.clone(), weight);
+        self.cache.keep_value((id, 0), kept.clone(), weight);
         Some(kept)
     }
 
     fn block(&self, id: ObjectId, block: Block) -> Option<Bytes> {
-        Reads::new(self.0.clone()).bytes(id, block).ok()
+        Reads::new(self.cache.clone()).bytes(id, block).ok()
     }
 }
 

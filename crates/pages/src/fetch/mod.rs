@@ -72,7 +72,7 @@ impl Fetcher {
     /// A fetcher that keeps narrow columns on the disk of `cache`, and hot wide values in its memory.
     pub fn new(cache: Arc<dyn Cache>) -> Self {
         Self {
-            shelf: Arc::new(Shelf(cache)),
+            shelf: Arc::new(Shelf::new(cache)),
             limits: Arc::default(),
             page_loads: Arc::default(),
             chunk_maps: Arc::default(),

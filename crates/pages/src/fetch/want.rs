@@ -61,7 +61,7 @@ impl Want {
                 shelf.rows(self.column.page_id(self.page), leaf, &self.rows).map(Arc::new);
             return;
         }
-        let hot = |&row| shelf.0.value(self.hot_key(row))?.downcast().ok();
+        let hot = |&row| shelf.cache.value(self.hot_key(row))?.downcast().ok();
         self.found = self.rows.iter().map(hot).collect();
         if !self.is_met() {
             let excerpt = Excerpt::plan(&leaf, pages, self.page, &self.missing_rows());
@@ -124,7 +124,7 @@ impl Want {
         let missing: Vec<usize> = self.missing().collect();
         for (index, cell) in missing.into_iter().zip(cells) {
             let (weight, cell) = (size_of::<Cells>() + cell.weight(), Arc::new(cell));
-            shelf.0.keep_value(self.hot_key(self.rows[index]), cell.clone(), weight);
+            shelf.cache.keep_value(self.hot_key(self.rows[index]), cell.clone(), weight);
             self.found[index] = Some(cell);
         }
     }
