@@ -31,6 +31,28 @@ later trial, a disturbed one, still answered 38% of the peak at twice the peak.
 **Recall at 256 dimensions carries over to 768.** Text prompts reached 0.908 on about 60 answers. An earlier run's worst
 kind had 0.888 on about 20. This is open.
 
+## 3M rows of 768 dimensions
+
+Building both of Lance's vector indexes and tuning three kinds took over 11 minutes before BM25 began, so the comparison is two
+commands now, each with the index that wins its kinds. The first run was of `232ee13`'s service, the second of `6af0018`
+with another benchmark on other cores.
+
+| | lakepin | Lance | Ratio | Lance's setting and recall |
+|---|---|---|---|---|
+| Combined, q/s (CPU ms), first run | 2,517 (3.1) | 74 (68) | 34 | IVF_SQ, 224 probes or more, refined: 0.971 |
+| First query with empty caches, ms | 348, 364, 441 | 5,956, 5,970, 6,008 | 16 | the same |
+| From the start of the processes, ms | 1,135, 1,161, 1,180 | 6,090, 6,150, 6,199 | 5.3 | |
+| Rows indexed per CPU-second | 43,014; 53,115 in the second run | 14,200 | 3.0; 3.7 | IVF_SQ and the other indexes |
+| Vector only, second run | 1,859 (4.2) | 841 (7.3) | 2.2 | IVF_RQ with 7 bits, 52 probes: 0.951 |
+| BM25, second run | 5,729 (1.4) | 1,111 (6.0) | 5.2 | |
+
+Trials lasted 4 s. lakepin's recall was 0.999 and 1.000; the BM25 run was cut off before its answers were checked. When the combined
+peak was repeated, 12 of 10,071 queries were refused. In the first run Lance's vector-only setting had a recall of 0.941 on
+other queries, and took only 423 q/s. The script now adds probes until those reach 0.95 too.
+
+Nodes fill their caches before they are ready, so the first query alone is timed on nodes that have none. On a table of
+100,000 rows Lance's start and first query took 1.5 s, and ours 2.3 s when we waited for `/readyz`.
+
 ## Weak spots
 
 - In the runs marked †, the virtual CPUs waited 649 s for the host's in 355 s, against under 10 s in every other
@@ -40,7 +62,6 @@ kind had 0.888 on about 20. This is open.
   is the reference mix's, and its vector-only peak lies somewhere from 1,435 to 2,008 q/s.
 - Recall at 256 dimensions was checked on fewer answers after `f98ac7f`. At `8eb948e` the worst kind had 0.975, with
   111 answers in all.
-- The comparison at 3M × 768 ran out of time. Lance's BM25 took at least 814 q/s there.
 - The fault, overload and cold runs checked no answers, and the ingest and compaction runs about ten each.
 - The first query's 110 to 160 ms is one store wave, so the nodes had cached what it needed by then. A time
   from the start of the process would be the fairer figure.
