@@ -40,10 +40,12 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
             del indexers[name]
             deployment.servers.pop(name).kill()
     used = [round(cpu_seconds(one.pid) - before[name]) for name, one in indexers.items()]
-    if any(writer.wait() != 0 for writer in writers):
-        raise RuntimeError(f"a writer failed: see {deployment.folder / 'logs'}")
     say(f"{deployment.index_size()['segments']} segments; the indexers used {used} CPU s")
     say(f"commit to searchable: {json.dumps(report['commit_to_searchable'])}")
+    for number, writer in enumerate(writers):
+        if writer.wait() != 0:
+            log = (deployment.folder / "logs" / f"writer-{number}.log").read_text()
+            raise RuntimeError(f"writer {number} failed: {log[-300:]}")
     return {"loads": [report], "indexer_cpu_seconds": used}
 
 
