@@ -4,6 +4,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
+/// A removal fails if a file is written meanwhile, as an indexer does until it learns of a drop.
+const REMOVAL_TRIES: u32 = 100;
+
 /// Makes `path` appear whole or not at all. Returns false if it exists and `replace` is not set.
 pub(super) fn write(path: &Path, bytes: &[u8], replace: bool) -> io::Result<bool> {
     let folder = path.parent().ok_or(ErrorKind::InvalidFilename)?;
@@ -29,8 +32,13 @@ fn create_folder(folder: &Path) -> io::Result<()> {
 
 /// Removes `folder` with all that it holds, if it exists.
 pub(super) fn remove_folder(folder: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
+    let mut tries_left = REMOVAL_TRIES;
+    loop {
+        tries_left -= 1;
+        match fs::remove_dir_all(folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && tries_left > 0 => {}
+            removed => return removed,
+        }
     }
 }
