@@ -42,4 +42,25 @@ Where the time goes now, from the planner's debug log at 256 dimensions, on eigh
 
 The rest is the reading of the catalog and manifests, and the query nodes' warming up.
 
-RESULTS
+`bench/freshness.py --kill-planner --warm-up 5 --seconds 60 --cache-scale 4`, on 60M rows of 8 dimensions in 2,400 files. Everything
+ran on eight cores of a busy machine, the builds alternating. With 80 commits a run, the p99 is the longest.
+
+| Build | Median, s | Longest, s |
+|---|---|---|
+| 232ee13 | 5.8, 6.7, 6.2 | 19.9, 23.2, 22.9 |
+| f53ddda | 4.6, 5.4, 5.1 | 10.1, 10.7, 11.1 |
+
+Single runs without a kill: 232ee13 on 100M rows of 8 dimensions had a median of 4.8 s and a longest of 7.4 s. At 256 dimensions,
+from 3M rows, d43dee0 had 6.3 and 9.8 s with the machine's load at 60 to 120.
+
+## Not explained
+
+Two of these benchmarks ran at once on a slower machine, each on 16 cores, with one disk. A writer failed in nine of twelve runs,
+with either build, and its log was not kept. One run timed out. The one run of d43dee0 that finished, at 256 dimensions, had a
+median of 6.0 s and a longest of 23.9 s. The guess is that the SQLite catalog waited for the disk, but that was not checked.
+
+## Overload and resuming
+
+`bench/recovery.py`, one run on 10M rows of 8 dimensions. A first indexing of 19 CPU s was killed after 9, and the next indexer
+needed 9 more. Then an indexer with a tenth of a core faced twice its rate for 150 s. Queries were refused with `index_behind`, and with
+nothing else, from the 85th second, and were answered again from the 398th.

@@ -55,6 +55,21 @@ idle, all tasks were claimed within 2 s, and no claim lapsed. The busiest indexe
 With so few tasks the gain depends on how evenly they fall, which is the price of segments of 500,000 rows
 or more.
 
+## Even shares
+
+On real machines five of eight indexers took four tasks each, and the others one or two. Each claimed one task after every
+listing until it was full, so whoever looked first or collided least got most.
+
+| Option | Verdict |
+|---|---|
+| Each worker announces itself in a file, and claims its share | Not built: more requests, and a rule for workers that are dead or full |
+| Claim while the cores are measured to be idle | Not built: an indexer that waits for the network would claim most |
+| Wait in proportion to one's load and the task's rows, 1.2 s at most for a task a core | Chosen. It needs no state in the folder. It is skipped with over 16 open offers, or when no other worker is seen |
+
+With 10M rows in 15 tasks, on eight indexers of one core, seven then took two tasks and the last took one. They needed 10.6 s and one
+indexer 50.1 s, a gain of 4.7 (one run). Of the 10.6 s, 7 were work. The rest was finding the index (1.2 s), planning, claiming,
+first reads, uploads and the commit. So six needs a table of about 30M rows or more at this speed.
+
 ## Wrong guesses
 
 - Workers first claimed all that they had room for. With 14 tasks and five slots an indexer, three indexers

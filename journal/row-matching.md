@@ -51,6 +51,18 @@ On a shared 32-core machine under a load of 40 to 75, 1M rows:
 | With proofs of single blocks | 22.2 | 6.2 | 28% |
 | A later build, on two indexers | 11.9 | 5.2 | 44% |
 
+Later, at 10M rows, three alternating runs each on eight cores of a busy machine. In between, code lengths came to be summed with
+AVX-512 (9% of a compaction to under 1%), and the hash table gave way to plain chains that try the next place first (10% to about 3%).
+
+| Build | Indexing, CPU s | Compaction, CPU s | Share | Published after, s |
+|---|---|---|---|---|
+| 232ee13 | 62, 65, 60 | 29.6, 28.9, 26.9 | 48%, 45%, 45% | 13.7, 11.2, 11.2 |
+| d43dee0 | 59, 54, 51 | 24.1, 22.7, 24.6 | 41%, 42%, 48% | 8.4, 9.1, 9.3 |
+
+What is left is libzstd (35%), the kernel's receiving and waking (about 20%) and copies (9%). Those alone exceed a quarter of
+indexing. Both the hash and the page map's pieces need the decompressed vectors, so only lineage together with whole-page maps
+would avoid them, and then every query on a compacted file would read whole pages.
+
 The target of a quarter is missed. The scan is most of a compaction, so anything that speeds up only the
 segment builders makes the share worse. Publishing v3 compactions from lineage alone, with the page maps made
 afterwards in the background, would cut the delay but not the CPU.
