@@ -70,3 +70,37 @@ Counted by the allocations that opening every header keeps, a row takes 6.8 byte
 filters, 0.3 for text and 0.1 for row maps. One idle node that had mounted them all held 120 MB of anonymous memory, with the
 allocator returning free pages at once. That is about 11 bytes a row more than an empty node, so by resident memory the 8 bytes
 are missed. Three nodes were ready 1.7 s after their start.
+
+## Cheaper requests
+
+With the waves right, a typical query still took 430 ms. About 40% of the nodes' profile was the HTTP stack: URL parsing, five
+HMACs a signature, header maps, and a task for each connection.
+
+| Idea | Result |
+|---|---|
+| A short path for ranged reads: one signing key a second, `httparse`, the body read into its final buffer | Chosen. It handles only a plain 206, and leaves all else to `object_store`. Against MinIO over TLS, none of 970 reads fell back. |
+| Match each segment as its postings come, and keep its filter's rows | Chosen. The work after the first wave leaves the critical path. |
+| Find the example of `like` beside the postings, not after them | Chosen. Its two reads now overlap that wave. |
+| Run a step of over 100 segments off the runtime's threads, and its first pass on all cores | Chosen, but not measured alone. |
+| Join reads within 32 KiB, not 64 | BM25 read 48 MB for 121, in 4,002 requests for 2,001, and was no faster. A joined read now ends at 512 KiB. |
+| Hedge the last reads of a wave | Not built for this store. Its delays are uniform, so even sending all 2,000 reads twice takes the slowest from 120 ms to 118. Reads of the index are now hedged after 180 ms, for stores with a long tail. |
+| Believe the headers more where they rule out few cells | Chosen. On 1.5M shuffled frames in six segments, second waves fell from 50% to 7% with no filter and from 97% to 7% with 1% of the rows, for 30 to 45% more bytes. Anti-correlated filters went from 100% to 80%, and on frames in order from 53% to 33%. Each is 30 queries. |
+
+`bench/cold.py --cores 8-15` now runs this. These are three alternating runs on a quiet AMD EPYC at 5 q/s: 163 queries each for
+232ee13, and 393 for 62270d9. A kind has about a hundred queries or fewer, so its p99 is nearly its slowest.
+
+| | 232ee13 | 62270d9 |
+|---|---|---|
+| All, p99 ms | 1,116, 605, 557 | 497, 496, 493 |
+| Typical, median | 426, 429, 428 | 390, 389, 386 |
+| Typical, p99 | 1,193, 519, 487 | 529, 423, 440 |
+| With `like`, median | 523, 517, 510 | 430, 435, 437 |
+| With `like`, p99 | 1,116, 609, 579 | 501, 506, 539 |
+| CPU ms a query | 540, 517, 506 | 278, 264, 239 |
+
+**400 ms is still missed**, and 520 with `like` was met in two runs of three. The three waves alone take 360 ms, and a word still
+costs a request in nearly every segment. About one typical query in 400 took a second wave of cells.
+
+An empty node gave its first answer 2.1 s after its start. Idle, it held 11.0 bytes a row there and 9.8 on another machine. Nodes
+with a quarter, a half and all of the table held 37, 59 and 98 MB, which is 17 MB and 8.1 bytes a row. The allocator's options
+changed little, except that one arena with no thread caches saved 15 MB.
