@@ -70,6 +70,14 @@ With 10M rows in 15 tasks, on eight indexers of one core, seven then took two ta
 indexer 50.1 s, a gain of 4.7 (one run). Of the 10.6 s, 7 were work. The rest was finding the index (1.2 s), planning, claiming,
 first reads, uploads and the commit. So six needs a table of about 30M rows or more at this speed.
 
+Larger inputs, of 8 dimensions, at f53ddda (`bench/scaling.py --cores-each 1`). Other programs could use the same cores.
+
+| Input | One indexer | Eight | Gain | CPU s of one, and of the busiest of eight |
+|---|---|---|---|---|
+| A first indexing of 60M rows, while a build ran beside the eight | 168.8 s | 44.6 s | 3.8 | 165, 25 |
+| The same again | 167.1 s | 25.4 s | 6.6 | 163, 21 |
+| A backlog of 50M committed rows | 135.4 s | 21.7 s | 6.2 | 133, 19 |
+
 ## Wrong guesses
 
 - Workers first claimed all that they had room for. With 14 tasks and five slots an indexer, three indexers
