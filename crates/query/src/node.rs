@@ -29,7 +29,7 @@ use crate::coordinator::RecallSampler;
 use crate::failure::{Failure, Result};
 use crate::follow::Table;
 use crate::leaf::Sessions;
-use crate::protocol::Call;
+use crate::protocol::{Call, Choice};
 use crate::room::Room;
 
 /// A longer reply takes time to send, which says nothing of queues.
@@ -147,16 +147,16 @@ impl Node {
                 Ok(reply(self.table_named(&table).await?.objects().whole(object).await?))
             }
             Call::Prepare { version, segments } => {
-                self.version_named(&version, false).await?.warm(self, &segments).await;
+                self.version_named(&version, Choice::Last).await?.warm(self, &segments).await;
                 Ok(reply(()))
             }
-            Call::Search { version, segments, step, spare } => {
-                let version = self.version_named(&version, spare).await?;
-                version.take_call(self, &segments, spare)?;
+            Call::Search { version, segments, step, choice } => {
+                let version = self.version_named(&version, choice).await?;
+                version.take_call(self, &segments, choice)?;
                 self.search_segments(&version, segments, &step).await
             }
-            Call::Rows { version, columns, files, most_bytes, spare } => {
-                let version = self.version_named(&version, spare).await?;
+            Call::Rows { version, columns, files, most_bytes, choice } => {
+                let version = self.version_named(&version, choice).await?;
                 self.fetch_rows(&version, &columns, &files, most_bytes).await
             }
         }

@@ -27,17 +27,24 @@ pub enum Call {
     Relay { table: Arc<str>, object: ObjectRef },
     /// Nothing, once the node has mounted its share of the version and copied these of its segments.
     Prepare { version: VersionName, segments: Vec<u32> },
-    /// A [`Reply`] with the outcome of `step` on some of the version's segments. A `spare` call is
-    /// one that another node might take, and is declined by a node that lacks a copy of any.
-    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, spare: bool },
+    /// A [`Reply`] with the outcome of `step` on some of the version's segments.
+    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, choice: Choice },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
     Rows {
         version: VersionName,
         columns: Selection,
         files: Vec<FileRows>,
         most_bytes: usize,
-        spare: bool,
+        choice: Choice,
     },
+}
+
+/// Which of the caller's choices a node is. Any but the last may decline a call for which it is cold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Choice {
+    First,
+    Later,
+    Last,
 }
 
 /// Names an index version. A node reads its root only from that table's own index folder.

@@ -130,11 +130,11 @@ impl<'a> Query<'a> {
         let scatter = Scatter {
             node: self.node,
             owners: &self.routes(session),
-            call: &|segments, spare| Call::Search {
+            call: &|segments, choice| Call::Search {
                 version: self.version.name.clone(),
                 segments: segments.to_vec(),
                 step: step.clone(),
-                spare,
+                choice,
             },
             light,
             isolate: partial,

@@ -103,8 +103,8 @@ impl Query<'_> {
         let scatter = Scatter {
             node: self.node,
             owners: &files.iter().map(|rows| file_owners(&members, &rows[0].file)).collect_vec(),
-            call: &|files, spare| Call::Rows {
-                spare,
+            call: &|files, choice| Call::Rows {
+                choice,
                 version: self.version.name.clone(),
                 columns: columns.clone(),
                 files: files.iter().map(of_file).map(rows_of).collect(),

@@ -16,7 +16,7 @@ use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::mount::OWNERS;
 use crate::node::Node;
-use crate::protocol::{Call, Reply};
+use crate::protocol::{Call, Choice, Reply};
 
 /// Longer than the waves of a cold step, so that only a stalled owner is doubled.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
@@ -27,8 +27,8 @@ pub struct Scatter<'a> {
     pub node: &'a Node,
     /// Each item's owners, and then the nodes that may be warm for it. Any node can stand in.
     pub owners: &'a [Vec<NodeId>],
-    /// The call for some items, given whether the node may decline it as cold.
-    pub call: &'a (dyn Fn(&[u32], bool) -> Call + Sync),
+    /// The call for some items, given which choice the node is.
+    pub call: &'a (dyn Fn(&[u32], Choice) -> Call + Sync),
     /// Whether the work is small enough to do twice when a live owner is slow.
     pub light: bool,
     /// Whether to find out which items fail, where a call for several does.
@@ -52,8 +52,13 @@ struct Tried {
     needs_warm: bool,
 }
 
-/// A node to ask, and whether it may decline.
-type Target = (NodeId, bool);
+impl Tried {
+    fn is_empty(&self) -> bool {
+        self.failed.is_empty() && self.cold.is_empty()
+    }
+}
+
+type Target = (NodeId, Choice);
 
 impl Scatter<'_> {
     /// Every item is in exactly one outcome.
@@ -87,7 +92,7 @@ impl Scatter<'_> {
         items: Vec<u32>,
         tried: &Tried,
     ) -> Vec<Outcome<T>> {
-        if !self.isolate || items.len() == 1 || !tried.failed.is_empty() || !tried.cold.is_empty() {
+        if !self.isolate || items.len() == 1 || !tried.is_empty() {
             return self.ask_node(target, items, tried).await;
         }
         let mut apart = Box::pin(async {
@@ -106,7 +111,7 @@ impl Scatter<'_> {
 
     async fn ask_node<T: DeserializeOwned + Send>(
         &self,
-        (node, spare): Target,
+        (node, choice): Target,
         items: Vec<u32>,
         tried: &Tried,
     ) -> Vec<Outcome<T>> {
@@ -116,7 +121,7 @@ impl Scatter<'_> {
             next.needs_warm |= needs_warm;
             items.iter().all(|item| self.next(*item, &next).is_some()).then_some(next)
         };
-        let mut first = pin!(self.attempt(node, items.clone(), spare));
+        let mut first = pin!(self.attempt(node, items.clone(), choice));
         let outcome = tokio::select! {
             biased;
             outcome = &mut first => outcome,
@@ -138,8 +143,12 @@ impl Scatter<'_> {
             },
         };
         match &outcome.reply {
-            Err(Failure::Cold(cold)) if spare => self.ask_around(node, &items, cold, tried).await,
-            Err(Failure::Behind) if spare => self.ask_around(node, &items, &items, tried).await,
+            Err(Failure::Cold(cold)) if choice != Choice::Last => {
+                self.ask_around(node, &items, cold, tried).await
+            }
+            Err(Failure::Behind) if choice != Choice::Last => {
+                self.ask_around(node, &items, &items, tried).await
+            }
             Err(failure)
                 if failure.is_local()
                     && let Some(next) = without(false) =>
@@ -159,7 +168,8 @@ impl Scatter<'_> {
                     && items.len() > 1
                     && Instant::now() < self.until =>
             {
-                join_all(items.iter().map(|item| self.attempt(node, vec![*item], false))).await
+                join_all(items.iter().map(|item| self.attempt(node, vec![*item], Choice::Last)))
+                    .await
             }
             _ => vec![outcome],
         }
@@ -180,7 +190,7 @@ impl Scatter<'_> {
             if warm.is_empty() {
                 Vec::new()
             } else {
-                self.ask_share((node, false), warm, tried).await
+                self.ask_share((node, Choice::Last), warm, tried).await
             }
         };
         let both = join_all([here.boxed(), self.ask(cold, next)]);
@@ -191,13 +201,14 @@ impl Scatter<'_> {
         &self,
         node: NodeId,
         items: Vec<u32>,
-        spare: bool,
+        choice: Choice,
     ) -> Outcome<T> {
         let late = || {
             ErrorCode::DeadlineExceeded
                 .because(format!("node {node} did not answer within the deadline"))
         };
-        let reply = timeout_at(self.until, self.node.call(node, &(self.call)(&items, spare))).await;
+        let reply =
+            timeout_at(self.until, self.node.call(node, &(self.call)(&items, choice))).await;
         Outcome { items, node, reply: reply.unwrap_or_else(|_| Err(late().into())) }
     }
 
@@ -233,9 +244,13 @@ impl Scatter<'_> {
         let may_be_warm =
             route.iter().copied().find(|node| !tried.cold.contains(node) && is_up(node));
         match may_be_warm {
-            Some(node) => Some((node, route.len() > 1)),
+            Some(node) if route.len() == 1 => Some((node, Choice::Last)),
+            Some(node) if tried.is_empty() => Some((node, Choice::First)),
+            Some(node) => Some((node, Choice::Later)),
             None if tried.needs_warm => None,
-            None => Some((route.iter().copied().take(OWNERS).chain([me]).find(is_up)?, false)),
+            None => {
+                Some((route.iter().copied().take(OWNERS).chain([me]).find(is_up)?, Choice::Last))
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
 use crate::mount::Version;
 use crate::node::Node;
-use crate::protocol::{Call, VersionName};
+use crate::protocol::{Call, Choice, VersionName};
 
 const LIST_EVERY: Duration = Duration::from_secs(2);
 /// What the watchers of the list of tables are chosen by. No table has this name.
@@ -77,14 +77,14 @@ impl Node {
         Ok(followed.clone())
     }
 
-    /// The version that a peer's call names. A `spare` call does not wait for this node to catch up.
+    /// The version that a peer's call names. Only a last `choice` waits for this node to catch up.
     pub(crate) async fn version_named(
         self: &Arc<Self>,
         name: &VersionName,
-        spare: bool,
+        choice: Choice,
     ) -> Result<Arc<Version>> {
         let table = self.table_named(&name.table).await?;
-        if spare && table.has_missed(name.root) {
+        if choice != Choice::Last && table.has_missed(name.root) {
             return Err(Failure::Behind);
         }
         table.version(self, name.root).await

@@ -24,7 +24,7 @@ const NARROW_BYTES_PER_ROW: f64 = 50.0;
 #[derive(Default)]
 pub struct Share {
     pub first: Vec<usize>,
-    /// Those that it answers for, or may soon have to, until their first owners can.
+    /// Those that it is asked about, or may soon be, since their first owners are cold, silent or hot.
     pub stood_in_for: Vec<usize>,
     pub coming: Vec<usize>,
     pub second: Vec<usize>,
@@ -70,7 +70,7 @@ impl Version {
                 Some(_) if is_coming => share.coming_second.push(place),
                 Some(0) => share.first.push(place),
                 Some(_) if answers => share.stood_in_for.push(place),
-                _ if is_held(id) && (is_coming || in_use.contains(&id)) => {
+                _ if in_use.contains(&id) || (is_coming && is_held(id)) => {
                     share.stood_in_for.push(place)
                 }
                 Some(_) => share.second.push(place),

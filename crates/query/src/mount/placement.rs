@@ -131,10 +131,10 @@ fn place(members: &Members, segments: &[SegmentEntry]) -> Vec<Vec<NodeId>> {
 }
 
 /// The `owners`, and those of the `past` that are still members. Then come the nodes that rank next
-/// for the segment, which are likely to have stood in while this node was away.
+/// for the segment, which may have stood in while this node was away, and which relieve hot owners.
 fn route(segment: ObjectId, owners: &[NodeId], past: &[NodeId], members: &Members) -> Vec<NodeId> {
     let past = past.iter().filter(|node| members.contains(**node));
-    let next = members.ranked(segment, OWNERS + 1);
+    let next = members.ranked(segment, 2 * OWNERS);
     owners.iter().chain(past).chain(&next).copied().unique().collect()
 }
 

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::Version;
 use crate::failure::{Failure, Result};
 use crate::node::Node;
+use crate::protocol::Choice;
 
 /// A node with a large share is ready after this long, and goes on warming.
 const LONGEST_FIRST_WARM_UP: Duration = Duration::from_secs(10);
@@ -47,7 +48,7 @@ impl Standing {
         })
     }
 
-    /// The segments that the node has taken calls for lately.
+    /// The segments that the node has lately been the first choice for, or taken calls for.
     pub(super) fn in_use(&self) -> HashSet<ObjectId> {
         let mut asked_at = self.asked_at.lock();
         asked_at.retain(|_, at| at.elapsed() < IN_USE_FOR);
@@ -56,24 +57,26 @@ impl Standing {
 }
 
 impl Version {
-    /// Takes a call about the segments at `places`. One that is `spare` is declined if this node
-    /// lacks a copy of any, unless it is that one's first owner and will never have room for it.
-    pub fn take_call(&self, node: &Node, places: &[u32], spare: bool) -> Result<()> {
+    /// Takes a call about the segments at `places`. Unless this node is the last `choice`, it declines
+    /// those of which it lacks a copy, but for any that it owns first and will never have room for.
+    pub fn take_call(&self, node: &Node, places: &[u32], choice: Choice) -> Result<()> {
         let standing = &self.objects.standing;
         let segments =
             places.iter().filter_map(|at| Some((*at, self.entry(*at as usize)?.segment)));
         let cold = segments.clone().filter(|(_, segment)| {
-            spare
+            choice != Choice::Last
                 && node.cache.disk_bytes_of(segment.id) < segment.header.offset
                 && !standing.has_no_room_for(node, segment.id)
         });
         let cold = cold.map(|(place, _)| place).collect_vec();
-        if !cold.is_empty() {
-            metrics::counter!("lakepin_calls_declined_total").increment(1);
-            return Err(Failure::Cold(cold));
+        if cold.is_empty() || choice == Choice::First {
+            let now = Instant::now();
+            standing.asked_at.lock().extend(segments.map(|(_, segment)| (segment.id, now)));
         }
-        let now = Instant::now();
-        standing.asked_at.lock().extend(segments.map(|(_, segment)| (segment.id, now)));
-        Ok(())
+        if cold.is_empty() {
+            return Ok(());
+        }
+        metrics::counter!("lakepin_calls_declined_total").increment(1);
+        Err(Failure::Cold(cold))
     }
 }
