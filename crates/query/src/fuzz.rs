@@ -13,7 +13,7 @@ use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
 use serde::Serialize;
 
 use crate::api::SearchRequest;
-use crate::protocol::{Call, Matching, Order, Place, SortKey, Step, Task, VersionName};
+use crate::protocol::{Call, Choice, Matching, Order, Place, SortKey, Step, Task, VersionName};
 
 const FILTER: &str = "NOT (id IN (1, 2) OR model LIKE 'v%') AND id IS NOT NULL";
 
@@ -141,7 +141,7 @@ fn calls_of_peers() {
         version: VersionName { table: "db.t".into(), root: ObjectWriter::default().finish(&()).0 },
         segments: vec![0, 3],
         step: Arc::new(Step { session: 1, matching, task, grouped: None, light: true }),
-        spare: false,
+        choice: Choice::First,
     };
     fuzz(&to_bytes(&call), |bytes| from_bytes::<Call>(bytes).is_ok());
 }
