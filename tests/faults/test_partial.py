@@ -66,6 +66,20 @@ def test_fused_ranks_are_whole_or_the_query_fails(rig):
         assert rig.error_code(1, **request, allow_partial=True) in REFUSALS
 
 
+def test_an_exact_search_passes_over_only_the_rows_that_it_lists(rig):
+    rig.launch(caches=NO_CACHES)
+    rng = random.Random(1)
+    vectors = [{"values": [rng.gauss(0, 1) for _ in range(32)]} for _ in range(100)]
+    wholes = [rig.ask(0, vector=vector, exact=True, limit=100)["hits"] for vector in vectors]
+    lost = [file.file_path for file in rig.writer.files[::2]]
+    keys = "|".join(re.escape(file.removeprefix("s3://")) for file in lost)
+    with rig.failing("store", key=keys, fault="forbidden"):
+        parts = [rig.ask(1, vector=v, exact=True, allow_partial=True)["hits"] for v in vectors]
+    assert sum(map(len, parts)) > 300
+    for hits, whole in zip(parts, wholes, strict=True):
+        assert hits == [hit for hit in whole if hit["file"] not in lost][: len(hits)]
+
+
 def test_a_stalled_store_ends_queries_at_their_deadline(rig):
     rig.launch(caches=NO_CACHES)
     with rig.failing("store", **FAILURES[1]):

@@ -42,7 +42,8 @@ impl Aim {
         candidates.iter().map(|candidate| &candidate.address).chain(example)
     }
 
-    /// The `candidates` that could be read, by exact distance.
+    /// The `candidates` by exact distance. One that was skipped keeps a place, at its upper bound,
+    /// since the rows that it pushed off the shortlist may be nearer than the candidates after that.
     pub fn rerank(&self, candidates: Vec<Candidate>, rows: &Rows) -> Result<Vec<(f64, Candidate)>> {
         let vector_at = |address| {
             rows.value(address, self.column.field)
@@ -53,6 +54,9 @@ impl Aim {
             None => self.query.values.clone(),
         };
         let distances = candidates.iter().map(|candidate| {
+            if !rows.holds(&candidate.address) {
+                return Some(candidate.upper);
+            }
             let vector =
                 vector_at(&candidate.address).filter(|vector| vector.len() == query.len())?;
             Some(self.column.metric.distance(&query, &vector))

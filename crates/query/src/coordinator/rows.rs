@@ -155,6 +155,10 @@ impl Rows {
         Ok(())
     }
 
+    pub fn holds(&self, address: &Address) -> bool {
+        self.places.contains_key(address)
+    }
+
     /// The array that holds a row's `field`, and its place there.
     pub fn value(&self, address: &Address, field: i32) -> Option<(&dyn Array, usize)> {
         let (batch, row) = *self.places.get(address)?;
