@@ -20,6 +20,9 @@ use crate::protocol::{Call, Choice, Reply};
 
 /// Longer than the waves of a cold step, so that only a stalled owner is doubled.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
+/// Owners that fall silent may only be busy. Every coordinator that stood in for them would read the
+/// same bytes cold, so in a cluster with more nodes than this, none does.
+const MOST_STAND_INS: usize = 16;
 const RECHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// One round of calls. Items are indexes into `owners`.
@@ -50,6 +53,8 @@ struct Tried {
     cold: Vec<NodeId>,
     /// Whether a cold node would be no better than one that was tried.
     needs_warm: bool,
+    /// Whether one of the `failed` is only silent, and may yet answer.
+    is_awaited: bool,
 }
 
 impl Tried {
@@ -115,17 +120,18 @@ impl Scatter<'_> {
         items: Vec<u32>,
         tried: &Tried,
     ) -> Vec<Outcome<T>> {
-        let without = |needs_warm: bool| {
+        let without = |needs_warm: bool, is_awaited: bool| {
             let mut next = tried.clone();
             next.failed.push(node);
             next.needs_warm |= needs_warm;
+            next.is_awaited |= is_awaited;
             items.iter().all(|item| self.next(*item, &next).is_some()).then_some(next)
         };
         let mut first = pin!(self.attempt(node, items.clone(), choice));
         let outcome = tokio::select! {
             biased;
             outcome = &mut first => outcome,
-            is_down = self.stalled(node) => match without(!is_down) {
+            is_down = self.stalled(node) => match without(!is_down, true) {
                 Some(next) => {
                     let mut backup = self.ask(items.clone(), next);
                     tokio::select! {
@@ -133,7 +139,7 @@ impl Scatter<'_> {
                             Err(_) if is_down => return backup.await,
                             _ => outcome,
                         },
-                        outcomes = &mut backup => match is_down || is_whole(&outcomes) {
+                        outcomes = &mut backup => match is_whole(&outcomes) || (is_down && were_taken(&outcomes)) {
                             true => return outcomes,
                             false => first.await,
                         },
@@ -151,13 +157,13 @@ impl Scatter<'_> {
             }
             Err(failure)
                 if failure.is_local()
-                    && let Some(next) = without(false) =>
+                    && let Some(next) = without(false, false) =>
             {
                 self.ask(items, next).await
             }
             Err(failure)
                 if failure.is_overload()
-                    && let Some(next) = without(true) =>
+                    && let Some(next) = without(true, false) =>
             {
                 let outcomes = self.ask(items, next).await;
                 if is_whole(&outcomes) { outcomes } else { vec![outcome] }
@@ -236,10 +242,9 @@ impl Scatter<'_> {
         }
     }
 
-    /// The first node of the item's route that may be warm. If none is, an owner has to read the
-    /// store, or this node when they have failed.
+    /// The first node of the item's route that may be warm. If none is, one has to read the store.
     fn next(&self, item: u32, tried: &Tried) -> Option<Target> {
-        let (route, me) = (&self.owners[item as usize], self.node.cluster.me());
+        let route = &self.owners[item as usize];
         let is_up = |node: &NodeId| !tried.failed.contains(node) && !self.is_down(*node);
         let may_be_warm =
             route.iter().copied().find(|node| !tried.cold.contains(node) && is_up(node));
@@ -248,9 +253,20 @@ impl Scatter<'_> {
             Some(node) if tried.is_empty() => Some((node, Choice::First)),
             Some(node) => Some((node, Choice::Later)),
             None if tried.needs_warm => None,
-            None => {
-                Some((route.iter().copied().take(OWNERS).chain([me]).find(is_up)?, Choice::Last))
-            }
+            None => Some((self.last_resort(route, tried)?, Choice::Last)),
+        }
+    }
+
+    /// An owner that is up, or else this node. In a large cluster, the owners must have failed first.
+    fn last_resort(&self, route: &[NodeId], tried: &Tried) -> Option<NodeId> {
+        let (cluster, is_untried) =
+            (&self.node.cluster, |node: &NodeId| !tried.failed.contains(node));
+        let mut owners = route.iter().copied().take(OWNERS).filter(is_untried);
+        let me = Some(cluster.me()).filter(is_untried);
+        match owners.clone().find(|owner| !self.is_down(*owner)) {
+            Some(owner) => Some(owner),
+            None if cluster.members().nodes().len() <= MOST_STAND_INS => me,
+            None => owners.next().or(me.filter(|_| !tried.is_awaited)),
         }
     }
 
@@ -262,4 +278,9 @@ impl Scatter<'_> {
 
 fn is_whole<T>(outcomes: &[Outcome<T>]) -> bool {
     outcomes.iter().all(|outcome| outcome.reply.is_ok())
+}
+
+/// Whether some node took the call for each item.
+fn were_taken<T>(outcomes: &[Outcome<T>]) -> bool {
+    !outcomes.iter().any(|outcome| matches!(outcome.reply, Err(Failure::Cold(_))))
 }

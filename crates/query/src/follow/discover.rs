@@ -43,6 +43,9 @@ impl Node {
                 return Ok(names);
             }
         }
+        if self.listed.load(Relaxed) && !self.watchers(LISTING).is_empty() {
+            return self.listed_tables();
+        }
         let names = lakepin_version::indexed_tables(&self.catalog).await?;
         Ok(names.iter().map(|name| name.to_string().into()).collect())
     }

@@ -136,6 +136,7 @@ impl Table {
         is_read
     }
 
+    /// Returns false if this node has to read the catalog itself.
     async fn hear_from_watcher(&self, node: &Node) -> bool {
         for watcher in node.watchers_to_ask(&self.name) {
             let (sent_at, known) = (Instant::now(), self.state.borrow().news.facts.root);
@@ -150,7 +151,13 @@ impl Table {
                 return true;
             }
         }
-        false
+        // Silent watchers may only be busy, and every node would turn to the catalog at once.
+        let can_wait = self.state.borrow().news.read_at.elapsed() < WATCHER_BEHIND
+            && !node.watchers(&self.name).is_empty();
+        if can_wait {
+            sleep(READ_EVERY).await;
+        }
+        can_wait
     }
 
     /// They may know more than a watcher that has lost the catalog, or that started while the index

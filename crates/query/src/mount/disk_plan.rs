@@ -56,7 +56,7 @@ impl Version {
     /// Each group has the segments that are on the disk first, and then the newest.
     pub(super) fn share(&self, node: &Node, members: &Arc<Members>) -> Share {
         let (placement, in_use) = (self.placement(members), self.objects.standing.in_use());
-        let mut share = Share::default();
+        let (routes, mut share) = (self.routes(members), Share::default());
         let entries = self.entries().enumerate().collect_vec().into_iter().rev();
         let is_held = |id| node.cache.disk_bytes_of(id) > 0;
         for (place, entry) in entries.sorted_by_cached_key(|(_, at)| !is_held(at.segment.id)) {
@@ -65,14 +65,16 @@ impl Version {
             let heard =
                 placement.owners[place].iter().find(|owner| !node.cluster.is_suspect(**owner));
             let answers = heard == Some(&node.cluster.me());
+            // Any node may have to stand in, but only those on the route copy.
+            let is_on_route =
+                routes.get(place).is_some_and(|route| route.contains(&node.cluster.me()));
+            let is_asked = is_on_route && in_use.contains(&id);
             match rank {
                 Some(_) if is_coming && answers => share.coming.push(place),
                 Some(_) if is_coming => share.coming_second.push(place),
                 Some(0) => share.first.push(place),
                 Some(_) if answers => share.stood_in_for.push(place),
-                _ if in_use.contains(&id) || (is_coming && is_held(id)) => {
-                    share.stood_in_for.push(place)
-                }
+                _ if is_asked || (is_coming && is_held(id)) => share.stood_in_for.push(place),
                 Some(_) => share.second.push(place),
                 None if is_held(id) => share.left_over.push(place),
                 None => {}
