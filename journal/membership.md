@@ -33,8 +33,8 @@ as [calls](peer-calls.md) find it silent.
 ## Who owns what
 
 Plain rendezvous hashing is uneven where there are few items a node, and the fullest node sets the latency. The usual bound on
-load comes from the total weight, so every new segment changes it and may move a large old one. Here the bound for an item
-comes only from the items before it. Segments are listed oldest first, and ingest and merges change the end of the list, so
+load comes from the total weight, so every new segment changes it and may move a large old one. So at first the bound for an item
+came only from the items before it. Segments are listed oldest first, and ingest and merges change the end of the list, so
 the large ones stay.
 
 | Equal items, nodes | Fullest node, bounded | Unbounded | Moved by one more node (least possible) | Time, two owners |
@@ -43,7 +43,7 @@ the large ones stay.
 | 2,000, 10 | 216 | 216 | 283 (182) | 0.4 ms |
 | 2,000, 1,000 | 2 | 7 | 24 (2) | 8 ms |
 
-A test holds 4/3/3 for 200 sets of ten items. The price of the bound is the extra moves. Removing an early item can also move
-later ones.
+The extra moves looked small here, with 200 items a node. With ten they were four times the least possible, and
+[the usual bound replaced this one](placement.md).
 
 Figures: `cargo run --release -p lakepin-cluster --example costs`.

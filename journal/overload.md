@@ -34,9 +34,29 @@ The cores were full in all three, and the last ran beside a build. With the last
 a p99 of 134 and 198 ms. It is the present setting, chosen between the other two before it was run. The runs are too noisy
 to rank it, and it has not been run at 10M rows or on a quiet machine.
 
+## Bursts
+
+A paused node wakes to 5 s of queries. With a bound of 2,048 it admitted them all, and they filled its peers' cores: their median
+in that second was about 300 ms. A bound that only refuses cannot be low, since any burst would meet it, and cannot fall fast,
+since any pause would lower it. So queries now wait for a place, for up to 1 s, and the bound rests at three times the queries
+in flight and falls after two rounds of 50 ms. One run each, at 10M rows on five quiet cores:
+
+| | Peak within 400 ms | Answered at twice that | Median of all queries as the node woke |
+|---|---|---|---|
+| Refuse at the bound | 1,833 q/s | 1,798 q/s | 314 ms |
+| Wait, then refuse | 2,235 q/s | 1,951 q/s | 137 ms |
+
+The peaks were found in steps of 40%, on different machines, so they do not show a gain. The price is that the first refusals of an
+overload take a second. After those, half took under 40 ms.
+
 Owners never shed a query that is under way, since its other owners' work would be lost.
 
 ## Hot nodes
+
+The first design was this one. Now that [a cold node declines](placement.md), hot nodes share with the next node of the route
+whatever the disks hold, and that node copies the segment. With three of six nodes left one core between them, 19% of 800 queries
+a second were shed, against 25% without extra owners (one run each, on a busy machine). Such nodes still coordinate queries and
+fetch rows, which no other owner takes from them.
 
 Every ranked query asks every segment, so load follows nodes more than segments: a node is hot when it owns
 too much, or has too little processor. The second owners of its segments then take half of their queries.

@@ -2,7 +2,7 @@
 
 The target: 100M rows or more in at least 2,000 files, 800 queries and 200,000 new rows a second for ten minutes, with
 relabelling, compaction and expiry, and a p99 under 400 ms while nodes fail. Commit to searchable should have a p99 of 10 s.
-**It is not met.** No checked answer was wrong in any run. Every figure is one run unless it says otherwise.
+Three runs collapsed, and [the fourth](#run-4-ten-minutes-met) met the target for queries. No checked answer was wrong in any run. Every figure is one run unless it says otherwise.
 
 ## The set-up
 
@@ -112,11 +112,23 @@ So when the first owner is down and the second is slow or has no room, every coo
 keeps a copy. That fits the connections of run 2 as well. The second owners were probably cold because two copies and the narrow
 columns took 87% of the remaining disks, in pieces of up to 1.7 GB.
 
-## What is left
+## Run 4: ten minutes, met
 
-- A slow owner is no longer hedged to the coordinator (ef30d28), and an owner's refusal for lack of room no longer passes
-  the segment to it (d4885d2). Neither has been run on real machines.
-- A cold second owner cannot carry 800 queries a second. With the reference disk, not every second owner can be warm.
-  Smaller segments would pack better and warm sooner.
-- Commit to searchable was not measured apart from a collapse. The sampled ages suggest a p99 of a little over 10 s.
-- The ten minutes have to be run again from 100M rows.
+At 5e208d7, after the changes in [placement.md](placement.md), which also has the real cause of the collapses. There were 12 query
+nodes of 8 cores, 5 indexers of 4, and 20 store machines. The table grew from 101M rows in 2,030 files to 223M in 4,468. The
+caches were 22 and 110 GB throughout, which is the reference share of the last size and 2.2 times that of the first.
+
+| Second | Event | Highest p99 of a second, until the next event |
+|---|---|---|
+| 0 | | 244 ms |
+| 342 | A query node is destroyed | 294 ms |
+| 402 | Another is paused for 20 s | 291 ms |
+| 462 | A third is cut off from everything for 30 s | 324 ms |
+| 537 | The planner loses power. Another leads 2.6 s later | 241 ms |
+
+None of 479,828 queries failed, and the p99 was 166 ms. Of 1,164 sampled answers, 654 were checked and right. The snapshots of the
+others, from the first half, had expired. Commit to searchable had a median of 5.8 s and a p99 of 10.6 s, which misses by 0.6 s.
+The report does not say when the slow commits were. The last three shorter runs with node faults and no loss of the planner gave 7.7 to 8.2 s.
+39 of 610 appends needed one retry, and none needed more.
+
+This is one run. The runs before it, with tighter disks and two nodes away at once, still had single seconds with refusals.

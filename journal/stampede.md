@@ -60,11 +60,29 @@ No query failed, and none of 150 checked answers was wrong. In most seconds of t
 ones are mostly the first five to eight of each load, in the merge as well. The cause was not found; nodes that open
 their connections are a guess. Another test's full scan used the same machines during the start.
 
+## A thousand machines
+
+At facba00: 998 query nodes on virtual machines of one core, one store machine that also ran the indexer, 4M rows in 14 segments,
+and PostgreSQL. The machines' tunnels share that one core, and delay the first packet to a new peer by up to seconds.
+
+The start went well. Within a minute, the five nodes that were asked knew all 998 and served the table. The index had left the
+store 2.04 times, and 2 of 70 objects more than three times (17 at most).
+
+**At 800 queries a second the service collapsed.** On those five nodes, about 90% of the queries passed their deadline. The load's
+own report was lost, since its check could not read the table in time.
+
+| Seen on each of the five | Cause | Change (9ec94b5) |
+|---|---|---|
+| 1,400 to 3,500 suspicions, and 150 to 300 MB of index asked of the store. It sent 28 GB of old objects in all | Every query asks the same 14 owners, which fell silent for 100 ms. A coordinator with under one query a second cannot learn that they are congested, so it took them for dead and stood in | Among more than 16 nodes, a coordinator stands in only for owners that have failed |
+| One new object left the store 1,082 times, and three of the five read the catalog 250 to 360 times | The watchers seemed silent too | A node waits for its watchers until its news is 5 s old |
+
+Whether one core can carry an owner's 1,000 calls a second through that tunnel is not known, and the machines could not be had
+again. Suspicion had just been shortened from 150 to 100 ms, which probably made this worse than on the 62 machines.
+
 ## What is still missed
 
-- At 800 queries a second, the p99 was over 400 ms in three of the four events.
-- A restart is not within 5 s, and some objects are read more than three times. A node waits at most 10 s for the members to
+- No run on a thousand nodes has had a p99 under 400 ms at 800 queries a second in every event.
+- A restart is not within 5 s, and a few small objects are read more than three times. A node waits at most 10 s for the members to
   settle, and the start took longer, so some nodes probably act on part of the list.
 - Each starting node reads the catalog once, so that neither a peer nor a client can tell it where a table lies. That read
   does grow with the nodes.
-- A thousand separate machines were not tried.
