@@ -76,6 +76,17 @@ own report was lost, since its check could not read the table in time.
 | 1,400 to 3,500 suspicions, and 150 to 300 MB of index asked of the store. It sent 28 GB of old objects in all | Every query asks the same 14 owners, which fell silent for 100 ms. A coordinator with under one query a second cannot learn that they are congested, so it took them for dead and stood in | Among more than 16 nodes, a coordinator stands in only for owners that have failed |
 | One new object left the store 1,082 times, and three of the five read the catalog 250 to 360 times | The watchers seemed silent too | A node waits for its watchers until its news is 5 s old |
 
+One machine shows the same when it is overloaded on purpose. Nearly every query fails on both builds, but only the first floods the store:
+
+```sh
+bench/stampede.py target/release/lakepin --nodes 300 --cache-scale 150 --rate 400 --events append --cores 0-1
+```
+
+| One run each | Old objects read | Reads of each new byte | Worst object |
+|---|---|---|---|
+| ab59fbe | 11,805 MB | 4.0 | 10 |
+| 9ec94b5 | 451 MB | 2.0 | 42 |
+
 Whether one core can carry an owner's 1,000 calls a second through that tunnel is not known, and the machines could not be had
 again. Suspicion had just been shortened from 150 to 100 ms, which probably made this worse than on the 62 machines.
 

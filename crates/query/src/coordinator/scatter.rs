@@ -139,10 +139,12 @@ impl Scatter<'_> {
                             Err(_) if is_down => return backup.await,
                             _ => outcome,
                         },
-                        outcomes = &mut backup => match is_whole(&outcomes) || (is_down && were_taken(&outcomes)) {
-                            true => return outcomes,
-                            false => first.await,
-                        },
+                        outcomes = &mut backup => {
+                            if is_whole(&outcomes) || (is_down && were_taken(&outcomes)) {
+                                return outcomes;
+                            }
+                            first.await
+                        }
                     }
                 }
                 None => first.await,
