@@ -69,3 +69,15 @@ def test_two_planners_publish_only_whole_versions(rig):
 
     eventually(two_lead)
     assert "hits" in rig.ask(0, limit=10_000)
+
+
+def test_a_backlog_is_not_served_with_a_later_schema(rig):
+    """The checker requires that an answer's snapshot and schema were once the head together."""
+    rig.launch(indexers=1)
+    with no_indexers(rig):
+        rig.writer.append()
+        rig.writer.append()
+        rig.writer.evolve()
+        second = rig.writer.files[-1].file_path.removeprefix("s3://")
+        rig.enter_context(rig.failing("store", key=second, fault="stall", stall_ms=2000, times=2))
+    rig.catch_up()

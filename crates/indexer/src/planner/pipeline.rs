@@ -109,8 +109,14 @@ impl Pipeline {
                     .and_then(|base| since(&table.metadata, Some(base)))
                     .filter(|new| !new.is_empty()),
             };
+            // Each step may be served with the current schema, so the table must have been in that
+            // state. Snapshots from before a schema change get their versions later.
+            let was_so = |snapshot: &SnapshotRef| {
+                snapshot.schema_id() == Some(table.metadata.current_schema_id())
+                    || Some(snapshot.snapshot_id()) == table.metadata.current_snapshot_id()
+            };
             let snapshots = match new.filter(|new| new.len() <= MOST_STEPS_AT_ONCE) {
-                Some(new) => new.into_iter().map(Some).collect(),
+                Some(new) => new.into_iter().filter(was_so).map(Some).collect(),
                 None => vec![table.metadata.current_snapshot().cloned()],
             };
             let listed = snapshots.iter().map(|snapshot| live_files(&table, snapshot.as_ref()));
