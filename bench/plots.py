@@ -28,11 +28,11 @@ class Axis:
 
 PLOTS = {
     "latency": (
-        Axis("queries a second", [30, 100, 300, 1000, 2000]),
-        Axis("p99, ms", [100, 200, 400, 1000, 2500]),
+        Axis("queries a second", [30, 100, 300, 1000, 4000]),
+        Axis("p99, ms", [100, 200, 400, 1000]),
     ),
     "recall": (
-        Axis("CPU ms a combined query", [5, 10, 30, 100, 250]),
+        Axis("CPU ms a combined query", [2, 5, 10, 30, 100, 200]),
         Axis("recall@10", [0.4, 0.6, 0.8, 0.95, 1], is_logarithmic=False),
     ),
 }

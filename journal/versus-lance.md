@@ -1,7 +1,7 @@
 # Measuring beside Lance
 
 All runs were on a 32-core AMD EPYC virtual machine, two benchmarks at a time on separate cores.
-[The performance page](../docs/performance.md) has the figures. These are their commits:
+[The performance page](../docs/performance.md) has the latest figures, and the last section here has their trials. The first figures had these commits:
 
 | Commit | Figures |
 |---|---|
@@ -29,7 +29,7 @@ time of an answered query from 5.0 to 17.4 ms. [Admission](overload.md) changed 
 later trial, a disturbed one, still answered 38% of the peak at twice the peak.
 
 **Recall at 256 dimensions carries over to 768.** Text prompts reached 0.908 on about 60 answers. An earlier run's worst
-kind had 0.888 on about 20. This is open.
+kind had 0.888 on about 20. [Hubs](vector-hubs.md) fixed it.
 
 ## 3M rows of 768 dimensions
 
@@ -53,7 +53,7 @@ other queries, and took only 423 q/s. The script now adds probes until those rea
 Nodes fill their caches before they are ready, so the first query alone is timed on nodes that have none. On a table of
 100,000 rows Lance's start and first query took 1.5 s, and ours 2.3 s when we waited for `/readyz`.
 
-## Weak spots
+## Weak spots of those runs
 
 - In the runs marked †, the virtual CPUs waited 649 s for the host's in 355 s, against under 10 s in every other
   run. We do not know which trials it hit. lakepin's combined peak of 441 q/s there, beside 1,682 at
@@ -65,3 +65,41 @@ Nodes fill their caches before they are ready, so the first query alone is timed
 - The fault, overload and cold runs checked no answers, and the ingest and compaction runs about ten each.
 - The first query's 110 to 160 ms is one store wave, so the nodes had cached what it needed by then. A time
   from the start of the process would be the fairer figure.
+
+## The runs of `ab59fbe`
+
+Two benchmarks ran at a time, beside a fault test on about 12 unpinned cores. The load average was 6 to 40, and highest around the
+vector-only and starved runs. Each trial is q/s and p99 in ms, and a dash means that over 1% failed.
+
+| Query | lakepin | Its peak, repeated | Lance |
+|---|---|---|---|
+| Combined | 799: 128, 1,118: 127, 1,565: 128, 2,191: 142, 3,067: 187, 3,220: - | 676 of 12,334 refused | 54: 223, 64: 269, 69: 279, 75: 885 |
+| Vector only | 993: 129, 1,390: 130, 1,945: 132, 2,723: 160, 2,859: - | 2,789 of 11,011 refused | 223: 333, 312: 367, 374: 348, 405: 411, 436: 662 |
+| BM25 | 1,344: 10, 2,633: 10, 3,686: 25, 4,423: 211, 4,791: 216, 5,160: - | 1,520 of 19,153 refused | 303: 144, 424: 165, 508: 354, 550: 313, 593: 443 |
+| Combined, 3M × 768 | 1,060: 125, 2,077: 127, 2,492: 148, 2,699: 156, 2,907: 522 | none refused, 158 ms | 67: 284, 73: 165, 80: 413, 94: 1,152 |
+| Reference mix | 992: 137, 1,388: 138, 1,943: 262, 2,040: 704, 2,137: - | none refused, 370 ms | |
+
+A search with trials of 4 s ends at a rate that passed once, and three of five did not pass again. No checked answer was wrong.
+The mix's peak was 1,943 q/s at 3.0 CPU ms, so its 8 cores were not full of our work. Other programs on them may explain that.
+
+Six nodes, of which two were left one core between them (`bench/failure.py --nodes 6 --cache-scale 2 --victims 2 --fault starve
+--seconds 45`), one run each. The machine was busier by the end of the second.
+
+| Commit | Refused, of 36,046 | The other four nodes' p99, ms |
+|---|---|---|
+| `5e208d7`, before hot segments got more owners | 2,307 | 448, 757, 896, and one refused 124 |
+| `ab59fbe` | 351, all by the starved nodes | 311, 330, 331, 348 |
+
+One of three nodes killed or paused at 800 q/s (`bench/failure.py --warm-up 10 --seconds 15 --check 3`), alternating with `232ee13`.
+Each cell is the other two nodes, which were sent about 8,000 queries. The load average was 125 at the start and 19 at the end, and
+there was no time for a third pair. No checked answer was wrong.
+
+| Fault | `ab59fbe` | `232ee13` |
+|---|---|---|
+| Kill, first pair | 1,393 refused | 402 refused |
+| Kill, second pair | p99 128 and 128 ms | p99 294 and 327 ms |
+| Pause, first pair | p99 262 and 276 ms | 39 refused, p99 811 ms |
+| Pause, second pair | 451 refused | 11 refused, p99 632 ms |
+
+In both bad runs of `ab59fbe`, queries took more waves than a warm one does: up to 7 and 4. So index reads went to the store. The
+cause was not found, and a regression is not ruled out.
