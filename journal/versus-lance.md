@@ -101,5 +101,6 @@ there was no time for a third pair. No checked answer was wrong.
 | Pause, first pair | p99 262 and 276 ms | 39 refused, p99 811 ms |
 | Pause, second pair | 451 refused | 11 refused, p99 632 ms |
 
-In both bad runs of `ab59fbe`, queries took more waves than a warm one does: up to 7 and 4. So index reads went to the store. The
-cause was not found, and a regression is not ruled out.
+In both bad runs of `ab59fbe`, queries took more waves than a warm one does: up to 7 and 4. The refusal that each printed was "no room for
+… more of uncached index", which the paused runs of `232ee13` did not print. The cause was not found, and a regression is not ruled
+out. In both, one kind had a recall of 0.900, on a few checked answers at most.
