@@ -18,7 +18,57 @@ promises while they fail and the table changes, as a client sees it.
 The long run shortens the hold on pins to 15 s. A new planner starts the hold again, and planners die too often for 130 s
 to pass, so no file would ever be deleted.
 
-## The long run on the final build
+## A second checker, on large tables and real machines
+
+`tests/audit` was written from the docs by a model that wrote neither the service nor the first checker. Its table has 300,000
+rows, three metrics and delete files, and the caches are too small for it. All runs used release builds, and a shared 32-core EPYC
+unless they say otherwise. Requests count pages and retries.
+
+| Commit | Seed, seconds, rate | Faults | Requests | Answered | Violations |
+|---|---|---|---|---|---|
+| 1e60350 | 1, 240, 80 | 40 | 32,533 | 25,344 | 5 fused scores, 1 cursor |
+| 7cebfaa | 2, 240, 130 | 38 | 54,452 | 21,724 | 0 |
+| 6af0018 | 3, 200, 80 | 35 | 27,659 | 17,590 | 0 |
+| 5e208d7 | 4, 200, 80 | 35 | 27,296 | 19,417 | 0 |
+| 5923a85 | 5, 240, 80 | 39 | 32,910 | 25,445 | 1 row passed over |
+| c2b5ff6 | 5, 240, 80 | 39 | 32,986 | 23,674 | 0 |
+| 4ed9470 | 7, 150, 50 | 29 | 12,803 | 10,705 | 0 |
+| c2b5ff6, ten machines | 7, 330, 110 | 13 | 63,100 | 24,543 | 0 |
+| 4ed9470, ten machines | 8, 170, 55 | 7 | 16,163 | 10,755 | 0 |
+
+The ten were virtual: five query nodes and two indexers of two cores each, PostgreSQL, the store and the client. Both runs had
+pauses, a partition of over 60 s that also cut off the catalog, a destroyed node, and power losses that dropped unsynced writes on
+query nodes, both indexers, the store and the catalog. The first also had a one-way partition, packet loss and a power loss on all
+query nodes at once. It filled their cores, so 19,355 requests were shed. Afterwards every node served the head, and every retained
+snapshot had all its rows. The lowest recall of any kind in any run was 0.957, on 23 answers with `distinct_by`. Eighteen such kinds,
+asked 300 times each, gave 0.980 or more.
+
+| Found | Remedy |
+|---|---|
+| With `allow_partial`, fused scores counted ranks among the rows that were read, so they were not the snapshot's | A fused ranking is whole, or the query fails |
+| Rows of a skipped file had pushed others off a vector shortlist. The answer then passed over nearer rows of healthy files, even with `exact` | A skipped candidate keeps its place, at its upper bound |
+| A cursor on `exact` ended after 30 s, when the lake expired its old snapshot | The docs promised too much, since only recent heads are pinned. They and the checker now allow this with `exact` and `ref`, if the snapshot is gone |
+
+It does not check schema changes, Arrow, stemming, the ranking of fusion with `distinct_by`, or replies that are late or missing.
+
+## The latest long runs
+
+```sh
+python -m history FOLDER --seconds 1380 --queries 1020000 --faults 520 --seed 20270106    # c2b5ff6
+python -m history FOLDER --seconds 560 --queries 1000000 --faults 520 --seed 20270106     # 4ed9470
+```
+
+| Commit | Queries | Answered | `overloaded` | Faults | Table changes | Violations |
+|---|---|---|---|---|---|---|
+| c2b5ff6 | 1,090,363 | 901,492 | 421 | 520 | 1,238 | 2,163 |
+| 4ed9470 | 1,060,597 | 790,186 | 1,955 | 520 | 545 | 0 |
+
+All 2,163 came from three versions, which paired a recent snapshot with a schema that was made after the head had moved on. A new
+planner steps through the snapshots since the last version, and gave each the current schema. It now passes over those that were
+written under another. `test_stale_index.py` has the case, and fails without the fix. The second run was shorter for want of time,
+so it is not the same schedule. Here and above, the binary called 4ed9470 was built before a rebase that only restyled one `match`.
+
+## The second long run
 
 Commit d4885d2, the release build, a new seed, run once by a model that wrote neither the service nor the test. Other work
 kept the 32-core Xeon at a load average of 10 to 100.
