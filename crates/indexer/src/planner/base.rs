@@ -71,6 +71,7 @@ impl Planner {
             .collect();
         let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());
         let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
+        let nearest = ancestors.iter().copied().find(|entry| Some(*entry) != own);
         let mut best = at_hand.and_then(priced);
         for entry in own.into_iter().chain(later).chain(ancestors).unique() {
             if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
@@ -78,7 +79,8 @@ impl Planner {
             }
             let Some(other) = self.load(entry.root).await? else { continue };
             best = best.into_iter().chain(priced(other)).min_by_key(|(rows, _)| *rows);
-            if ![own, later].contains(&Some(entry)) {
+            let is_sound = best.is_some() && self.site.damaged.borrow().is_empty();
+            if ![own, later].contains(&Some(entry)) || (is_sound && nearest == Some(entry)) {
                 break;
             }
         }
