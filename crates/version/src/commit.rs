@@ -20,6 +20,8 @@ use crate::{Error, IndexState, IndexStore, Result};
 
 /// How often one change is tried before its caller hears of the failure.
 const MAX_TRIES: u32 = 6;
+/// For the time of this many gaps, a planner that catches up keeps only half the gap.
+const CATCHING_UP_GAPS: u32 = 3;
 
 /// The protocol's two times.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,7 +29,8 @@ pub struct Timing {
     /// How long a superseded version and its snapshot are kept: the bound on staleness, plus the
     /// longest deadline, plus slack.
     pub hold: Duration,
-    /// The least time between two of our commits, which leaves room for the table's writers.
+    /// The least time between two of our commits, which leaves room for the table's writers. It is
+    /// half of this while a new planner catches up.
     pub commit_gap: Duration,
 }
 
@@ -52,7 +55,8 @@ pub(crate) struct Committer {
     tag_ages: TagAges,
     /// The last generation seen, and the earliest time for the next commit.
     generation: Option<u64>,
-    next_commit_at: Instant,
+    pub next_commit_at: Instant,
+    catches_up_until: Instant,
     failed_tries: u32,
     /// Whether this process has set a guard that no commit of the index has replaced yet.
     set_bare_guard: bool,
@@ -68,6 +72,7 @@ impl Committer {
             tag_ages: TagAges::default(),
             generation: None,
             next_commit_at: Instant::now(),
+            catches_up_until: Instant::now(),
             failed_tries: 0,
             set_bare_guard: false,
             store: None,
@@ -82,7 +87,7 @@ impl Committer {
             return Err(Error::NotIndexed(self.name.clone()));
         };
         if self.generation.replace(state.generation).is_some_and(|seen| seen != state.generation) {
-            self.next_commit_at = Instant::now() + self.timing.commit_gap;
+            self.begin_gap();
         }
         let mut store = IndexStore::new(&table, &state.definition);
         if let Some(earlier) = &self.store {
@@ -90,6 +95,15 @@ impl Committer {
         }
         self.store = Some(store.clone());
         Ok(Base { table, state, store })
+    }
+
+    pub fn catch_up(&mut self) {
+        self.catches_up_until = Instant::now() + self.timing.commit_gap * CATCHING_UP_GAPS;
+    }
+
+    fn begin_gap(&mut self) {
+        let (now, gap) = (Instant::now(), self.timing.commit_gap);
+        self.next_commit_at = now + if now < self.catches_up_until { gap / 2 } else { gap };
     }
 
     /// Takes back a guard that landed after the index was dropped.
@@ -189,7 +203,7 @@ impl Committer {
         sleep_until(self.next_commit_at).await;
         let outcome = self.catalog.commit(table, requirements, updates).await;
         if !matches!(outcome, Err(LakeError::Conflict(_))) {
-            self.next_commit_at = Instant::now() + self.timing.commit_gap;
+            self.begin_gap();
         }
         let tries = std::mem::take(&mut self.failed_tries) + 1;
         match outcome {

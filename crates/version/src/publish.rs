@@ -43,6 +43,18 @@ impl Publisher {
         Self { committer, timing, fence: Arc::default() }
     }
 
+    /// Halves the gap between commits for a few seconds. A planner that takes over finishes the
+    /// waiting versions one by one, and those that miss its first commit are late already.
+    pub async fn catch_up(&self) {
+        self.committer.lock().await.catch_up();
+    }
+
+    /// Waits until the gap after the last commit has passed.
+    pub async fn await_turn(&self) {
+        let next_commit_at = self.committer.lock().await.next_commit_at;
+        tokio::time::sleep_until(next_commit_at).await;
+    }
+
     /// Stores the roots and publishes them in one commit. All that they name must be in `store`
     /// already, and the caller must have checked their coverage. Returns the table after the commit.
     ///

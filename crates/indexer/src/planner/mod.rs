@@ -62,6 +62,9 @@ impl Planner {
 
     /// Plans until failures suggest that another indexer should try.
     pub async fn run(self: Arc<Self>) {
+        if self.site.is_behind() {
+            self.publisher.catch_up().await;
+        }
         let (altered, handovers) = mpsc::channel(1);
         let (backfilled, older) = mpsc::channel(1);
         tokio::select! {

@@ -5,7 +5,7 @@ use lakepin_blocks::ObjectRef;
 use lakepin_lake::Table;
 use lakepin_version::{Error as VersionError, IndexState, Publication, Root};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::Planner;
 use super::version::Sealed;
@@ -33,7 +33,6 @@ impl Planner {
             Some(root) => self.read::<Root>(root).await?,
             None => None,
         };
-        let mut next_commit_at = Instant::now();
         loop {
             let (mut versions, mut rider) = (Vec::new(), None);
             tokio::select! {
@@ -44,7 +43,7 @@ impl Planner {
                 Some(next) = older.recv() => rider = Some(next),
             }
             // Waiting here, and not in the commit, lets later versions join it.
-            sleep_until(next_commit_at).await;
+            self.publisher.await_turn().await;
             versions.extend(std::iter::from_fn(|| fresh.try_recv().ok()));
             let mut rider = rider.or_else(|| older.try_recv().ok());
             let current = versions.last().map(|last| last.root.clone());
@@ -54,7 +53,6 @@ impl Planner {
 
             if current.is_some() || rider.is_some() {
                 let table = self.commit(versions, current.as_ref(), replaces).await?;
-                next_commit_at = Instant::now() + self.site.timing.commit_gap;
                 if current.is_some() {
                     replaces = self.site.state_of(&table)?.current.map(|entry| entry.root);
                     served = current;

@@ -190,6 +190,20 @@ async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_planner_that_catches_up_soon_keeps_the_whole_gap_again() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.planner.publisher.catch_up().await;
+    scene.publish_append().await;
+    let mut gaps = Vec::new();
+    for _ in 0..8 {
+        let published = Instant::now();
+        scene.publish_append().await;
+        gaps.push(published.elapsed().as_secs());
+    }
+    assert_eq!(gaps, [1, 1, 1, 1, 1, 2, 2, 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pins_last_the_hold_and_no_longer() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let s1 = scene.publish_append().await;
