@@ -34,9 +34,12 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     ]
     times = {"warm_up": f"{args.warm_up}s", "duration": f"{args.seconds}s"}
     with deployment.loading(quiet=True, rate=args.rate, check=args.check, **times) as report:
-        if args.kill_planner:
+        if args.kill_planner or args.kill_worker:
             time.sleep(args.seconds / 2)
             name = planner(deployment)
+            if args.kill_worker:
+                workers = indexers.keys() - {name}
+                name = max(workers, key=lambda one: cpu_seconds(indexers[one].pid) - before[one])
             del indexers[name]
             deployment.servers.pop(name).kill()
     used = [round(cpu_seconds(one.pid) - before[name]) for name, one in indexers.items()]
@@ -53,7 +56,9 @@ if __name__ == "__main__":
     parser = runner.parser(__doc__)
     parser.add_argument("--ingest", type=int, default=200_000, help="rows a second")
     parser.add_argument("--rate", type=int, default=20, help="queries a second")
-    parser.add_argument("--kill-planner", action="store_true", help="half way through")
+    fault = parser.add_mutually_exclusive_group()
+    fault.add_argument("--kill-planner", action="store_true", help="half way through")
+    fault.add_argument("--kill-worker", action="store_true", help="the busiest other indexer")
     parser.set_defaults(indexers=3, indexer_threads=4, file_rows=50_000, warm_up=10, seconds=90)
     parser.set_defaults(check=0)
     runner.main(parser, scenario)

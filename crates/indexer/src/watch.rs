@@ -100,9 +100,9 @@ async fn follow(
 /// Plans whenever this indexer holds the lease.
 async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
     let lease = Lease(site);
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut was_ousted) = (Backoff::default(), false);
     loop {
-        if let Err(error) = lease.acquire().await {
+        if let Err(error) = lease.acquire(was_ousted).await {
             tracing::warn!(%error, "cannot take the lease");
             backoff.wait().await;
             continue;
@@ -118,6 +118,7 @@ async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
         };
         site.is_planner.store(false, Ordering::Relaxed);
         tracing::info!("this indexer is no longer the planner");
+        was_ousted = !gave_up;
         if gave_up {
             // Another indexer may reach what this one cannot.
             lease.release().await.ok();

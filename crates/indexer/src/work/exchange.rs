@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::BEAT_TIMEOUT;
 use super::folder::{File, Listing, Offer, TaskName, TaskState};
+use super::pace::Pace;
 use crate::Result;
 use crate::jobs::{Outcome, Task};
 use crate::machine::{Permit, Urgency};
@@ -111,7 +111,8 @@ impl Exchange {
                     unwanted
                         .extend((task.done && age > STRAY_OUTCOME_AGE).then_some(File::Done(name)));
                 }
-                if task.claim.is_some_and(|beat| listing.at - beat.since > BEAT_TIMEOUT) {
+                let pace = task.offer.map_or(Pace::SLOW, |offer| Pace::of(offer.demand));
+                if task.claim.is_some_and(|beat| listing.at - beat.since > pace.timeout) {
                     unwanted.push(File::Claim(name));
                 }
             }

@@ -3,6 +3,7 @@
 //! | File | Written by | Means |
 //! |---|---|---|
 //! | `planner` | the planner, again and again | the lease, with progress |
+//! | `pulse` | the planner, more often, while there is work | it is alive |
 //! | `NAME.task.URGENCY.ORDER.ROWS.MEMORY` | the planner | anyone may run this task |
 //! | `NAME.claim` | a worker, again and again | it is running the task |
 //! | `NAME.done` | a worker | the task's outcome |
@@ -39,6 +40,8 @@ pub struct Offer {
 pub enum File {
     /// The lease.
     Planner,
+    /// The planner's sign of life between two renewals of the lease.
+    Pulse,
     /// A task that anyone may run.
     Task(TaskName, Offer),
     /// A worker's sign of life.
@@ -53,6 +56,7 @@ impl File {
     fn name(self) -> String {
         match self {
             Self::Planner => "planner".into(),
+            Self::Pulse => "pulse".into(),
             Self::Task(name, Offer { demand: Demand { urgency, rows, memory_bytes }, order }) => {
                 format!("{name}.task.{}.{order}.{rows}.{memory_bytes}", urgency as u8)
             }
@@ -65,6 +69,7 @@ impl File {
     fn parse(name: &str) -> Option<Self> {
         Some(match name.split('.').collect::<Vec<_>>()[..] {
             ["planner"] => Self::Planner,
+            ["pulse"] => Self::Pulse,
             [name, "task", urgency, order, rows, memory_bytes] => {
                 let urgency = if urgency == "0" { Urgency::Fresh } else { Urgency::Background };
                 let (rows, memory_bytes) = (rows.parse().ok()?, memory_bytes.parse().ok()?);
@@ -83,16 +88,16 @@ impl File {
 /// age.
 #[derive(Debug, Clone, Copy)]
 pub struct Beat {
-    /// By the store's clock, so it is only compared for equality.
-    modified_ms: i64,
+    /// The file's time and length. The time is the store's, so it is only compared for equality.
+    stamp: (i64, u64),
     /// When a listing first showed this write.
     pub since: Instant,
 }
 
 impl Beat {
     fn of(file: &StoredFile, earlier: Option<Self>) -> Self {
-        let new = Self { modified_ms: file.modified_ms, since: Instant::now() };
-        earlier.filter(|beat| beat.modified_ms == new.modified_ms).unwrap_or(new)
+        let new = Self { stamp: (file.modified_ms, file.size), since: Instant::now() };
+        earlier.filter(|beat| beat.stamp == new.stamp).unwrap_or(new)
     }
 }
 
@@ -121,6 +126,8 @@ pub struct Listing {
     pub at: Instant,
     /// The lease.
     pub planner: Option<Beat>,
+    /// Its holder's pulse.
+    pub pulse: Option<Beat>,
     /// Every task that has any file.
     pub tasks: BTreeMap<TaskName, TaskState>,
     /// The objects that are reported as damaged.
@@ -142,14 +149,18 @@ impl Folder {
 
     /// Lists the folder, keeping the ages of what the `earlier` listing showed already.
     pub async fn list(&self, earlier: Option<&Listing>) -> Result<Listing> {
-        let (tasks, damaged) = Default::default();
-        let mut listing = Listing { at: Instant::now(), planner: None, tasks, damaged };
+        let (planner, pulse, tasks, damaged) = Default::default();
+        let mut listing = Listing { at: Instant::now(), planner, pulse, tasks, damaged };
         for meta in &self.storage.list(&self.location).await? {
             let Some(file) = File::parse(&meta.name) else { continue };
             let name = match file {
                 File::Task(name, _) | File::Claim(name) | File::Done(name) => name,
                 File::Planner => {
                     listing.planner = Some(Beat::of(meta, earlier.and_then(|seen| seen.planner)));
+                    continue;
+                }
+                File::Pulse => {
+                    listing.pulse = Some(Beat::of(meta, earlier.and_then(|seen| seen.pulse)));
                     continue;
                 }
                 File::Damage(object) => {
@@ -208,4 +219,18 @@ fn sealed(value: &impl Serialize) -> Bytes {
     let mut bytes = to_bytes(value);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn beats_of_one_second_are_told_apart_by_their_lengths() {
+        let of_size = |size| StoredFile { name: "pulse".into(), size, modified_ms: 1000 };
+        let first = Beat::of(&of_size(9), None);
+        tokio::time::advance(std::time::Duration::from_millis(200)).await;
+        assert_eq!(Beat::of(&of_size(9), Some(first)).since, first.since);
+        assert!(Beat::of(&of_size(10), Some(first)).since > first.since);
+    }
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
 use lakepin_version::IndexStore;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::folder::{File, Folder, Listing};
-use super::{BEAT_INTERVAL, BEAT_TIMEOUT};
+use super::pace::Pace;
 use crate::Result;
 use crate::site::Site;
 
@@ -18,6 +19,10 @@ const IDLE_BEAT_INTERVAL: Duration = Duration::from_secs(20);
 const IDLE_BEAT_TIMEOUT: Duration = Duration::from_secs(45);
 /// How often the planner looks whether the lease is due.
 const TICK: Duration = Duration::from_millis(100);
+/// Once a planner has been silent for this long and the table has a planner again, the others go
+/// by the slow pace for a while. Otherwise planners that stall would oust each other without end.
+const LONG_PAUSE: Duration = Duration::from_millis(700);
+const WARY_FOR: Duration = Duration::from_secs(30);
 
 /// How far a table's planner has come with the work that it has found.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,54 +53,91 @@ struct Record {
     progress: Progress,
 }
 
+/// Judges, from one listing after another, whether the planner is dead.
+#[derive(Default)]
+struct Vigil {
+    /// Since when something has waited for a planner.
+    needed_since: Option<Instant>,
+    /// For how long, at the last listing, a planner at work had been silent.
+    pause: Duration,
+    /// When a long pause last ended, because that planner or another spoke.
+    faltered_at: Option<Instant>,
+}
+
+impl Vigil {
+    /// Takes in a listing of time `now`, whose newest sign of life was first seen at `heard_at`.
+    fn is_dead(&mut self, now: Instant, heard_at: Instant, is_needed: bool) -> bool {
+        self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
+        let was_at_work = self.needed_since.is_some_and(|since| since <= heard_at);
+        let pause = if was_at_work { now - heard_at } else { Duration::ZERO };
+        if std::mem::replace(&mut self.pause, pause) > LONG_PAUSE && heard_at >= now {
+            self.faltered_at = Some(now);
+        }
+        let is_wary = self.faltered_at.is_some_and(|at| now - at < WARY_FOR);
+        let pace = if is_wary { Pace::SLOW } else { Pace::QUICK };
+        now - heard_at > IDLE_BEAT_TIMEOUT
+            || self.needed_since.is_some_and(|since| now - since.max(heard_at) > pace.timeout)
+    }
+}
+
 /// One indexer's view of a table's lease.
 pub struct Lease<'a>(pub &'a Site);
 
 impl Lease<'_> {
     /// Returns once this indexer has written the lease, because it was free or its holder is
-    /// silent.
-    pub async fn acquire(&self) -> Result<()> {
+    /// silent. One that `was_ousted` while it lived is slow to take another for dead.
+    pub async fn acquire(&self, was_ousted: bool) -> Result<()> {
         let mut listings = self.0.listing.subscribe();
-        let mut needed_since = None;
+        let mut vigil = Vigil { faltered_at: was_ousted.then(Instant::now), ..Vigil::default() };
         loop {
             listings.changed().await.ok();
             let Some(listing) = listings.borrow_and_update().clone() else { continue };
-            needed_since = self.is_needed().then(|| needed_since.unwrap_or(listing.at));
-            let is_silent = |beat_at: Instant| {
-                listing.at - beat_at > IDLE_BEAT_TIMEOUT
-                    || needed_since
-                        .is_some_and(|since| listing.at - since.max(beat_at) > BEAT_TIMEOUT)
-            };
+            let is_dead = listing.planner.map(|lease| {
+                let heard_at = lease.since.max(listing.pulse.unwrap_or(lease).since);
+                vigil.is_dead(listing.at, heard_at, self.is_needed())
+            });
             if !self.0.hears_catalog() {
                 continue;
             }
             let record = self.record(Progress::default());
-            match listing.planner {
+            match is_dead {
                 None if self.0.folder.create(File::Planner, &record).await? => return Ok(()),
-                Some(beat) if is_silent(beat.since) => {
-                    return self.0.folder.put(File::Planner, &record).await;
-                }
+                Some(true) => return self.0.folder.put(File::Planner, &record).await,
                 _ => {}
             }
         }
     }
 
     /// Renews the lease, and returns when another indexer has taken it.
-    pub async fn keep(&self, progress: impl Fn() -> Progress) {
-        let (mut reported, mut renewed_at) = (Progress::default(), Instant::now());
-        loop {
-            sleep(TICK).await;
-            let now = progress();
-            let is_busy = now != reported || now != Progress::default() || self.is_needed();
-            if renewed_at.elapsed() < if is_busy { BEAT_INTERVAL } else { IDLE_BEAT_INTERVAL } {
-                continue;
+    pub async fn keep(&self, progress: impl Fn() -> Progress + Sync) {
+        let is_at_work = || progress() != Progress::default() || self.is_needed();
+        let held_at = Mutex::new(Instant::now());
+        let renew = async {
+            // The first look is early, since all who saw the same silence have written the lease.
+            sleep(Pace::QUICK.interval).await;
+            let (mut reported, mut tried_at) = (Progress::default(), None::<Instant>);
+            loop {
+                sleep(TICK).await;
+                let now = progress();
+                let is_busy = now != reported || is_at_work();
+                let interval = if is_busy { Pace::SLOW.interval } else { IDLE_BEAT_INTERVAL };
+                if tried_at.is_some_and(|at| at.elapsed() < interval) {
+                    continue;
+                }
+                tried_at = Some(Instant::now());
+                match self.renew(now.clone()).await {
+                    Ok(true) => (reported, *held_at.lock()) = (now, Instant::now()),
+                    Ok(false) => return,
+                    Err(error) => tracing::warn!(%error, "cannot renew the lease"),
+                }
             }
-            renewed_at = Instant::now();
-            match self.renew(now.clone()).await {
-                Ok(true) => reported = now,
-                Ok(false) => return,
-                Err(error) => tracing::warn!(%error, "cannot renew the lease"),
-            }
+        };
+        let is_due = || {
+            held_at.lock().elapsed() < Pace::SLOW.timeout && self.0.hears_catalog() && is_at_work()
+        };
+        tokio::select! {
+            () = renew => {}
+            never = Pace::QUICK.beat(&self.0.folder, File::Pulse, is_due) => match never {},
         }
     }
 
@@ -132,5 +174,41 @@ impl Lease<'_> {
 
     fn record(&self, progress: Progress) -> Record {
         Record { holder: self.0.me, beat: ObjectId::random(), progress }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lists every 100 ms, with work waiting from `needed_ms` on. Returns when the planner, whose
+    /// beats come at the times that `beats`, is first taken for dead.
+    fn death_ms(needed_ms: u64, beats: impl Fn(u64) -> bool) -> Option<u64> {
+        let (start, mut vigil) = (Instant::now(), Vigil::default());
+        let mut heard_at = start;
+        (0..1000).map(|tick| tick * 100).find(|&ms| {
+            let now = start + Duration::from_millis(ms);
+            if beats(ms) {
+                heard_at = now;
+            }
+            vigil.is_dead(now, heard_at, ms >= needed_ms)
+        })
+    }
+
+    #[test]
+    fn silence_counts_only_while_work_waits() {
+        assert_eq!(death_ms(0, |_| true), None);
+        assert_eq!(death_ms(0, |ms| ms <= 5000), Some(6100));
+        assert_eq!(death_ms(9000, |ms| ms <= 5000), Some(10_100));
+        assert_eq!(death_ms(u64::MAX, |ms| ms <= 5000), Some(50_100));
+    }
+
+    #[test]
+    fn a_planner_that_has_stalled_gets_longer_for_a_while() {
+        let stalls_until = |end| move |ms| ms <= end && !(1100..2000).contains(&ms);
+        assert_eq!(death_ms(0, stalls_until(5000)), Some(8100));
+        assert_eq!(death_ms(0, stalls_until(40_000)), Some(41_100));
+        // It was only slow to notice that there is work.
+        assert_eq!(death_ms(1100, stalls_until(5000)), Some(6100));
     }
 }

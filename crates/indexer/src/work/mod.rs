@@ -6,16 +6,10 @@
 mod exchange;
 mod folder;
 mod lease;
+mod pace;
 mod worker;
 
 pub use exchange::{Batch, Exchange};
 pub use folder::{File, Folder, Listing};
 pub use lease::{Lease, Progress};
 pub use worker::serve;
-
-use std::time::Duration;
-
-/// How often a busy planner or worker rewrites its file as a sign of life.
-const BEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// One whose file has not changed for this long is taken for dead. S3 lists times in whole seconds.
-const BEAT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -11,8 +11,8 @@ use lakepin_blocks::ObjectId;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use super::BEAT_INTERVAL;
 use super::folder::{File, Listing, Offer, TaskName};
+use super::pace::Pace;
 use crate::Result;
 use crate::jobs::Task;
 use crate::machine::{Demand, Permit};
@@ -182,17 +182,9 @@ async fn claim_and_run(
         (true, None) => return site.folder.delete(claim).await,
         (false, _) => return Ok(()),
     };
-    let beat = async {
-        loop {
-            sleep(BEAT_INTERVAL).await;
-            if let Err(error) = site.folder.put(claim, &ObjectId::random()).await {
-                tracing::warn!(task = %name, %error, "cannot renew a claim");
-            }
-        }
-    };
     let outcome = tokio::select! {
         outcome = task.run(site, permit) => outcome,
-        never = beat => never,
+        never = Pace::of(offer.demand).beat(&site.folder, claim, || true) => match never {},
     };
     if let Err(error) = &outcome {
         tracing::warn!(task = %name, %error, "a task failed and goes back to the planner");
