@@ -75,22 +75,31 @@ impl Members {
     /// list the long-lived items first: a change of the members or of the later items leaves those be.
     pub fn place(&self, items: &[(ObjectId, u64)], owners: usize) -> Vec<Vec<NodeId>> {
         let owners = owners.min(self.nodes.len());
-        let total = items.iter().map(|(_, weight)| *weight).sum();
-        let share = in_steps(total) as f64 / self.nodes.len() as f64;
+        let mut unplaced = in_steps(items.iter().map(|(_, weight)| *weight).sum()) as f64;
+        let share = unplaced / self.nodes.len() as f64;
         let (mut held, mut led) = (vec![0.0; self.nodes.len()], vec![0.0; self.nodes.len()]);
         let place_item = |&(item, weight): &(ObjectId, u64)| {
             let weight = weight.max(1) as f64;
             // A node has room if half the item fits under the bound, or if it is empty.
             let max_load = f64::max(LOAD_SLACK * share * owners as f64 - weight / 2.0, 0.0);
+            // One that needs all the remaining items goes first, or the others would overflow.
+            let lagging_load = share * owners as f64 / LOAD_SLACK - (unplaced - weight / 2.0);
+            unplaced -= weight;
             let mut chosen = Vec::with_capacity(owners);
             for _ in 0..owners {
-                let node = self.best_with_room(seed(item), &held, max_load, &chosen);
+                let best = |max_load| self.best_within(seed(item), &held, max_load, &chosen);
+                let free = (0..held.len()).filter(|node| !chosen.contains(node));
+                let node = (best(lagging_load).or_else(|| best(max_load)))
+                    .or_else(|| free.min_by(|a, b| held[*a].total_cmp(&held[*b])))
+                    .expect("an item has no more owners than there are nodes");
                 held[node] += weight;
                 chosen.push(node);
             }
+            // No node leads more than its share, or fills up with what others lead.
             if let [first, second, ..] = chosen[..]
-                && led[first] + weight > share
                 && led[second] < led[first]
+                && (led[first] + weight > share
+                    || held[second] - led[second] > share * (owners - 1) as f64)
             {
                 chosen.swap(0, 1);
             }
@@ -100,17 +109,24 @@ impl Members {
         items.iter().map(place_item).collect()
     }
 
-    /// The best-ranked node within `max_load` that is not `taken`, or else the least loaded.
-    fn best_with_room(&self, key: u64, loads: &[f64], max_load: f64, taken: &[usize]) -> usize {
+    /// The best-ranked node within `max_load` that is not `taken`.
+    fn best_within(
+        &self,
+        key: u64,
+        loads: &[f64],
+        max_load: f64,
+        taken: &[usize],
+    ) -> Option<usize> {
+        if max_load < 0.0 {
+            return None;
+        }
         let (mut best, mut best_score) = (None, 0);
         for (node, score) in self.scores(key).enumerate() {
             if score >= best_score && loads[node] <= max_load && !taken.contains(&node) {
                 (best, best_score) = (Some(node), score);
             }
         }
-        let free = (0..loads.len()).filter(|node| !taken.contains(node));
-        best.or_else(|| free.min_by(|a, b| loads[*a].total_cmp(&loads[*b])))
-            .expect("an item has no more owners than there are nodes")
+        best
     }
 
     fn scores(&self, key: u64) -> impl Iterator<Item = u64> {
@@ -158,12 +174,12 @@ mod tests {
     }
 
     #[test]
-    fn twelve_equal_items_on_three_nodes_come_out_nearly_even() {
+    fn twelve_equal_items_on_three_nodes_come_out_even() {
         let members = members(3);
         for salt in 0..200 {
             let placed = members.place(&equal_items(salt, 12), 2);
             assert!(sorted_loads(&members, &placed, 1)[2] <= 5);
-            assert!(sorted_loads(&members, &placed, 2)[2] <= 10);
+            assert_eq!(sorted_loads(&members, &placed, 2), [8, 8, 8]);
             assert!(placed.iter().all(|owners| owners[0] != owners[1]));
         }
     }
