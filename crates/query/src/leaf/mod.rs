@@ -234,8 +234,11 @@ impl Leaf<'_> {
         let in_turn = || self.node.compute(is_light, || session.timed(&compute));
         let fetch = |wave| async move {
             self.version.restore(self.node, self.segments.iter().map(|(place, _)| *place as usize));
-            session.admit(&wave)?;
-            objects.fetch_wave(reads, wave, arrived).await
+            match session.admit(&wave) {
+                Ok(()) => objects.fetch_wave(reads, wave, arrived).await,
+                Err(_) if objects.ranges.await_copy(&wave).await => Ok(()),
+                Err(full) => Err(full),
+            }
         };
         reads.run(in_turn, fetch).await.inspect_err(|_| objects.note_damage(reads))
     }

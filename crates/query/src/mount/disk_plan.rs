@@ -15,7 +15,9 @@ use crate::node::Node;
 
 /// How much of the disk cache is filled ahead of time. The rest is for what queries turn out to need.
 pub const PLANNED_DISK_PERCENT: u64 = 96;
-/// How much of that narrow columns may take ahead of segments.
+/// Segments may have this much of the rest, since queries stall if they come to need one that is missing.
+const SPARE_DISK_PERCENT: u64 = 3;
+/// How much of the planned part narrow columns may take ahead of segments.
 pub const NARROW_DISK_PERCENT: u64 = 25;
 /// What a row's narrow columns are taken to need, until some file's are on the disk.
 const NARROW_BYTES_PER_ROW: f64 = 50.0;
@@ -95,8 +97,8 @@ impl Version {
         let (standing, tables) = (&self.objects.standing, node.tables.read().clone());
         let others = tables.values().filter(|table| table.name != self.name.table);
         let claimed = others.map(|table| table.objects().standing.claimed_bytes.load(Relaxed));
-        let planned =
-            (node.cache.disk_capacity() / 100 * PLANNED_DISK_PERCENT).saturating_sub(claimed.sum());
+        let percent = node.cache.disk_capacity() / 100;
+        let planned = (percent * PLANNED_DISK_PERCENT).saturating_sub(claimed.sum());
         let [first_files, second_files] =
             projection.map(|columns| self.owned_files(node, members, columns)).unwrap_or_default();
         let narrow_bytes = narrow_bytes(&first_files);
@@ -110,10 +112,13 @@ impl Version {
         room += narrow_room;
         let first = fit(&share.first, &mut room);
         standing.claimed_bytes.store(planned - room, Relaxed);
+        let (table_count, spare) = (tables.len().max(1) as u64, percent * SPARE_DISK_PERCENT);
+        room += spare;
         let stood_in_for = fit(&share.stood_in_for, &mut room);
-        room /= tables.len().max(1) as u64;
+        room /= table_count;
         let [coming, second, coming_second] =
             [&share.coming, &share.second, &share.coming_second].map(|at| fit(at, &mut room));
+        room = room.saturating_sub(spare / table_count);
         let second_files = fitting(second_files, &mut room, &narrow_bytes);
         // A segment that has moved here has a warm stand-in meanwhile, and a merged one has none.
         let first = Copies { objects: [coming, first].concat(), files: first_files };

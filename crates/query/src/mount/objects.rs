@@ -37,7 +37,7 @@ type Relayed = (Instant, Arc<OnceCell<Bytes>>);
 pub struct Objects {
     table: Arc<str>,
     data_files: Storage,
-    pub(super) ranges: Arc<Ranges>,
+    pub ranges: Arc<Ranges>,
     pub standing: Standing,
     /// By the field of their vector column.
     pub hubs: Mutex<HashMap<i32, Hubs>>,

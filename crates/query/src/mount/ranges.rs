@@ -11,7 +11,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::{BoxFuture, WeakShared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{Cache, ObjectId, ObjectRef};
+use lakepin_blocks::{Cache, ObjectId, ObjectRef, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_pages::Hedges;
 use lakepin_version::IndexStore;
@@ -28,7 +28,23 @@ const LEAST_LOAD_KIB: u32 = 32;
 /// reads of one object leave its copy no bandwidth, and so never end.
 const LOADS_BESIDE_COPIES: usize = 128;
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
-const COPY_CHUNKS_AT_ONCE: usize = 8;
+
+/// Whether queries are missing an object already.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Later,
+    Now,
+}
+
+impl Need {
+    /// A copy ahead of time leaves the network to queries. One that they miss takes few waves.
+    fn chunks_at_once(self) -> usize {
+        match self {
+            Self::Later => 8,
+            Self::Now => 40,
+        }
+    }
+}
 
 type Loaded = Result<Option<Bytes>>;
 type Load = WeakShared<BoxFuture<'static, Loaded>>;
@@ -40,7 +56,8 @@ pub struct Ranges {
     loading_kib: Semaphore,
     turns_beside_copies: Semaphore,
     copies: Mutex<HashMap<ObjectId, Copied>>,
-    copy_turns: Semaphore,
+    /// By [`Need`].
+    copy_turns: [Semaphore; 2],
     hedges: Hedges,
 }
 
@@ -64,7 +81,7 @@ impl Ranges {
             loading_kib: Semaphore::new(LOADING_KIB as usize),
             turns_beside_copies: Semaphore::new(LOADS_BESIDE_COPIES),
             copies: Mutex::default(),
-            copy_turns: Semaphore::new(COPY_CHUNKS_AT_ONCE),
+            copy_turns: [Need::Later, Need::Now].map(|need| Semaphore::new(need.chunks_at_once())),
             hedges: Hedges::default(),
         })
     }
@@ -85,7 +102,7 @@ impl Ranges {
 
     /// Copies to the disk cache what it lacks of an object's blocks, unless that was done `within`
     /// the given time.
-    pub async fn copy(&self, object: ObjectRef, within: Duration) -> Result<()> {
+    pub async fn copy(&self, object: ObjectRef, within: Duration, need: Need) -> Result<()> {
         let copy = self.copies.lock().entry(object.id).or_default().at.clone();
         let mut copied_at = copy.lock().await;
         if copied_at.is_some_and(|at| at.elapsed() < within) {
@@ -96,12 +113,12 @@ impl Ranges {
         let copy_chunk = |start: u64| async move {
             let chunk = start..end.min(start + COPY_CHUNK_BYTES);
             if !self.cache.holds(object.id, chunk.clone()) {
-                let _turn = self.copy_turns.acquire().await;
+                let _turn = self.copy_turns[need as usize].acquire().await;
                 self.cache.warm(object.id, start, self.read(object.id, chunk).await?).await;
             }
             Result::Ok(())
         };
-        starts.map(Ok).try_for_each_concurrent(COPY_CHUNKS_AT_ONCE, copy_chunk).await?;
+        starts.map(Ok).try_for_each_concurrent(need.chunks_at_once(), copy_chunk).await?;
         *copied_at = Some(Instant::now());
         Ok(())
     }
@@ -113,6 +130,18 @@ impl Ranges {
             .lock()
             .get(&object)
             .is_some_and(|copy| copy.at.try_lock().map_or(true, |at| is_recent(&at)))
+    }
+
+    /// Waits for the end of a copy of one of the objects of `wave`. False if none is under way.
+    pub async fn await_copy(&self, wave: &Wave) -> bool {
+        let under_way = {
+            let copies = self.copies.lock();
+            let mut locks = wave.iter().filter_map(|(object, _)| Some(&copies.get(object)?.at));
+            locks.find(|at| at.try_lock().is_err()).cloned()
+        };
+        let Some(copy) = under_way else { return false };
+        drop(copy.lock().await);
+        true
     }
 
     /// Frees the disk of the copied objects that have not been `needed` for `after`.
@@ -160,5 +189,40 @@ impl Listed {
 impl Drop for Listed {
     fn drop(&mut self) {
         self.0.loads.lock().remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use lakepin_blocks::Block;
+    use lakepin_lake::Storage;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_wave_waits_only_for_a_copy_that_is_under_way_and_then_finds_its_bytes() {
+        let storage = Storage::with_bucket("lake", Arc::new(InMemory::new()));
+        let cache = Arc::new(NodeCache::open(None, 0, 1 << 20));
+        let ranges = Ranges::new(IndexStore::at(storage, "s3://lake/index"), cache);
+        let (id, other) = (ObjectId::derived(1), ObjectId::derived(2));
+        ranges.store.put(id, vec![7; 1100].into()).await.unwrap();
+        let wave = vec![(other, 0..10), (id, 500..600)];
+        assert!(!ranges.await_copy(&wave).await);
+
+        let object = ObjectRef { id, header: Block { offset: 1000, len: 100 } };
+        let earlier_copy = ranges.copies.lock().entry(id).or_default().at.clone();
+        let turn = earlier_copy.lock().await;
+        let mut copy = pin!(ranges.copy(object, Duration::ZERO, Need::Now));
+        assert!(futures::poll!(&mut copy).is_pending());
+        assert!(!ranges.await_copy(&vec![(other, 0..10)]).await);
+        let mut wait = pin!(ranges.await_copy(&wave));
+        assert!(futures::poll!(&mut wait).is_pending());
+        drop(turn);
+        let is_held = async { wait.await && ranges.cache.holds(id, 500..600) };
+        assert!(tokio::join!(is_held, copy).0);
+        assert!(!ranges.await_copy(&wave).await);
     }
 }

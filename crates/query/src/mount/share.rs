@@ -11,10 +11,11 @@ use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::{Members, NodeId};
 use lakepin_pages::Projection;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::disk_plan::{Copies, NARROW_DISK_PERCENT, PLANNED_DISK_PERCENT, Planned};
 use super::files::{Files, NarrowColumns};
+use super::ranges::Need;
 use super::{Objects, Version, file_owners};
 use crate::failure::Result;
 use crate::node::Node;
@@ -59,7 +60,7 @@ impl Version {
         let planned = self.prepare(node).await;
         let mut objects = self.objects_of(places.iter().map(|place| *place as usize));
         objects.retain(|object| planned.contains(&object.id));
-        copy_to_disk(self.objects.clone(), objects).await;
+        copy_to_disk(self.objects.clone(), objects, Need::Later).await;
     }
 
     /// Takes up the served version's share, and again from time to time. That mends what failed or
@@ -69,7 +70,7 @@ impl Version {
         self.remember_owners(&members);
         self.prepare(node).await;
         loop {
-            sleep(RECOPY_AFTER).await;
+            _ = timeout(RECOPY_AFTER, self.objects.standing.replan.notified()).await;
             self.take_up(node, &members, None).boxed().await;
         }
     }
@@ -105,7 +106,8 @@ impl Version {
         _ = prepared.map(|prepared| prepared.send(plan.objects));
         let copy = async |Copies { objects, files }| {
             let files = projection.as_ref().map(|columns| warm_files(node, columns, files));
-            tokio::join!(copy_to_disk(self.objects.clone(), objects), OptionFuture::from(files));
+            let objects = copy_to_disk(self.objects.clone(), objects, Need::Later);
+            tokio::join!(objects, OptionFuture::from(files));
         };
         tokio::join!(copy(plan.first), self.mount(&share.coming), self.mount(&share.coming_second));
         standing.has_warmed.store(true, Relaxed);
@@ -135,7 +137,9 @@ impl Version {
             self.objects_of(places.filter(|place| owners[*place].contains(&node.cluster.me())));
         share.retain(|object| !self.objects.ranges.has_copied(object.id, RECOPY_AFTER));
         if !share.is_empty() {
-            tokio::spawn(copy_to_disk(self.objects.clone(), share));
+            // A copy that the plan has no room for would evict its own beginning.
+            self.objects.standing.replan.notify_one();
+            tokio::spawn(copy_to_disk(self.objects.clone(), share, Need::Now));
         }
     }
 
@@ -160,8 +164,8 @@ async fn warm_files(node: &Node, projection: &Projection, files: Vec<NarrowColum
 }
 
 /// Large objects go two at a time, so that each is of use as soon as can be.
-async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>) {
-    let copy = |object| objects.ranges.copy(object, RECOPY_AFTER).map(log).boxed();
+async fn copy_to_disk(objects: Arc<Objects>, share: Vec<ObjectRef>, need: Need) {
+    let copy = |object| objects.ranges.copy(object, RECOPY_AFTER, need).map(log).boxed();
     let (small, large): (Vec<_>, Vec<_>) =
         share.into_iter().partition(|object| object.size() <= SMALL_OBJECT_BYTES);
     for (share, at_once) in [(small, SMALL_OBJECTS_AT_ONCE), (large, 2)] {

@@ -10,6 +10,7 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::Members;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Version;
@@ -31,6 +32,8 @@ pub struct Standing {
     pub(super) claimed_bytes: AtomicU64,
     /// The objects of that share for which the disk has no room, and the members that it is one of.
     pub(super) roomless: Mutex<Option<(Arc<Members>, HashSet<ObjectId>)>>,
+    /// Has the disk shared out again, since queries need what it lacks.
+    pub(super) replan: Notify,
     asked_at: Mutex<HashMap<ObjectId, Instant>>,
 }
 
