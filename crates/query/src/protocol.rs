@@ -13,6 +13,8 @@ use lakepin_segment::{Address, VectorColumn};
 use lakepin_version::Wanted;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::FACET_VALUES;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Call {
     /// The names of the indexed tables.
@@ -240,6 +242,21 @@ impl Order {
 pub struct Tally {
     pub rows: u64,
     pub facets: Vec<BTreeMap<Option<Key>, u64>>,
+}
+
+impl AddAssign for Tally {
+    /// A facet stops growing once it is past the limit, since it will be refused.
+    fn add_assign(&mut self, more: Self) {
+        self.rows += more.rows;
+        self.facets.resize_with(self.facets.len().max(more.facets.len()), Default::default);
+        for (counts, more) in self.facets.iter_mut().zip(more.facets) {
+            if counts.len() <= FACET_VALUES {
+                for (value, count) in more {
+                    *counts.entry(value).or_default() += count;
+                }
+            }
+        }
+    }
 }
 
 /// An outcome, and what it took.

@@ -9,7 +9,6 @@ use lakepin_segment::filter::Key;
 use super::query::Query;
 use crate::api::{ErrorCode, Facet};
 use crate::failure::Result;
-use crate::leaf::merge_tallies;
 use crate::limits::FACET_VALUES;
 use crate::protocol::{Matching, RowId, Tally, Task};
 
@@ -28,7 +27,7 @@ impl Query<'_> {
             let tallies = self
                 .on_segments(fastrand::u64(..), matching, Task::Tally { facets: fields.clone() })
                 .await?;
-            tallies.into_iter().for_each(|tally| merge_tallies(&mut sum, tally));
+            tallies.into_iter().for_each(|tally| sum += tally);
         }
         let facets = request.facets.as_ref().map(|names| {
             let facet = |((name, field), counts): ((&String, _), _)| {

@@ -17,7 +17,6 @@ use lakepin_segment::text::Statistics;
 use serde::Serialize;
 
 pub use session::Sessions;
-pub use tally::merge_tallies;
 
 use crate::failure::Result;
 use crate::mount::{MountedSegment, Version};
