@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use lakepin_lake::{Error, Storage};
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use crate::{s3_settings, serve};
 
@@ -56,13 +57,23 @@ fn part(range: &str, body: impl Into<Body>) -> Response {
 
 fn in_pieces(pieces: [std::io::Result<&'static str>; 2]) -> Body {
     Body::from_stream(stream::iter(pieces).then(|piece| async {
-        tokio::time::sleep(Duration::from_millis(5)).await;
+        spawn_blocking(|| std::thread::sleep(Duration::from_millis(5))).await.unwrap();
         piece
     }))
 }
 
+/// Until the result is dropped the clock moves only by `advance`, so a stall of the machine repeats
+/// no request. A paused clock would jump at every wait for a socket, but not while a task blocks.
+fn stop_the_clock() -> impl Sized {
+    tokio::time::pause();
+    let (stopped, wait) = std::sync::mpsc::channel::<()>();
+    spawn_blocking(move || wait.recv());
+    stopped
+}
+
 #[tokio::test]
 async fn a_plain_range_takes_one_request() {
+    let _stopped = stop_the_clock();
     let answer = |earlier: usize, _, headers: HeaderMap| async move {
         assert_eq!(headers["range"], "bytes=2-4");
         match earlier {
@@ -82,6 +93,7 @@ async fn a_plain_range_takes_one_request() {
 
 #[tokio::test]
 async fn a_range_outlasts_any_other_reply() {
+    let _stopped = stop_the_clock();
     let answer = |earlier: usize, _, _| async move {
         match earlier {
             0 => StatusCode::SERVICE_UNAVAILABLE.into_response(),
@@ -91,7 +103,10 @@ async fn a_range_outlasts_any_other_reply() {
                 let cut = in_pieces([Ok("x"), Err(std::io::ErrorKind::BrokenPipe.into())]);
                 ([("content-length", "3")], part("2-4", cut)).into_response()
             }
-            8 => std::future::pending().await,
+            8 => {
+                tokio::time::advance(Duration::from_millis(1_100)).await;
+                std::future::pending().await
+            }
             10.. => StatusCode::NOT_FOUND.into_response(),
             _ => part("2-4", "pla"),
         }
