@@ -154,3 +154,35 @@ async fn close_if_stopping(
     }
     response
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io;
+    use std::os::fd::AsFd;
+
+    use axum::body::Body;
+    use rustix::net::sockopt::{set_tcp_user_timeout, tcp_user_timeout};
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_stops_reading_is_dropped_after_65_s() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        let socket = Arc::new(stream.as_fd().try_clone_to_owned().unwrap());
+        let endless = move || async move {
+            // The kernel keeps this time, so the test checks it and then cuts it short.
+            assert_eq!(tcp_user_timeout(&socket), Ok(65_000));
+            set_tcp_user_timeout(&socket, 1).unwrap();
+            Body::from_stream(futures::stream::repeat_with(|| io::Result::Ok(vec![0; 1 << 16])))
+        };
+        let routes = Router::new().fallback(endless);
+        let ended = serve_connection(stream, None, routes, CancellationToken::new()).await;
+        let error = ended.unwrap_err();
+        let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
+        assert_eq!(cause.map(io::Error::kind), Some(io::ErrorKind::TimedOut), "{error:#}");
+    }
+}
