@@ -3,7 +3,7 @@
 from contextlib import contextmanager
 
 import pytest
-from harness import FRAME_INDEX, Lake, Service, frames
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.lake import ACCESS_KEY, s3_settings
 from harness.outside import minio, postgres
 from harness.queries import check_queries
@@ -75,6 +75,34 @@ def test_rest_with_vended_credentials_reads_the_table_only_with_those(tmp_path):
         go_on_writing(*start_the_job(lake))
         assert set(lake.store_stats(key="/robots/frames/")["clients"]) == {ACCESS_KEY, "vended"}
         assert set(lake.store_stats(key="/_lakepin/")["clients"]) == {"own"}
+
+
+def test_new_keys_in_a_tables_properties_reach_every_running_process(tmp_path):
+    def use_key(key):
+        settings = s3_settings(lake.endpoint, key)
+        table.refresh().transaction().set_properties(settings).commit_transaction()
+
+    def keys_in_use():
+        lake.store("reset")
+        for node in service.nodes:
+            service.search(table, node=node, vector={"like": "frame_id = 7"}, limit=1000)
+        files, work = (lake.store_stats(key=key)["clients"] for key in ("parquet$", "/_lakepin/"))
+        return set(files), set(work)
+
+    with Lake(tmp_path) as lake:
+        # Two of the nodes do not watch the catalog.
+        service = Service(lake, nodes=5, memory="0", disk="0")
+        table = lake.create_table("robots.frames", frames(0, 100))
+        for first in range(100, 3000, 100):
+            table.append(frames(first, 100))
+        use_key("old")
+        service.index(table, *FRAME_INDEX)
+        assert keys_in_use() == ({"old"}, {"old"})
+        use_key("new")
+        eventually(lambda: keys_in_use() == ({"new"}, {"new"}))
+        lake.store("reset")
+        go_on_writing(service, table)
+        assert "old" not in lake.store_stats()["clients"]
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
 
 use crate::metadata::{parse_metadata, parse_refs};
 use crate::snapshot::ParsedFiles;
-use crate::storage::is_within;
+use crate::storage::{TableStorages, is_within};
 use crate::{Error, Loaded, Result, Storage, TableName};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
@@ -24,18 +24,23 @@ pub struct Table {
     pub refs: Arc<BTreeMap<String, SnapshotReference>>,
     /// The metadata file, whose name differs for every state of the table.
     pub metadata_location: Arc<str>,
-    /// Reaches its files.
+    /// Reaches its files, with the settings that the latest load of the table showed.
     pub storage: Storage,
     pub(crate) parsed: Arc<ParsedFiles>,
 }
 
 impl Table {
-    pub(crate) fn parse(name: TableName, loaded: Loaded, parsed: Arc<ParsedFiles>) -> Result<Self> {
+    pub(crate) fn parse(
+        name: TableName,
+        loaded: Loaded,
+        parsed: Arc<ParsedFiles>,
+        storages: &TableStorages,
+    ) -> Result<Self> {
         let metadata = parse_metadata(&loaded.location, &loaded.json)?;
         let refs = parse_refs(&loaded.location, &loaded.json)?;
         Ok(Self {
+            storage: storages.update(&name, &metadata, &loaded.storage),
             name,
-            storage: loaded.storage.with_properties(metadata.properties()),
             metadata: Arc::new(metadata),
             refs: Arc::new(refs),
             metadata_location: loaded.location.into(),
@@ -57,7 +62,7 @@ impl Table {
         if is_within(location, self.metadata.location()) {
             return self.storage.clone();
         }
-        self.storage.preferring_own_credentials(location)
+        self.storage.preferring_own_credentials()
     }
 
     /// An earlier state of this table, from a file that its metadata log names.

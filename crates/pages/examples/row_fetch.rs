@@ -17,7 +17,7 @@ use iceberg::arrow::arrow_schema_to_schema_auto_assign_ids;
 use iceberg::spec::{MappedField, NameMapping, NestedFieldRef, PrimitiveType, Schema};
 use lakepin_blocks::{NoCache, Reads, UnboundedCache, Weight};
 use lakepin_pages::{
-    Fetcher, FileFacts, FileSource, MappedFile, PageMap, Projection, Scan, ScanOptions,
+    Fetcher, FileFacts, FileSource, FindStore, MappedFile, PageMap, Projection, Scan, ScanOptions,
 };
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
@@ -51,8 +51,9 @@ fn rewrite(file: Bytes) -> Result<Bytes> {
 
 async fn measure(path: &str, bytes: Bytes) -> Result<()> {
     let (store, size) = (Arc::new(InMemory::new()), bytes.len() as u64);
+    store.put(&"file".into(), bytes.clone().into()).await?;
+    let store: FindStore = Arc::new(move || Ok(store.clone()));
     let source = FileSource { store, path: "file".into(), location: path.into(), size };
-    source.store.put(&source.path, bytes.clone().into()).await?;
 
     let reader = || ParquetRecordBatchReaderBuilder::try_new(bytes.clone())?.build();
     let start = ProcessTime::now();

@@ -25,4 +25,4 @@ pub use hedge::Hedges;
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, UUID_EXTENSION};
 pub use scan::{Scan, ScanOptions};
-pub use source::FileSource;
+pub use source::{FileSource, FindStore};

@@ -1,5 +1,6 @@
 //! A data file in an object store.
 
+use std::fmt::{self, Display};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,11 +10,15 @@ use object_store::{GetOptions, ObjectStore};
 
 use crate::error::{Error, Fault, Result};
 
+/// Gives a store, or why it cannot be reached.
+pub type FindStore =
+    Arc<dyn Fn() -> std::result::Result<Arc<dyn ObjectStore>, String> + Send + Sync>;
+
 /// Where a Parquet file lies.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct FileSource {
-    /// The store that holds it.
-    pub store: Arc<dyn ObjectStore>,
+    /// The store that holds it. It is found for each read, since a file can outlast its credentials.
+    pub store: FindStore,
     /// Its key in that store.
     pub path: Path,
     /// The manifest's spelling, for messages.
@@ -31,33 +36,44 @@ impl FileSource {
         metrics::counter!("lakepin_data_reads_total").increment(1);
         metrics::counter!("lakepin_data_read_bytes_total").increment(range.end - range.start);
         let options = GetOptions::new().with_range(Some(range.clone()));
-        let reply = self.store.get_opts(&self.path, options).await.map_err(|e| self.failed(e))?;
+        let store = (self.store)().map_err(|cause| self.unavailable(cause))?;
+        let reply = store.get_opts(&self.path, options).await.map_err(|e| self.failed(e))?;
         if reply.meta.size != self.size || reply.range != range {
             let (found, size) = (reply.meta.size, self.size);
             return Err(self.corrupt(format!("it has {found} bytes, but its manifest says {size}")));
         }
         let bytes = reply.bytes().await.map_err(|error| self.failed(error))?;
         if bytes.len() as u64 != range.end - range.start {
-            let cause = format!("the store sent {} bytes for {range:?}", bytes.len());
-            return Err(Error::Unavailable { file: self.location.clone(), cause });
+            return Err(
+                self.unavailable(format!("the store sent {} bytes for {range:?}", bytes.len()))
+            );
         }
         Ok(bytes)
     }
 
-    pub(crate) fn corrupt(&self, cause: impl std::fmt::Display) -> Error {
+    pub(crate) fn corrupt(&self, cause: impl Display) -> Error {
         Fault::malformed(cause).in_file(&self.location)
     }
 
     /// The error for a task that ended without a result, as all do when the runtime shuts down.
     pub(crate) fn abandoned(&self) -> Error {
-        Error::Unavailable { file: self.location.clone(), cause: "the read was abandoned".into() }
+        self.unavailable("the read was abandoned")
     }
 
     fn failed(&self, error: object_store::Error) -> Error {
-        let file = self.location.clone();
         match error {
-            object_store::Error::NotFound { .. } => Error::NotFound { file },
-            other => Error::Unavailable { file, cause: other.to_string() },
+            object_store::Error::NotFound { .. } => Error::NotFound { file: self.location.clone() },
+            other => self.unavailable(other),
         }
+    }
+
+    fn unavailable(&self, cause: impl Display) -> Error {
+        Error::Unavailable { file: self.location.clone(), cause: cause.to_string() }
+    }
+}
+
+impl fmt::Debug for FileSource {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({} bytes)", self.location, self.size)
     }
 }

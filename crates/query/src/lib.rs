@@ -23,5 +23,6 @@ mod node;
 mod protocol;
 mod room;
 mod shortlist;
+mod storage_settings;
 
 pub use node::Node;

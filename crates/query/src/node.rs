@@ -74,6 +74,7 @@ impl Node {
         });
         node.cluster.serve(Arc::new(Peers(node.clone())));
         tokio::spawn(node.clone().discover_tables());
+        tokio::spawn(node.clone().follow_storage_settings());
         node
     }
 

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 pub use self::config::CatalogConfig;
 use self::discovery::Discovery;
 use crate::snapshot::ParsedFiles;
+use crate::storage::TableStorages;
 use crate::{Error, Result, Storage, Table, TableName};
 
 /// The longest that any call takes. Its single steps have shorter limits.
@@ -78,6 +79,7 @@ pub struct Catalog {
     backend: Arc<dyn Backend>,
     known: Arc<Mutex<HashMap<TableName, (Loaded, Table)>>>,
     parsed: Arc<ParsedFiles>,
+    storages: Arc<TableStorages>,
     discovery: Arc<Discovery>,
 }
 
@@ -101,6 +103,7 @@ impl Catalog {
             backend: Arc::new(backend),
             known: Arc::default(),
             parsed: Arc::default(),
+            storages: Arc::default(),
             discovery: Arc::default(),
         }
     }
@@ -163,11 +166,13 @@ impl Catalog {
             && known.location == loaded.location
             && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)
         {
+            self.storages.update(name, &table.metadata, &loaded.storage);
             *known = loaded;
             return Ok(table.clone());
         }
         let (owned, source, parsed) = (name.clone(), loaded.clone(), self.parsed.clone());
-        let parse = move || Table::parse(owned, source, parsed);
+        let storages = self.storages.clone();
+        let parse = move || Table::parse(owned, source, parsed, &storages);
         let table = if loaded.json.len() < LARGE_METADATA_BYTES {
             parse()
         } else {

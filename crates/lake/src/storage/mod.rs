@@ -1,5 +1,7 @@
 //! Reaches the files that Iceberg locations name, on S3 or the local file system.
 
+mod access;
+mod by_table;
 mod direct;
 mod file_io;
 mod http;
@@ -8,26 +10,25 @@ mod location;
 mod s3;
 mod vended;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakepin_pages::FileSource;
+use lakepin_pages::{FileSource, FindStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
-use self::http::Transport;
+use self::access::Access;
+pub(crate) use self::by_table::TableStorages;
 use self::location::Location;
 pub use self::location::is_within;
 pub(crate) use self::s3::{is_credential, is_encryption};
-use self::vended::Vended;
 pub(crate) use self::vended::{Grants, Renew};
-use crate::error::with_causes;
 use crate::{Error, Result};
 
 const PARALLEL_PARTS: usize = 8;
@@ -55,15 +56,10 @@ pub struct StoredFile {
 /// `AWS_*` variables say.
 #[derive(Clone, Default)]
 pub struct Storage {
-    properties: Arc<Properties>,
-    /// Longest prefix first.
-    vended: Arc<[Vended]>,
-    transport: Arc<Mutex<Option<Transport>>>,
-    clients: Arc<Mutex<Clients>>,
+    /// A table's is replaced when its catalog shows other settings, for all clones at once.
+    access: Arc<RwLock<Access>>,
+    prefers_own_credentials: bool,
 }
-
-/// By bucket, and by the place in `vended` of the credentials that each uses.
-type Clients = HashMap<(String, Option<usize>), Arc<dyn ObjectStore>>;
 
 impl Storage {
     /// Larger files are uploaded in parts of this size.
@@ -74,69 +70,51 @@ impl Storage {
         &self,
         properties: impl IntoIterator<Item = (&'a String, &'a String)>,
     ) -> Self {
-        let mut merged = Properties::clone(&self.properties);
-        let settings = properties.into_iter().filter(|(key, _)| s3::is_setting(key));
-        merged.extend(settings.map(|(key, value)| (key.clone(), value.clone())));
-        if merged == *self.properties {
-            return self.clone();
-        }
-        Self { properties: Arc::new(merged), clients: Arc::default(), ..self.clone() }
+        self.with_access(self.access.read().with_properties(properties))
     }
 
     /// A storage in which `store` stands for the S3 bucket named `bucket`.
     pub fn with_bucket(bucket: &str, store: Arc<dyn ObjectStore>) -> Self {
-        let storage = Self::default();
-        storage.clients.lock().insert((bucket.to_owned(), None), store);
-        storage
+        Self::default().with_access(Access::with_bucket(bucket, store))
     }
 
     pub(crate) fn with_grants(&self, grants: &Grants, renew: &Renew) -> Self {
-        let vend = |(prefix, grant): &(String, _)| Vended::new(prefix, grant, renew.clone());
-        let mut vended: Vec<_> = grants.iter().filter_map(vend).collect();
-        vended.sort_by_key(|vended| std::cmp::Reverse(vended.prefix.len()));
-        Self { vended: vended.into(), clients: Arc::default(), ..self.clone() }
+        self.with_access(self.access.read().with_grants(grants, renew))
     }
 
-    /// Gives up vended credentials that are not expressly for `location`, if there are others.
-    pub(crate) fn preferring_own_credentials(&self, location: &str) -> Self {
-        let is_for_location =
-            |vended: &Vended| vended.prefix.contains("://") && vended.covers(location);
-        if self.vended.iter().any(is_for_location) || !s3::has_own_credentials(&self.properties) {
-            return self.clone();
-        }
-        // The clients for no vended credentials are the same in both, so they stay shared.
-        Self { vended: Arc::default(), ..self.clone() }
+    fn with_access(&self, access: Access) -> Self {
+        Self { access: Arc::new(RwLock::new(access)), ..*self }
+    }
+
+    /// Gives up vended credentials that are not expressly for a location, if there are others.
+    pub(crate) fn preferring_own_credentials(&self) -> Self {
+        Self { prefers_own_credentials: true, ..self.clone() }
     }
 
     /// The store that holds `location`, and the key in it. Local writes through that store are not
     /// durable, unlike [`Storage::put`].
-    pub fn resolve(&self, location: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
+    fn resolve(&self, location: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let Location { bucket, path } = Location::parse(location)?;
-        let Some(bucket) = bucket else { return Ok((Arc::new(LocalFileSystem::new()), path)) };
-        let grant = self.vended.iter().position(|vended| vended.covers(location));
-        let key = (bucket.to_owned(), grant);
-        let mut clients = self.clients.lock();
-        if let Some(client) = clients.get(&key) {
-            return Ok((client.clone(), path));
-        }
-        let vended = grant.map(|grant| Arc::new(self.vended[grant].clone()) as _);
-        let client = s3::connect(bucket, &self.properties, vended, self.transport()?)
-            .map_err(|cause| Error::Config(format!("cannot reach bucket {bucket}: {cause}")))?;
-        Ok((clients.entry(key).or_insert(client).clone(), path))
+        Ok((self.store(bucket, location)?, path))
     }
 
-    fn transport(&self) -> Result<Transport> {
-        let mut shared = self.transport.lock();
-        if let Some(transport) = &*shared {
-            return Ok(transport.clone());
+    fn store(&self, bucket: Option<&str>, location: &str) -> Result<Arc<dyn ObjectStore>> {
+        match bucket {
+            Some(bucket) => {
+                self.access.read().client(bucket, location, self.prefers_own_credentials)
+            }
+            None => Ok(Arc::new(LocalFileSystem::new())),
         }
-        let transport = Transport::new().map_err(|error| Error::Config(with_causes(&error)))?;
-        Ok(shared.insert(transport).clone())
     }
 
     /// A Parquet file of `size` bytes, ready to scan or fetch from.
     pub fn source(&self, location: &Arc<str>, size: u64) -> Result<FileSource> {
-        let (store, path) = self.resolve(location)?;
+        let Location { bucket, path } = Location::parse(location)?;
+        self.store(bucket, location)?;
+        let (storage, bucket, file) = (self.clone(), bucket.map(str::to_owned), location.clone());
+        let store: FindStore = Arc::new(move || {
+            storage.store(bucket.as_deref(), &file).map_err(|error| error.to_string())
+        });
         Ok(FileSource { store, path, location: location.clone(), size })
     }
 

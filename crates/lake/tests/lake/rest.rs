@@ -329,6 +329,26 @@ async fn vended_credentials_are_chosen_by_prefix_and_renew_themselves() {
 }
 
 #[tokio::test]
+async fn new_storage_settings_reach_whoever_holds_an_older_state() {
+    let (server, catalog, first) = with_table().await;
+    let file = "s3://lake/_lakepin/a";
+    let (index, source) = (first.storage_for(file), first.storage.source(&file.into(), 1).unwrap());
+    let store_before = (source.store)().unwrap();
+    assert_eq!(index.get(file).await.unwrap(), "too-wide");
+
+    let moved = serve(Router::new().fallback(async || "moved")).await;
+    let unchanged = catalog.commit(&first, Vec::new(), vec![set("other", "")]).await.unwrap();
+    assert!(Arc::ptr_eq(&store_before, &(source.store)().unwrap()));
+    // A listing that leaves the table out makes the catalog forget its last state.
+    catalog.tables_with_property("absent").await.unwrap();
+    server.lock().table_config.insert("s3.endpoint".into(), moved);
+    catalog.load(&unchanged.name).await.unwrap();
+    assert_eq!(index.get(file).await.unwrap(), "moved");
+    assert_eq!(first.storage.get("s3://lake/frames/a").await.unwrap(), "moved");
+    assert!(!Arc::ptr_eq(&store_before, &(source.store)().unwrap()));
+}
+
+#[tokio::test]
 async fn a_commit_whose_reply_is_lost_is_not_called_failed() {
     let (server, catalog, table) = with_table().await;
     server.lock().loses_commit_replies = true;

@@ -120,7 +120,9 @@ impl TestFile {
         let (store, bytes) = (Arc::<TestStore>::default(), bytes.into());
         let (path, location) = (Path::from("a.parquet"), "s3://lake/a.parquet".into());
         store.put(&path, bytes.clone().into()).await.unwrap();
-        let source = FileSource { store: store.clone(), path, location, size: bytes.len() as u64 };
+        let found = store.clone();
+        let find: FindStore = Arc::new(move || Ok(found.clone()));
+        let source = FileSource { store: find, path, location, size: bytes.len() as u64 };
         Self { store, source, facts: FileFacts::default(), bytes }
     }
 

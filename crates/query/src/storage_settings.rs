@@ -1,0 +1,35 @@
+//! Brings changed storage settings and keys to the nodes that do not watch a table's catalog.
+//!
+//! Any load of a table gives its storage the newest settings. They may hold secrets, so each node
+//! asks the catalog itself and never a peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakepin_lake::TableName;
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+/// A cluster of any size thus adds at most two loads a second for each table.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub(crate) async fn follow_storage_settings(self: Arc<Self>) {
+        loop {
+            sleep(SHORTEST_PAUSE).await;
+            // Nodes that started together must not ask together.
+            let nodes = self.cluster.members().nodes().len() as f64;
+            sleep(PAUSE_PER_NODE.mul_f64(2.0 * nodes * fastrand::f64())).await;
+            let names: Vec<_> = self.tables.read().keys().cloned().collect();
+            let unwatched = names.iter().filter(|name| !self.watchers(name).is_empty());
+            for name in unwatched.filter_map(|name| name.parse::<TableName>().ok()) {
+                metrics::counter!("lakepin_catalog_reads_total").increment(1);
+                if let Err(error) = self.catalog.load(&name).await {
+                    tracing::debug!(table = %name, %error, "cannot look for new storage settings");
+                }
+            }
+        }
+    }
+}
