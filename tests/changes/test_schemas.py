@@ -1,5 +1,6 @@
 """The schema changes under the index, with and without a write afterwards."""
 
+from datetime import UTC, datetime
 from decimal import Decimal
 
 import pyarrow as pa
@@ -7,7 +8,15 @@ import pytest
 from changes import writer
 from changes.checks import EVERY_ROW, check, check_exact, frame_queries, ids, near, outcome, refusal
 from harness import FRAME_INDEX, eventually, frames
-from pyiceberg.types import DecimalType, DoubleType, FloatType, ListType, LongType, StringType
+from pyiceberg.types import (
+    DecimalType,
+    DoubleType,
+    FloatType,
+    ListType,
+    LongType,
+    StringType,
+    TimestamptzType,
+)
 
 
 @pytest.fixture
@@ -128,6 +137,28 @@ def test_an_initial_default_stands_in_for_older_rows(service, table):
         lambda: outcome(service, table, snapshot={"exact": str(before)}, facets=["model"]) == "ok"
     )
     check_exact(service, table, before)
+
+
+def test_a_default_just_before_1970_works_for_writers_and_is_refused_for_old_rows(
+    own_lake, own_service
+):
+    lake, service = own_lake, own_service()
+    table, other = (lake.create_table(name, frames(0, 400)) for name in ("db.a", "db.b"))
+    moment = datetime(1969, 12, 31, 23, 59, 59, 500_000, UTC)
+    table.update_schema().add_column("due", TimestamptzType()).commit()
+    table.update_schema().set_default_value("due", moment).commit()
+    service.index(table, *FRAME_INDEX)
+    assert service.search(table, select=["due"], limit=1)["hits"][0]["row"] == {"due": None}
+
+    table.update_schema().add_column("since", TimestamptzType(), default_value=moment).commit()
+    service.index(other, *FRAME_INDEX)
+    status = lake.lakepin("index", "status", check=False)
+    assert status.returncode == 1 and "db.b" in status.stdout
+    assert "db.a: the initial default of `since` lies before 1970" in status.stderr
+
+    table.update_schema().delete_column("since").commit()
+    check(service, table, frame_queries())
+    assert not any("panicked" in log.read_text() for log in service.folder.glob("*.log"))
 
 
 def test_fields_of_a_struct_are_renamed_added_and_dropped(lake, service, name):

@@ -4,6 +4,7 @@
 //! the rows that are deleted from each. Its [`Storage`] reaches the files.
 
 mod catalog;
+mod defaults;
 mod error;
 mod metadata;
 mod name;

@@ -6,14 +6,19 @@ use iceberg::spec::{SnapshotReference, TableMetadata, Transform};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
+use crate::defaults::has_unwritable_write_default;
 use crate::{Error, Result};
 
 type Object = Map<String, Value>;
 
 /// Metadata to read from, and never to write back: it may be a simpler form of the file's.
 pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadata> {
-    serde_json::from_slice(json)
-        .or_else(|cause| parse_simplified(json).ok_or_else(|| Error::unreadable(location, cause)))
+    let cause = match serde_json::from_slice(json) {
+        Ok(table) if !has_unwritable_write_default(&table) => return Ok(table),
+        Ok(_) => "a column's write default is not supported".to_owned(),
+        Err(cause) => cause.to_string(),
+    };
+    parse_simplified(json).ok_or_else(|| Error::unreadable(location, cause))
 }
 
 /// The branches and tags. The `iceberg` crate cannot list them, and forgets those of version 1.

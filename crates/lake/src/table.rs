@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
 
+use crate::defaults::check_initial_defaults;
 use crate::metadata::{parse_metadata, parse_refs};
 use crate::snapshot::ParsedFiles;
 use crate::storage::{TableStorages, is_within};
@@ -37,6 +38,7 @@ impl Table {
         storages: &TableStorages,
     ) -> Result<Self> {
         let metadata = parse_metadata(&loaded.location, &loaded.json)?;
+        check_initial_defaults(&metadata)?;
         let refs = parse_refs(&loaded.location, &loaded.json)?;
         Ok(Self {
             storage: storages.update(&name, &metadata, &loaded.storage),

@@ -1,13 +1,16 @@
 //! What the catalog and the index's files say of an index. No node need be running.
 
-use std::io::Write;
+use std::io::{Write, stdout};
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use lakepin_indexer::Progress;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{IndexStatus, SnapshotId};
 use lakepin_version::{Definition, IndexStore, Root};
+
+use crate::exit;
 
 #[derive(serde::Serialize)]
 struct Status {
@@ -37,12 +40,21 @@ pub async fn print(
         Some(name) => vec![name],
         None => lakepin_version::indexed_tables(catalog).await?,
     };
+    let mut outcome = Ok(());
     for name in names {
-        let status = Status::of(&catalog.load(&name).await?).await?;
-        let text = if as_json { serde_json::to_string(&status)? } else { status.to_text() };
-        writeln!(std::io::stdout(), "{text}")?;
+        let status = async { Status::of(&catalog.load(&name).await?).await };
+        match status.await.with_context(|| format!("cannot show {name}")) {
+            Ok(status) if as_json => writeln!(stdout(), "{}", serde_json::to_string(&status)?)?,
+            Ok(status) => writeln!(stdout(), "{}", status.to_text())?,
+            // A table that cannot be read hides no other. The last such error ends the command.
+            Err(error) => {
+                if let Err(earlier) = std::mem::replace(&mut outcome, Err(error)) {
+                    exit::report(&earlier);
+                }
+            }
+        }
     }
-    Ok(())
+    outcome
 }
 
 /// Rows done and rows in all. Progress is only shown, so trouble in reading it is not an error.
