@@ -7,6 +7,7 @@ from uuid import UUID
 
 import duckdb
 import numpy as np
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -59,11 +60,20 @@ def test_a_search_gives_what_http_gives(service, table, handle):
     assert result.explain["segments"] >= 3 and "10 hits" in repr(result)
 
 
-@pytest.mark.parametrize(
-    "vector",
-    [VECTOR, VECTOR.astype(float), list(VECTOR), pa.array(VECTOR), pa.scalar(VECTOR.tolist())],
-    ids=["float32", "float64", "list of scalars", "arrow array", "arrow scalar"],
-)
+VECTOR_FORMS = {
+    "float32": VECTOR,
+    "float64": VECTOR.astype(float),
+    "list of scalars": list(VECTOR),
+    "arrow array": pa.array(VECTOR),
+    "arrow column": pa.chunked_array([VECTOR]),
+    "arrow scalar": pa.scalar(VECTOR.tolist()),
+    "polars series": pl.Series(VECTOR),
+    "batch of one": VECTOR[None],
+    "list of one array": [VECTOR],
+}
+
+
+@pytest.mark.parametrize("vector", VECTOR_FORMS.values(), ids=VECTOR_FORMS.keys())
 def test_vectors_come_in_any_form(service, table, handle, vector):
     answer = service.search(table, vector={"values": VECTOR.tolist()})
     scores = handle.search(vector=vector, limit=np.int64(10)).to_arrow()["_score"]

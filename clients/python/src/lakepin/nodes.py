@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 import urllib3
 
 from .errors import BadRequest, TemporaryError, Unreachable, error_in
+from .query import plain
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 DEFAULT_DEADLINE_MS = 5_000
@@ -78,15 +79,7 @@ class Attempt:
         return max(1, int((self.ends_at - time.monotonic()) * 1e3))
 
 
-def _plain(value: Any) -> Any:
-    """Arrays and their scalars, as Python's own types."""
-    for method in ("tolist", "as_py"):
-        if hasattr(value, method):
-            return getattr(value, method)()
-    raise TypeError(f"cannot send a {type(value).__name__}")
-
-
-_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_plain)
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=plain)
 
 
 class Nodes:

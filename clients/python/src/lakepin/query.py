@@ -73,6 +73,8 @@ def request_for(query: Query) -> dict[str, Any]:
                 raise BadRequest("snapshot: the table has none")
         if value is None:
             continue
+        if name == "vector":
+            value = _one_vector(value)
         if name in _PARTS:
             field, part = _PARTS[name]
             request.setdefault(field, {})[part] = value
@@ -81,3 +83,22 @@ def request_for(query: Query) -> dict[str, Any]:
     if len(request.get("snapshot", ())) > 1:
         raise BadRequest("give only one of `at_least`, `snapshot` and `ref`")
     return request
+
+
+def plain(value: Any) -> Any:
+    """Arrays and their scalars, as Python's own types."""
+    for method in ("tolist", "to_pylist", "to_list", "as_py"):
+        if hasattr(value, method):
+            return getattr(value, method)()
+    raise TypeError(f"cannot send a {type(value).__name__}")
+
+
+def _one_vector(vector: Any) -> Any:
+    """Takes it out of a batch of one, which is what an encoder gives for one prompt."""
+    values = vector if isinstance(vector, Sequence) else plain(vector)
+    first = values[0] if isinstance(values, Sequence) and values else None
+    if not isinstance(first, list | tuple) and getattr(first, "ndim", 0) == 0:
+        return values
+    if len(values) > 1:
+        raise BadRequest(f"vector.values: give one vector, not a batch of {len(values)}")
+    return first
