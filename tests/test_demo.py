@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 from pathlib import Path
@@ -41,7 +42,7 @@ def test_the_demo_answers_keeps_ingesting_and_leaves_nothing(tmp_path):
             return requests.get(f"{url}v1/tables/robots.frames").json()
 
         eventually(lambda: status()["rows"] > 20_000 and status()["nodes"] == 3)
-        env_file = re.search(r"--env-file (.+)", printed)[1]
+        [env_file] = shlex.split(re.search(r"--env-file (.+)", printed)[1])
         search = [LAKEPIN, "search", "robots.frames", "--text=slipped", "--env-file", env_file]
         assert "slipped" in subprocess.run(search, capture_output=True, text=True).stdout
 

@@ -121,3 +121,9 @@ def test_an_empty_variable_is_an_unset_one(lake, service, table):
 def test_a_wrong_catalog_name_is_told_the_right_one(lake, table):
     done = lake.lakepin("doctor", TABLE, "--catalog-name=shop", check=False)
     assert done.returncode == 3 and '--catalog-name to one of ["default"]' in done.stderr
+
+
+def test_a_suggested_command_can_be_pasted(lake, table):
+    assert "--ref 'set one'" in lake.lakepin("keep", TABLE, "set one").stdout
+    lake.create_table("Acme.eu.Not Yet", pa.table({"id": [1]}))
+    assert "index create 'Acme.eu.Not Yet' --" in lake.lakepin("doctor", "Acme.eu.Not Yet").stdout

@@ -5,7 +5,9 @@ from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from uuid import UUID
 
+import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import Oracle
 
@@ -133,6 +135,15 @@ def test_arrow_holds_what_was_written(service, table):
     assert rows["key"].type == rows["key_list"].type.value_type == pa.uuid()
     snapshot = json.loads(rows.schema.metadata[b"snapshot"])
     assert snapshot["id"] == str(table.current_snapshot().snapshot_id)
+
+
+def test_a_parquet_export_keeps_uuids_and_names_its_snapshot(lake, service, table, tmp_path):
+    file, url = tmp_path / "rows.parquet", f"--url={service.urls[0]}"
+    lake.lakepin("search", ".".join(table.name()), url, "--select=*", "--all", "--output", file)
+    keys = duckdb.read_parquet(str(file)).select("key").fetchall()
+    assert {key for (key,) in keys} == {UUID(A_UUID), UUID(MAX_UUID), None}
+    for metadata in pq.read_schema(file).metadata, pq.read_metadata(file).metadata:
+        assert json.loads(metadata[b"snapshot"])["id"] == str(table.current_snapshot().snapshot_id)
 
 
 def test_a_struct_field_is_selected_by_its_path(service, table):

@@ -44,7 +44,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         announce(format_args!(
             "\nOther commands:  lakepin doctor {TABLE} --env-file {}\nThe web page:    {url}/\n\n\
              Rows keep arriving. Ctrl-C ends every process and removes the demo's files.",
-            env_file.display()
+            super::shell_word(&env_file.to_string_lossy())
         ));
         children::report_exits(&mut demo.children).await;
         anyhow::Ok(())

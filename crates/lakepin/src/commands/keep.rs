@@ -43,7 +43,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
 }
 
 pub fn confirmation(snapshot_id: i64, name: &str) -> String {
-    format!("kept snapshot {snapshot_id}: search it with --ref {name}")
+    format!("kept snapshot {snapshot_id}: search it with --ref {}", super::shell_word(name))
 }
 
 async fn release(catalog: &Catalog, table: &Table, name: &str) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ use lakepin_version::{IndexState, IndexStore};
 
 use super::{Check, Finding};
 use crate::commands::index::progress;
+use crate::commands::shell_word;
 
 const SLOW_LAG: Duration = Duration::from_secs(15);
 /// Past this, nodes refuse queries.
@@ -15,7 +16,8 @@ const REFUSED_LAG: Duration = Duration::from_secs(60);
 
 pub async fn check(table: &Table, state: Option<&IndexState>) -> Vec<Finding> {
     let Some(state) = state else {
-        let remedy = format!("lakepin index create {} --vector … --text … --filter …", table.name);
+        let name = shell_word(&table.name.to_string());
+        let remedy = format!("lakepin index create {name} --vector … --text … --filter …");
         return vec![Check("indexer").warning("the table has no index", remedy)];
     };
     let is_at_work = progress(&IndexStore::new(table, &state.definition)).await.is_some();

@@ -143,7 +143,10 @@ impl Output {
         let writer = match &mut self.parquet {
             Some(writer) => writer,
             None => {
-                let snapshot = KeyValue::new("snapshot".into(), about.get("snapshot").cloned());
+                // Arrow's readers show the schema's metadata, and other readers the file's.
+                let snapshot = about.get("snapshot").cloned().context(FOREIGN_ANSWER)?;
+                schema.metadata.insert("snapshot".into(), snapshot.clone());
+                let snapshot = KeyValue::new("snapshot".into(), snapshot);
                 let properties = WriterProperties::builder()
                     .set_compression(Compression::ZSTD(Default::default()))
                     .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
