@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import subprocess
 import time
 
 import runner
@@ -19,6 +20,16 @@ def planner(deployment: Deployment) -> str:
         if log.rfind("is now the planner") > log.rfind("is no longer the planner"):
             return name
     raise RuntimeError("no indexer is the planner")
+
+
+def await_writers(deployment: Deployment, writers: list[subprocess.Popen[bytes]]) -> None:
+    """Fails as soon as any has, since the others would wait for its turn for ever."""
+    while (codes := [writer.poll() for writer in writers]) != [0] * len(writers):
+        for number, code in enumerate(codes):
+            if code:
+                log = (deployment.folder / "logs" / f"writer-{number}.log").read_text()
+                raise RuntimeError(f"writer {number} failed: {log[-300:]}")
+        time.sleep(0.1)
 
 
 def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
@@ -45,10 +56,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     used = [round(cpu_seconds(one.pid) - before[name]) for name, one in indexers.items()]
     say(f"{deployment.index_size()['segments']} segments; the indexers used {used} CPU s")
     say(f"commit to searchable: {json.dumps(report['commit_to_searchable'])}")
-    for number, writer in enumerate(writers):
-        if writer.wait() != 0:
-            log = (deployment.folder / "logs" / f"writer-{number}.log").read_text()
-            raise RuntimeError(f"writer {number} failed: {log[-300:]}")
+    await_writers(deployment, writers)
     return {"loads": [report], "indexer_cpu_seconds": used}
 
 
