@@ -5,15 +5,11 @@ use lakepin_segment::vector::shortlist;
 
 use crate::protocol::Candidate;
 
-/// Beyond these, a candidate can only be a near tie of the last hit.
-const READS_PER_HIT: usize = 4;
-const SPARE_READS: usize = 256;
-
 /// Keeps the `candidates` that may be among the nearest `depth`, by ascending estimate.
 ///
-/// A table may hold any number of copies of one vector, and all their bounds overlap. Unless the
-/// search is `exhaustive`, the reads are capped. Copies in one cell have equal estimates and ties go
-/// by address, so of those only the first `depth` can hit.
+/// A table may hold any number of copies of one vector, and all their bounds overlap. Those that were
+/// clustered together have equal estimates and ties go by address, so only the first `depth` can hit.
+/// An `exhaustive` search does not trust equal estimates to mean copies.
 pub fn keep_contenders(candidates: &mut Vec<Candidate>, depth: usize, exhaustive: bool) {
     shortlist(candidates, depth, |candidate| (candidate.lower, candidate.upper, candidate.group));
     candidates.sort_unstable_by(|a, b| {
@@ -22,16 +18,13 @@ pub fn keep_contenders(candidates: &mut Vec<Candidate>, depth: usize, exhaustive
     if exhaustive {
         return;
     }
-    let mut groups = HashSet::default();
-    let mut reads_left = READS_PER_HIT * depth + SPARE_READS;
-    let (mut last_estimate, mut copies) = (f64::NAN, 0);
+    let (mut estimate, mut copies) = (f64::NAN, HashSet::default());
     candidates.retain(|candidate| {
-        copies = if candidate.estimate == last_estimate { copies + 1 } else { 1 };
-        last_estimate = candidate.estimate;
-        let leads_group = candidate.group.is_some_and(|group| groups.insert(group));
-        let worth_a_read = reads_left > 0 && (copies <= depth || leads_group);
-        reads_left -= usize::from(worth_a_read);
-        worth_a_read || (leads_group && groups.len() <= depth)
+        if candidate.estimate != estimate {
+            estimate = candidate.estimate;
+            copies.clear();
+        }
+        copies.len() < depth && copies.insert(candidate.id())
     });
 }
 
@@ -63,12 +56,19 @@ mod tests {
     }
 
     #[test]
-    fn a_crowded_group_does_not_push_out_the_others() {
+    fn copies_stay_for_each_of_the_first_groups() {
+        let mut candidates: Vec<_> =
+            (0..5000).map(|at| candidate(at, 0.5, Some(at / 100))).collect();
+        keep_contenders(&mut candidates, 3, false);
+        assert_eq!(positions(&candidates), [0, 100, 200]);
+    }
+
+    #[test]
+    fn rows_that_differ_all_stay_while_their_bounds_overlap() {
         let mut candidates: Vec<_> =
             (0..5000).map(|at| candidate(at, at as f64 * 1e-6, Some(0))).collect();
         candidates.extend([candidate(5000, 7.0, Some(1)), candidate(5001, 20.0, Some(2))]);
         keep_contenders(&mut candidates, 2, false);
-        assert!(candidates.len() < 300);
-        assert_eq!(positions(&candidates).last(), Some(&5000));
+        assert_eq!(positions(&candidates), Vec::from_iter(0..=5000));
     }
 }

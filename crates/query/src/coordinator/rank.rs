@@ -21,6 +21,8 @@ use crate::shortlist::keep_contenders;
 
 /// The vectors of more candidates than this are not held at once.
 const RERANK_BYTES: usize = 32 << 20;
+/// Beyond four candidates a hit and this many, their selected fields cost more than another wave.
+const SPARE_CONTENDERS: usize = 1024;
 
 /// What a vector search aims at.
 pub struct Aim {
@@ -121,8 +123,8 @@ impl Query<'_> {
         rows.page(hits.collect(), &self.plan.select, more.then(|| self.progress.seeing(ids)))
     }
 
-    /// Those of `candidates` that may be among the nearest `depth`. An exact search can leave any
-    /// number, since copies of a vector tie, so many are first ranked a part at a time.
+    /// Those of `candidates` that may be among the nearest `depth`. Any number may be too close for
+    /// their codes to tell apart, so many are first ranked a part at a time, by their vectors alone.
     pub async fn contenders(
         &self,
         aim: &Aim,
@@ -131,16 +133,19 @@ impl Query<'_> {
     ) -> Result<Vec<Candidate>> {
         keep_contenders(&mut candidates, depth, self.request.exact);
         let at_once = RERANK_BYTES.div_ceil(size_of_val(&aim.query.values[..]).max(1));
-        if candidates.len() <= at_once.max(2 * depth) {
+        if candidates.len() <= at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth) {
             return Ok(candidates);
         }
         let mut best = Vec::new();
         while !candidates.is_empty() {
-            let part = candidates.split_off(candidates.len().saturating_sub(at_once));
+            let part = candidates.drain(..at_once.min(candidates.len())).collect_vec();
             let rows = self.fetch(aim.reads(&part).collect_vec(), vec![aim.column.field]).await?;
             let both =
                 best.into_iter().merge_by(aim.rerank(part, &rows)?, |a, b| nearer(a, b).is_le());
             best = both.unique_by(|(_, candidate)| candidate.id()).take(depth).collect();
+            if let Some((cut, _)) = best.get(depth.saturating_sub(1)) {
+                candidates.retain(|candidate| candidate.lower <= *cut);
+            }
         }
         Ok(best.into_iter().map(|(_, candidate)| candidate).collect())
     }

@@ -25,6 +25,8 @@ use crate::RowSet;
 pub(super) const ROUNDING: f64 = 5e-6;
 /// Rounding is seldom more than this share of its most.
 const USUAL_ROUNDING: f64 = 0.1;
+/// The mean square of a centroid value's rounding is a twelfth of a squared step, and seldom this much.
+const CENTROID_ROUNDING: f64 = 1.0 / 8.0;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
@@ -165,7 +167,10 @@ impl<'a> Query<'a> {
         }
         let unit = (target.arm_length as f32).max(step).max(1e-35);
         let arm_length = distance_to_bytes(&target.arm, centroid, step, unit);
-        Pivot { base: arm_length * arm_length * (1.0 - rounding), arm_length }
+        // The centroid's own rounding is in the arm and in every residual, so they lean together by
+        // its square. That decides which cells to scan when the rows lie closer than a step.
+        let lean = CENTROID_ROUNDING * self.width as f64 * f64::from(step).powi(2);
+        Pivot { base: arm_length * arm_length * (1.0 - rounding) - 2.0 * lean, arm_length }
     }
 
     /// Writes a cell's arm.
