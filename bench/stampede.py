@@ -132,6 +132,13 @@ def idle(deployment: Deployment) -> Json:
     return {"cores": cores, "resident_bytes": resident, "own_bytes": own}
 
 
+def first_load(deployment: Deployment, args: argparse.Namespace) -> Json:
+    """No node has called an owner yet, so all connect at once."""
+    load = deployment.load(True, rate=args.rate, duration=f"{args.seconds}s", check=5)
+    say(f"first load: p99 {shown(load['all']['p99_ms'], 0)} ms, errors {load['all']['errors']}")
+    return load
+
+
 def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     def restart() -> float:
         deployment.stop_nodes()
@@ -143,7 +150,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
         "compaction": partial(write, deployment, compact=True),
         "restart": restart,
     }
-    result = {"idle": idle(deployment)}
+    result = {"idle": idle(deployment), "first_load": first_load(deployment, args)}
     return result | {name: measure(deployment, args, name, events[name]) for name in args.events}
 
 
