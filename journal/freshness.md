@@ -53,11 +53,70 @@ ran on eight cores of a busy machine, the builds alternating. With 80 commits a 
 Single runs without a kill: 232ee13 on 100M rows of 8 dimensions had a median of 4.8 s and a longest of 7.4 s. At 256 dimensions,
 from 3M rows, d43dee0 had 6.3 and 9.8 s with the machine's load at 60 to 120.
 
-## Not explained
+## Where a takeover's seconds went
 
-Two of these benchmarks ran at once on a slower machine, each on 16 cores, with one disk. A writer failed in nine of twelve runs,
-with either build, and its log was not kept. One run timed out. The one run of d43dee0 that finished, at 256 dimensions, had a
-median of 6.0 s and a longest of 23.9 s. The guess is that the SQLite catalog waited for the disk, but that was not checked.
+The runs above still missed. The benchmark kills the planner just as a compaction is committed, which is the worst moment. In the debug
+logs of one run at 6642f07, whose longest was 10.3 s, the compaction's snapshot spent them so:
+
+| Step | Seconds |
+|---|---|
+| Built by the old planner, and waiting for its next commit | 1.7 |
+| Silence | 2.7 |
+| The new planner reads manifests, roots and file lists | 0.7 |
+| It finds the outcomes of the tasks | 0.7 |
+| Its first commit took only the one version that was ready, 0.5 s sooner, so the next had to wait | 2.3 |
+| Query nodes warm up eleven versions' segments at once | 2.1 |
+
+I had expected tasks that are done again to matter. They hardly did: nearly all had outcomes. Both remaining indexers also led for
+1.1 s, since they saw the same silence.
+
+| For | Option | Verdict |
+|---|---|---|
+| Silence | A file of its own that is written every 200 ms, and a limit of 1 s. Claims on fresh tasks too | Chosen. Writes overlap, so one slow request is no silence. Their lengths differ, since S3 lists whole seconds. It costs five writes a second for the planner and for each claim |
+| | The lease itself, five times as often | Not built. A renewal reads and then writes. If those overlapped, two rivals could each read the other's name and both step down |
+| | A stand-in that starts to plan at the first doubt, and publishes once it has the lease | Not built. It would save about 0.7 s, but every indexer would do it at once |
+| False alarms | 3 s again for 30 s after any pause of 0.7 s | Chosen. A takeover can cost a running merge, and planners that stall on a huge table would oust each other for ever. The price is that a second death within 30 s is found as slowly as before |
+| The first commit | Hold it until no version has come for 0.5 s, and for 1 s at most | Built and dropped: 8.5 s in one run. A remap took 0.95 s, so the commit waited and still missed it. Whenever the wait fails, it adds to the gap |
+| | Half the gap for the first 6 s | Chosen: 5.8 s in the next run. Query nodes also get smaller steps. It adds two or three commits, after a time with none |
+| The base | Read one ancestor, not two | Chosen. It saves two reads of seven |
+| | Other indexers keep the manifests parsed | Not built. It would save 0.2 s here, and more on a table of many more files |
+
+`bench/freshness.py --kill-planner --warm-up 5 --cache-scale 4 --cores 0-7`, with the store and the writers on six other cores, and the
+builds alternating. Other programs used the rest of the machine.
+
+| Table | Build | Median, s | Longest, s |
+|---|---|---|---|
+| `--rows 48000000 --dimensions 8 --file-rows 20000 --seconds 60` | 6642f07 | 3.4, 3.3, 3.4 | 9.5, 9.7, 8.2 |
+| | de55ebf | 3.3, 3.3, 3.4 | 5.8, 7.3, 6.9 |
+| `--rows 2000000 --seconds 40`, at 256 dimensions | 6642f07 | 4.0, 4.3, 4.4 | 8.1, 11.5, 10.4 |
+| | de55ebf | 3.8, 4.2, 4.3 | 6.9, 7.4, 6.9 |
+
+No run had a takeover but the intended one. On the large table 11 of 195 appends needed one retry, with either build, and none needed
+more. Two earlier runs are left out, with 9.2 s for the old build and 5.6 s for the new: a wrong flag made the writer compact the whole
+table, and that never ended. The change has not been measured on real machines.
+
+With `--kill-worker --rows 2000000 --seconds 24 --indexer-threads 2` the longest were 6.7, 5.2 and 5.3 s before, and 6.0, 5.3 and 6.7 s
+after. So these runs show no gain from the quicker claims. Whether the killed worker held a fresh task was not checked.
+
+The largest parts are now the silence (1.3 to 1.7 s) and the query nodes' warming up (1.0 to 1.8 s). They copy objects of over 16 MiB
+two at a time, which is probably why a step of many segments takes longer.
+
+## A slow disk
+
+Two of these benchmarks once ran at once on a slower machine with one disk. A writer failed in nine of twelve runs, one run timed out,
+and the one that finished had a longest of 23.9 s. Those logs were not kept, so the cause can only be inferred. But a preloaded library
+that makes every `fsync` sleep brings all three symptoms back (2M rows of 8 dimensions, one run each):
+
+| An `fsync` takes | Build | A writer's commit, s | Ours, s | Longest to searchable, s | Writers |
+|---|---|---|---|---|---|
+| 100 ms | 6642f07 | 2.2 to 3.8 | 2.0 to 3.7 | 12.1 | The relabeller gave up |
+| 300 ms | 6642f07 | up to 36 | 5.9 to 13 | 24.0 | Far behind, and timed out |
+| 300 ms | de55ebf | up to 30 | 5.8 to 16 | 24.3 | The same |
+
+The guess that the SQLite catalog waits for the disk was part of it: reads of the catalog did wait for seconds. But the sandbox's
+store syncs every object and its folders too, so each write of anyone is slow. An append then takes longer than the second between
+appends, `main` moves without a pause, and the relabeller loses ten races in a row. Its error names `main`, which our commits never move.
+Nothing here is the indexer's to mend. Keep the benchmark's data in memory or on a quiet disk.
 
 ## Overload and resuming
 

@@ -78,6 +78,28 @@ Larger inputs, of 8 dimensions, at f53ddda (`bench/scaling.py --cores-each 1`). 
 | The same again | 167.1 s | 25.4 s | 6.6 | 163, 21 |
 | A backlog of 50M committed rows | 135.4 s | 21.7 s | 6.2 | 133, 19 |
 
+Again at de55ebf, on cores that nothing else used. The three runs of an input overlapped on different cores: each began when the one
+before had only its single indexer left.
+
+| Input | One indexer, s | Eight, s | Gain |
+|---|---|---|---|
+| A first indexing of 60M rows of 8 dimensions | 123.5, 121.9, 127.0 | 19.6, 19.6, 19.3 | 6.3, 6.2, 6.6 |
+| A backlog of 40M rows of 8 dimensions, on a table of 2M | 93.1, 86.8, 87.3 | 13.0, 13.7, 14.6 | 7.1, 6.4, 6.0 |
+| A first indexing of 10M rows of 256 dimensions | 47.1, 44.5, 46.1 | 9.3, 9.7, 9.5 | 5.0, 4.6, 4.9 |
+
+The last gain of the backlog is 6.0 only when rounded, so it has no margin. The small table still misses, and its fixed costs were left as they are. One run of 10.5 s, by its debug log:
+
+| Step | Seconds |
+|---|---|
+| Declaring the index, the indexers' next look at the catalog, and the lease | 1.2 |
+| Manifests, and the first vectors' lengths | 0.4 |
+| Fifteen tasks, with 6.6 CPU s for the average indexer and 8 for the busiest | 8.5 |
+| The commit, and `index create --wait` noticing it | 0.4 |
+
+Six needs 7.7 s where one indexer takes 46, and the tasks alone take about that. Looking for new indexes more often than once a second
+would save up to 0.8 s, once in an index's life, and load the catalog for ever. Smaller tasks would fall more evenly, but each is a
+segment that every query pays for.
+
 ## Wrong guesses
 
 - Workers first claimed all that they had room for. With 14 tasks and five slots an indexer, three indexers
