@@ -5,6 +5,8 @@ import pyarrow as pa
 import pytest
 
 QUERIES = 20
+# A miss among small crowds is rare and costs most of an answer.
+SMALL_CROWD_QUERIES = 300
 
 
 def towns(rng):
@@ -31,6 +33,12 @@ def long_stillness(rng):
     return others, others[0] + rng.normal(0, 1e-4, (24_000, 128))
 
 
+def small_crowds(rng):
+    """Each segment has a few rows of each crowd, whose codes there err alike."""
+    others = rng.standard_normal((15_000, 64))
+    return others, others[rng.integers(0, 150, 11_000)] + rng.normal(0, 1e-4, (11_000, 64))
+
+
 def distances(values, query, metric):
     values, query = values.astype(float), query.astype(float)
     if metric == "cosine":
@@ -48,6 +56,7 @@ def distances(values, query, metric):
         (still_camera, "dot"),
         (copies_among_near_copies, "l2"),
         (long_stillness, "cosine"),
+        (small_crowds, "cosine"),
     ],
 )
 def test_recall_in_a_crowd(lake, service, report_figure, shape, metric):
@@ -64,8 +73,11 @@ def test_recall_in_a_crowd(lake, service, report_figure, shape, metric):
     service.index(table, *columns, "--max-segment-rows", str(len(rows) // 3 + 1))
 
     recalls = {"values": [], "like": [], "distinct_by": []}
-    for row in rng.choice(in_crowd, QUERIES):
-        query = values[row] + rng.normal(0, crowd.std(axis=0).min() / 1e3, values.shape[1])
+    queries, offset = QUERIES, crowd.std(axis=0).min() / 1e3
+    if shape is small_crowds:
+        queries, offset = SMALL_CROWD_QUERIES, 0.3
+    for row in rng.choice(in_crowd, queries):
+        query = values[row] + rng.normal(0, offset, values.shape[1])
         query = query.astype(np.float32)
         of_query, of_row = (distances(values, to, metric) for to in (query, values[row]))
         of_row[row] = np.inf

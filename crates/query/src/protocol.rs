@@ -171,6 +171,8 @@ pub struct Candidate {
     pub estimate: f64,
     pub lower: f64,
     pub upper: f64,
+    /// What is added to each bound among many near ties.
+    pub spare: f64,
 }
 
 impl Candidate {

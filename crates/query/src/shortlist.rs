@@ -11,7 +11,17 @@ use crate::protocol::Candidate;
 /// clustered together have equal estimates and ties go by address, so only the first `depth` can hit.
 /// An `exhaustive` search does not trust equal estimates to mean copies.
 pub fn keep_contenders(candidates: &mut Vec<Candidate>, depth: usize, exhaustive: bool) {
-    shortlist(candidates, depth, |candidate| (candidate.lower, candidate.upper, candidate.group));
+    let bounds = |candidate: &Candidate| (candidate.lower, candidate.upper, candidate.group);
+    let mut likely = candidates.iter().map(bounds).collect();
+    shortlist(&mut likely, depth, |bounds| *bounds);
+    // The best of many estimates are the lucky ones, and no node alone may have seen how many tie.
+    if likely.len() >= 2 * depth {
+        for candidate in candidates.iter_mut() {
+            let spare = std::mem::take(&mut candidate.spare);
+            (candidate.lower, candidate.upper) = (candidate.lower - spare, candidate.upper + spare);
+        }
+    }
+    shortlist(candidates, depth, bounds);
     candidates.sort_unstable_by(|a, b| {
         a.estimate.total_cmp(&b.estimate).then_with(|| a.address.cmp(&b.address))
     });
@@ -38,7 +48,8 @@ mod tests {
     fn candidate(position: u64, estimate: f64, group: Option<u64>) -> Candidate {
         let row = RowId { segment: 0, number: position as u32 };
         let address = Address { file: "f".into(), position };
-        Candidate { row, address, group, estimate, lower: estimate - 1.0, upper: estimate + 1.0 }
+        let (lower, upper) = (estimate - 1.0, estimate + 1.0);
+        Candidate { row, address, group, estimate, lower, upper, spare: 1.0 }
     }
 
     fn positions(candidates: &[Candidate]) -> Vec<u64> {
@@ -53,6 +64,17 @@ mod tests {
         keep_contenders(&mut whole, 3, true);
         assert_eq!(positions(&capped), [0, 1, 2]);
         assert_eq!(whole.len(), 5000);
+    }
+
+    #[test]
+    fn bounds_widen_only_among_many_near_ties() {
+        for (ties, expected) in [(3, 3), (4, 5)] {
+            let mut candidates: Vec<_> =
+                (0..ties).map(|at| candidate(at, at as f64 / 10.0, None)).collect();
+            candidates.extend([candidate(8, 3.0, None), candidate(9, 5.0, None)]);
+            keep_contenders(&mut candidates, 2, false);
+            assert_eq!(candidates.len(), expected);
+        }
     }
 
     #[test]

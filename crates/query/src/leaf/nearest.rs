@@ -108,8 +108,8 @@ impl Nearest<'_> {
             let rows: Vec<u32> = found.iter().map(|found| found.row).collect();
             let addresses = scope.mounted.row_map.addresses(reads, &rows)?;
             Ok(found.iter().zip(addresses).map(|(found, address)| {
-                let vector::Candidate { row, group, estimate, lower, upper, .. } = *found;
-                Candidate { row: scope.row(row), address, group, estimate, lower, upper }
+                let vector::Candidate { row, group, estimate, lower, upper, spare, .. } = *found;
+                Candidate { row: scope.row(row), address, group, estimate, lower, upper, spare }
             }))
         }))?;
         if let Some(hubs) = hubs {

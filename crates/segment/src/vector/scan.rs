@@ -28,6 +28,8 @@ const SIGN_DEVIATIONS: f64 = 2.3;
 const MIN_CAUTION: f64 = 1.1;
 const CAUTION_A_DOUBLING: f64 = 0.35;
 const MAX_CAUTION: f64 = 3.5;
+/// Rows whose estimates lie within this many deviations may have like codes, and so one error.
+const ALIKE_DEVIATIONS: f64 = 0.5;
 /// A cell's rows are asked of the memory this many cells before they are scanned.
 const CELLS_AHEAD: usize = 3;
 /// With more matches than this, all of a cell is asked for.
@@ -224,7 +226,7 @@ impl<'a> Scan<'a> {
     }
 
     /// The best of many estimates are the lucky ones. So the more rows nearly tie, the wider their
-    /// bounds have to be.
+    /// bounds have to be. Rows that are lucky together would push out all others, and get the widest.
     fn update_cuts(&mut self) {
         let (limit, caution) = (self.query.limit, self.caution);
         let uppers =
@@ -236,7 +238,14 @@ impl<'a> Scan<'a> {
         self.contenders.retain(|row| may_win(row, MAX_CAUTION));
         let crowd = self.contenders.iter().filter(|row| may_win(row, caution)).count();
         let doublings = (crowd / limit).max(1).ilog2();
-        self.caution = (MIN_CAUTION + CAUTION_A_DOUBLING * f64::from(doublings)).min(MAX_CAUTION);
+        let alike = self.contenders.iter().filter(|row| {
+            let lead = self.cuts.overall - (row.estimate + row.margin(caution));
+            (0.0..=ALIKE_DEVIATIONS * row.deviation).contains(&lead)
+        });
+        self.caution = match 2 * alike.count() >= limit {
+            true => MAX_CAUTION,
+            false => (MIN_CAUTION + CAUTION_A_DOUBLING * f64::from(doublings)).min(MAX_CAUTION),
+        };
     }
 
     /// The cells that hold the best rows so far.
@@ -254,7 +263,8 @@ impl<'a> Scan<'a> {
             let margin = contender.margin(self.caution);
             let [estimate, lower, upper] =
                 [0.0, -margin, margin].map(|off| self.query.published(estimate + off));
-            Candidate { scope, row, estimate, lower, upper, group }
+            let spare = self.query.published(contender.margin(MAX_CAUTION) - margin);
+            Candidate { scope, row, estimate, lower, upper, spare, group }
         };
         let mut candidates: Vec<Candidate> = self.contenders.iter().map(candidate).collect();
         shortlist(&mut candidates, self.query.search.limit, |row| {

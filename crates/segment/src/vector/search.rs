@@ -95,6 +95,8 @@ pub struct Candidate {
     pub lower: f64,
     /// Its greatest score, likewise.
     pub upper: f64,
+    /// How much further each bound must lie if other searches find many rows that nearly tie with it.
+    pub spare: f64,
     /// Its group, if the search has groups.
     pub group: Option<u64>,
 }
