@@ -33,3 +33,9 @@ The later commit also ran three more rates, each followed by full scans to check
 allowed, so its first and third runs were cut off before they printed anything. The earlier comparison, with `1e95035`, had three
 runs of each: a p99 at 50 q/s of 196, 218 and 464 ms against 129, 133 and 139. At 800 q/s, in two runs, the baseline refused 58% and
 70%, and the later commit none.
+
+## Against `1e3d945`
+
+The same machine and flags, with `--warm-up 10`, three runs each. [The performance page](../docs/performance.md#the-reference-mix)
+has the table. The baseline's p99 at 50 q/s again varied from 202 to 550 ms, and it failed 3,899, 6,262 and 4,165 of 7,969 queries
+at 800 q/s.

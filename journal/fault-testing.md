@@ -196,3 +196,13 @@ Holding the README, `docs/promises.md` and the HTTP interface against the checke
 | A cursor lasts 70 s | Clients page at once, and never with fusion or `distinct_by` |
 | Exact scores | Fusion's `vector_score` and `text_score` are checked where present, but its own `score` only for order |
 | `committed_at`, Arrow, `explain`, tokens, stemming, `list_contains`, a table with no snapshot | Not checked under faults |
+
+## After the faster takeover and the crowds
+
+At d4c2d60 the long schedule (`--seconds 1380 --queries 1020000 --faults 520 --seed 20270106`) broke no promise in 1,091,297 queries,
+and `tests/audit` none in two runs of 12,786 and 12,912 requests. Neither has data with crowds, and the same checker's own probe
+found [recall of 0.93](crowded-vectors.md) there.
+
+It also slowed the indexers' store, to see whether a silence of one second makes planners oust each other. They did so at most three times
+in 130 s. But with every request 1.2 s late and a writer's commit every 2.3 s, nothing was published until the fault ended, probably
+because a commit to a SQL catalog then always loses its race. Queries got `index_behind`, and no answer was over 55 s old. This was left as it is.

@@ -56,3 +56,23 @@ With 10M rows, 500 queries a second and five cores, one run each. The figures ar
 |---|---|---|
 | Declining alone | 560 and 505 ms, 756 ms | 225 and 224 ms, 387 ms |
 | Second owners keep narrow columns, bursts are [paced](overload.md#bursts), suspicion after 100 ms | 205 and 205 ms, 309 ms | 124 and 124 ms, 196 ms |
+
+## When the second copy has no room
+
+At 800 queries a second and the reference caches, the two other nodes refused 450 to 1,400 queries in about half of the runs.
+Logging each node's plan showed why. Two copies and the first owners' narrow columns need 97% of the planned disk, and the nodes held
+8, 11 and 11 of the 15 segments. A node that lags cannot catch up at the end, since each segment needs two distinct owners.
+The stand-in's copy was then not in its plan, and so was the first to be evicted, while cold queries filled their gibibyte.
+
+| Change | Result |
+|---|---|
+| A whole segment must fit under the bound, not half | Simulated: the fullest of three nodes went only from 1.10 to 1.08 times the mean, and a loss among 100 nodes moved twice as much. Dropped |
+| A node that needs all remaining segments gets them first | Chosen: 1.03 times the mean. Counting from the exact total moved the last segments at every commit, so it counts from the stepped one |
+| Segments may use 99% of the disk, not 96% | Chosen |
+| A stand-in plans its disk again at once, copies 40 chunks at a time, and queries without room wait for it | Chosen. With 82% of the caches, a pause cost no query, at a p99 of 510 to 730 ms |
+| All queries wait for the copy, and none reads cold | No gain, 670 to 830 ms: the copy itself took 470 to 640 ms, not the 170 that its one wave suggests. Dropped |
+| Keep part of a second copy, or balance files too | Not built. The first would still miss 400 ms, and the second would move files at each compaction |
+
+At ebfacf7, ten kills gave the other nodes a p99 of 126 to 145 ms, and ten pauses 168 to 228 ms, with no failed query. In six runs just before
+it, with a line of logging added, one node owned 15 of the 29 files and lacked a second copy, and that pause gave 793 ms. With 82% of the caches a
+kill still cost 313 queries, since two disks then hold less than one copy and the narrow columns.

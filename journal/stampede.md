@@ -90,9 +90,22 @@ bench/stampede.py target/release/lakepin --nodes 300 --cache-scale 150 --rate 40
 Whether one core can carry an owner's 1,000 calls a second through that tunnel is not known, and the machines could not be had
 again. Suspicion had just been shortened from 150 to 100 ms, which probably made this worse than on the 62 machines.
 
+## One machine at 800 queries a second
+
+1,000 processes on 32 quiet cores, alternately, three runs each. At ab59fbe two runs collapsed so far that the load could not reach the
+store. At ebfacf7 none did, and [later figures](../docs/sizing.md#a-thousand-nodes) are alike.
+
+The first append is the exception: in 8 of 10 runs on that kind of machine, 12 to 229 queries passed their deadline. Where it was
+looked at, the nodes suspected each other 39,000 to 199,000 times, the kernel sent 5,000 to 7,500 connection attempts again, and no listener's
+queue overflowed. On another machine, with 18 cores, two runs had a p99 of 126 ms or less and no failure.
+
+The first guess was the 10,000 connections that open when the load starts. It was wrong: timed alone, that load has a p99 of 131 to 137 ms,
+and the append after it failed as before. Later merges and compactions also give the nodes new owners to connect to, and do
+not fail. The cause was not found. A run on 100 machines, which would show whether sharing a kernel matters, could not get its machines.
+
 ## What is still missed
 
-- No run on a thousand nodes has had a p99 under 400 ms at 800 queries a second in every event.
+- A p99 under 400 ms in every event, at 800 queries a second, was seen in two of six whole runs on one machine, and never on several.
 - A restart is not within 5 s, and a few small objects are read more than three times. A node waits at most 10 s for the members to
   settle, and the start took longer, so some nodes probably act on part of the list.
 - Each starting node reads the catalog once, so that neither a peer nor a client can tell it where a table lies. That read
