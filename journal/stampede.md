@@ -95,7 +95,7 @@ again. Suspicion had just been shortened from 150 to 100 ms, which probably made
 1,000 processes on 32 quiet cores, alternately, three runs each. At ab59fbe two runs collapsed so far that the load could not reach the
 store. At ebfacf7 none did, and [later figures](../docs/sizing.md#a-thousand-nodes) are alike.
 
-The first append is the exception: in 8 of 10 runs on that kind of machine, 12 to 229 queries passed their deadline. Where it was
+The first append is the exception: in 8 of 10 runs on that kind of machine, 12 to 229 queries failed. Where it was
 looked at, the nodes suspected each other 39,000 to 199,000 times, the kernel sent 5,000 to 7,500 connection attempts again, and no listener's
 queue overflowed. On another machine, with 18 cores, two runs had a p99 of 126 ms or less and no failure.
 
