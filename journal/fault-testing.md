@@ -206,3 +206,6 @@ found [recall of 0.93](crowded-vectors.md) there.
 It also slowed the indexers' store, to see whether a silence of one second makes planners oust each other. They did so at most three times
 in 130 s. But with every request 1.2 s late and a writer's commit every 2.3 s, nothing was published until the fault ended, probably
 because a commit to a SQL catalog then always loses its race. Queries got `index_behind`, and no answer was over 55 s old. This was left as it is.
+
+After the fix for crowds, at 30b85b3, the same long schedule and three runs of the audit, one on nine machines, broke no promise.
+[docs/promises.md](../docs/promises.md) has their figures. Six new settings of the probe gave a recall of 0.995 or more.
