@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pytest
+from harness import vectors
 
 QUERIES = 20
 # A miss among small crowds is rare and costs most of an answer.
@@ -65,9 +66,7 @@ def test_recall_in_a_crowd(lake, service, report_figure, shape, metric):
     order = (np.arange if shape is long_stillness else rng.permutation)(len(others) + len(crowd))
     values = np.concatenate([crowd, others]).astype(np.float32)[order]
     ids, in_crowd = np.arange(len(values)), np.flatnonzero(order < len(crowd))
-    offsets = np.arange(0, values.size + 1, values.shape[1], dtype=np.int32)
-    vectors = pa.ListArray.from_arrays(offsets, values.ravel())
-    rows = pa.table({"id": ids, "kind": ids % 40, "embedding": vectors})
+    rows = pa.table({"id": ids, "kind": ids % 40, "embedding": vectors(values)})
     table = lake.create_table(f"crowds.{shape.__name__}_{metric}", rows)
     columns = ["--vector", "embedding", "--metric", metric, "--filter", "id,kind"]
     service.index(table, *columns, "--max-segment-rows", str(len(rows) // 3 + 1))

@@ -3,17 +3,12 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness import Refused, Service
+from harness import Refused, Service, vectors
 
 
 @pytest.fixture(scope="module")
 def service(lake):
     return Service(lake, nodes=1, memory="16MiB", disk="16MiB")
-
-
-def vectors(values):
-    offsets = np.arange(0, values.size + 1, values.shape[1], dtype=np.int32)
-    return pa.ListArray.from_arrays(offsets, values.ravel())
 
 
 @pytest.fixture(scope="module")

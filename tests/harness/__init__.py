@@ -1,6 +1,6 @@
 """Real processes to test against, and a full scan to check their answers with."""
 
-from .frames import FRAME_INDEX, frames
+from .frames import FRAME_INDEX, frames, vectors
 from .lake import Lake
 from .oracle import Oracle
 from .outside import outside_data, program
@@ -20,4 +20,5 @@ __all__ = [
     "kept_on_failure",
     "outside_data",
     "program",
+    "vectors",
 ]

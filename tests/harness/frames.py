@@ -50,3 +50,9 @@ def frames(first, count, dimensions=32, seed=0):
             "embedding": pa.array(list(vectors), pa.list_(pa.float32()), mask=nulls(0.02)),
         }
     )
+
+
+def vectors(values):
+    """The rows of a matrix, as a column of lists."""
+    offsets = np.arange(0, values.size + 1, values.shape[1], dtype=np.int32)
+    return pa.ListArray.from_arrays(offsets, values.ravel())
