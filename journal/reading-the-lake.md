@@ -36,3 +36,13 @@ and tags to that table of 5,000 snapshots takes 22 to 27 ms.
   connection after a 412, so the claim that followed a refused one failed. Only the run against MinIO showed it.
 - S3's `SignatureDoesNotMatch` repeats the signed headers, session token included, and `object_store` puts a reply's
   body in its errors. Refusals are now cut down to their code and message before it sees them.
+
+## Storage settings that change
+
+A process kept the settings of a table's first load, so a new key or endpoint needed a restart.
+
+| Option | Verdict |
+|---|---|
+| One storage for all states of a table, which each load updates. A file finds its client at each read | Chosen: mounted files outlive their credentials |
+| Send the settings to nodes with the watchers' news | Not built: they may hold secrets |
+| Every node loads the table now and then, less often in a larger cluster | Chosen. It adds at most two loads a second a table, but among 1,000 nodes an old key must stay valid for 17 minutes |
