@@ -55,3 +55,20 @@ seeds alone, with faults drawn at random. The other half put a crash and a pause
 
 The bugs are planted in the simulated catalog and store, so the product has no switches for them. The missing guard
 and the missing pins show with seed 0, half the hold with seed 2, and the missing check of existence only with seed 98.
+
+## Files that outlived a drop
+
+One CI run found a file in a dropped index's folder. With 32 lakes that each append, drop at once and start again, 9 of 1,122 drops
+left one to nine objects (90ff50f). `index drop` removed the folder at once, and each indexer removed it once more when it learnt
+of the drop. But giving up an upload does not recall it, so some landed after that last listing. Reading on found two more ways: a
+removal that failed was not repeated, and a node whose query missed the removed files reported them as damaged, into the same folder.
+
+| Option | Outcome |
+|---|---|
+| Track every write, and wait for it before the last removal | Not built. A write that timed out may still land, and the uploads of withdrawn tasks would have to run to their end |
+| `index drop` waits 2 s between its commit and the removal | Chosen. The folder is then nearly always empty when it returns, and short queries end normally |
+| Indexers repeat the removal for four minutes | Chosen, for slow writes, paused processes and a store that fails. It costs nine listings |
+| A node reports damage only after a later read of the catalog | Chosen. The drop's commit precedes the loss, so that read shows it. A repair starts up to about a second later |
+
+With these, none of 1,256 drops on 40 lakes left a file. An indexer that is paused through the drop, writes on waking and is then
+killed still leaves files, if no other indexer runs.

@@ -1,5 +1,8 @@
 """An index is altered, dropped and damaged, and a table holds a file that cannot be read."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from changes import writer
 from changes.checks import (
@@ -57,6 +60,43 @@ def test_dropping_an_index_leaves_the_table_as_it_was(lake, service, name):
     assert (table.refresh().properties, list(table.refs())) == (properties, ["main"])
     service.index(table, "--filter=model")
     check(service, table, [EVERY_ROW, {"filter": "model = 'v6'"}])
+
+
+def test_an_upload_that_lands_after_a_drop_is_removed_although_the_store_fails(own_service):
+    service = own_service(nodes=1)
+    lake, name = service.lake, "robots.frames"
+    table = lake.create_table(name, frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    late = index_folder(lake, table) / "objects" / ("0" * 32)
+    lake.store("faults", [{"fault": "forbidden", "client": "^indexer$", "key": "_lakepin"}])
+    lake.lakepin("index", "drop", name)
+    eventually(lambda: "dropped index" in (service.folder / "indexer-0.log").read_text())
+    with table.io.new_output(f"s3://{late.relative_to(lake.objects.parent)}").create() as file:
+        file.write(b"late")
+    assert late.exists()
+    lake.store("faults", [])
+    eventually(lambda: not late.exists())
+
+
+def test_a_query_that_outlives_a_drop_reports_no_damage(own_service):
+    service = own_service(nodes=1, memory="0", disk="0")
+    lake, name = service.lake, "robots.frames"
+    table = lake.create_table(name, frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    folder = index_folder(lake, table)
+    service.indexers[0].kill()
+    service.indexers[0].wait()
+    reads = {"client": "^node$", "key": "/objects/"}
+    lake.store("faults", [reads | {"fault": "stall", "stall_ms": 60_000}])
+    lake.store("reset")
+    with ThreadPoolExecutor() as pool:
+        query = pool.submit(outcome, service, table, text={"query": "cup"})
+        eventually(lambda: lake.store_stats(**reads)["requests"])
+        lake.lakepin("index", "drop", name)
+        lake.store("faults", [])
+        assert query.result() != "ok"
+    time.sleep(3)
+    assert [path for path in folder.parent.rglob("*") if path.is_file()] == []
 
 
 def lose(path):

@@ -23,6 +23,8 @@ const PLANNER_POLL_PAUSE: Duration = Duration::from_millis(150);
 const WORKER_POLL_PAUSE: Duration = Duration::from_millis(400);
 /// An indexer that has not reached the catalog for this long leaves the planning to others.
 const CATALOG_SILENCE: Duration = Duration::from_secs(6);
+/// The pauses before each removal of a dropped index's folder.
+const SWEEP_PAUSES_S: [u64; 9] = [0, 1, 2, 4, 8, 15, 30, 60, 120];
 
 /// One index, for as long as it exists.
 pub struct Site {
@@ -128,11 +130,25 @@ impl Site {
         }
     }
 
-    /// Removes what this indexer wrote after `index drop` had cleared the folder. The files of a
-    /// table that was renamed or dropped as a whole are left, since it may be registered again.
-    pub async fn remove_late_files(&self) -> Result<()> {
+    /// Removes what was written after `index drop`. A write that was given up may still land, so
+    /// this goes on for longer than one can take.
+    pub async fn remove_late_files(&self) {
+        for pause_s in SWEEP_PAUSES_S {
+            sleep(Duration::from_secs(pause_s)).await;
+            if let Err(error) = self.sweep().await {
+                tracing::warn!(%error, "cannot remove the files of a dropped index");
+            }
+        }
+    }
+
+    /// The files of a table that was renamed or dropped as a whole are left, since it may be
+    /// registered again.
+    async fn sweep(&self) -> Result<()> {
         let known = self.table();
-        let Ok(table) = self.catalog.load(&known.name).await else { return Ok(()) };
+        let table = match self.catalog.load(&known.name).await {
+            Err(LakeError::NoSuchTable(_)) => return Ok(()),
+            table => table?,
+        };
         // Properties that do not parse may be a later release's, whose index lives on.
         let is_dropped = matches!(self.state_of(&table), Err(Error::Outdated(_)));
         if table.metadata.uuid() == known.metadata.uuid() && is_dropped {

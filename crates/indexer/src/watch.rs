@@ -90,10 +90,12 @@ async fn follow(
         never = plan_in_turn(&site) => match never {},
     };
     drop(worker);
-    let left =
-        if was_dropped { site.remove_late_files().await } else { Lease(&site).release().await };
-    if let Err(error) = left {
-        tracing::warn!(%error, "cannot leave the table tidily");
+    if was_dropped {
+        // Its own task, since the table may get a new index meanwhile.
+        let removal = async move { site.remove_late_files().await };
+        tokio::spawn(stop.run_until_cancelled_owned(removal).in_current_span());
+    } else if let Err(error) = Lease(&site).release().await {
+        tracing::warn!(%error, "cannot hand the lease over");
     }
 }
 

@@ -12,6 +12,8 @@ use crate::{Definition, Error, IndexSpec, IndexState, IndexStore, Result, Timing
 
 /// Starts the name of a property that holds the folder of a dropped index, until that is removed.
 pub(crate) const DROPPING_PREFIX: &str = "lakepin.dropping.";
+/// Running indexers and nodes learn of a drop within this time, and use its files until then.
+const DROP_NOTICE: Duration = Duration::from_secs(2);
 
 /// The tables that have an index, sorted by name. It is cheap to call every second or so.
 pub async fn indexed_tables(catalog: &Catalog) -> Result<Vec<TableName>> {
@@ -83,6 +85,7 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<()> {
         }
         table = catalog.load(name).await?;
     }
+    tokio::time::sleep(DROP_NOTICE).await;
     let removals: Vec<_> =
         our_keys(&table).filter(|key| key.starts_with(DROPPING_PREFIX)).cloned().collect();
     for location in removals.iter().filter_map(|key| table.metadata.properties().get(key)) {

@@ -133,8 +133,8 @@ impl IndexStore {
         Ok(self.storage.delete_in(&format!("{}/objects", self.location), names).await?)
     }
 
-    /// Removes the whole folder. Only for an index that was dropped: its indexers call this once
-    /// they have stopped, to remove what they wrote after the drop.
+    /// Removes the whole folder. Only for an index that was dropped: its indexers call this too,
+    /// to remove what they wrote after the drop.
     pub async fn delete_all(&self) -> Result<()> {
         self.storage.delete_folder(&self.location).await?;
         let mut folder = &*self.location;

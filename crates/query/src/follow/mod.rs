@@ -3,6 +3,7 @@
 //! For each table a few nodes, its watchers, read the catalog. The others ask a watcher, so the
 //! catalog's load does not grow with the cluster. A node that no watcher answers reads it too.
 
+mod damage;
 mod discover;
 mod heads;
 mod news;

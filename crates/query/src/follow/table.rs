@@ -98,6 +98,7 @@ impl Table {
             _ = gone => {}
             () = self.watch(&node) => {}
             () = self.serve_newest(&node) => {}
+            () = self.report_damage() => {}
         }
         tracing::info!(table = %self.name, "the table or its index was dropped");
         self.objects.protect([]);

@@ -14,7 +14,7 @@ use lakepin_lake::Storage;
 use lakepin_segment::vector::Hubs;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -44,7 +44,8 @@ pub struct Objects {
     pub(super) past_owners: Mutex<PastOwners>,
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
     relayed: Mutex<HashMap<ObjectRef, Relayed>>,
-    reported: Mutex<HashSet<ObjectId>>,
+    /// The objects that were found lost or corrupt, and that the indexers have yet to be told of.
+    pub damaged: watch::Sender<HashSet<ObjectId>>,
 }
 
 impl Objects {
@@ -63,7 +64,7 @@ impl Objects {
             past_owners: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),
-            reported: Mutex::default(),
+            damaged: watch::Sender::default(),
         })
     }
 
@@ -170,29 +171,21 @@ impl Objects {
     pub fn retire(&self, needed: &HashSet<ObjectId>, after: Duration) {
         self.ranges.retire(needed, after);
         self.opened.lock().retain(|_, opened| opened.strong_count() > 0);
-        self.reported.lock().clear();
     }
 
-    /// Tells the indexer if a computation over `reads` failed for what the store holds.
-    pub fn note_damage(self: &Arc<Self>, reads: &Reads) {
-        reads.damaged().into_iter().for_each(|object| self.report_damage(object));
+    /// Notes the objects for whose stored bytes a computation over `reads` failed.
+    pub fn note_damage(&self, reads: &Reads) {
+        reads.damaged().into_iter().for_each(|object| self.note_damaged(object));
     }
 
-    fn note_loss(self: &Arc<Self>, object: ObjectId, failure: &Failure) {
+    fn note_loss(&self, object: ObjectId, failure: &Failure) {
         if let Failure::IndexLost(_) = failure {
-            self.report_damage(object);
+            self.note_damaged(object);
         }
     }
 
-    fn report_damage(self: &Arc<Self>, object: ObjectId) {
-        if self.reported.lock().insert(object) {
-            let objects = self.clone();
-            tokio::spawn(async move {
-                if let Err(error) = lakepin_version::report_damage(objects.store(), object).await {
-                    tracing::warn!(%object, %error, "cannot report a damaged index file");
-                }
-            });
-        }
+    fn note_damaged(&self, object: ObjectId) {
+        self.damaged.send_if_modified(|damaged| damaged.insert(object));
     }
 
     fn opened<T: Any + Send + Sync>(&self, object: ObjectId) -> Option<Arc<T>> {
