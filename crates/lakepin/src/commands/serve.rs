@@ -33,7 +33,7 @@ pub struct Args {
     /// How long to go on answering after SIGTERM, while /readyz fails
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     drain_ms: u64,
-    /// The least time between two live queries whose recall is measured. 0 turns that off
+    /// The usual time between the cluster's live queries whose recall is measured. 0 turns that off
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
     recall_every_ms: u64,
 }

@@ -2,7 +2,8 @@
 //! the same version.
 //!
 //! An exhaustive search reads every cell that holds a match. So a sample is left out if that would
-//! crowd the caches or hold a core for long, and the pause after one grows with what it cost.
+//! crowd the caches or hold a core for long, and the pause after one grows with what it cost. The
+//! cost falls on the owners, however many nodes coordinate, so all nodes share one budget.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::cursor::Progress;
 use super::plan::{Plan, Ranking};
@@ -22,7 +23,7 @@ use crate::mount::Version;
 use crate::node::Node;
 
 const MAX_HITS: usize = 100;
-/// Samples take at most one part in this many of one core, summed over the nodes that they use.
+/// Samples tend to take one part in this many of one core, summed over the cluster.
 const PAUSE_PER_SEARCH_TIME: f64 = 500.0;
 const STORE_BYTES_PER_SECOND: f64 = 100e3;
 /// Rows times dimensions. Scanning this many holds a core for a few tenths of a second.
@@ -45,6 +46,22 @@ struct Sample {
 }
 
 impl RecallSampler {
+    /// The next query of a period that fell to this one of `nodes`. A turn that passes unused is
+    /// lost, or all nodes would have one when queries resume.
+    async fn next(&self, period: Duration, nodes: impl Fn() -> u32) -> Sample {
+        loop {
+            let end = Instant::now() + period;
+            if fastrand::u32(..nodes()) == 0 {
+                let (wanted, offered) = oneshot::channel();
+                *self.0.lock() = Some(wanted);
+                if let Ok(Ok(sample)) = timeout_at(end, offered).await {
+                    return sample;
+                }
+            }
+            sleep_until(end).await;
+        }
+    }
+
     /// Takes a query that was just answered, if one is wanted and this is an approximate one.
     pub(super) fn offer(
         &self,
@@ -68,20 +85,20 @@ impl RecallSampler {
 }
 
 impl Node {
-    /// Samples the recall of this node's queries for ever, with at least `period` between samples.
+    /// Samples the recall of this node's queries for ever. All nodes together take about one sample
+    /// a `period`, or fewer if they are costly.
     pub async fn sample_recall(self: Arc<Self>, period: Duration) {
+        let nodes = || self.cluster.members().nodes().len().max(1) as u32;
         let mut pause = period;
         loop {
             sleep(pause).await;
-            let (wanted, offered) = oneshot::channel();
-            *self.recall.0.lock() = Some(wanted);
-            let Ok(sample) = offered.await else { return };
+            let sample = self.recall.next(period, nodes).await;
             let mut rerun = Rerun { node: &self, sample: &sample, earned_pause: Duration::ZERO };
             let outcome = rerun.measure().await.unwrap_or("failed");
             let table = sample.version.name.table.clone();
             counter!("lakepin_recall_samples_total", "table" => table, "outcome" => outcome)
                 .increment(1);
-            pause = period.max(rerun.earned_pause);
+            pause = period.max(rerun.earned_pause * nodes());
         }
     }
 }
@@ -160,5 +177,37 @@ impl Rerun<'_> {
             search_seconds * PAUSE_PER_SEARCH_TIME + store_bytes as f64 / STORE_BYTES_PER_SECOND;
         self.earned_pause += Duration::from_secs_f64(pause_seconds);
         Ok(answer?.body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn about_one_node_wants_a_sample_however_many_there_are_and_however_long_they_idle() {
+        const PERIODS: usize = 200;
+        let period = Duration::from_secs(30);
+        fastrand::seed(1);
+        for nodes in [1, 3, 1000] {
+            let samplers: Vec<_> = (0..nodes).map(|_| RecallSampler::default()).collect();
+            let wants =
+                |one: &&RecallSampler| one.0.lock().as_ref().is_some_and(|s| !s.is_closed());
+            let count = async {
+                let mut turns = 0;
+                sleep(period / 2).await;
+                for _ in 0..PERIODS {
+                    turns += samplers.iter().filter(wants).count();
+                    sleep(period).await;
+                }
+                turns
+            };
+            tokio::select! {
+                _ = join_all(samplers.iter().map(|one| one.next(period, || nodes))) => unreachable!(),
+                turns = count => assert!(turns.abs_diff(PERIODS) < PERIODS / 4, "{nodes}: {turns}"),
+            }
+        }
     }
 }
