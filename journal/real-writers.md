@@ -20,3 +20,11 @@ further system package. So Iceberg's REST handlers run over a `HadoopCatalog`. T
 jar that lets Spark reach S3 is not in the packages that we install.
 
 Spark's `rewrite_position_delete_files` is not tested: Iceberg 1.10.2 fails on it for our table, which has a list column.
+
+## Spark's schema changes do not retry
+
+In one of nine runs of the suite, Spark's third `ALTER TABLE` in a row failed with "Table metadata refresh is required". Our commit for the
+first had landed between its load and its commit. Iceberg's transaction then applies its updates again, and a schema update refuses a
+newer base. Any other writer's commit does the same, and the manual had wrongly said that Spark retries. Holding our commit back until the
+table is quiet was not built: it only moves the moment, and a table under ingest is never quiet. The manual now says to run the statement
+again, and the tests do so for this error alone.

@@ -17,6 +17,10 @@ HERE, ENGINES = Path(__file__).parent, CACHE / "engines"
 JAVA_HOME = ENGINES / "trino" / "lib" / "jvm"
 # These programs live for a minute, so compiling them well would cost more than it saves.
 SHORT_LIVED = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
+# Iceberg's Java library repeats a write that meets another commit, but fails a change of the schema
+# or the partitions with these words. Users must then run it again.
+STALE_ALTER = "Table metadata refresh is required"
+ALTER_TRIES = 3
 
 
 def installed(pattern):
@@ -70,8 +74,11 @@ class Session:
         lake.callback(self.child.kill)
 
     def call(self, *call):
-        print(json.dumps(call), file=self.child.stdin, flush=True)
-        reply = json.loads(self.child.stdout.readline())
+        for _ in range(ALTER_TRIES):
+            print(json.dumps(call), file=self.child.stdin, flush=True)
+            reply = json.loads(self.child.stdout.readline())
+            if STALE_ALTER not in reply.get("error", ""):
+                break
         assert "error" not in reply, reply["error"]
         return reply["result"]
 
@@ -130,7 +137,10 @@ class Trino:
         )
 
     def sql(self, statement):
-        reply = eventually(lambda: self.scheduled(statement), 60, every=0.5)
+        for _ in range(ALTER_TRIES):
+            reply = eventually(lambda: self.scheduled(statement), 60, every=0.5)
+            if STALE_ALTER not in str(reply.get("error")):
+                break
         assert "error" not in reply, reply["error"]["message"]
         return reply["data"]
 

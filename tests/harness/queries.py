@@ -18,6 +18,10 @@ FILTERS = [
     "frame_id < 0",
 ]
 TEXTS = ["slipped", "cup slipped", '"the cup"', "lid OR towel -blue", "café", "-the", "absent"]
+# By limit, the fewest vector queries whose mean says anything: one of them may miss a row.
+LEAST_SAMPLE = {1: 100, 10: 10, 300: 1}
+# Among this many more, every kind comes up that often.
+SPARE_QUERIES = 2000
 
 
 def queries(oracle, seed, total):
@@ -47,13 +51,21 @@ def queries(oracle, seed, total):
 
 
 def check_queries(service, table, seed, total=300, **more):
+    """Checks `total` queries, and then more of each kind that has too few to judge its recall."""
     service.catch_up(table)
     oracle, recalls = Oracle.of(table), defaultdict(list)
-    for kind, request in queries(oracle, seed, total):
+    for number, (kind, request) in enumerate(queries(oracle, seed, total + SPARE_QUERIES)):
+        limit = request.get("limit", 10)
+        # Queries for one row find it or not, so all their kinds together make one sample.
+        sample = recalls[limit, "vector" in request if limit == 1 else kind]
+        if number >= total and ("vector" not in request or len(sample) >= LEAST_SAMPLE[limit]):
+            continue
         request |= more
         if "order_by" in request:
             request.pop("vector", None)
         answer = service.search(table, **request)
         assert answer["snapshot"]["id"] == str(table.current_snapshot().snapshot_id)
-        recalls[kind].append(oracle.check(request, answer))
-    assert min(map(mean, recalls.values())) >= 0.95
+        sample.append(oracle.check(request, answer))
+    assert {
+        kind: sample for kind, sample in recalls.items() if sample and mean(sample) < 0.95
+    } == {}
