@@ -7,13 +7,13 @@
 //! burst waits here, where it holds up no other node's queries.
 
 mod places;
+mod queues;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use lakepin_cluster::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::api::{ErrorCode, QueryError};
 use places::{Place, Places};
+use queues::Queues;
 
 const FEWEST_IN_FLIGHT: usize = 16;
 /// The bound of a quiet node.
@@ -30,22 +31,16 @@ const MOST_IN_FLIGHT: usize = 2048;
 const HEADROOM: usize = 3;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 const ROUND: Duration = Duration::from_millis(50);
-/// A query waits in about six such queues, one after another.
-const TOLERATED_DELAY: Duration = Duration::from_millis(25);
 /// A queue stands once it has lasted this many rounds. One pause lasts one.
 const ROUNDS_TO_STAND: u32 = 2;
-/// A node whose queue has stood for this many rounds is congested.
-const ROUNDS_TO_CONGEST: u32 = 8;
 /// The bound stays high enough for the best recent rate of answers, if each takes this long.
 const QUERY_TIME: Duration = Duration::from_millis(200);
 /// A query waits this long to be admitted, which lets a burst or a failover pass.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// For that time after a refusal, it waits only this long.
+/// For that time after a refusal or an overlong line, it waits only this long.
 const PATIENCE_WHILE_SHEDDING: Duration = Duration::from_millis(20);
-/// How fast a peer's shortest delay is forgotten, each round.
-const DISTANCE_DRIFT: Duration = Duration::from_micros(100);
-const CONGESTED_FOR: Duration = Duration::from_secs(2);
-const HOT_FOR: Duration = Duration::from_secs(30);
+/// While a node is congested, a line of this many queries a place would take half that patience.
+const LONGEST_LINE: usize = 2;
 const HEDGE_SPACING: Duration = Duration::from_millis(50);
 
 /// A node's bound on the queries that it coordinates at once.
@@ -54,8 +49,8 @@ pub struct Admission {
     places: Places,
     in_flight: AtomicUsize,
     finished: AtomicUsize,
-    refused_at: Mutex<Option<Instant>>,
-    queues: Mutex<HashMap<NodeId, Queue>>,
+    overrun_at: Mutex<Option<Instant>>,
+    queues: Mutex<Queues>,
     busy: Notify,
     hedged_at: Mutex<Option<Instant>>,
 }
@@ -66,17 +61,6 @@ pub struct Ticket<'a> {
     _place: Place<'a>,
 }
 
-/// The delays that one node has caused lately.
-#[derive(Default)]
-struct Queue {
-    /// The shortest, which is the network's and not a queue's.
-    distance: Option<Duration>,
-    late_this_round: u32,
-    prompt_this_round: u32,
-    late_rounds: u32,
-    congested_at: Option<Instant>,
-}
-
 impl Admission {
     pub fn start(me: NodeId) -> Arc<Self> {
         let admission = Arc::new(Self {
@@ -84,8 +68,8 @@ impl Admission {
             places: Places::new(RESTING_IN_FLIGHT),
             in_flight: AtomicUsize::new(0),
             finished: AtomicUsize::new(0),
-            refused_at: Mutex::default(),
-            queues: Mutex::default(),
+            overrun_at: Mutex::default(),
+            queues: Mutex::new(Queues::new(me)),
             busy: Notify::new(),
             hedged_at: Mutex::default(),
         });
@@ -99,7 +83,7 @@ impl Admission {
         let patient_until = Instant::now() + patience;
         let Ok(_place) = timeout_at(patient_until.min(deadline), self.places.take()).await else {
             if patient_until <= deadline {
-                *self.refused_at.lock() = Some(Instant::now());
+                *self.overrun_at.lock() = Some(Instant::now());
             }
             let cause = "this node has all the queries that it can finish";
             return Err(ErrorCode::Overloaded.because(cause));
@@ -109,25 +93,23 @@ impl Admission {
     }
 
     fn is_shedding(&self) -> bool {
-        self.refused_at.lock().is_some_and(|at| at.elapsed() < PATIENCE)
+        self.overrun_at.lock().is_some_and(|at| at.elapsed() < PATIENCE)
     }
 
     /// Notes the part of a call to `node` that was not spent on its answer. Nodes never shed a query
     /// that is under way, so their queues count against the coordinator's bound.
     pub fn note_delay(&self, node: NodeId, delay: Duration) {
-        self.queues.lock().entry(node).or_default().note(delay);
+        self.queues.lock().note(node, delay);
     }
 
     /// Whether `node` is known to be working through a queue, which would explain its silence.
     pub fn is_congested(&self, node: NodeId) -> bool {
-        self.queues.lock().get(&node).is_some_and(|queue| queue.was_congested_within(CONGESTED_FOR))
+        self.queues.lock().is_congested(node)
     }
 
-    /// The nodes that were congested lately.
+    /// The nodes that were congested lately, while others were not.
     pub fn hot_nodes(&self) -> Vec<NodeId> {
-        let queues = self.queues.lock();
-        let hot = queues.iter().filter(|(_, queue)| queue.was_congested_within(HOT_FOR));
-        hot.map(|(node, _)| *node).collect()
+        self.queues.lock().hot_nodes()
     }
 
     /// Whether a slow call may be doubled. When all are slow, that would only add to the cause.
@@ -151,49 +133,22 @@ impl Admission {
                 sleep(PROBE_EVERY).await;
                 self.note_delay(self.me, due.elapsed());
             }
-            let standing = self.queues.lock().values_mut().map(Queue::end_round).max();
+            let standing = self.queues.lock().end_round();
             let finished = self.finished.load(Relaxed) as f64;
             let latest = (finished * QUERY_TIME.div_duration_f64(began.elapsed())) as usize;
             // A stall lowers the rate for a moment, which says nothing of what the cores can do.
             sustained = latest.max(sustained * 31 / 32);
             let in_flight = self.in_flight.load(Relaxed);
-            let next = next_bound(bound, in_flight, standing.unwrap_or(0), sustained);
+            let next = next_bound(bound, in_flight, standing, sustained);
             self.places.resize(std::mem::replace(&mut bound, next), next);
+            if self.places.waiting() > LONGEST_LINE * bound && self.queues.lock().is_any_congested()
+            {
+                *self.overrun_at.lock() = Some(Instant::now());
+            }
             if bound == RESTING_IN_FLIGHT && in_flight == 0 {
                 self.busy.notified().await;
             }
         }
-    }
-}
-
-impl Queue {
-    fn note(&mut self, delay: Duration) {
-        let distance = self.distance.map_or(delay, |distance| distance.min(delay));
-        self.distance = Some(distance);
-        if delay - distance > TOLERATED_DELAY {
-            self.late_this_round += 1;
-        } else {
-            self.prompt_this_round += 1;
-        }
-    }
-
-    /// Returns for how many rounds now most delays have been long.
-    fn end_round(&mut self) -> u32 {
-        let late = std::mem::take(&mut self.late_this_round);
-        let prompt = std::mem::take(&mut self.prompt_this_round);
-        if late + prompt == 0 {
-            return 0;
-        }
-        self.distance = self.distance.map(|distance| distance + DISTANCE_DRIFT);
-        self.late_rounds = if late >= prompt { self.late_rounds + 1 } else { 0 };
-        if self.late_rounds >= ROUNDS_TO_CONGEST {
-            self.congested_at = Some(Instant::now());
-        }
-        self.late_rounds
-    }
-
-    fn was_congested_within(&self, time: Duration) -> bool {
-        self.congested_at.is_some_and(|at| at.elapsed() < time)
     }
 }
 
@@ -218,7 +173,7 @@ impl Drop for Ticket<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::try_join_all;
+    use futures::future::{join_all, try_join_all};
 
     use super::*;
 
@@ -236,19 +191,22 @@ mod tests {
         assert!(admit().await.is_ok());
     }
 
-    #[test]
-    fn a_queue_stands_but_a_far_peer_or_one_pause_does_not() {
-        let late_rounds = |rounds: &[[u64; 3]]| {
-            let mut queue = Queue::default();
-            let end = |delays_ms: &[u64; 3]| {
-                delays_ms.iter().for_each(|ms| queue.note(Duration::from_millis(*ms)));
-                queue.end_round()
-            };
-            rounds.iter().map(end).collect::<Vec<_>>()
+    #[tokio::test(start_paused = true)]
+    async fn behind_a_long_line_for_full_cores_even_the_first_refusal_is_quick() {
+        let [me, peer] = [1, 2].map(|port| NodeId(([127, 0, 0, 1], port).into()));
+        let admission = Admission::start(me);
+        let admit = || admission.admit(Instant::now() + 10 * PATIENCE);
+        let late_comer = async {
+            admission.note_delay(peer, Duration::ZERO);
+            for _ in 0..60 {
+                admission.note_delay(peer, ROUND);
+                sleep(PROBE_EVERY).await;
+            }
+            let asked_at = Instant::now();
+            assert_eq!(admit().await.err().unwrap().code, ErrorCode::Overloaded);
+            assert_eq!(asked_at.elapsed(), PATIENCE_WHILE_SHEDDING);
         };
-        assert_eq!(late_rounds(&[[1, 1, 1], [90, 2, 80], [70, 99, 60]]), [0, 1, 2]);
-        assert_eq!(late_rounds(&[[1, 1, 1], [900, 900, 900], [1, 50, 1]]), [0, 1, 0]);
-        assert_eq!(late_rounds(&[[80, 82, 81], [83, 80, 90]]), [0, 0]);
+        tokio::join!(join_all((0..10 * RESTING_IN_FLIGHT).map(|_| admit())), late_comer);
     }
 
     #[test]

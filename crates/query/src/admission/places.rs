@@ -9,6 +9,7 @@ pub struct Places {
     free: Semaphore,
     /// How many of those that are taken go away when they are left.
     surplus: AtomicUsize,
+    waiting: AtomicUsize,
 }
 
 /// A place, until it is dropped.
@@ -16,12 +17,18 @@ pub struct Place<'a>(&'a Places);
 
 impl Places {
     pub fn new(count: usize) -> Self {
-        Self { free: Semaphore::new(count), surplus: AtomicUsize::new(0) }
+        Self { free: Semaphore::new(count), surplus: 0.into(), waiting: 0.into() }
     }
 
     pub async fn take(&self) -> Place<'_> {
+        self.waiting.fetch_add(1, Relaxed);
+        scopeguard::defer! { self.waiting.fetch_sub(1, Relaxed); }
         self.free.acquire().await.expect("the semaphore is never closed").forget();
         Place(self)
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
     }
 
     pub fn are_all_taken(&self) -> bool {
