@@ -1,6 +1,7 @@
 """Spark, Sail and Trino, writing tables on local files through Iceberg's own REST catalog."""
 
 import json
+import re
 import subprocess
 import uuid
 from contextlib import contextmanager
@@ -21,6 +22,11 @@ SHORT_LIVED = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
 # or the partitions with these words. Users must then run it again.
 STALE_ALTER = "Table metadata refresh is required"
 ALTER_TRIES = 3
+
+
+def tries_of(statement):
+    """Only an alteration is run again. A commit of ours must never fail a write of rows."""
+    return ALTER_TRIES if re.match(r"ALTER TABLE \S+ (?!EXECUTE)", statement) else 1
 
 
 def installed(pattern):
@@ -73,8 +79,8 @@ class Session:
         lake.enter_context(self.child)
         lake.callback(self.child.kill)
 
-    def call(self, *call):
-        for _ in range(ALTER_TRIES):
+    def call(self, *call, tries=1):
+        for _ in range(tries):
             print(json.dumps(call), file=self.child.stdin, flush=True)
             reply = json.loads(self.child.stdout.readline())
             if STALE_ALTER not in reply.get("error", ""):
@@ -87,7 +93,7 @@ class Session:
         if rows is not None:
             pq.write_table(rows, path := self.folder / f"{uuid.uuid4()}.parquet")
             self.call("load", "rows", str(path))
-        return self.call("sql", statement)
+        return self.call("sql", statement, tries=tries_of(statement))
 
     def scan(self, name, snapshot_id=None):
         """A snapshot's rows with their addresses, as this engine reads them."""
@@ -137,7 +143,7 @@ class Trino:
         )
 
     def sql(self, statement):
-        for _ in range(ALTER_TRIES):
+        for _ in range(tries_of(statement)):
             reply = eventually(lambda: self.scheduled(statement), 60, every=0.5)
             if STALE_ALTER not in str(reply.get("error")):
                 break
