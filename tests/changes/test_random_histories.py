@@ -1,13 +1,17 @@
 """Seeded mixes of every change, most of them made without waiting for the indexer."""
 
+import copy
 import os
 import random
+import time
+from functools import cache
+from statistics import mean
 
 import pytest
 from changes import writer
 from changes.checks import check, check_exact, frame_queries, outcome
 from changes.scan import live_rows
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, Oracle, eventually, frames
 from pyiceberg.types import StringType
 
 HISTORIES = int(os.environ.get("LAKEPIN_TEST_HISTORIES", 3))
@@ -19,6 +23,8 @@ class History:
         self.table, self.rng, self.next_id = table, random.Random(seed), 200
         # Each snapshot's parent, which the table forgets on expiry.
         self.parents = {}
+        # The table after each step.
+        self.states = [copy.copy(table)]
 
     def step(self):
         changes = [self.append, self.upsert, self.delete_positions, self.drop_file] * 2
@@ -26,6 +32,7 @@ class History:
         self.rng.choice(changes)()
         for snapshot in self.table.refresh().snapshots():
             self.parents.setdefault(snapshot.snapshot_id, snapshot.parent_snapshot_id)
+        self.states.append(copy.copy(self.table))
 
     def append(self):
         count = self.rng.choice([1, 20, 150])
@@ -87,6 +94,28 @@ class History:
         return None
 
 
+def check_head(service, history, requests):
+    """Like `check`. But a rollback can return to a head that the nodes have yet to leave, and they
+    may then serve the heads in between before they return too. Those answers must be right too."""
+    heads = [(it.metadata.current_snapshot_id, it.schema().schema_id) for it in history.states]
+    head, states = heads[-1], dict(zip(heads, history.states, strict=True))
+    oracle = cache(lambda named: Oracle(live_rows(states[named])))
+
+    def recall_of_head(request):
+        while time.monotonic() < deadline:
+            answer = service.search(history.table, **request)
+            named = int(answer["snapshot"]["id"]), answer["snapshot"]["schema_id"]
+            assert named in heads[heads.index(head) :]
+            recall = oracle(named).check(request, answer)
+            if named == head:
+                return recall
+        raise TimeoutError("the nodes do not return to the head")
+
+    service.catch_up(history.table)
+    deadline = time.monotonic() + 60
+    assert mean(map(recall_of_head, requests)) >= 0.95
+
+
 @pytest.mark.parametrize("seed", range(HISTORIES))
 def test_every_snapshot_of_a_random_history_equals_a_scan(own_service, seed):
     service = own_service(LAKEPIN_HOLD_SECONDS="3")
@@ -96,7 +125,7 @@ def test_every_snapshot_of_a_random_history_equals_a_scan(own_service, seed):
     for _ in range(STEPS):
         history.step()
         if history.rng.random() < 0.3:
-            check(service, table, requests)
+            check_head(service, history, requests)
     writer.append(table, frames(history.next_id, 1))
     history.parents[table.metadata.current_snapshot_id] = (
         table.current_snapshot().parent_snapshot_id
