@@ -99,6 +99,21 @@ def test_a_query_that_outlives_a_drop_reports_no_damage(own_service):
     assert [path for path in folder.parent.rglob("*") if path.is_file()] == []
 
 
+def test_a_renamed_table_keeps_its_index_when_an_old_copy_takes_its_name(lake, service, name):
+    table = lake.create_table(name, frames(0, 300))
+    unindexed = table.metadata_location
+    service.index(table, *FRAME_INDEX)
+    folder = index_folder(lake, table)
+    objects = index_objects(folder)
+    renamed = lake.catalog.rename_table(name, f"{name}_renamed")
+    writer.append(renamed, frames(300, 100))
+    check(service, renamed)
+    time.sleep(2)
+    lake.catalog.register_table(name, unindexed)
+    time.sleep(6)
+    assert all(path.exists() for path in objects)
+
+
 def lose(path):
     path.unlink()
 

@@ -131,27 +131,26 @@ impl Site {
     }
 
     /// Removes what was written after `index drop`. A write that was given up may still land, so
-    /// this goes on for longer than one can take.
+    /// this goes on for longer than one can take. The files of a table that was renamed or dropped
+    /// as a whole are left, whatever later takes its name.
     pub async fn remove_late_files(&self) {
         for pause_s in SWEEP_PAUSES_S {
             sleep(Duration::from_secs(pause_s)).await;
-            if let Err(error) = self.sweep().await {
+            let swept = match self.catalog.load(&self.table().name).await {
+                Err(LakeError::NoSuchTable(_)) => return,
+                Err(error) => Err(error.into()),
+                Ok(table) => self.sweep(&table).await,
+            };
+            if let Err(error) = swept {
                 tracing::warn!(%error, "cannot remove the files of a dropped index");
             }
         }
     }
 
-    /// The files of a table that was renamed or dropped as a whole are left, since it may be
-    /// registered again.
-    async fn sweep(&self) -> Result<()> {
-        let known = self.table();
-        let table = match self.catalog.load(&known.name).await {
-            Err(LakeError::NoSuchTable(_)) => return Ok(()),
-            table => table?,
-        };
+    async fn sweep(&self, table: &Table) -> Result<()> {
         // Properties that do not parse may be a later release's, whose index lives on.
-        let is_dropped = matches!(self.state_of(&table), Err(Error::Outdated(_)));
-        if table.metadata.uuid() == known.metadata.uuid() && is_dropped {
+        let is_dropped = matches!(self.state_of(table), Err(Error::Outdated(_)));
+        if table.metadata.uuid() == self.table().metadata.uuid() && is_dropped {
             self.store.delete_all().await?;
         }
         Ok(())
