@@ -51,6 +51,17 @@ asked 300 times each, gave 0.980 or more.
 
 It does not check schema changes, Arrow, stemming, the ranking of fusion with `distinct_by`, or replies that are late or missing.
 
+## Tests that failed by chance
+
+The suite was run over and over, often two at once. Besides [a real race](publishing-and-clean-up.md#files-that-outlived-a-drop), three
+tests were wrong. Each replacement was checked by a model that had not written it, and the first two were tightened by it.
+
+| Test | Wrong because | Now |
+|---|---|---|
+| `check_queries` | A kind with one query failed on one missed row. On 24,000 such queries recall was 0.993 or more | Each kind gets 20 queries, and about 100 if it falls short. Simulated, a recall of 0.90 is caught in 96% of runs, up from 43%, and false alarms fall from 4% to none |
+| Spark's schema changes | [Spark does not retry them](real-writers.md#sparks-schema-changes-do-not-retry) | Only `ALTER TABLE` is repeated |
+| Random histories | After a rollback to a head that the nodes had yet to leave, they may still serve the heads in between | Those answers are checked against their own snapshots |
+
 ## The latest long runs
 
 ```sh

@@ -73,3 +73,29 @@ rows. One run each, on a machine busy with builds:
 | Twice as large | 121 ms | not recorded | 1.4% |
 
 Both ran with the second signal above, which missed the starved node's queue in the first row.
+
+## Relief that made overload worse
+
+Peaks often did not hold when repeated, and one run answered 70% of its peak. After any overload a query cost a quarter more CPU or worse,
+for about 30 s, and missed the memory cache 45 times instead of 14. A trace of the rounds showed why. A node times its own queue by how late
+a timer wakes, and that stayed prompt while both peers' round trips were late. So each node took both peers for hot, and their segments for itself.
+
+| Option | Verdict |
+|---|---|
+| No relief | Answered 2,373 and 2,625 q/s of 4,400, against 2,096 and 2,010. But it is what a starved node needs |
+| Each reply reports how busy its node is | Not built. It changes the calls, and needs a threshold of its own |
+| A congested node is hot only if another peer was prompt for as long | Chosen. A cluster of two has no relief |
+
+The same change starts shedding as soon as the line is twice the bound while a node is congested. Alternately, on 8 quiet cores at 10M rows:
+
+| Three runs each | 576443a | c2eeebd |
+|---|---|---|
+| Peak, q/s | 1,578, 1,671, 1,314 | 1,943, 1,975, 1,849 |
+| p99 when that is repeated, ms | 610, 491, 396 | 192, 163, 191 |
+| Answered at twice the peak, q/s | 1,652, 1,782, 1,373 | 2,019, 2,038, 1,943 |
+| p99 of a refusal, ms | 1,040, 1,044, 1,041 | 1,011, 1,018, 1,025 |
+| One node paused: the others' p99, ms | 217, 211, 239 | 249, 253, 218 |
+| Queries that the paused node refused on waking | 0, 0, 191 | 0, 401, 84 |
+| One node starved: its p99, ms | 961, 295, 445 refused | 338, 182, 386 |
+
+Shedding sooner took a refusal's p99 from 1,037 to 93 ms in one run on a busy machine, but not here, where over 1% still waited their second.

@@ -70,5 +70,8 @@ removal that failed was not repeated, and a node whose query missed the removed 
 | Indexers repeat the removal for four minutes | Chosen, for slow writes, paused processes and a store that fails. It costs nine listings |
 | A node reports damage only after a later read of the catalog | Chosen. The drop's commit precedes the loss, so that read shows it. A repair starts up to about a second later |
 
+A second reader found that the repeats could remove a renamed table's index, if an older copy of the table took its name meanwhile. They now
+end once the name is free.
+
 With these, none of 1,256 drops on 40 lakes left a file. An indexer that is paused through the drop, writes on waking and is then
 killed still leaves files, if no other indexer runs.

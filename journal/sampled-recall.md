@@ -36,3 +36,14 @@ matching rows are bounded too.
 The price is a bias: on a large table only selective queries are sampled. `lakepin_recall_samples_total` shows how many
 were left out, and `lakepin verify` measures broad queries against a scan of the Parquet files, away from the serving nodes
 (17 s for the million rows above, checksums and coverage included).
+
+## One budget for the cluster
+
+The pause bounded each coordinator, but the cost falls on the owners, and a node's first sample had earned no pause at all. A thousand
+nodes that started together [overloaded nine owners](stampede.md#one-machine-at-800-queries-a-second) 30 s later.
+
+| Option | Verdict |
+|---|---|
+| A random first pause, longer in a larger cluster | Not built. A node that has waited stays ready, so all would sample when queries resume after a quiet night |
+| Only the watchers sample | Not built. It sees nothing if clients use other nodes |
+| In each period a node has the turn with a chance of one in the number of nodes, and loses it if no query comes | Chosen. An earned pause is multiplied by that number too |

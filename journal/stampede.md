@@ -95,17 +95,31 @@ again. Suspicion had just been shortened from 150 to 100 ms, which probably made
 1,000 processes on 32 quiet cores, alternately, three runs each. At ab59fbe two runs collapsed so far that the load could not reach the
 store. At ebfacf7 none did, and [later figures](../docs/sizing.md#a-thousand-nodes) are alike.
 
-The first append is the exception: in 8 of 10 runs on that kind of machine, 12 to 229 queries failed. Where it was
-looked at, the nodes suspected each other 39,000 to 199,000 times, the kernel sent 5,000 to 7,500 connection attempts again, and no listener's
-queue overflowed. On another machine, with 18 cores, two runs had a p99 of 126 ms or less and no failure.
+The first append was the exception: in 8 of 10 runs on that kind of machine, 12 to 229 queries failed. The nodes suspected each other
+39,000 to 199,000 times, and the kernel sent 5,000 to 7,500 connection attempts again. On two other machines no query failed.
 
-The first guess was the 10,000 connections that open when the load starts. It was wrong: timed alone, that load has a p99 of 131 to 137 ms,
-and the append after it failed as before. Later merges and compactions also give the nodes new owners to connect to, and do
-not fail. The cause was not found. A run on 100 machines, which would show whether sharing a kernel matters, could not get its machines.
+| Guess | Why it was wrong |
+|---|---|
+| The 10,000 connections that open when the load starts | Timed alone, that load has a p99 of 131 to 137 ms, and the append after it failed as before |
+| Connection attempts that the one kernel loses | Two runs without any failure sent 5,600 of them again |
+| Anything about the append | Sampled every 0.6 s, the machine was nearly full from the load's first moment, before the commit |
+
+A profile of the whole machine then showed codes being decoded and scanned, at 26 to 38 CPU ms a query against 8.5 in the load before.
+It was the [recall sampler](sampled-recall.md#one-budget-for-the-cluster): 30 s after its start, each of the thousand nodes sent an
+exhaustive search to the owners of nine segments. The append merely came at that time. With one budget for the cluster, alternately:
+
+| Three runs each | Failed queries | Worst p99 of an event | Old objects read |
+|---|---|---|---|
+| 9d982ba | 0, 3,083 and 2,303, now mostly in the merge | 170 ms, and twice none | 0, 356 and 398 MB |
+| cb9f2f4 | none | 142, 141 and 147 ms | none |
+
+The host was short of processors in the two runs that failed, and in the last of those that did not. Four more runs of 9d982ba on a quiet
+host failed 11 to 77 queries. The sampler probably also explains the slow first seconds on 62 machines, and much of the collapse on 998,
+where every node was past its 30 s when the load began. Neither could be run again.
 
 ## What is still missed
 
-- A p99 under 400 ms in every event, at 800 queries a second, was seen in two of six whole runs on one machine, and never on several.
+- A p99 under 400 ms in every event, at 800 queries a second, has not been seen on several machines.
 - A restart is not within 5 s, and a few small objects are read more than three times. A node waits at most 10 s for the members to
   settle, and the start took longer, so some nodes probably act on part of the list.
 - Each starting node reads the catalog once, so that neither a peer nor a client can tell it where a table lies. That read
