@@ -33,6 +33,8 @@ unless they say otherwise. Requests count pages and retries.
 | 5923a85 | 5, 240, 80 | 39 | 32,910 | 25,445 | 1 row passed over |
 | c2b5ff6 | 5, 240, 80 | 39 | 32,986 | 23,674 | 0 |
 | 4ed9470 | 7, 150, 50 | 29 | 12,803 | 10,705 | 0 |
+| 841de3e | 7, 150, 50 | 29 | 12,742 | 9,074 | 0 |
+| 841de3e | 48213, 150, 50 | 26 | 13,376 | 8,790 | 0 |
 | c2b5ff6, ten machines | 7, 330, 110 | 13 | 63,100 | 24,543 | 0 |
 | 4ed9470, ten machines | 8, 170, 55 | 7 | 16,163 | 10,755 | 0 |
 
