@@ -11,5 +11,7 @@ pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
 pub use error::{ErrorCode, QueryError, without_panic};
 pub use json::JsonRows;
-pub use request::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch};
+pub use request::{
+    Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch,
+};
 pub use status::{ColumnStatus, IndexStatus, TableStatus, TextColumnStatus, VectorColumnStatus};

@@ -63,6 +63,9 @@ pub struct SearchRequest {
     /// Adds the plan and its costs.
     #[serde(default, deserialize_with = "fields::flag")]
     pub explain: bool,
+    /// `bulk` yields to other queries. Default `normal`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub priority: Option<Priority>,
 }
 
 /// The vector to rank by: either `values` or `like`.
@@ -97,6 +100,16 @@ pub struct TextSearch {
 pub enum Rank {
     /// Reciprocal rank fusion of the vector ranking and the BM25 ranking, each under the filter.
     Fusion,
+}
+
+/// How urgent a query is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// Someone waits for the answer.
+    Normal,
+    /// It takes only the capacity that other queries leave, and waits for that instead of being refused.
+    Bulk,
 }
 
 /// Which snapshot answers.

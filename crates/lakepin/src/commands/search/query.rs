@@ -125,6 +125,7 @@ impl Query {
             cursor: self.cursor.or(base.cursor),
             exact: self.exact || base.exact,
             explain: self.explain || base.explain,
+            priority: base.priority,
         })
     }
 }
