@@ -38,6 +38,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     add("--rows", type=int, default=10_000_000, help="of a new table")
     add("--dimensions", type=int, default=256, help="of a new table")
     add("--seed", type=int, default=1, help="of a new table")
+    add("--vectors", help="of a new table: gaussian if not given, curved or plain")
     add("--layout", default="pyiceberg", help="of a new table: see `sandbox write`")
     add("--file-rows", type=int, help="of a new table")
     add("--shuffle", action="store_true", help="scatter a new table's episodes")
@@ -72,6 +73,7 @@ def generate(data: Path, args: argparse.Namespace) -> None:
                 seed=args.seed,
                 rows=args.rows,
                 dimensions=args.dimensions,
+                vectors=args.vectors,
                 layout=args.layout,
                 file_rows=args.file_rows,
                 shuffle=args.shuffle,

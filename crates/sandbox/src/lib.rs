@@ -6,14 +6,14 @@
 mod check;
 mod describe;
 mod load;
-mod mix;
+pub mod mix;
 mod queries;
 pub mod store;
 mod table;
 #[cfg(test)]
 mod testing;
 mod turn;
-mod world;
+pub mod world;
 mod write;
 
 use lakepin_lake::{CatalogConfig, TableName};

@@ -28,6 +28,7 @@ pub struct QueriesArgs {
 /// Prints one line of JSON for each query.
 pub async fn run(args: QueriesArgs, catalog: &CatalogConfig) -> Result<()> {
     let generated = GeneratedTable::open(catalog, &args.table).await?;
+    args.mix.check(&generated.world)?;
     let table = generated.load().await?;
     let (snapshot_id, frames) = head(&table)?;
     let query = |number| args.mix.query(&generated.world, frames, number);

@@ -93,6 +93,10 @@ impl<'a> Rows<'a> {
                     self.rows_where(column, |row| values.value(row) as u64 == *value)
                 }
             },
+            Condition::Differs(column, value) => {
+                let equal = self.evaluate(&Condition::Equals(column, *value));
+                self.rows_where(column, |row| !equal.value(row))
+            }
             Condition::Captured(first, last) => {
                 let times = self.batch["captured_at"].as_primitive::<TimestampMicrosecondType>();
                 self.rows_where("captured_at", |row| (*first..=*last).contains(&times.value(row)))

@@ -106,6 +106,7 @@ enum Verdict {
 pub async fn run(args: LoadArgs, catalog: &CatalogConfig, token: Option<&str>) -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let generated = GeneratedTable::open(catalog, &args.table).await?;
+    args.mix.check(&generated.world)?;
     let table = generated.load().await?;
     let client = Arc::new(Client::new(&args.nodes, &table.name, token.map(String::from))?);
     let balancer = args.balance.then(|| Balancer::start(client.clone()));
@@ -175,7 +176,8 @@ impl Load {
         let LoadArgs { mix, rate, duration, check, deadline, .. } = &self.args;
         let (kind, query) = mix.query(&self.generated.world, self.frames, number);
         let mut rng = Stream::Arrival.rng(mix.query_seed, [number]);
-        let queries_of_kind = f64::from(rate.get()) * duration.as_secs_f64() * mix.share(kind);
+        let queries_of_kind =
+            f64::from(rate.get()) * duration.as_secs_f64() * mix.share(&self.generated.world, kind);
         let is_sampled = rng.f64() * queries_of_kind < f64::from(*check);
         let mut request = query.request();
         request["explain"] = (rng.f64() < EXPLAINED_SHARE).into();

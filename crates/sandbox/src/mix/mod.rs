@@ -4,11 +4,12 @@ mod query;
 
 use std::fmt;
 
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-pub use self::query::{Condition, LIMIT, Query, SELECTED, Target, Words};
+pub use self::query::{Condition, LIMIT, Phrase, Query, SELECTED, Target, Words};
 use crate::world::words::{VOCABULARY_WORDS, word};
 use crate::world::{self, ROBOTS, Stream, World, site_name, weighted, zipf};
 
@@ -46,9 +47,16 @@ pub enum Kind {
     Bm25,
     /// One row by its key
     Key,
+    /// The vector of a text prompt that asks for a rare event
+    RarePrompt,
+    /// Like a frame that shows a rare event, in other episodes
+    RareLike,
 }
 
-/// Each kind's share of the reference mix, in percent.
+/// The kinds that seek a rare event, and the share that they have together where there are any.
+const RARE_KINDS: [Kind; 2] = [Kind::RarePrompt, Kind::RareLike];
+const RARE_SHARE: f64 = 0.02;
+/// Each other kind's share of the rest of the reference mix, in percent.
 const SHARES: [(Kind, u32); 12] = [
     (Kind::TypicalLike, 25),
     (Kind::TypicalValues, 25),
@@ -75,31 +83,56 @@ impl fmt::Display for Kind {
 pub struct MixArgs {
     /// Send only these kinds, in equal shares, instead of the reference mix
     #[arg(long = "kind", value_delimiter = ',')]
-    kinds: Vec<Kind>,
+    pub kinds: Vec<Kind>,
     /// The seed of the queries. Change it between runs on the same nodes, or they will be cached
     #[arg(long, default_value_t = 1)]
     pub query_seed: u64,
 }
 
 impl MixArgs {
+    /// Fails if the flags ask for queries that make no sense in this world.
+    pub fn check(&self, world: &World) -> Result<()> {
+        let seeks_events = self.kinds.iter().any(|kind| RARE_KINDS.contains(kind));
+        ensure!(
+            world.has_events() || !seeks_events,
+            "a table with plain vectors has no rare events"
+        );
+        Ok(())
+    }
+
     /// The share of the queries that are of this kind.
-    pub fn share(&self, kind: Kind) -> f64 {
+    pub fn share(&self, world: &World, kind: Kind) -> f64 {
+        if !self.kinds.is_empty() {
+            return 1.0 / self.kinds.len() as f64;
+        }
         match SHARES.iter().find(|share| share.0 == kind) {
-            Some((_, percent)) if self.kinds.is_empty() => f64::from(*percent) / 100.0,
-            _ => 1.0 / self.kinds.len() as f64,
+            Some((_, percent)) => (1.0 - rare_share(world)) * f64::from(*percent) / 100.0,
+            None => rare_share(world) / RARE_KINDS.len() as f64,
         }
     }
 
     /// One query for a table that holds the first `frames` frames, at least one.
     pub fn query(&self, world: &World, frames: u64, number: u64) -> (Kind, Query) {
         let mut rng = Stream::Query.rng(self.query_seed, [number]);
-        let kind = rng.choice(&self.kinds).copied().unwrap_or_else(|| weighted(&mut rng, &SHARES));
+        // With a stream of their own, the rare kinds leave all other queries as they are.
+        let mut rare_rng = Stream::RareQuery.rng(self.query_seed, [number]);
+        let kind = match rng.choice(&self.kinds) {
+            Some(kind) => *kind,
+            None if rare_rng.f64() < rare_share(world) => {
+                RARE_KINDS[rare_rng.usize(..RARE_KINDS.len())]
+            }
+            None => weighted(&mut rng, &SHARES),
+        };
         if rng.f32() < POPULAR_SHARE {
             let rank = zipf(&mut rng, 0..POPULAR_QUERIES);
             rng = Stream::PopularQuery.rng(kind as u64, [rank as u64]);
         }
         (kind, Draw { world, frames, rng }.query(kind))
     }
+}
+
+fn rare_share(world: &World) -> f64 {
+    if world.has_events() { RARE_SHARE } else { 0.0 }
 }
 
 struct Draw<'a> {
@@ -112,18 +145,21 @@ impl Draw<'_> {
     fn query(&mut self, kind: Kind) -> Query {
         let (own, unseen) = (self.rng.u64(..self.frames), self.rng.u64(UNSEEN_FRAMES));
         let is_own = matches!(kind, Kind::TypicalLike | Kind::VectorOwn);
-        let frame = if is_own { own } else { unseen };
-        let episode = self.world.episode_of(frame);
+        let (frame, episode) = match is_own {
+            true => (own, self.world.episode_of(own)),
+            false => (unseen, self.world.unseen_episode_of(unseen, self.frames)),
+        };
         let mut query = Query::default();
         let values = match kind {
             Kind::Bm25 => return Query { text: self.ranked_text(), ..query },
             Kind::Key => {
                 return Query { filter: vec![Condition::Equals("frame_id", own)], ..query };
             }
+            Kind::RarePrompt => self.event_prompt(own),
+            Kind::RareLike => return self.like_an_event(own),
             Kind::Prompt => self.world.prompt_vector(&episode),
-            _ => self.world.vector(frame),
+            _ => self.world.vector_in(&episode, frame),
         };
-        query.vector = Some(Target { values, example: (kind == Kind::TypicalLike).then_some(own) });
         match kind {
             Kind::TypicalLike | Kind::TypicalValues => {
                 let word = if self.rng.f32() < 0.25 { "slipped" } else { self.word() };
@@ -134,11 +170,28 @@ impl Draw<'_> {
             Kind::NarrowFilter => query.filter = self.narrow_filter(),
             Kind::Correlated if self.rng.bool() => query.text = vec![Words::all([episode.object])],
             Kind::Correlated => query.filter = vec![site(episode.site)],
-            Kind::AntiCorrelated => query.filter = vec![site(self.world.farthest_site(frame))],
+            Kind::AntiCorrelated => query.filter = vec![site(self.world.farthest_site(&values))],
             Kind::TimeWindow => query.filter = vec![self.time_window()],
             _ => {}
         }
+        query.vector = Some(Target { values, example: (kind == Kind::TypicalLike).then_some(own) });
         query
+    }
+
+    /// A table of a few episodes may hold no event, and then the prompt finds none.
+    fn event_prompt(&mut self, near: u64) -> Vec<f32> {
+        let kind = self.world.next_event(near, self.frames).map_or(0, |event| event.kind);
+        self.world.event_prompt_vector(kind, self.rng.u64(..))
+    }
+
+    /// If the table holds no event, the example is an ordinary frame.
+    fn like_an_event(&mut self, near: u64) -> Query {
+        let event = self.world.next_event(near, self.frames);
+        let frame = event.map_or(near, |event| self.rng.u64(event.frames));
+        let episode = self.world.episode_of(frame);
+        let target = Target { values: self.world.vector_in(&episode, frame), example: Some(frame) };
+        let filter = vec![Condition::Differs("episode_id", episode.number)];
+        Query { vector: Some(target), text: vec![], filter }
     }
 
     /// A word that is in 0.02 to 15% of the rows.
@@ -212,12 +265,16 @@ mod tests {
 
     #[test]
     fn half_are_typical_and_most_never_repeat() {
-        let (world, mix) = (World::new(1, 4), MixArgs { kinds: vec![], query_seed: 1 });
+        let (world, mix) =
+            (World::new(1, 4, world::Vectors::Gaussian), MixArgs { kinds: vec![], query_seed: 1 });
         let queries = (0..50_000).map(|number| mix.query(&world, 10_000_000, number));
         let (kinds, requests): (Vec<_>, Vec<_>) =
             queries.map(|(kind, query)| (kind, query.request().to_string())).unzip();
         let typical = kinds.iter().filter(|kind| **kind <= Kind::TypicalValues).count();
-        assert!((24_500..25_500).contains(&typical));
+        assert!((24_000..25_000).contains(&typical));
+        assert!(
+            (900..1100).contains(&kinds.iter().filter(|kind| RARE_KINDS.contains(kind)).count())
+        );
         assert!(Kind::value_variants().iter().all(|kind| kinds.contains(kind)));
         let repeats = requests.iter().counts();
         assert!(repeats.values().filter(|times| **times == 1).count() >= 30_000);

@@ -10,8 +10,10 @@ pub const LIMIT: usize = 10;
 /// The columns that every query selects.
 pub const SELECTED: [&str; 3] = ["frame_id", "notes", "video_uri"];
 
+/// One search.
 #[derive(Clone, Default)]
 pub struct Query {
+    /// The vector that ranks, if one does.
     pub vector: Option<Target>,
     /// Alternatives, of which one must match. None means that there is no text.
     pub text: Vec<Words>,
@@ -19,28 +21,38 @@ pub struct Query {
     pub filter: Vec<Condition>,
 }
 
+/// The vector of a query.
 #[derive(Clone)]
 pub struct Target {
+    /// Its values.
     pub values: Vec<f32>,
     /// The frame that has these values, if the query names it instead of sending them.
     pub example: Option<u64>,
 }
 
+/// Words that must stand next to each other, in this order.
 pub type Phrase = Vec<&'static str>;
 
+/// One alternative of a text query.
 #[derive(Clone, Default)]
 pub struct Words {
+    /// The notes must hold all of these.
     pub required: Vec<Phrase>,
+    /// The notes must hold none of these.
     pub excluded: Vec<&'static str>,
 }
 
+/// One part of a filter.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Condition {
+    /// The frame is reviewed.
     Reviewed,
     /// A string column has this value.
     Is(&'static str, String),
     /// An integer column has this value.
     Equals(&'static str, u64),
+    /// An integer column has another value than this.
+    Differs(&'static str, u64),
     /// `captured_at` lies between these microseconds, inclusive.
     Captured(i64, i64),
 }
@@ -73,6 +85,7 @@ impl Query {
 }
 
 impl Words {
+    /// Requires each of these words.
     pub fn all(words: impl IntoIterator<Item = &'static str>) -> Self {
         Self { required: words.into_iter().map(|word| vec![word]).collect(), excluded: Vec::new() }
     }
@@ -96,6 +109,7 @@ impl fmt::Display for Condition {
             Self::Reviewed => write!(f, "reviewed"),
             Self::Is(column, value) => write!(f, "{column} = '{value}'"),
             Self::Equals(column, value) => write!(f, "{column} = {value}"),
+            Self::Differs(column, value) => write!(f, "{column} <> {value}"),
             Self::Captured(first, last) => {
                 let (first, last) = (time(*first)?.naive_utc(), time(*last)?.naive_utc());
                 write!(f, "captured_at BETWEEN TIMESTAMP '{first}' AND TIMESTAMP '{last}'")

@@ -9,6 +9,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use clap::ValueEnum;
 use iceberg::TableCreation;
 use iceberg::spec::ManifestEntry;
 use lakepin_lake::{Catalog, CatalogConfig, Table, TableName};
@@ -17,10 +18,12 @@ use roaring::RoaringTreemap;
 
 pub use self::contents::LiveFile;
 pub use self::read::read_columns;
-use crate::world::{self, World};
+use crate::world::{self, Vectors, World};
 
 const SEED_PROPERTY: &str = "sandbox.seed";
 const DIMENSIONS_PROPERTY: &str = "sandbox.dimensions";
+/// A table without this property has plain vectors.
+const VECTORS_PROPERTY: &str = "sandbox.vectors";
 /// The table holds the frame ids below this number.
 pub const FRAMES_PROPERTY: &str = "sandbox.frames";
 
@@ -47,20 +50,23 @@ impl GeneratedTable {
         location: Option<String>,
         seed: u64,
         dimensions: usize,
+        vectors: Vectors,
     ) -> Result<Arc<Self>> {
         let catalog = Catalog::connect(&CatalogConfig { create: true, ..config.clone() }).await?;
         let table = match catalog.load(name).await {
             Err(lakepin_lake::Error::NoSuchTable(_)) => {
+                let vectors = vectors.to_possible_value().expect("none is hidden");
                 let properties = [
-                    (SEED_PROPERTY, seed),
-                    (DIMENSIONS_PROPERTY, dimensions as u64),
-                    (FRAMES_PROPERTY, 0),
+                    (SEED_PROPERTY, seed.to_string()),
+                    (DIMENSIONS_PROPERTY, dimensions.to_string()),
+                    (VECTORS_PROPERTY, vectors.get_name().into()),
+                    (FRAMES_PROPERTY, "0".into()),
                 ];
                 let creation = TableCreation::builder()
                     .name(name.name.clone())
                     .location_opt(location)
                     .schema(world::schema())
-                    .properties(properties.map(|(name, value)| (name.into(), value.to_string())))
+                    .properties(properties.map(|(name, value)| (name.into(), value)))
                     .build();
                 catalog.create_table(name, creation).await?
             }
@@ -71,10 +77,14 @@ impl GeneratedTable {
 
     fn new(table: &Table, catalog: Catalog) -> Result<Arc<Self>> {
         let dimensions: std::num::NonZeroUsize = property(table, DIMENSIONS_PROPERTY)?;
+        let vectors = match table.metadata.properties().get(VECTORS_PROPERTY) {
+            Some(name) => Vectors::from_str(name, false).map_err(anyhow::Error::msg)?,
+            None => Vectors::Plain,
+        };
         Ok(Arc::new(Self {
             catalog,
             name: table.name.clone(),
-            world: World::new(property(table, SEED_PROPERTY)?, dimensions.get()),
+            world: World::new(property(table, SEED_PROPERTY)?, dimensions.get(), vectors),
             manifests: Mutex::default(),
             delete_files: Mutex::default(),
         }))

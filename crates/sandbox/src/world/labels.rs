@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
+use super::events::Event;
 use super::random::{Stream, weighted, zipf};
 use super::words::{self, COLOURS, OBJECTS, PLACES, VERBS};
 
-const SCENES: u64 = 5000;
 /// The number of sites. A site's scenes look alike.
 pub const SITES: u64 = 20;
 /// The number of robots. Each works at one site.
@@ -71,6 +71,8 @@ pub struct Episode {
     pub outcome: Option<&'static str>,
     /// The thing that is handled, the same throughout a scene.
     pub object: &'static str,
+    /// The rare event in it, if there is one.
+    pub event: Option<Event>,
     /// The object's colour, as an index into the list of colours.
     pub(super) colour: usize,
     /// The frames in which the object slips.
@@ -80,9 +82,16 @@ pub struct Episode {
 }
 
 impl Episode {
-    pub(super) fn new(seed: u64, number: u64, frames: Range<u64>) -> Self {
+    /// An episode in one of the first `scenes` scenes.
+    pub(super) fn new(
+        seed: u64,
+        number: u64,
+        frames: Range<u64>,
+        scenes: u64,
+        event: Option<Event>,
+    ) -> Self {
         let mut rng = Stream::Episode.rng(seed, [number]);
-        let scene = rng.u64(..SCENES);
+        let scene = rng.u64(..scenes);
         let mut scene_rng = Stream::Scene.rng(seed, [scene]);
         let (site, colour) = (scene % SITES, scene_rng.usize(..COLOURS.len()));
         let object = OBJECTS[zipf(&mut scene_rng, 0..OBJECTS.len())];
@@ -102,6 +111,7 @@ impl Episode {
             model: draw_model(&mut rng),
             outcome,
             object,
+            event,
             colour,
             slip: slip_start..slip_start + if slips { rng.u64(20..100) } else { 0 },
             reviewed_share: if rng.f32() < 0.2 { 1.0 } else { 0.125 },

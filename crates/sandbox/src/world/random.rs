@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// What a stream of random numbers is for.
+/// What a stream of random numbers is for. The order is part of every generated table.
 #[derive(Clone, Copy)]
 pub enum Stream {
     Pool,
@@ -19,6 +19,10 @@ pub enum Stream {
     PopularQuery,
     Arrival,
     Deletion,
+    Subject,
+    Event,
+    EventKind,
+    RareQuery,
 }
 
 impl Stream {

@@ -79,7 +79,7 @@ impl World {
     fn embeddings(&self, frames: &[Frame]) -> ArrayRef {
         let mut values = vec![0.0; frames.len() * self.dimensions()];
         for ((id, episode), out) in frames.iter().zip(values.chunks_exact_mut(self.dimensions())) {
-            self.embedder.frame(episode, *id, out);
+            self.embed(episode, *id, out);
         }
         let Some(DataType::List(element)) = ARROW_SCHEMA.fields().last().map(|f| f.data_type())
         else {
@@ -129,17 +129,19 @@ mod tests {
     use arrow::array::AsArray;
 
     use super::*;
+    use crate::world::Vectors;
+
+    fn world(seed: u64, dimensions: usize) -> World {
+        World::new(seed, dimensions, Vectors::Gaussian)
+    }
 
     #[test]
     fn a_row_depends_only_on_its_seed_id_and_revision() {
-        let all = World::new(1, 24).rows(&Vec::from_iter(0..700), 0);
-        let some = World::new(1, 24).rows(&[650, 3, 4], 0);
+        let all = world(1, 24).rows(&Vec::from_iter(0..700), 0);
+        let some = world(1, 24).rows(&[650, 3, 4], 0);
         assert_eq!((some.slice(0, 1), some.slice(1, 2)), (all.slice(650, 1), all.slice(3, 2)));
-        assert_ne!(
-            World::new(2, 24).rows(&[650, 3, 4], 0)["embedding"].as_ref(),
-            &*some["embedding"]
-        );
-        let relabelled = World::new(1, 24).rows(&[650, 3, 4], 1);
+        assert_ne!(world(2, 24).rows(&[650, 3, 4], 0)["embedding"].as_ref(), &*some["embedding"]);
+        let relabelled = world(1, 24).rows(&[650, 3, 4], 1);
         assert_eq!(&relabelled["embedding"], &some["embedding"]);
         assert_ne!(&relabelled["notes"], &some["notes"]);
     }
@@ -147,7 +149,7 @@ mod tests {
     #[test]
     fn two_or_three_frames_in_a_hundred_slipped() {
         let ids: Vec<_> = (0..20_000).map(|n| n * 97).collect();
-        let rows = World::new(1, 2).rows(&ids, 0);
+        let rows = world(1, 2).rows(&ids, 0);
         let notes = rows["notes"].as_string::<i32>().iter().flatten();
         assert!((400..600).contains(&notes.filter(|text| text.contains("slipped")).count()));
     }

@@ -26,7 +26,7 @@ use self::commit::{Change, Kind};
 pub use self::layout::Layout;
 use crate::table::{GeneratedTable, frames};
 use crate::turn::Turn;
-use crate::world::Stream;
+use crate::world::{Stream, Vectors};
 
 const BATCH_ROWS: usize = 4096;
 /// PyIceberg starts a new file after this many bytes of Arrow data.
@@ -49,6 +49,9 @@ pub struct WriteArgs {
     /// The length of a new table's vectors
     #[arg(long, default_value = "256")]
     dimensions: NonZeroUsize,
+    /// How a new table's vectors are made
+    #[arg(long, value_enum, default_value_t = Vectors::Gaussian)]
+    vectors: Vectors,
     /// Whose Parquet defaults to follow
     #[arg(long, value_enum, default_value_t = Layout::Pyiceberg)]
     layout: Layout,
@@ -111,9 +114,15 @@ pub struct WriteArgs {
 /// Creates the table if it is missing, and changes it as the flags say.
 pub async fn run(args: WriteArgs, catalog: &CatalogConfig) -> Result<()> {
     let (location, dimensions) = (args.location.clone(), args.dimensions.get());
-    let generated =
-        GeneratedTable::open_or_create(catalog, &args.table, location, args.seed, dimensions)
-            .await?;
+    let generated = GeneratedTable::open_or_create(
+        catalog,
+        &args.table,
+        location,
+        args.seed,
+        dimensions,
+        args.vectors,
+    )
+    .await?;
     let full_file_rows = FILE_BYTES.div_ceil(4 * generated.world.dimensions() as u64 + ROW_BYTES);
     let file_rows = args.file_rows.map_or(full_file_rows, NonZeroU64::get);
     let writer = Arc::new(Writer { generated, args, file_rows, turn: Default::default() });
