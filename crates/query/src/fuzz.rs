@@ -13,7 +13,9 @@ use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
 use serde::Serialize;
 
 use crate::api::SearchRequest;
-use crate::protocol::{Call, Choice, Matching, Order, Place, SortKey, Step, Task, VersionName};
+use crate::protocol::{
+    Call, Choice, GroupChoice, Matching, Order, Place, SortKey, Step, Task, VersionName, Window,
+};
 
 const FILTER: &str = "NOT (id IN (1, 2) OR model LIKE 'v%') AND id IS NOT NULL";
 
@@ -133,9 +135,12 @@ fn calls_of_peers() {
     let address = Address { file: "s3://lake/a.parquet".into(), position: 4 };
     let task = Task::First {
         order: Order::Bm25(Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }),
-        after: Some(Place { key: SortKey::Score(1.5), address }),
-        depth: 10,
-        distinct_by: Some(1),
+        window: Window {
+            after: Some(Place { key: SortKey::Score(1.5), address }),
+            depth: 10,
+            distinct_by: Some(1),
+            groups: GroupChoice::Except(vec![7]),
+        },
     };
     let call = Call::Search {
         version: VersionName { table: "db.t".into(), root: ObjectWriter::default().finish(&()).0 },

@@ -4,6 +4,8 @@
 pub const HITS: usize = 10_000;
 /// A query's deadline.
 pub const DEADLINE_MS: u64 = 60_000;
+/// Filters in `like`, and in `unlike`.
+pub const EXAMPLES: usize = 100;
 /// Names in `select`.
 pub const SELECTED: usize = 10_000;
 /// Facets in one request.

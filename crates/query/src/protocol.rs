@@ -86,8 +86,8 @@ pub struct Step {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// Up to two [`Example`]s that `like` picks.
-    Example { like: Predicate, field: i32 },
+    /// For each of the `filters`, up to two [`Example`]s that it picks.
+    Example { filters: Vec<Predicate>, field: i32 },
     /// The live [`Statistics`] of the matching text's terms.
     Statistics,
     /// The [`Candidate`]s for the `depth` nearest rows.
@@ -98,8 +98,8 @@ pub enum Task {
         depth: usize,
         distinct_by: Option<i32>,
     },
-    /// The first `depth` [`Ranked`] rows beyond `after`.
-    First { order: Order, after: Option<Place>, depth: usize, distinct_by: Option<i32> },
+    /// The [`Ranked`] rows in a `window` of the ranking.
+    First { order: Order, window: Window },
     /// A [`Tally`] of the matching rows.
     Tally { facets: Vec<i32> },
 }
@@ -108,13 +108,25 @@ impl Task {
     /// Whether it takes about a millisecond, given a short filter and few words.
     pub fn is_light(&self) -> bool {
         const LIGHT_DEPTH: usize = 128;
+        const LIGHT_EXAMPLES: usize = 16;
         match self {
-            Self::Example { .. } | Self::Statistics => true,
+            Self::Example { filters, .. } => filters.len() <= LIGHT_EXAMPLES,
+            Self::Statistics => true,
             Self::Nearest { exhaustive: true, .. } => false,
-            Self::Nearest { depth, distinct_by, .. } | Self::First { depth, distinct_by, .. } => {
+            Self::Nearest { depth, distinct_by, .. }
+            | Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
             Self::Tally { facets } => facets.is_empty(),
+        }
+    }
+
+    /// Whether what some segments give is still right when others are left out.
+    pub fn may_be_partial(&self) -> bool {
+        match self {
+            Self::Nearest { .. } => true,
+            Self::First { window, .. } => !matches!(window.groups, GroupChoice::Only(_)),
+            _ => false,
         }
     }
 
@@ -137,8 +149,32 @@ pub struct Matching {
     pub vector: Option<i32>,
     /// Whether it is enough that either `text` or `vector` holds, as under fusion.
     pub either: bool,
-    /// The example row.
-    pub except: Option<RowId>,
+    /// The example rows.
+    pub except: Vec<RowId>,
+}
+
+/// A stretch of an exact ranking: its first `depth` rows beyond `after`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Window {
+    pub after: Option<Place>,
+    pub depth: usize,
+    /// Only the first row of each of this column's `groups` counts.
+    pub distinct_by: Option<i32>,
+    pub groups: GroupChoice,
+}
+
+/// Some of the values of `distinct_by`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum GroupChoice {
+    Except(Vec<u64>),
+    /// Asks whether an earlier page has returned these.
+    Only(Vec<u64>),
+}
+
+impl Default for GroupChoice {
+    fn default() -> Self {
+        Self::Except(Vec::new())
+    }
 }
 
 /// A row of one index version.
@@ -154,7 +190,7 @@ impl From<RowId> for u64 {
     }
 }
 
-/// A row that `like` picked.
+/// A row that `like` or `unlike` picked.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Example {
     pub row: RowId,
@@ -228,11 +264,13 @@ impl Order {
         }
     }
 
+    pub fn compare(&self, a: &Place, b: &Place) -> Ordering {
+        self.compare_keys(&a.key, &b.key).then_with(|| a.address.cmp(&b.address))
+    }
+
     /// Sorts `rows`, and keeps the first `depth` that each lead their group.
     pub fn keep_first(&self, rows: &mut Vec<Ranked>, depth: usize) {
-        rows.sort_unstable_by(|Ranked { place: a, .. }, Ranked { place: b, .. }| {
-            self.compare_keys(&a.key, &b.key).then_with(|| a.address.cmp(&b.address))
-        });
+        rows.sort_unstable_by(|a, b| self.compare(&a.place, &b.place));
         let mut groups = foldhash::HashSet::default();
         rows.retain(|row| row.group.is_none_or(|group| groups.insert(group)));
         rows.truncate(depth);

@@ -14,6 +14,7 @@ from .errors import (
     StoreUnavailable,
     TemporaryError,
     TooLarge,
+    Truncated,
     Unauthorized,
     Unreachable,
 )
@@ -40,6 +41,7 @@ __all__ = [
     "Table",
     "TemporaryError",
     "TooLarge",
+    "Truncated",
     "Unauthorized",
     "Unreachable",
 ]

@@ -11,7 +11,7 @@ from uuid import uuid4
 from pyarrow import ArrowException
 
 from . import snapshots
-from .errors import Error, IndexBehind, SnapshotAbandoned
+from .errors import Error, IndexBehind, SnapshotAbandoned, Truncated
 from .nodes import Attempt, Node, Nodes
 from .query import Query, request_for
 from .result import Export, Result
@@ -125,6 +125,11 @@ class Table:
                 while page:
                     hits = page.to_arrow().slice(0, None if limit is None else limit - rows)
                     rows += len(hits)
+                    if page.truncated and rows != limit:
+                        raise Truncated(
+                            "more rows match than the 10,000 at which this ranking ends: "
+                            "narrow the filter, or ask for the best `limit=10_000`"
+                        )
                     upcoming = reader.submit(next, pages if rows != limit else iter(()), None)
                     writer.write_table(hits)
                     page = upcoming.result()

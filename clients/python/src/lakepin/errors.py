@@ -23,6 +23,10 @@ class TooLarge(Error):
     """The request or its answer is past a limit."""
 
 
+class Truncated(TooLarge):
+    """An export would lack rows, since its ranking ends before all matching rows are in it."""
+
+
 class SnapshotAbandoned(Error):
     """A rollback abandoned the snapshot."""
 

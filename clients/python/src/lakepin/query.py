@@ -18,8 +18,10 @@ class Query(TypedDict, total=False):
 
     vector: Sequence[float] | Array | None
     """Ranks by distance to these numbers."""
-    like: str | None
-    """Ranks by distance to the one row that this filter picks."""
+    like: str | Sequence[str] | None
+    """Ranks by distance to the one row that a filter picks, or to the mean of several such rows."""
+    unlike: str | Sequence[str] | None
+    """Counter-examples, picked in the same way."""
     vector_column: str | None
     text: str | None
     """Words that a row must hold. Without a vector, BM25 ranks."""
@@ -52,6 +54,7 @@ class Query(TypedDict, total=False):
 _PARTS = {
     "vector": ("vector", "values"),
     "like": ("vector", "like"),
+    "unlike": ("vector", "unlike"),
     "vector_column": ("vector", "column"),
     "text": ("text", "query"),
     "text_column": ("text", "column"),

@@ -28,6 +28,8 @@ class Result:
         self.facets: dict[str, list[dict[str, Any]]] | None = about.get("facets")
         self.explain: dict[str, Any] | None = about.get("explain")
         self.next_cursor: str | None = about.get("next_cursor")
+        self.truncated: bool = about.get("truncated", False)
+        """Whether the ranking ends here, at its 10,000th hit, although more rows match."""
 
     def to_arrow(self) -> pa.Table:
         return self._hits

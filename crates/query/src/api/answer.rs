@@ -45,6 +45,10 @@ pub struct AnswerBody {
     /// Present whenever more hits remain.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<String>,
+    /// Present and true when a vector or fused ranking ends here, at its 10,000th hit, although more
+    /// rows match.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub truncated: bool,
     /// The plan and its costs, if asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<Explain>,

@@ -23,6 +23,22 @@ pub(super) fn whole<'de, D: Deserializer<'de>>(field: D) -> Result<Option<u64>, 
     }
 }
 
+/// One filter, or a list of filters.
+#[derive(Deserialize, utoipa::ToSchema)]
+#[serde(untagged, expecting = "expected a filter, or a list of filters, as strings")]
+pub(super) enum Filters {
+    One(String),
+    Several(Vec<String>),
+}
+
+pub(super) fn filters<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
+    Ok(match Option::deserialize(field)? {
+        None => Vec::new(),
+        Some(Filters::One(filter)) => vec![filter],
+        Some(Filters::Several(filters)) => filters,
+    })
+}
+
 pub(super) fn vector<'de, D: Deserializer<'de>>(
     field: D,
 ) -> Result<Option<VectorSearch>, D::Error> {

@@ -72,22 +72,28 @@ pub struct SearchRequest {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VectorSearch {
-    /// May be omitted where the index has one vector column.
+    /// Default: the index's first vector column.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub column: Option<String>,
     /// The vector itself.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub values: Option<Vec<f32>>,
-    /// A filter that picks the one row whose vector is used. That row is left out of the hits.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub like: Option<String>,
+    /// A filter that picks exactly one row, or a list of up to 100 such filters. The mean of those
+    /// rows' vectors is used, and the rows are left out of the hits.
+    #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<fields::Filters>)]
+    pub like: Vec<String>,
+    /// Counter-examples, picked in the same way. The search moves away from their mean.
+    #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<fields::Filters>)]
+    pub unlike: Vec<String>,
 }
 
 /// The words to look for.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TextSearch {
-    /// May be omitted where the index has one text column.
+    /// Default: the index's first text column.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub column: Option<String>,
     /// Words, `"phrases"`, `-exclusions` and `OR`.

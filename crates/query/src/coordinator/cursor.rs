@@ -7,7 +7,8 @@ use lakepin_cluster::{Key, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
-use crate::protocol::Place;
+use crate::limits;
+use crate::protocol::{Place, Ranked};
 
 const PURPOSE: &[u8] = b"cursor";
 const FOREIGN: &str =
@@ -34,7 +35,8 @@ pub struct Progress {
     /// The last hit of an exact ranking.
     pub last: Option<Place>,
     /// Each row or group of an approximate ranking, ascending. A deeper search may find a row that an
-    /// earlier page missed, so no score can mark the place.
+    /// earlier page missed, so no score can mark the place. An exact ranking lists its first
+    /// groups here.
     #[serde(with = "gaps")]
     pub seen: Vec<u64>,
     /// The ranks that fusion sums, which the first page fixes.
@@ -44,6 +46,19 @@ pub struct Progress {
 impl Progress {
     pub fn has_seen(&self, id: u64) -> bool {
         self.seen.binary_search(&id).is_ok()
+    }
+
+    /// Whether `seen` lists every hit so far.
+    pub fn has_seen_all(&self) -> bool {
+        self.seen.len() == self.hits
+    }
+
+    /// The progress after a further `page` of an exact ranking.
+    pub fn passing(&self, page: &[Ranked]) -> Self {
+        let hits = self.hits.saturating_add(page.len());
+        let listed = page.iter().filter_map(|row| row.group).filter(|_| hits <= limits::HITS);
+        let last = page.last().map(|row| &row.place).or(self.last.as_ref()).cloned();
+        Self { hits, last, ..self.seeing(listed) }
     }
 
     /// The progress after a further page of an approximate ranking.

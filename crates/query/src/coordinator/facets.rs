@@ -18,12 +18,12 @@ impl Query<'_> {
     /// Each of the two that the request asks for, over the rows that could hit.
     pub async fn count_and_facets(
         &self,
-        except: Option<RowId>,
+        except: &[RowId],
     ) -> Result<(Option<u64>, Option<Facets>)> {
         let (request, fields) = (self.request, &self.plan.facets);
         let mut sum = Tally { rows: 0, facets: vec![BTreeMap::new(); fields.len()] };
         if request.count || !fields.is_empty() {
-            let matching = Matching { except, ..self.plan.matching.clone() };
+            let matching = Matching { except: except.to_vec(), ..self.plan.matching.clone() };
             let tallies = self
                 .on_segments(fastrand::u64(..), matching, Task::Tally { facets: fields.clone() })
                 .await?;

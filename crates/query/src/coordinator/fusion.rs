@@ -9,13 +9,13 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use lakepin_segment::Address;
 
+use super::aim::Aim;
 use super::cursor::Progress;
-use super::query::{Page, Query, hit};
-use super::rank::Aim;
+use super::query::{Page, Query, Rest, hit};
 use crate::api::Hit;
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::{Matching, RowId};
+use crate::protocol::{Matching, RowId, Window};
 
 const RANK_OFFSET: f64 = 60.0;
 const LEAST_WINDOW: usize = 100;
@@ -44,12 +44,12 @@ impl Query<'_> {
         let worded = Matching {
             vector: None,
             either: false,
-            except: aim.example_row(),
+            except: aim.examples.clone(),
             ..self.plan.matching.clone()
         };
         let (candidates, by_text) = tokio::try_join!(
             self.candidates(aim, depth, distinct_by),
-            self.first(worded, None, None, depth, distinct_by)
+            self.first(worded, None, Window { depth, distinct_by, ..Window::default() })
         )?;
         let candidates = self.contenders(aim, candidates, depth).await?;
         let addresses = candidates
@@ -71,10 +71,10 @@ impl Query<'_> {
             window,
         );
         fused.retain(|(id, _)| !self.progress.has_seen(*id));
-        let more = returned + limit < limits::HITS && fused.len() > limit;
+        let more = fused.len() > limit;
         let (ids, hits): (Vec<_>, _) = fused.into_iter().take(limit).unzip();
-        let next = more.then(|| Progress { window: Some(window), ..self.progress.seeing(ids) });
-        rows.page(hits, &self.plan.select, next)
+        let next = Progress { window: Some(window), ..self.progress.seeing(ids) };
+        rows.page(hits, &self.plan.select, Rest::up_to_limit(more, next))
     }
 }
 

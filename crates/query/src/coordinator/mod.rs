@@ -3,13 +3,15 @@
 //! It pins one index version, plans against it, ranks on the segments' owners and fetches the hits
 //! from the data files' owners. Every call names that version, so no other can enter the answer.
 
+mod aim;
 mod cursor;
 mod facets;
 mod fusion;
+mod nearest;
+mod ordered;
 mod pin;
 mod plan;
 mod query;
-mod rank;
 mod recall;
 mod relief;
 mod rows;

@@ -8,6 +8,7 @@ use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::Metric;
 use lakepin_version::Root;
 
+use super::aim::example_name;
 use crate::api::{ErrorCode, QueryError, SearchRequest, TextSearch, VectorSearch};
 use crate::limits;
 use crate::mount::Version;
@@ -20,7 +21,7 @@ type Result<T> = std::result::Result<T, QueryError>;
 /// A request that can run on one index version.
 #[derive(Debug)]
 pub struct Plan {
-    /// The rows that `count` counts, but for the example row.
+    /// The rows that `count` counts, but for the example rows.
     pub matching: Matching,
     pub ranking: Ranking,
     pub limit: usize,
@@ -40,13 +41,10 @@ pub enum Ranking {
 #[derive(Debug)]
 pub struct VectorPlan {
     pub column: VectorColumn,
-    pub target: Target,
-}
-
-#[derive(Debug)]
-pub enum Target {
-    Values(Vec<f32>),
-    Like(Predicate),
+    /// Either these or `like` are present.
+    pub values: Option<Vec<f32>>,
+    pub like: Vec<Predicate>,
+    pub unlike: Vec<Predicate>,
 }
 
 impl Plan {
@@ -59,7 +57,7 @@ impl Plan {
             text: request.text.as_ref().map(|text| names.text(text)).transpose()?,
             vector: vector.as_ref().map(|vector| vector.column.field),
             either: request.rank.is_some(),
-            except: None,
+            except: Vec::new(),
         };
         let ranking = match (vector, &request.text, &request.order_by, request.rank) {
             (Some(_), _, Some(_), _) => {
@@ -130,12 +128,25 @@ impl Names<'_> {
         let columns = &self.root.columns.vectors;
         let column =
             self.one_of("vector", search.column.as_deref(), columns, |column| column.field)?;
-        let target = match (&search.values, &search.like) {
-            (Some(values), None) => Target::Values(self.checked(values, column)?),
-            (None, Some(like)) => Target::Like(self.predicate("vector.like", like)?),
-            _ => return Err(bad("vector", "give either `values` or `like`")),
-        };
-        Ok(VectorPlan { column, target })
+        if search.values.is_some() != search.like.is_empty() {
+            return Err(bad("vector", "give either `values` or `like`"));
+        }
+        let values = search.values.as_ref().map(|values| self.checked(values, column));
+        Ok(VectorPlan {
+            column,
+            values: values.transpose()?,
+            like: self.examples("like", &search.like)?,
+            unlike: self.examples("unlike", &search.unlike)?,
+        })
+    }
+
+    fn examples(&self, field: &str, filters: &[String]) -> Result<Vec<Predicate>> {
+        if filters.len() > limits::EXAMPLES {
+            let cause = format!("at most {} filters, not {}", limits::EXAMPLES, filters.len());
+            return Err(bad(&format!("vector.{field}"), cause));
+        }
+        let name = |index| example_name(field, index, filters.len());
+        filters.iter().enumerate().map(|(index, sql)| self.predicate(&name(index), sql)).collect()
     }
 
     fn checked(&self, values: &[f32], column: VectorColumn) -> Result<Vec<f32>> {
@@ -219,7 +230,7 @@ impl Names<'_> {
             .map_err(|cause| bad(part, cause))
     }
 
-    /// The one of the index's `kind` columns that `name` means, or the only one.
+    /// The one of the index's `kind` columns that `name` means, or else the first.
     fn one_of<C: Copy>(
         &self,
         kind: &str,
@@ -230,17 +241,15 @@ impl Names<'_> {
         let wanted = name.map(|name| self.field(&format!("{kind}.column"), name)).transpose()?;
         let present =
             columns.iter().filter(|column| self.schema.field_by_id(field_of(column)).is_some());
-        let named =
-            present.clone().filter(|column| wanted.is_none_or(|field| field == field_of(column)));
-        named.exactly_one().copied().map_err(|_| {
+        let is_named = |column: &&C| wanted.is_none_or(|field| field == field_of(column));
+        present.clone().find(is_named).copied().ok_or_else(|| {
             let known =
                 present.map(|column| format!("`{}`", self.name(field_of(column)))).join(", ");
             match name {
-                _ if known.is_empty() => bad(kind, format!("the index has no {kind} column")),
-                Some(name) => {
+                Some(name) if !known.is_empty() => {
                     bad(kind, format!("`{name}` is not one of the index's {kind} columns: {known}"))
                 }
-                None => bad(kind, format!("give `column`, one of {known}")),
+                _ => bad(kind, format!("the index has no {kind} column")),
             }
         })
     }

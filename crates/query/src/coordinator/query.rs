@@ -19,6 +19,7 @@ use super::scatter::{Outcome, Scatter};
 use super::trace::Trace;
 use crate::api::{Answer, AnswerBody, Hit, QueryError, SearchRequest, Skipped};
 use crate::failure::Result;
+use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
 use crate::protocol::{Call, Matching, Step, Task};
@@ -45,8 +46,26 @@ pub struct Page {
     pub hits: Vec<Hit>,
     pub rows: RecordBatch,
     pub room: Vec<Taken>,
-    /// Present if more hits remain.
-    pub next: Option<Progress>,
+    pub rest: Rest,
+}
+
+/// What follows a page.
+pub enum Rest {
+    None,
+    Next(Progress),
+    /// More rows match, but the ranking has reached its limit.
+    Truncated,
+}
+
+impl Rest {
+    /// For a ranking that ends at [`limits::HITS`], and has made this `progress`.
+    pub fn up_to_limit(more: bool, progress: Progress) -> Self {
+        match more {
+            false => Self::None,
+            true if progress.hits < limits::HITS => Self::Next(progress),
+            true => Self::Truncated,
+        }
+    }
 }
 
 impl<'a> Query<'a> {
@@ -80,16 +99,16 @@ impl<'a> Query<'a> {
             Ranking::Nearest(vector) | Ranking::Fusion(vector) => Some(self.aim(vector).await?),
             _ => None,
         };
-        let except = aim.as_ref().and_then(|aim| aim.example_row());
+        let except = aim.as_ref().map_or(&[][..], |aim| &aim.examples);
         let page = async {
             match (&self.plan.ranking, &aim) {
                 (Ranking::Fusion(_), Some(aim)) => self.fused_page(aim).await,
                 (_, Some(aim)) => self.nearest_page(aim).await,
-                (Ranking::Sorted(order), _) => self.exact_page(Some(order)).await,
-                _ => self.exact_page(None).await,
+                (Ranking::Sorted(order), _) => self.ordered_page(Some(order)).await,
+                _ => self.ordered_page(None).await,
             }
         };
-        let (Page { hits, rows, room, next }, (count, facets)) =
+        let (Page { hits, rows, room, rest }, (count, facets)) =
             tokio::try_join!(page, self.count_and_facets(except))?;
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
@@ -104,7 +123,12 @@ impl<'a> Query<'a> {
             skipped: skipped.unique_by(|it| (it.segment.clone(), it.file.clone())).collect(),
             count,
             facets,
-            next_cursor: next.map(cursor),
+            truncated: matches!(rest, Rest::Truncated),
+            next_cursor: if let Rest::Next(progress) = rest {
+                Some(cursor(progress))
+            } else {
+                None
+            },
             explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
         };
         Ok(Answer { body, rows, room })
@@ -122,7 +146,7 @@ impl<'a> Query<'a> {
         matching: Matching,
         task: Task,
     ) -> Result<Vec<T>> {
-        let partial = self.may_skip() && matches!(task, Task::Nearest { .. } | Task::First { .. });
+        let partial = self.may_skip() && task.may_be_partial();
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
         let light = task.is_light() && is_short(self.request);
         let grouped = self.plan.distinct_by.filter(|_| !matches!(task, Task::Tally { .. }));
@@ -180,9 +204,10 @@ pub fn is_short(request: &SearchRequest) -> bool {
     const FILTER_BYTES: usize = 1024;
     const NAMES: usize = 100;
     const WORDS: usize = 6;
-    let like = request.vector.as_ref().and_then(|vector| vector.like.as_ref());
+    let examples =
+        request.vector.iter().flat_map(|vector| vector.like.iter().chain(&vector.unlike));
     request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
-        && request.filter.iter().chain(like).all(|filter| filter.len() <= FILTER_BYTES)
+        && request.filter.iter().chain(examples).map(String::len).sum::<usize>() <= FILTER_BYTES
         && request.text.as_ref().is_none_or(|text| {
             text.query.split_whitespace().nth(WORDS).is_none() && !text.query.contains('"')
         })

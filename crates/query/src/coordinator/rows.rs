@@ -14,8 +14,7 @@ use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_segment::Address;
 
-use super::cursor::Progress;
-use super::query::{Page, Query};
+use super::query::{Page, Query, Rest};
 use super::scatter::Scatter;
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
@@ -173,7 +172,7 @@ impl Rows {
     }
 
     /// Those of `hits` that were read, with their first fields, which are the `select`ed ones.
-    pub fn page(self, mut hits: Vec<Hit>, select: &[i32], next: Option<Progress>) -> Result<Page> {
+    pub fn page(self, mut hits: Vec<Hit>, select: &[i32], rest: Rest) -> Result<Page> {
         let mut places = Vec::new();
         hits.retain(|hit| {
             let place =
@@ -197,7 +196,7 @@ impl Rows {
             hits,
             rows: RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)?,
             room: self.taken,
-            next,
+            rest,
         })
     }
 }

@@ -12,7 +12,7 @@ use lakepin_segment::{Address, RowSet};
 
 use super::Scope;
 use super::matching::Groups;
-use crate::protocol::{Order, Place, Ranked, SortKey};
+use crate::protocol::{GroupChoice, Order, Place, Ranked, SortKey, Window};
 
 /// How many rows of one group a search for distinct groups first expects.
 const ROWS_PER_GROUP: usize = 64;
@@ -32,37 +32,36 @@ struct Tie {
 }
 
 impl First<'_> {
-    pub fn run(
-        &self,
-        reads: &Reads,
-        scopes: &[Scope],
-        depth: usize,
-        distinct_by: Option<i32>,
-    ) -> Result<Vec<Ranked>> {
+    pub fn run(&self, reads: &Reads, scopes: &[Scope], window: &Window) -> Result<Vec<Ranked>> {
+        let &Window { depth, distinct_by, .. } = window;
         let Some(field) = distinct_by else { return self.first_rows(reads, scopes, depth, None) };
         let groups = Groups::of(reads, scopes, field)?;
         let mut scopes = scopes.to_vec();
+        let mut passed = HashSet::default();
+        match &window.groups {
+            GroupChoice::Except(groups) => passed.extend(groups),
+            GroupChoice::Only(only) => {
+                let only: HashSet<_> = only.iter().collect();
+                groups.retain(&mut scopes, |group| only.contains(&group));
+            }
+        }
         let mut leaders = Vec::new();
         let mut round_rows = depth.saturating_mul(ROWS_PER_GROUP).min(MOST_ROWS_A_ROUND);
         for round in 0.. {
             let rows = self.first_rows(reads, &scopes, round_rows, Some(&groups))?;
             let exhausted = rows.len() < round_rows;
-            leaders.extend(rows);
-            self.order.keep_first(&mut leaders, depth);
-            if exhausted || leaders.len() == depth {
+            let is_leader = |row: &Ranked| row.group.is_none_or(|group| passed.insert(group));
+            leaders.extend(rows.into_iter().filter(is_leader));
+            if exhausted || leaders.len() >= depth {
                 break;
             }
             round_rows = (round_rows * 8).min(MOST_ROWS_A_ROUND);
             // Groups this large are cheaper to remove than to page through.
             if round > 0 {
-                let led: HashSet<u64> = leaders.iter().filter_map(|leader| leader.group).collect();
-                for (place, scope) in scopes.iter_mut().enumerate() {
-                    let unled =
-                        scope.rows.iter().filter(|row| !led.contains(&groups.get(place, *row)));
-                    scope.rows = RowSet::from_sorted(unled);
-                }
+                groups.retain(&mut scopes, |group| !passed.contains(&group));
             }
         }
+        leaders.truncate(depth);
         Ok(leaders)
     }
 

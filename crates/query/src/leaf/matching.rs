@@ -79,13 +79,14 @@ impl Matches {
     }
 }
 
-/// Removes the example row, which is known only after the other matches are.
-pub(super) fn leave_out(scopes: &mut [Scope], example: Option<RowId>) {
-    let Some(RowId { segment, number }) = example else { return };
-    if let Some(scope) =
-        scopes.iter_mut().find(|scope| scope.index == segment && scope.rows.contains(number))
-    {
-        scope.rows = scope.rows.and_not(&RowSet::from_sorted([number]));
+/// Removes the example rows, which are known only after the other matches are.
+pub(super) fn leave_out(scopes: &mut [Scope], examples: &[RowId]) {
+    for scope in scopes {
+        let own = examples.iter().filter(|row| row.segment == scope.index).map(|row| row.number);
+        let matched: RowSet = own.filter(|number| scope.rows.contains(*number)).collect();
+        if !matched.is_empty() {
+            scope.rows = scope.rows.and_not(&matched);
+        }
     }
 }
 
@@ -140,12 +141,12 @@ fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
         part.hint(reads, segment.id(), query);
     }
     // Any error but a miss comes again when these are needed.
-    if let Task::First { order: Order::Column { field, descending }, ref after, depth, .. } =
-        step.task
+    if let Task::First { order: Order::Column { field, descending }, ref window } = step.task
         && let Some(part) = segment.filter(field)
     {
-        let (rows, from) = (RowSet::all(segment.rows()), after.as_ref().map(|at| at.key.value()));
-        let _ = part.in_order(reads, segment.id(), &rows, descending, from.as_ref(), depth);
+        let (rows, from) =
+            (RowSet::all(segment.rows()), window.after.as_ref().map(|at| at.key.value()));
+        let _ = part.in_order(reads, segment.id(), &rows, descending, from.as_ref(), window.depth);
     }
     if let Some(part) = step.grouped.and_then(|field| segment.filter(field)) {
         let _ = part.column(reads, segment.id());
@@ -161,6 +162,17 @@ impl Groups {
             mounted.segment.filter(field).map(|part| part.column(reads, mounted.id())).transpose()
         });
         all(columns).map(Self)
+    }
+
+    /// Narrows `scopes`, which are the ones that it was made of, to the groups that are `wanted`.
+    pub fn retain(&self, scopes: &mut [Scope], wanted: impl Fn(u64) -> bool) {
+        for (scope, column) in scopes.iter_mut().zip(&self.0) {
+            match column {
+                Some(column) => scope.rows = column.rows_of(&scope.rows, &wanted),
+                None if wanted(lakepin_segment::filter::Column::NULL_GROUP) => {}
+                None => scope.rows = RowSet::empty(),
+            }
+        }
     }
 
     /// Equal for equal values, in every segment.

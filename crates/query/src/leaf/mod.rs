@@ -62,8 +62,10 @@ impl Node {
         let leaf = Leaf { node: self, version, step, segments };
         let matching = &step.matching;
         match &step.task {
-            Task::Example { like, field } => {
-                leaf.example(|reads| nearest::examples(reads, &leaf.segments, like, *field)).await
+            Task::Example { filters, field } => {
+                let pick =
+                    |reads: &Reads, like| nearest::examples(reads, &leaf.segments, like, *field);
+                leaf.example(|reads| all(filters.iter().map(|like| pick(reads, like)))).await
             }
             Task::Statistics => {
                 let session = leaf.new_session();
@@ -85,10 +87,13 @@ impl Node {
                 }
                 leaf.conclude(|reads, scopes| search.run(reads, scopes, *distinct_by)).await
             }
-            Task::First { order, after, depth, distinct_by } => {
-                let search =
-                    first::First { order, text: matching.text.as_ref(), after: after.as_ref() };
-                leaf.conclude(|reads, scopes| search.run(reads, scopes, *depth, *distinct_by)).await
+            Task::First { order, window } => {
+                let search = first::First {
+                    order,
+                    text: matching.text.as_ref(),
+                    after: window.after.as_ref(),
+                };
+                leaf.conclude(|reads, scopes| search.run(reads, scopes, window)).await
             }
             Task::Tally { facets } => {
                 leaf.conclude(|reads, scopes| tally::tally(reads, scopes, facets)).await
@@ -98,7 +103,7 @@ impl Node {
 }
 
 impl Leaf<'_> {
-    /// Finds the example row. Its few reads wait for none of those that find the matching rows.
+    /// Finds the example rows. Their few reads wait for none of those that find the matching rows.
     async fn example<T: Serialize>(
         &self,
         find: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
@@ -191,7 +196,7 @@ impl Leaf<'_> {
     ) -> Result<T> {
         self.drive_matching(session, |scopes| {
             let mut scopes = scopes?;
-            matching::leave_out(&mut scopes, self.step.matching.except);
+            matching::leave_out(&mut scopes, &self.step.matching.except);
             compute(&session.reads, &scopes)
         })
         .await

@@ -223,11 +223,21 @@ impl Column {
 
     /// A hash of the key of `row`.
     pub fn group(&self, row: u32) -> u64 {
+        self.groups[self.rank(row)]
+    }
+
+    /// The rows of `among` whose group is `wanted`.
+    pub fn rows_of(&self, among: &RowSet, wanted: impl Fn(u64) -> bool) -> RowSet {
+        let wanted = self.groups.iter().map(|group| wanted(*group)).collect_vec();
+        RowSet::from_sorted(among.iter().filter(|row| wanted[self.rank(*row)]))
+    }
+
+    fn rank(&self, row: u32) -> usize {
         let rank = match &self.ranks {
             Either::Left(ranks) => ranks.get(row as usize).map(|&rank| usize::from(rank)),
             Either::Right(ranks) => ranks.get(row as usize).map(|&rank| rank as usize),
         };
-        self.groups[rank.unwrap_or(0)]
+        rank.unwrap_or(0)
     }
 }
 

@@ -22,6 +22,8 @@ use output::{Format, Output};
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
 const EXPORT_DEADLINE_MS: u64 = 60_000;
+const CUT_OFF: &str = "more rows match than the 10,000 at which this ranking ends. \
+    Narrow --filter, or ask for the best 10,000 with --limit and without --all";
 
 #[derive(clap::Args)]
 #[group(id = "search")]
@@ -126,6 +128,7 @@ async fn write_answer(
         };
         let ((hits, mut page), written) = writing.await??;
         (output, upcoming) = (written, fetched.transpose()?);
+        ensure!(!(all_pages && page.truncated), exit::usage(CUT_OFF));
         hit_count += hits;
         progress.set_position(hit_count);
         whole.skipped.append(&mut page.skipped);
@@ -162,6 +165,9 @@ fn summary(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
     }
     if answer.next_cursor.is_some() {
         lines.push("more remain: raise --limit, or use --all".to_owned());
+    }
+    if answer.truncated {
+        lines.push("more rows match, but this ranking ends at 10,000 hits".to_owned());
     }
     Ok(lines.join("\n") + "\n")
 }

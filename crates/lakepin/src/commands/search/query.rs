@@ -12,19 +12,22 @@ use crate::exit;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Query")]
 pub struct Query {
-    /// Rank by distance to the one row that this filter picks
+    /// Rank by distance to the one row that this filter picks. Repeat it for several examples
     #[arg(long, value_name = "FILTER", group = "ranking")]
-    like: Option<String>,
+    like: Vec<String>,
+    /// Move away from the one row that this filter picks. It may be repeated
+    #[arg(long, value_name = "FILTER")]
+    unlike: Vec<String>,
     /// Rank by distance to this vector: a JSON array, a .json or .npy file, or - for standard input
     #[arg(long, value_name = "VECTOR", group = "ranking")]
     vector: Option<String>,
-    /// The vector column, if there are several
+    /// The vector column [default: the index's first]
     #[arg(long, value_name = "COL")]
     vector_column: Option<String>,
     /// Words, "phrases", -exclusions and OR
     #[arg(long, value_name = "QUERY", allow_hyphen_values = true)]
     text: Option<String>,
-    /// The text column, if there are several
+    /// The text column [default: the index's first]
     #[arg(long, value_name = "COL")]
     text_column: Option<String>,
     /// A SQL WHERE expression over filter columns
@@ -91,9 +94,13 @@ impl Query {
         let values = self.vector.as_deref().map(vector_file::read).transpose();
         let values = values.context(exit::usage("cannot read --vector"))?;
         let (mut vector, mut text) = (base.vector, base.text);
-        if values.is_some() || self.like.is_some() {
+        if values.is_some() || !self.like.is_empty() {
             let vector = vector.get_or_insert_default();
             (vector.values, vector.like) = (values, self.like);
+        }
+        if !self.unlike.is_empty() {
+            let needs = exit::usage("--unlike needs --vector or --like");
+            vector.as_mut().context(needs)?.unlike = self.unlike;
         }
         if let Some(query) = self.text {
             text.get_or_insert_default().query = query;

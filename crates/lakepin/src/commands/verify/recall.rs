@@ -78,7 +78,7 @@ async fn lone_node(catalog: Catalog) -> anyhow::Result<Arc<Node>> {
 fn request(probe: &Probe, column: &str, snapshot_id: i64) -> SearchRequest {
     let (column, values) = (Some(column.to_owned()), Some(probe.vector.clone()));
     SearchRequest {
-        vector: Some(VectorSearch { column, values, like: None }),
+        vector: Some(VectorSearch { column, values, ..VectorSearch::default() }),
         filter: probe.filter.as_ref().map(|filter| filter.sql.clone()),
         select: Some(Vec::new()),
         limit: Some(HITS as u64),

@@ -1,0 +1,123 @@
+//! The vector that a search aims at: the one given, or one that is made from example rows.
+
+use itertools::Itertools;
+use lakepin_segment::vector::{self, Approximate, Metric};
+use lakepin_segment::{Address, VectorColumn};
+
+use super::plan::{VectorPlan, bad};
+use super::query::Query;
+use super::rows::Rows;
+use crate::failure::Result;
+use crate::protocol::{Example, RowId, Task};
+
+/// What a vector search aims at.
+pub struct Aim {
+    pub session: u64,
+    pub column: VectorColumn,
+    /// The vector, or what the code of `lone_example` tells of it.
+    pub query: Approximate,
+    /// The rows that `like` and `unlike` picked. None of them is a hit.
+    pub examples: Vec<RowId>,
+    /// The row whose vector is the query. It is read along with the candidates, which saves a wave.
+    pub lone_example: Option<Address>,
+}
+
+impl Aim {
+    /// The query vector itself. `rows` must hold the lone example, if there is one.
+    pub fn true_vector(&self, rows: &Rows) -> Result<Vec<f32>> {
+        match &self.lone_example {
+            Some(address) => example_vector(rows, address, self.column),
+            None => Ok(self.query.values.clone()),
+        }
+    }
+}
+
+impl Query<'_> {
+    /// Finds the example rows, if there are any. Their owners start on the postings meanwhile.
+    pub async fn aim(&self, plan: &VectorPlan) -> Result<Aim> {
+        let (session, column) = (fastrand::u64(..), plan.column);
+        let mut picked = self.examples(session, plan).await?;
+        let examples = picked.iter().map(|example| example.row).collect();
+        if plan.values.is_none()
+            && let [Example { address, vector, .. }] = &mut picked[..]
+            && let Some(query) = vector.take()
+        {
+            let lone_example = Some(address.clone());
+            return Ok(Aim { session, column, query, examples, lone_example });
+        }
+        let values = match &plan.values {
+            Some(values) if picked.is_empty() => values.clone(),
+            _ => self.vector_of_examples(plan, &picked).await?,
+        };
+        let query = Approximate { values, error: 0.0 };
+        Ok(Aim { session, column, query, examples, lone_example: None })
+    }
+
+    /// The row of each filter of `like`, and then of `unlike`.
+    async fn examples(&self, session: u64, plan: &VectorPlan) -> Result<Vec<Example>> {
+        let filters = plan.like.iter().chain(&plan.unlike).cloned().collect_vec();
+        let mut picked = filters.iter().map(|_| Vec::new()).collect_vec();
+        if !filters.is_empty() {
+            let task = Task::Example { filters, field: plan.column.field };
+            let matching = self.vector_matching(&[]);
+            for of_node in self.on_segments::<Vec<Vec<Example>>>(session, matching, task).await? {
+                picked.iter_mut().zip(of_node).for_each(|(rows, more)| rows.extend(more));
+            }
+        }
+        let only_row = |(index, rows): (usize, Vec<Example>)| {
+            let cause = match rows.into_iter().at_most_one() {
+                Ok(Some(example)) if example.vector.is_some() => return Ok(example),
+                Ok(Some(_)) => "the row that it picks has no vector that can be searched with",
+                Ok(None) => "it must pick exactly one row, and picks none",
+                Err(_) => "it must pick exactly one row, and picks several",
+            };
+            let part = match index.checked_sub(plan.like.len()) {
+                None => example_name("like", index, plan.like.len()),
+                Some(index) => example_name("unlike", index, plan.unlike.len()),
+            };
+            Err(bad(&part, cause).into())
+        };
+        picked.into_iter().enumerate().map(only_row).collect()
+    }
+
+    async fn vector_of_examples(&self, plan: &VectorPlan, picked: &[Example]) -> Result<Vec<f32>> {
+        let addresses = picked.iter().map(|example| &example.address).collect_vec();
+        let rows = self.fetch(addresses, vec![plan.column.field]).await?;
+        let vector = |example: &Example| example_vector(&rows, &example.address, plan.column);
+        let mut like: Vec<_> = picked.iter().map(vector).try_collect()?;
+        let unlike = like.split_off(plan.like.len());
+        like.extend(plan.values.clone());
+        let (metric, values) = (plan.column.metric, combined(plan.column.metric, &like, &unlike));
+        if !metric.can_rank(&values) || metric == Metric::Dot && values.iter().all(|v| *v == 0.0) {
+            let cause = "the examples cancel out, which leaves no direction to search in";
+            return Err(bad("vector", cause).into());
+        }
+        Ok(values)
+    }
+}
+
+/// How a message names the filter at `index` of the `count` in the request's `vector.<field>`.
+pub fn example_name(field: &str, index: usize, count: usize) -> String {
+    if count == 1 { format!("vector.{field}") } else { format!("vector.{field}[{index}]") }
+}
+
+fn example_vector(rows: &Rows, address: &Address, column: VectorColumn) -> Result<Vec<f32>> {
+    let vector =
+        rows.value(address, column.field).and_then(|(array, row)| vector::values(array, row));
+    Ok(vector.ok_or_else(|| rows.unread(address))?)
+}
+
+/// The mean of `like`, moved away from the mean of `unlike` by the distance between the two.
+fn combined(metric: Metric, like: &[Vec<f32>], unlike: &[Vec<f32>]) -> Vec<f32> {
+    let like_weight = if unlike.is_empty() { 1.0 } else { 2.0 };
+    let mut sum = vec![0.0; like[0].len()];
+    for (vectors, weight) in [(like, like_weight), (unlike, -1.0)] {
+        for vector in vectors {
+            let squares = || vector.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>();
+            let length = if metric == Metric::Cosine { squares().sqrt() } else { 1.0 };
+            let scale = weight / vectors.len() as f64 / length;
+            sum.iter_mut().zip(vector).for_each(|(sum, value)| *sum += scale * f64::from(*value));
+        }
+    }
+    sum.into_iter().map(|value| value as f32).collect()
+}

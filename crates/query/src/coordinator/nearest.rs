@@ -1,0 +1,128 @@
+//! A page of the nearest rows: the owners' candidates, ranked by the table's own vectors.
+
+use std::cmp::Ordering;
+
+use foldhash::HashSet;
+use itertools::Itertools;
+use lakepin_segment::{Address, vector};
+
+use super::aim::Aim;
+use super::plan::Ranking;
+use super::query::{Page, Query, Rest, hit};
+use super::rows::Rows;
+use crate::failure::Result;
+use crate::limits;
+use crate::protocol::{Candidate, Matching, RowId, Task};
+use crate::shortlist::keep_contenders;
+
+/// The vectors of more candidates than this are not held at once.
+const RERANK_BYTES: usize = 32 << 20;
+/// Beyond four candidates a hit and this many, their selected fields cost more than another wave.
+const SPARE_CONTENDERS: usize = 1024;
+
+impl Aim {
+    /// The rows whose true vectors are needed to score `candidates`.
+    pub fn reads<'a>(&'a self, candidates: &'a [Candidate]) -> impl Iterator<Item = &'a Address> {
+        candidates.iter().map(|candidate| &candidate.address).chain(&self.lone_example)
+    }
+
+    /// The `candidates` by exact distance. One that was skipped keeps a place, at its upper bound,
+    /// since the rows that it pushed off the shortlist may be nearer than the candidates after that.
+    pub fn rerank(&self, candidates: Vec<Candidate>, rows: &Rows) -> Result<Vec<(f64, Candidate)>> {
+        let vector_at = |address| {
+            rows.value(address, self.column.field)
+                .and_then(|(array, row)| vector::values(array, row))
+        };
+        let query = self.true_vector(rows)?;
+        let distances = candidates.iter().map(|candidate| {
+            if !rows.holds(&candidate.address) {
+                return Some(candidate.upper);
+            }
+            let vector =
+                vector_at(&candidate.address).filter(|vector| vector.len() == query.len())?;
+            Some(self.column.metric.distance(&query, &vector))
+        });
+        let distances = distances.collect_vec().into_iter().zip(candidates);
+        let mut scored = distances
+            .filter_map(|(distance, candidate)| Some((distance?, candidate)))
+            .collect_vec();
+        scored.sort_unstable_by(nearer);
+        Ok(scored)
+    }
+}
+
+fn nearer((a, x): &(f64, Candidate), (b, y): &(f64, Candidate)) -> Ordering {
+    a.total_cmp(b).then_with(|| x.address.cmp(&y.address))
+}
+
+impl Query<'_> {
+    pub async fn nearest_page(&self, aim: &Aim) -> Result<Page> {
+        let returned = self.progress.hits.min(limits::HITS);
+        let limit = self.plan.limit.min(limits::HITS - returned);
+        let id = Candidate::id;
+        let mut candidates =
+            self.candidates(aim, returned + limit + 1, self.plan.distinct_by).await?;
+        candidates.retain(|candidate| !self.progress.has_seen(id(candidate)));
+        let more = candidates.iter().map(id).unique().nth(limit).is_some();
+        let candidates = self.contenders(aim, candidates, limit).await?;
+
+        let fields = self.plan.select.iter().copied().chain([aim.column.field]).unique().collect();
+        let rows = self.fetch(aim.reads(&candidates), fields).await?;
+        let mut ids = HashSet::default();
+        let mut best = aim.rerank(candidates, &rows)?;
+        best.retain(|(_, candidate)| ids.len() < limit && ids.insert(id(candidate)));
+        let hits =
+            best.into_iter().map(|(distance, candidate)| hit(candidate.address, Some(distance)));
+        let rest = Rest::up_to_limit(more, self.progress.seeing(ids));
+        rows.page(hits.collect(), &self.plan.select, rest)
+    }
+
+    /// Those of `candidates` that may be among the nearest `depth`. Any number may be too close for
+    /// their codes to tell apart, so many are first ranked a part at a time, by their vectors alone.
+    pub async fn contenders(
+        &self,
+        aim: &Aim,
+        mut candidates: Vec<Candidate>,
+        depth: usize,
+    ) -> Result<Vec<Candidate>> {
+        keep_contenders(&mut candidates, depth, self.request.exact);
+        let at_once = RERANK_BYTES.div_ceil(size_of_val(&aim.query.values[..]).max(1));
+        if candidates.len() <= at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth) {
+            return Ok(candidates);
+        }
+        let mut best = Vec::new();
+        while !candidates.is_empty() {
+            let part = candidates.drain(..at_once.min(candidates.len())).collect_vec();
+            let rows = self.fetch(aim.reads(&part).collect_vec(), vec![aim.column.field]).await?;
+            let both =
+                best.into_iter().merge_by(aim.rerank(part, &rows)?, |a, b| nearer(a, b).is_le());
+            best = both.unique_by(|(_, candidate)| candidate.id()).take(depth).collect();
+            if let Some((cut, _)) = best.get(depth.saturating_sub(1)) {
+                candidates.retain(|candidate| candidate.lower <= *cut);
+            }
+        }
+        Ok(best.into_iter().map(|(_, candidate)| candidate).collect())
+    }
+
+    /// Every row that may be among the nearest `depth`.
+    pub async fn candidates(
+        &self,
+        aim: &Aim,
+        depth: usize,
+        distinct_by: Option<i32>,
+    ) -> Result<Vec<Candidate>> {
+        let (column, query, exhaustive) = (aim.column, aim.query.clone(), self.request.exact);
+        let task = Task::Nearest { column, query, exhaustive, depth, distinct_by };
+        let found = self
+            .on_segments::<Vec<_>>(aim.session, self.vector_matching(&aim.examples), task)
+            .await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// The rows that the vector ranks. The search itself passes over those that have no vector.
+    pub fn vector_matching(&self, except: &[RowId]) -> Matching {
+        let Matching { filter, text, .. } = &self.plan.matching;
+        let text = text.clone().filter(|_| !matches!(self.plan.ranking, Ranking::Fusion(_)));
+        Matching { filter: filter.clone(), text, except: except.to_vec(), ..Matching::default() }
+    }
+}

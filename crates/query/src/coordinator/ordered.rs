@@ -1,0 +1,120 @@
+//! A page of an exact ranking: by BM25, by a column or by address.
+//!
+//! A page starts after the last hit of the page before, so it depends on no count of rows that a
+//! partial page could have falsified. With `distinct_by`, a group's later rows lie beyond that hit
+//! too. The cursor lists the first groups that were returned. Past those, the segments are asked
+//! which groups have a row on an earlier page.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use itertools::Itertools;
+use lakepin_blocks::{Cache, ObjectId};
+use lakepin_segment::text::Statistics;
+
+use super::query::{Page, Query, Rest, hit};
+use crate::failure::Result;
+use crate::protocol::{GroupChoice, Matching, Order, Ranked, Task, Window};
+
+/// The most groups that one round checks against the earlier pages.
+const GROUPS_A_ROUND: usize = 1 << 17;
+
+impl Query<'_> {
+    /// A page by `order`, or else by BM25.
+    pub async fn ordered_page(&self, order: Option<&Order>) -> Result<Page> {
+        let first = |window| self.first(self.plan.matching.clone(), order, window);
+        let (Self { progress, .. }, limit) = (self, self.plan.limit);
+        let window = Window {
+            after: progress.last.clone(),
+            depth: limit + 1,
+            distinct_by: self.plan.distinct_by,
+            groups: GroupChoice::Except(progress.seen.clone()),
+        };
+        let mut ranked = if window.distinct_by.is_none() || progress.has_seen_all() {
+            first(window).await?
+        } else {
+            first_new_groups(window, order.unwrap_or(&Order::Address), first).await?
+        };
+        let more = ranked.len() > limit;
+        ranked.truncate(limit);
+        let rest = if more { Rest::Next(progress.passing(&ranked)) } else { Rest::None };
+        let addresses = ranked.iter().map(|row| &row.place.address).collect_vec();
+        let rows = self.fetch(addresses, self.plan.select.clone()).await?;
+        let hits = ranked.into_iter().map(|row| hit(row.place.address, row.place.key.score()));
+        rows.page(hits.collect(), &self.plan.select, rest)
+    }
+
+    /// The rows in a `window` of the ranking by `order`, or else by BM25.
+    pub async fn first(
+        &self,
+        matching: Matching,
+        order: Option<&Order>,
+        window: Window,
+    ) -> Result<Vec<Ranked>> {
+        let (session, depth) = (fastrand::u64(..), window.depth);
+        let order = match order {
+            Some(order) => order.clone(),
+            None => Order::Bm25(self.statistics(session, &matching).await?),
+        };
+        let task = Task::First { order: order.clone(), window };
+        let found = self.on_segments::<Vec<_>>(session, matching, task).await?;
+        let mut ranked = found.into_iter().flatten().collect();
+        order.keep_first(&mut ranked, depth);
+        Ok(ranked)
+    }
+
+    /// The statistics of the matching text over all live rows, kept for each version and term.
+    async fn statistics(&self, session: u64, matching: &Matching) -> Result<Statistics> {
+        let (field, query) = matching.text.as_ref().expect("BM25 ranks only queries with text");
+        let cache = &self.node.cache;
+        let key =
+            |term: Option<&String>| (ObjectId::derived((self.version.name.root, field, term)), 0);
+        let kept = |term| cache.value(key(term))?.downcast_ref::<[u64; 2]>().copied();
+        let terms = query.scored_terms();
+        let rows_with = terms.iter().map(|term| Some(kept(Some(term))?[0])).collect();
+        if let (Some([rows, tokens]), Some(rows_with)) = (kept(None), rows_with) {
+            return Ok(Statistics { rows, tokens, rows_with });
+        }
+        let mut sum = Statistics { rows: 0, tokens: 0, rows_with: vec![0; terms.len()] };
+        let parts = self
+            .on_segments::<Vec<Statistics>>(session, matching.clone(), Task::Statistics)
+            .await?;
+        parts.into_iter().flatten().for_each(|part| sum += part);
+        let keep = |term, counts: [u64; 2]| {
+            cache.keep_value(key(term), Arc::new(counts), size_of_val(&counts))
+        };
+        keep(None, [sum.rows, sum.tokens]);
+        terms.iter().zip(&sum.rows_with).for_each(|(term, rows)| keep(Some(term), [*rows, 0]));
+        Ok(sum)
+    }
+}
+
+/// The first rows of `window` whose groups have no row before it. `first` ranks any window.
+async fn first_new_groups<F: Future<Output = Result<Vec<Ranked>>>>(
+    mut window: Window,
+    order: &Order,
+    first: impl Fn(Window) -> F,
+) -> Result<Vec<Ranked>> {
+    let (Window { after: start, depth, distinct_by, .. }, mut new) = (window.clone(), Vec::new());
+    loop {
+        let leaders = first(window.clone()).await?;
+        let is_exhausted = leaders.len() < window.depth;
+        let groups = leaders.iter().filter_map(|row| row.group).collect_vec();
+        let only = GroupChoice::Only(groups.clone());
+        let best =
+            first(Window { after: None, depth: groups.len(), distinct_by, groups: only }).await?;
+        let is_earlier =
+            |row: &&Ranked| start.as_ref().is_some_and(|at| order.compare(&row.place, at).is_le());
+        let returned: HashSet<_> = best.iter().filter(is_earlier).map(|row| row.group).collect();
+
+        window.after = leaders.last().map(|row| row.place.clone());
+        new.extend(leaders.into_iter().filter(|row| !returned.contains(&row.group)));
+        if is_exhausted || new.len() >= depth {
+            return Ok(new);
+        }
+        if let GroupChoice::Except(passed) = &mut window.groups {
+            passed.extend(groups);
+        }
+        window.depth = GROUPS_A_ROUND.min(4 * window.depth);
+    }
+}
