@@ -1,4 +1,4 @@
-//! Measures the costs that journal/ cites: a call, a placement and a cache hit.
+//! Measures the costs that journal/ cites: a call and a cache hit.
 //!
 //! `cargo run --release -p lakepin-cluster --example costs`
 
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use axum::serve::ListenerExt;
 use bytes::Bytes;
 use lakepin_blocks::{Cache, ObjectId};
-use lakepin_cluster::{Cluster, ClusterConfig, Handler, Members, NodeCache, NodeId};
+use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeCache, NodeId};
 use tokio::runtime::Runtime;
 
 /// Replies with as many bytes as the request's first eight ask for.
@@ -28,7 +28,6 @@ fn main() -> std::io::Result<()> {
     let (near, far) = (runtime()?, runtime()?);
     let (caller, callee) = (near.block_on(start_node())?, far.block_on(start_node())?);
     near.block_on(near.spawn(calls(caller, callee.me())))?;
-    placement();
     cache(&near);
     Ok(())
 }
@@ -77,32 +76,6 @@ async fn calls(caller: Arc<Cluster>, callee: NodeId) {
     small.sort();
     let (each, median, worst) = (start.elapsed() / 10, small[small.len() / 2], small.last());
     println!("beside replies of 64 MiB ({each:?} each): median {median:?}, worst {worst:?}");
-}
-
-fn placement() {
-    let members = |count: u16| -> Members {
-        (0..count).map(|port| NodeId(([10, 0, 0, 1], port).into())).collect()
-    };
-    for (item_count, nodes) in [(10, 3), (2000, 10), (2000, 1000)] {
-        let items: Vec<_> = (0..item_count).map(|item| (ObjectId::derived(item), 1000)).collect();
-        let (before, after, start) = (members(nodes), members(nodes + 1), Instant::now());
-        let placed = before.place(&items, 2);
-        let elapsed = start.elapsed();
-        let most = |owners: Vec<NodeId>| {
-            before
-                .nodes()
-                .iter()
-                .map(|node| owners.iter().filter(|owner| *owner == node).count())
-                .max()
-        };
-        let bounded = most(placed.iter().map(|owners| owners[0]).collect());
-        let plain = most(items.iter().map(|(item, _)| before.ranked(item, 1)[0]).collect());
-        let moved =
-            placed.iter().zip(after.place(&items, 2)).filter(|(old, new)| old[0] != new[0]).count();
-        println!(
-            "{item_count} items on {nodes} nodes: {elapsed:?}; fullest {bounded:?} (unbounded {plain:?}); one more node moves {moved}"
-        );
-    }
 }
 
 fn cache(runtime: &Runtime) {

@@ -57,15 +57,46 @@ impl Members {
         self.nodes.binary_search(&node).is_ok()
     }
 
+    /// Where `node` stands among [`Self::nodes`].
+    pub fn index_of(&self, node: NodeId) -> Option<usize> {
+        self.nodes.binary_search(&node).ok()
+    }
+
     /// The `n` nodes that rank highest for `key`, best first, or all if there are fewer.
     pub fn ranked(&self, key: impl Hash, n: usize) -> Vec<NodeId> {
-        let mut order: Vec<_> = self.scores(seed(key)).map(Reverse).zip(&self.nodes).collect();
-        if n < order.len() {
-            order.select_nth_unstable(n);
-            order.truncate(n);
+        self.ranking(ObjectId::derived(key), n).map(|node| self.nodes[node]).collect()
+    }
+
+    /// The indexes of the `n` nodes that rank highest for `item`, best first.
+    pub fn ranking(&self, item: ObjectId, n: usize) -> impl Iterator<Item = usize> + use<> {
+        let mut best: Vec<(u64, usize)> = Vec::with_capacity(n.min(self.nodes.len()) + 1);
+        for node in 0..self.nodes.len() {
+            let score = self.score(node, item);
+            if best.len() < n || best.last().is_some_and(|(worst, _)| score > *worst) {
+                best.insert(best.partition_point(|(other, _)| *other >= score), (score, node));
+                best.truncate(n);
+            }
         }
-        order.sort_unstable();
-        order.into_iter().map(|(_, node)| *node).collect()
+        best.into_iter().map(|(_, node)| node)
+    }
+
+    /// The one of these `nodes`, given by their indexes, that ranks highest for `item`.
+    pub fn best_of(&self, item: ObjectId, nodes: impl Iterator<Item = usize>) -> Option<usize> {
+        nodes.min_by_key(|node| Reverse(self.score(*node, item)))
+    }
+
+    /// How many nodes outrank the one at index `node` for `item`, if fewer than `n` do. It stops
+    /// at the `n`th, so the time that it takes grows only with the logarithm of the members.
+    pub fn rank_within(&self, item: ObjectId, node: usize, n: usize) -> Option<usize> {
+        let own = self.score(node, item);
+        let better = (0..self.nodes.len()).filter(|other| self.score(*other, item) > own);
+        Some(better.take(n).count()).filter(|rank| *rank < n)
+    }
+
+    fn score(&self, node: usize, item: ObjectId) -> u64 {
+        let (node, item) = (self.seeds[node], u128::from_le_bytes(item.0) as u64);
+        let product = u128::from(node ^ item) * u128::from(node.wrapping_add(item) | 1);
+        (product >> 64) as u64 ^ product as u64
     }
 
     /// Gives each weighted item `owners` distinct nodes, or all if there are fewer. What the nodes
@@ -242,6 +273,9 @@ mod tests {
         for (key, mut ranking) in (0..8000).zip(rankings) {
             ranking.retain(|node| fewer.contains(*node));
             assert_eq!(fewer.ranked(key, 3), ranking[..3]);
+            let rank_of =
+                |node| fewer.rank_within(ObjectId::derived(key), fewer.index_of(node)?, 2);
+            assert_eq!([0, 1, 2].map(|rank| rank_of(ranking[rank])), [Some(0), Some(1), None]);
         }
     }
 }

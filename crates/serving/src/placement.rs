@@ -1,0 +1,309 @@
+//! Which nodes own each part of an index, and which others may have a copy.
+//!
+//! Owners follow from the members and the parts alone, so every node computes the same ones. A part
+//! goes to the nodes that rank highest for it, unless earlier parts have filled them. This is
+//! rendezvous hashing with bounded loads.
+
+use std::sync::Arc;
+
+use arrayvec::ArrayVec;
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::{Members, NodeId};
+
+use crate::routing::Routes;
+
+/// The first owner answers, and the second stands by.
+pub const OWNERS: usize = 2;
+/// A route always has this many of the nodes that rank highest for its part, if it has room.
+const STAND_INS: usize = 4;
+const LONGEST_ROUTE: usize = 7;
+/// This many of the highest-ranking nodes are remembered for each part. When all of them are full,
+/// the others are ranked too.
+const RANKING_LENGTH: usize = 8;
+/// How far above the mean a node's load may rise before a part passes it over. Less slack balances
+/// better, but moves more parts when the members change.
+const LOAD_SLACK: f64 = 1.03;
+/// The bound on a node's load follows only this many leading bits of the total weight.
+const TOTAL_BITS: u32 = 5;
+
+/// Nodes, as indexes into the members.
+type Nodes<const MOST: usize> = ArrayVec<u32, MOST>;
+
+/// The routes of a list of parts on one set of members.
+pub struct Placement {
+    members: Arc<Members>,
+    parts: Vec<Placed>,
+}
+
+struct Placed {
+    id: ObjectId,
+    ranking: Nodes<RANKING_LENGTH>,
+    /// The owners, then the former owners from the latest back, then the nodes that rank highest.
+    route: Nodes<LONGEST_ROUTE>,
+    /// How many at the start of the route are or were owners.
+    ever_owners: usize,
+}
+
+impl Placement {
+    /// Places `parts`, each with its weight. List the long-lived ones first, since a change of the
+    /// members or of the later parts then leaves them where they are.
+    ///
+    /// The `previous` placement changes no owner. It names the former owners, which are still warm.
+    /// On the same members it also saves ranking its parts again, which takes time for each node.
+    pub fn new(members: &Arc<Members>, parts: &[(ObjectId, u64)], previous: Option<&Self>) -> Self {
+        let known: HashMap<_, _> =
+            previous.iter().flat_map(|it| &it.parts).map(|part| (part.id, part)).collect();
+        let before = previous.map_or(members, |previous| &previous.members);
+        let are_same_members = before == members;
+        let still_member = |node: &u32| match are_same_members {
+            true => Some(*node),
+            false => Some(members.index_of(before.nodes()[*node as usize])? as u32),
+        };
+        let mut loads = Loads::new(members, parts.iter().map(|(_, weight)| *weight).sum());
+        let place = |&(id, weight): &(ObjectId, u64)| {
+            let known = known.get(&id);
+            let ranking = match known {
+                Some(known) if are_same_members => known.ranking.clone(),
+                _ => members.ranking(id, RANKING_LENGTH).map(|node| node as u32).collect(),
+            };
+            let mut route = Nodes::from_iter(loads.assign(id, weight.max(1) as f64, &ranking));
+            let former = known.map_or(&[][..], |known| &known.route[..known.ever_owners]);
+            extend(&mut route, former.iter().filter_map(still_member), LONGEST_ROUTE - OWNERS);
+            let ever_owners = route.len();
+            extend(&mut route, ranking.iter().copied().take(STAND_INS), LONGEST_ROUTE);
+            Placed { id, ranking, route, ever_owners }
+        };
+        Self { members: members.clone(), parts: parts.iter().map(place).collect() }
+    }
+
+    /// The members that the parts are placed on.
+    pub fn members(&self) -> &Arc<Members> {
+        &self.members
+    }
+
+    /// The owners of the part at `index`, the first owner first.
+    pub fn owners(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.nodes(index).take(OWNERS)
+    }
+
+    /// Where `node` stands on the route of the part at `index`. The first owner stands at 0.
+    pub fn rank_of(&self, node: NodeId, index: u32) -> Option<usize> {
+        self.nodes(index).position(|other| other == node)
+    }
+
+    /// The index of each part on whose route `node` stands, and its rank there.
+    pub fn share_of(&self, node: NodeId) -> impl DoubleEndedIterator<Item = (u32, usize)> {
+        let node = self.members.index_of(node).map(|node| node as u32);
+        self.parts.iter().enumerate().filter_map(move |(index, part)| {
+            Some((index as u32, part.route.iter().position(|other| Some(*other) == node)?))
+        })
+    }
+}
+
+impl Routes for Placement {
+    fn id(&self, item: u32) -> ObjectId {
+        self.parts[item as usize].id
+    }
+
+    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
+        self.parts[item as usize].route.iter().map(|node| self.members.nodes()[*node as usize])
+    }
+}
+
+/// Adds those of `nodes` that `route` lacks, until it has `length` nodes.
+fn extend(route: &mut Nodes<LONGEST_ROUTE>, nodes: impl Iterator<Item = u32>, length: usize) {
+    for node in nodes {
+        if route.len() < length && !route.contains(&node) {
+            route.push(node);
+        }
+    }
+}
+
+/// What the parts that are placed so far weigh on each node.
+struct Loads<'a> {
+    members: &'a Members,
+    /// One node's even share of one copy of all parts.
+    share: f64,
+    unplaced: f64,
+    held: Vec<f64>,
+    /// What each node is the first owner of.
+    led: Vec<f64>,
+}
+
+impl<'a> Loads<'a> {
+    fn new(members: &'a Members, total: u64) -> Self {
+        // The total is rounded up by at most a sixteenth, so most new parts leave the bound as it was.
+        let step = 1 << total.max(1).ilog2().saturating_sub(TOTAL_BITS - 1);
+        let (unplaced, nodes) = (total.next_multiple_of(step) as f64, members.nodes().len());
+        let (held, led) = (vec![0.0; nodes], vec![0.0; nodes]);
+        Self { members, share: unplaced / nodes as f64, unplaced, held, led }
+    }
+
+    /// Chooses the owners of the next part.
+    fn assign(&mut self, id: ObjectId, weight: f64, ranking: &[u32]) -> Nodes<OWNERS> {
+        let copies = OWNERS.min(self.held.len());
+        let even_load = self.share * copies as f64;
+        // A node has room if half the part fits under the bound, or if it is empty.
+        let max_load = f64::max(LOAD_SLACK * even_load - weight / 2.0, 0.0);
+        // One that needs all the remaining parts goes first, or the others would overflow.
+        let lagging_load = even_load / LOAD_SLACK - (self.unplaced - weight / 2.0);
+        self.unplaced -= weight;
+        let mut owners = Nodes::new();
+        for _ in 0..copies {
+            let best = |max_load| self.best_within(id, ranking, max_load, &owners);
+            let free = (0..self.held.len() as u32).filter(|node| !owners.contains(node));
+            let load = |node: &u32| self.held[*node as usize];
+            let node = (best(lagging_load).or_else(|| best(max_load)))
+                .or_else(|| free.min_by(|a, b| load(a).total_cmp(&load(b))))
+                .expect("a part has no more owners than there are nodes");
+            self.held[node as usize] += weight;
+            owners.push(node);
+        }
+        // No node leads more than its share, or fills up with what others lead.
+        if let Some((first, second)) = owners.iter().map(|node| *node as usize).collect_tuple()
+            && self.led[second] < self.led[first]
+            && (self.led[first] + weight > self.share
+                || self.held[second] - self.led[second] > self.share)
+        {
+            owners.swap(0, 1);
+        }
+        owners.first().inspect(|first| self.led[**first as usize] += weight);
+        owners
+    }
+
+    /// The best-ranked node within `max_load` that is not `taken`.
+    fn best_within(
+        &self,
+        id: ObjectId,
+        ranking: &[u32],
+        max_load: f64,
+        taken: &[u32],
+    ) -> Option<u32> {
+        if max_load < 0.0 {
+            return None;
+        }
+        let has_room = |node: &u32| self.held[*node as usize] <= max_load && !taken.contains(node);
+        let beyond_ranking = || {
+            let roomy = (0..self.held.len() as u32).filter(has_room);
+            Some(self.members.best_of(id, roomy.map(|node| node as usize))? as u32)
+        };
+        ranking.iter().copied().find(has_room).or_else(beyond_ranking)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn members(count: u16) -> Arc<Members> {
+        Arc::new((0..count).map(|i| NodeId(([127, 0, 0, 1], 7000 + i).into())).collect())
+    }
+
+    fn equal_items(salt: u64, count: u64) -> Vec<(ObjectId, u64)> {
+        (0..count).map(|i| (ObjectId::derived((salt, i)), 1000)).collect()
+    }
+
+    fn owners_in(placement: &Placement) -> Vec<Vec<NodeId>> {
+        (0..placement.parts.len() as u32).map(|index| placement.owners(index).collect()).collect()
+    }
+
+    fn place(members: &Arc<Members>, items: &[(ObjectId, u64)]) -> Vec<Vec<NodeId>> {
+        owners_in(&Placement::new(members, items, None))
+    }
+
+    fn sorted_loads(members: &Members, placed: &[Vec<NodeId>], ranks: usize) -> Vec<usize> {
+        let load = |node| placed.iter().filter(|owners| owners[..ranks].contains(node)).count();
+        members.nodes().iter().map(load).sorted_unstable().collect()
+    }
+
+    /// The copies that `after` has on nodes that lacked them `before`.
+    fn new_copies(before: &[Vec<NodeId>], after: &[Vec<NodeId>]) -> usize {
+        let of_item = |(old, new): (&Vec<NodeId>, &Vec<NodeId>)| {
+            new.iter().filter(|node| !old.contains(node)).count()
+        };
+        before.iter().zip(after).map(of_item).sum()
+    }
+
+    #[test]
+    fn twelve_equal_items_on_three_nodes_come_out_even() {
+        let members = members(3);
+        for salt in 0..200 {
+            let placed = place(&members, &equal_items(salt, 12));
+            assert!(sorted_loads(&members, &placed, 1)[2] <= 5);
+            assert_eq!(sorted_loads(&members, &placed, 2), [8, 8, 8]);
+            assert!(placed.iter().all(|owners| owners[0] != owners[1]));
+        }
+    }
+
+    #[test]
+    fn uneven_weights_stay_within_one_item_of_the_bound() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for node_count in [2, 7, 50] {
+            let members = members(node_count);
+            let items: Vec<_> =
+                (0..300).map(|i| (ObjectId::derived(i), 1 << rng.u32(0..12))).collect();
+            let mean = items.iter().map(|item| item.1).sum::<u64>() as f64 / f64::from(node_count);
+            let placed = place(&members, &items);
+            for node in members.nodes() {
+                let held = items.iter().zip(&placed).filter(|(_, owners)| owners.contains(node));
+                let load: u64 = held.map(|(item, _)| item.1).sum();
+                assert!(load as f64 <= 2.0 * 1.1 * mean + 2048.0);
+            }
+        }
+    }
+
+    #[test]
+    fn a_lone_node_owns_everything() {
+        let members = members(1);
+        assert_eq!(place(&members, &equal_items(0, 2)), [members.nodes(), members.nodes()]);
+    }
+
+    #[test]
+    fn growth_moves_items_seldom_and_fewer_than_it_adds() {
+        let (members, items) = (members(12), equal_items(0, 400));
+        let placed: Vec<_> = (200..=400).map(|count| place(&members, &items[..count])).collect();
+        let moved: Vec<_> = placed.windows(2).map(|pair| new_copies(&pair[0], &pair[1])).collect();
+        assert!(moved.iter().filter(|copies| **copies > 0).count() <= 17);
+        assert!(moved.iter().sum::<usize>() < 2 * 200);
+    }
+
+    #[test]
+    fn a_lost_node_moves_little_more_than_its_share() {
+        for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 1.6), (10, 2000, 1.1)] {
+            let moved = (0..20).map(|salt| {
+                let items = equal_items(salt, items);
+                new_copies(&place(&members(nodes), &items), &place(&members(nodes - 1), &items))
+            });
+            let shares = moved.sum::<usize>() as f64 / (20 * 2 * items) as f64 * f64::from(nodes);
+            assert!(shares <= most_shares, "{shares} shares moved on {nodes} nodes");
+        }
+    }
+
+    #[test]
+    fn a_new_node_among_a_thousand_moves_few_items() {
+        let items = equal_items(0, 2000);
+        assert!(new_copies(&place(&members(1000), &items), &place(&members(1001), &items)) <= 60);
+    }
+
+    #[test]
+    fn history_changes_no_owner_and_former_owners_follow_while_they_are_members() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let items = equal_items(0, 300);
+        let mut previous = Placement::new(&members(20), &items[..200], None);
+        for _ in 0..50 {
+            let members = if random.bool() { members(random.u16(15..25)) } else { members(20) };
+            let items = &items[..random.usize(200..300)];
+            let next = Placement::new(&members, items, Some(&previous));
+            assert_eq!(owners_in(&next), place(&members, items));
+            for index in 0..200 {
+                let former = previous.owners(index).filter(|node| members.contains(*node));
+                let expected = next.owners(index).chain(former).unique().collect_vec();
+                let route = next.nodes(index).collect_vec();
+                assert!(route.starts_with(&expected) && route.iter().all_unique());
+            }
+            previous = next;
+        }
+    }
+}

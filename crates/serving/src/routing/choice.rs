@@ -1,0 +1,100 @@
+//! Chooses, for each item, the node on its route with the least expected delay.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use lakepin_cluster::NodeId;
+
+use super::Routes;
+use super::router::{ABSENT, Router};
+use crate::placement::OWNERS;
+
+/// The delay that is expected of a node that has to read an item from the store: two waves.
+pub(super) const COLD: Duration = Duration::from_millis(250);
+
+/// What is known of the nodes at one moment.
+pub struct View<'a> {
+    /// What replies have told.
+    pub router: &'a mut Router,
+    /// Whether a node has stopped answering even pings.
+    pub is_silent: &'a dyn Fn(NodeId) -> bool,
+    /// The moment.
+    pub now: Instant,
+}
+
+impl View<'_> {
+    pub(super) fn delay(&self, node: NodeId) -> Duration {
+        if (self.is_silent)(node) { ABSENT } else { self.router.delay(node, self.now) }
+    }
+}
+
+/// A node to ask about an item.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Choice {
+    pub node: NodeId,
+    /// Whether it is to take the call even if it is cold, since no other node would do better.
+    pub insist: bool,
+    /// Whether it will read the store for an item that it does not own.
+    pub stands_in: bool,
+}
+
+/// What limits the choice for some items, given what has been tried for them.
+#[derive(Default)]
+pub(super) struct Limits {
+    /// The nodes that have failed, or are still being waited for.
+    pub tried: Vec<NodeId>,
+    /// The nodes that have declined once.
+    pub declined: Vec<NodeId>,
+    /// The delay that a node has to beat, if there is a call to beat.
+    pub to_beat: Option<Duration>,
+    pub without_stand_ins: bool,
+}
+
+/// Chooses for many items, and looks up each node's delay once.
+pub(super) struct Chooser<'a> {
+    view: &'a View<'a>,
+    limits: &'a Limits,
+    /// A node further along a route must be quicker by this much.
+    margin: Duration,
+    delays: HashMap<NodeId, Duration>,
+}
+
+impl<'a> Chooser<'a> {
+    pub fn new(view: &'a View<'a>, limits: &'a Limits, margin: Duration) -> Self {
+        Self { view, limits, margin, delays: HashMap::default() }
+    }
+
+    /// A node further along the route has less of the item in memory, so it takes over only if it
+    /// would be quicker with twice its queue. When all nodes are busy, nothing therefore moves.
+    pub fn choose(&mut self, routes: &(impl Routes + ?Sized), item: u32) -> Option<Choice> {
+        let Self { view, limits, margin, .. } = *self;
+        let (mut best, mut to_beat) = (None, limits.to_beat);
+        for (rank, node) in routes.nodes(item).enumerate() {
+            if to_beat.is_some_and(|delay| delay <= margin) {
+                break;
+            }
+            let is_cold = view.router.is_cold(node, routes.id(item), view.now);
+            let stands_in = is_cold && rank >= OWNERS;
+            if limits.tried.contains(&node) || (stands_in && limits.without_stand_ins) {
+                continue;
+            }
+            let queue = *self.delays.entry(node).or_insert_with(|| view.delay(node));
+            let delay = if is_cold { queue + COLD } else { queue };
+            if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
+                let is_alone = routes.nodes(item).nth(1).is_none();
+                let insist = is_cold || is_alone || limits.declined.contains(&node);
+                (best, to_beat) = (Some(Choice { node, insist, stands_in }), Some(delay));
+            }
+        }
+        best.or_else(|| self.last_resort())
+    }
+
+    /// This node, once the whole route has failed. Nodes that are only silent may be busy, and every
+    /// coordinator that stood in for them would read the same bytes from the store.
+    fn last_resort(&self) -> Option<Choice> {
+        let (node, Limits { tried, to_beat, without_stand_ins, .. }) =
+            (self.view.router.me, self.limits);
+        let may = to_beat.is_none() && !without_stand_ins && !tried.contains(&node);
+        may.then_some(Choice { node, insist: true, stands_in: true })
+    }
+}

@@ -1,0 +1,37 @@
+//! Which node to ask about each item of a query's stage, and when to ask another.
+//!
+//! One number decides: the delay that a call can expect. A [`Router`] holds what a node has learnt
+//! of its peers' delays, and the budget for calls that add load. A [`Round`] takes one stage's items
+//! to their answers.
+
+mod choice;
+mod round;
+mod router;
+#[cfg(test)]
+mod tests;
+
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::NodeId;
+
+pub use choice::View;
+pub use round::{CHECK_EVERY, Call, Outcome, Round, Verdict, Work};
+pub use router::Router;
+
+/// Where items can be asked about. An item is a segment, a data file or the like, by its index.
+pub trait Routes {
+    /// The item's name, which is the same in every round.
+    fn id(&self, item: u32) -> ObjectId;
+
+    /// The item's owners, and then the nodes that may stand in for them, in order of preference.
+    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId>;
+}
+
+impl Routes for [(ObjectId, Vec<NodeId>)] {
+    fn id(&self, item: u32) -> ObjectId {
+        self[item as usize].0
+    }
+
+    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
+        self[item as usize].1.iter().copied()
+    }
+}

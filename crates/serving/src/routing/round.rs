@@ -1,0 +1,352 @@
+//! One stage of a query, from its items to an answer or a failure for each.
+//!
+//! A reply covers all the items of its call, and cannot be taken apart. So the calls form a tree: a
+//! call that is declined, fails or is overdue gets *backups*, which share its items among them. Either
+//! its own reply counts, or those of all its backups.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use lakepin_cluster::NodeId;
+
+use super::Routes;
+use super::choice::{COLD, Choice, Chooser, Limits, View};
+
+/// How often to call [`Round::check`] while a round lasts.
+pub const CHECK_EVERY: Duration = Duration::from_millis(40);
+/// Longer than the waves of a cold call, so that only a stalled one is doubled.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
+/// its margin from this range, so that a node sheds and regains its calls gradually.
+const MARGIN_US: Range<u64> = 10_000..40_000;
+
+/// What kind of work a round asks for.
+#[derive(Clone, Copy)]
+pub struct Work {
+    /// Whether it is small enough to do twice when a node that is up is slow.
+    pub light: bool,
+    /// Present if the round is to find out which items fail, and to go on without them. Calls that
+    /// are unanswered at this time are then repeated item by item.
+    pub isolate_from: Option<Instant>,
+    /// Any random number. Rounds with the same one tend to choose the same nodes.
+    pub seed: u64,
+}
+
+/// A call to send.
+pub struct Call<'a> {
+    /// Counts from zero.
+    pub id: usize,
+    /// Whom to ask.
+    pub node: NodeId,
+    /// What about, in the order that the round was given.
+    pub items: &'a [u32],
+    /// Whether the node should say so if it is cold, and not read the store.
+    pub may_decline: bool,
+}
+
+/// How a call ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// The node answered for all the items.
+    Answered,
+    /// It declined, since it lacks these of the items, or else their whole version.
+    Cold(Vec<u32>),
+    /// It declined, since it cannot read the store.
+    NoStore,
+    /// It could not be reached.
+    Unreachable,
+    /// It failed, and another node may not.
+    Unable,
+    /// It had no room for the work, so that only a warm node could do better.
+    Full,
+    /// Some item's data is at fault, so any node would fail.
+    BadData,
+    /// The request is at fault.
+    BadRequest,
+}
+
+/// What became of some items.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The items.
+    pub items: Vec<u32>,
+    /// The call whose reply is their answer, or tells why they have none. It may be unanswered.
+    pub call: usize,
+    /// The node of that call.
+    pub node: NodeId,
+}
+
+/// The calls of one stage.
+pub struct Round<'a, R: ?Sized> {
+    routes: &'a R,
+    work: Work,
+    attempts: Vec<Attempt>,
+    /// The attempts that back up no other come first, and are this many.
+    first_attempts: usize,
+    open_attempts: usize,
+    has_failed: bool,
+    sent: usize,
+}
+
+struct Attempt {
+    choice: Choice,
+    items: Vec<u32>,
+    sent_at: Instant,
+    backs_up: Option<usize>,
+    backups: Range<usize>,
+    /// Whether the backups ask the same node about one item each.
+    is_split: bool,
+    /// How much longer it was expected to take when it was last found overdue.
+    overdue_by: Option<Duration>,
+    verdict: Option<Verdict>,
+    progress: Progress,
+}
+
+/// How far an attempt and its backups have come. Several attempts have come as far as the greatest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    Answered,
+    /// Some item has failed, and would on any node.
+    Hopeless,
+    /// Some item has failed, and no node is left to ask.
+    Stuck,
+    Open,
+}
+
+impl<'a, R: Routes + ?Sized> Round<'a, R> {
+    /// Starts to ask about `items`. The time that this takes follows their number alone.
+    pub fn start(routes: &'a R, items: &[u32], work: Work, view: &mut View) -> Self {
+        let mut round = Self {
+            routes,
+            work,
+            attempts: Vec::new(),
+            first_attempts: 0,
+            open_attempts: 0,
+            has_failed: false,
+            sent: 0,
+        };
+        let shares = round.share_out(items, Limits::default(), false, view);
+        round.add(shares.expect("an item that is untried has a node"), None, view.now);
+        (round.first_attempts, round.open_attempts) = (round.attempts.len(), round.attempts.len());
+        view.router.earn(round.attempts.len(), view.now);
+        round
+    }
+
+    /// The next call to send, if any is due.
+    pub fn next_call(&mut self) -> Option<Call<'_>> {
+        let (id, Attempt { choice, items, .. }) = (self.sent, self.attempts.get(self.sent)?);
+        self.sent += 1;
+        Some(Call { id, node: choice.node, items, may_decline: !choice.insist })
+    }
+
+    /// Whether every item has its outcome, or one has failed that the round cannot go on without.
+    pub fn is_done(&self) -> bool {
+        self.open_attempts == 0 || (self.has_failed && self.work.isolate_from.is_none())
+    }
+
+    /// Takes in how a call ended.
+    pub fn end_call(&mut self, call: usize, verdict: Verdict, view: &mut View) {
+        let attempt = &mut self.attempts[call];
+        let node = attempt.choice.node;
+        match &verdict {
+            Verdict::Cold(cold) => (if cold.is_empty() { &attempt.items } else { cold }.iter())
+                .filter(|item| attempt.items.contains(item))
+                .for_each(|item| view.router.note_cold(node, self.routes.id(*item), view.now)),
+            Verdict::NoStore | Verdict::Unreachable => view.router.note_absence(node, view.now),
+            _ => {}
+        }
+        let may_not_decline = attempt.choice.insist && is_decline(&verdict);
+        attempt.verdict = Some(if may_not_decline { Verdict::Unable } else { verdict });
+        if self.matters(call) {
+            self.recover(call, view);
+            self.settle(call);
+        }
+    }
+
+    /// Backs up the calls that are overdue.
+    pub fn check(&mut self, view: &mut View) {
+        for call in 0..self.attempts.len() {
+            let attempt = &self.attempts[call];
+            let has_open_backups = self.progress_of_backups(call) == Some(Progress::Open);
+            if attempt.verdict.is_some() || attempt.is_split || has_open_backups {
+                continue;
+            }
+            let is_stalled = self.work.light && view.now - attempt.sent_at > STALLED_AFTER;
+            let queue = view.delay(attempt.choice.node);
+            let wait = if is_stalled { queue.max(COLD) } else { queue };
+            let is_overdue = wait >= attempt.overdue_by.map_or(COLD, |before| 2 * before);
+            let isolates =
+                |from| attempt.items.len() > 1 && (attempt.sent_at..view.now).contains(&from);
+            if self.work.isolate_from.is_some_and(isolates) && self.matters(call) {
+                self.split(call, view.now);
+            } else if is_overdue && self.matters(call) {
+                let before = self.attempts[call].overdue_by.replace(wait);
+                if !self.back_up(call, true, view) {
+                    self.attempts[call].overdue_by = before;
+                }
+            }
+        }
+    }
+
+    /// Each item is in exactly one outcome.
+    pub fn outcomes(mut self) -> Vec<Outcome> {
+        let mut outcomes = Vec::with_capacity(self.first_attempts);
+        let mut unvisited = (0..self.first_attempts).rev().collect_vec();
+        while let Some(last) = unvisited.pop() {
+            let Attempt { backups, verdict, .. } = &self.attempts[last];
+            if !backups.is_empty() && *verdict != Some(Verdict::Answered) {
+                unvisited.extend(backups.clone().rev());
+                continue;
+            }
+            // A decline says less than the failure or the silence that led to it.
+            let call = self.chain(last).find(|call| !self.was_declined(*call)).unwrap_or(last);
+            let items = std::mem::take(&mut self.attempts[last].items);
+            outcomes.push(Outcome { items, call, node: self.attempts[call].choice.node });
+        }
+        outcomes
+    }
+
+    /// Finds other ways to an answer for a call that has ended, unless some are under way.
+    fn recover(&mut self, call: usize, view: &mut View) {
+        let Attempt { verdict: Some(verdict), is_split, items, .. } = &self.attempts[call] else {
+            return;
+        };
+        let (verdict, may_split) = (verdict.clone(), items.len() > 1);
+        if *is_split || self.progress_of_backups(call) == Some(Progress::Open) {
+            return;
+        }
+        self.attempts[call].backups = 0..0;
+        let is_backed_up = match verdict {
+            Verdict::Answered | Verdict::BadRequest => return,
+            Verdict::Cold(_) | Verdict::NoStore => self.back_up(call, false, view),
+            Verdict::Unreachable | Verdict::Unable | Verdict::Full => {
+                self.back_up(call, true, view)
+            }
+            Verdict::BadData => false,
+        };
+        if !is_backed_up && may_split && self.work.isolate_from.is_some() {
+            self.split(call, view.now);
+        }
+    }
+
+    /// Asks other nodes about the items of `call`, if each has one. Calls that add load are `extra`.
+    fn back_up(&mut self, call: usize, extra: bool, view: &mut View) -> bool {
+        let mut limits = Limits::default();
+        for earlier in self.chain(call) {
+            let Attempt { choice, verdict, overdue_by, is_split, .. } = &self.attempts[earlier];
+            let to_beat = match verdict {
+                None if !is_split => *overdue_by,
+                Some(Verdict::Full) => Some(COLD),
+                _ => None,
+            };
+            limits.to_beat = limits.to_beat.into_iter().chain(to_beat).min();
+            match self.was_declined(earlier) {
+                true => limits.declined.push(choice.node),
+                false => limits.tried.push(choice.node),
+            }
+        }
+        let shares = self.share_out(&self.attempts[call].items, limits, extra, view);
+        shares.map(|shares| self.add(shares, Some(call), view.now)).is_some()
+    }
+
+    /// Repeats a call item by item, so that one item that stalls or fails takes no other with it.
+    fn split(&mut self, call: usize, now: Instant) {
+        let Attempt { choice, items, is_split, .. } = &mut self.attempts[call];
+        let choice = Choice { insist: true, ..*choice };
+        let shares = items.iter().map(|item| (choice, vec![*item])).collect();
+        *is_split = true;
+        self.add(shares, Some(call), now);
+    }
+
+    /// Each chosen node's items, if every item has a node and the budget allows.
+    fn share_out(
+        &self,
+        items: &[u32],
+        limits: Limits,
+        extra: bool,
+        view: &mut View,
+    ) -> Option<Vec<(Choice, Vec<u32>)>> {
+        let margin = MARGIN_US.start + self.work.seed % (MARGIN_US.end - MARGIN_US.start);
+        let mut chooser = Chooser::new(view, &limits, Duration::from_micros(margin));
+        let mut shares = foldhash::HashMap::<_, Vec<_>>::default();
+        for item in items {
+            shares.entry(chooser.choose(self.routes, *item)?).or_default().push(*item);
+        }
+        let extra_calls = shares.keys().filter(|choice| extra || choice.stands_in).count();
+        if extra_calls == 0 || view.router.spend(extra_calls, view.now) {
+            return Some(
+                shares.into_iter().sorted_unstable_by_key(|(_, items)| items[0]).collect(),
+            );
+        }
+        let owners_only = Limits { without_stand_ins: true, ..limits };
+        (!extra).then(|| self.share_out(items, owners_only, false, view))?
+    }
+
+    fn add(&mut self, shares: Vec<(Choice, Vec<u32>)>, backs_up: Option<usize>, now: Instant) {
+        let start = self.attempts.len();
+        self.attempts.extend(shares.into_iter().map(|(choice, items)| Attempt {
+            choice,
+            items,
+            sent_at: now,
+            backs_up,
+            backups: 0..0,
+            is_split: false,
+            overdue_by: None,
+            verdict: None,
+            progress: Progress::Open,
+        }));
+        if let Some(call) = backs_up {
+            self.attempts[call].backups = start..self.attempts.len();
+        }
+    }
+
+    /// Carries a change of `call` up to the attempts that it backs up.
+    fn settle(&mut self, mut call: usize) {
+        loop {
+            let progress = match (&self.attempts[call].verdict, self.progress_of_backups(call)) {
+                (Some(Verdict::Answered), _) => Progress::Answered,
+                (None, None | Some(Progress::Stuck)) => Progress::Open,
+                (_, Some(progress)) => progress,
+                (Some(Verdict::BadData | Verdict::BadRequest), None) => Progress::Hopeless,
+                (Some(_), None) => Progress::Stuck,
+            };
+            self.attempts[call].progress = progress;
+            match self.attempts[call].backs_up {
+                _ if progress == Progress::Open => return,
+                Some(earlier) => call = earlier,
+                None => {
+                    self.open_attempts -= 1;
+                    self.has_failed |= progress != Progress::Answered;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn progress_of_backups(&self, call: usize) -> Option<Progress> {
+        self.attempts[self.attempts[call].backups.clone()].iter().map(|it| it.progress).max()
+    }
+
+    /// Whether the reply to `call` can still become part of an outcome.
+    fn matters(&self, call: usize) -> bool {
+        self.chain(call).all(|call| {
+            let Attempt { progress, backs_up, .. } = self.attempts[call];
+            let is_current = |earlier: usize| self.attempts[earlier].backups.contains(&call);
+            progress == Progress::Open && backs_up.is_none_or(is_current)
+        })
+    }
+
+    /// `call`, the call that it backs up, and so on.
+    fn chain(&self, call: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(call), |call| self.attempts[*call].backs_up)
+    }
+
+    fn was_declined(&self, call: usize) -> bool {
+        self.attempts[call].verdict.as_ref().is_some_and(is_decline)
+    }
+}
+
+fn is_decline(verdict: &Verdict) -> bool {
+    matches!(verdict, Verdict::Cold(_) | Verdict::NoStore)
+}

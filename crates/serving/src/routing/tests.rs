@@ -1,0 +1,193 @@
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+
+use super::*;
+
+const LIGHT: Work = Work { light: true, isolate_from: None, seed: 10_000 };
+
+fn node(port: u16) -> NodeId {
+    NodeId(([127, 0, 0, 1], port).into())
+}
+
+/// A coordinator, node 0, whose items all have the route 1, 2, 3, 4.
+struct Rig {
+    router: Router,
+    silent: Vec<u16>,
+    now: Instant,
+}
+
+type Sent = (u16, Vec<u32>, bool);
+
+impl Rig {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { router: Router::new(node(0), now), silent: Vec::new(), now }
+    }
+
+    fn with_view<T>(&mut self, act: impl FnOnce(&mut View) -> T) -> T {
+        let is_silent = &|node: NodeId| self.silent.contains(&node.0.port());
+        act(&mut View { router: &mut self.router, is_silent, now: self.now })
+    }
+
+    /// Runs a round of two items for up to 2 s. Gives its calls, and the nodes of its outcomes.
+    fn run(&mut self, work: Work, end: impl Fn(&Sent) -> Option<Verdict>) -> (Vec<Sent>, Vec<u16>) {
+        let routes = [0, 1].map(|item| (ObjectId::derived(item), [1, 2, 3, 4].map(node).to_vec()));
+        let mut round = self.with_view(|view| Round::start(&routes[..], &[0, 1], work, view));
+        let (mut sent, until) = (Vec::new(), self.now + Duration::from_secs(2));
+        while !round.is_done() && self.now < until {
+            let Some(Call { id, node, items, may_decline }) = round.next_call() else {
+                self.now += CHECK_EVERY;
+                self.with_view(|view| round.check(view));
+                continue;
+            };
+            sent.push((node.0.port(), items.to_vec(), may_decline));
+            if let Some(verdict) = end(&sent[id]) {
+                self.with_view(|view| round.end_call(id, verdict, view));
+            }
+        }
+        (sent, round.outcomes().iter().map(|outcome| outcome.node.0.port()).collect())
+    }
+
+    fn asked(&mut self, work: Work, end: impl Fn(&Sent) -> Option<Verdict>) -> Vec<u16> {
+        self.run(work, end).0.iter().map(|(node, ..)| *node).collect()
+    }
+}
+
+fn answer(_: &Sent) -> Option<Verdict> {
+    Some(Verdict::Answered)
+}
+
+fn all_cold((.., may_decline): &Sent) -> Option<Verdict> {
+    Some(if *may_decline { Verdict::Cold(Vec::new()) } else { Verdict::Answered })
+}
+
+#[test]
+fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while() {
+    let mut rig = Rig::new();
+    let mut asked_after = |delays_ms: [u64; 4], pause_s| {
+        for (port, ms) in (0..20).flat_map(|_| (1..).zip(delays_ms)) {
+            rig.router.note_delay(node(port), Duration::from_millis(ms), rig.now);
+        }
+        rig.now += Duration::from_secs(pause_s);
+        rig.asked(LIGHT, answer)
+    };
+    assert_eq!(asked_after([5, 0, 0, 0], 0), [1]);
+    assert_eq!(asked_after([90, 2, 0, 0], 0), [2]);
+    assert_eq!(asked_after([90, 50, 60, 40], 0), [1]);
+    assert_eq!(asked_after([90, 2, 0, 0], 3), [1]);
+}
+
+#[test]
+fn only_the_cold_items_move_on_and_the_next_round_remembers() {
+    let mut rig = Rig::new();
+    let lacks_one = |(node, items, _): &Sent| match *node == 1 && items.contains(&1) {
+        true => Some(Verdict::Cold(vec![1])),
+        false => Some(Verdict::Answered),
+    };
+    assert_eq!(rig.asked(LIGHT, lacks_one), [1, 1, 2]);
+    assert_eq!(rig.run(LIGHT, lacks_one).0, [(1, vec![0], true), (2, vec![1], true)]);
+}
+
+#[test]
+fn where_all_are_cold_the_first_owner_reads_the_store() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.asked(LIGHT, all_cold), [1, 2, 3, 4, 1]);
+    assert_eq!(rig.asked(LIGHT, all_cold), [1]);
+}
+
+#[test]
+fn a_stalled_call_is_doubled_only_if_it_is_light_and_another_node_is_warm() {
+    let stalls =
+        |then: fn(&Sent) -> Option<Verdict>| move |sent: &Sent| then(sent).filter(|_| sent.0 != 1);
+    assert_eq!(Rig::new().run(LIGHT, stalls(answer)).1, [2]);
+    assert_eq!(Rig::new().asked(Work { light: false, ..LIGHT }, stalls(answer)), [1]);
+    let (sent, blamed) = Rig::new().run(LIGHT, stalls(all_cold));
+    assert!(sent.iter().all(|(.., may_decline)| *may_decline));
+    assert_eq!(blamed, [1]);
+}
+
+#[test]
+fn the_coordinator_stands_in_for_a_route_that_has_failed_but_not_for_a_silent_one() {
+    let unreachable =
+        |sent: &Sent| if sent.0 == 0 { answer(sent) } else { Some(Verdict::Unreachable) };
+    assert_eq!(Rig::new().asked(LIGHT, unreachable), [1, 2, 3, 4, 0]);
+    let mut rig = Rig { silent: vec![1, 2, 3, 4], ..Rig::new() };
+    assert_eq!(rig.asked(LIGHT, |_| None), [1]);
+}
+
+#[test]
+fn a_node_without_the_store_is_passed_over_until_it_may_have_it_again() {
+    let mut rig = Rig::new();
+    let refused = |sent: &Sent| if sent.0 == 1 { Some(Verdict::NoStore) } else { answer(sent) };
+    assert_eq!(rig.asked(LIGHT, refused), [1, 2]);
+    assert_eq!(rig.asked(LIGHT, refused), [2]);
+    rig.now += Duration::from_secs(6);
+    assert_eq!(rig.asked(LIGHT, answer), [1]);
+}
+
+#[test]
+fn when_every_call_fails_retries_add_a_fifth() {
+    let mut rig = Rig::new();
+    let calls = (0..20_000).map(|_| {
+        rig.now += Duration::from_millis(1);
+        rig.asked(LIGHT, |_| Some(Verdict::Unable)).len()
+    });
+    assert!((23_000..24_400).contains(&calls.sum::<usize>()));
+}
+
+#[test]
+fn an_item_that_fails_or_stalls_is_told_from_the_others() {
+    for trouble in [Some(Verdict::BadData), Some(Verdict::Unable), None] {
+        let mut rig = Rig::new();
+        let work = Work { light: false, isolate_from: Some(rig.now + CHECK_EVERY * 3), seed: 0 };
+        let end = |sent: &Sent| if sent.1.contains(&1) { trouble.clone() } else { answer(sent) };
+        let (sent, outcomes) = rig.run(work, end);
+        assert!(sent.iter().any(|(_, items, _)| *items == [0]));
+        assert_eq!(outcomes.len(), 2);
+    }
+}
+
+/// A reply that counted twice, or not at all, would make a wrong answer.
+#[test]
+fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_items() {
+    use Verdict::*;
+    for seed in 0..3000 {
+        let (mut random, mut rig) = (fastrand::Rng::with_seed(seed), Rig::new());
+        let route = |item| {
+            let mut nodes = (0..7).map(node).collect_vec();
+            random.shuffle(&mut nodes);
+            (ObjectId::derived(item), nodes[..random.usize(1..6)].to_vec())
+        };
+        let (routes, items) = ((0..12).map(route).collect_vec(), (2..12).collect_vec());
+        let isolate_from = random.bool().then(|| rig.now + Duration::from_millis(300));
+        let work = Work { light: random.bool(), isolate_from, seed };
+        let mut round = rig.with_view(|view| Round::start(&routes[..], &items, work, view));
+        let (mut sent, mut waiting, mut answered) = (Vec::new(), Vec::new(), Vec::new());
+        while !round.is_done() {
+            while let Some(call) = round.next_call() {
+                waiting.push(call.id);
+                sent.push(call.items.to_vec());
+            }
+            assert!(!waiting.is_empty() && sent.len() < 2000, "seed {seed}");
+            if random.u8(..3) == 0 {
+                rig.silent = (0..7).filter(|_| random.u8(..4) == 0).collect();
+                rig.now += Duration::from_millis(random.u64(..400));
+                rig.with_view(|view| round.check(view));
+                continue;
+            }
+            let call = waiting.swap_remove(random.usize(..waiting.len()));
+            let cold = Cold(sent[call].iter().copied().filter(|_| random.bool()).collect());
+            let failures = [cold, NoStore, Unreachable, Unable, Full, BadData];
+            let verdict = failures.get(random.usize(..16)).cloned().unwrap_or(Answered);
+            answered.extend((verdict == Answered).then_some(call));
+            rig.with_view(|view| round.end_call(call, verdict, view));
+        }
+        let outcomes = round.outcomes();
+        let covered = outcomes.iter().flat_map(|outcome| outcome.items.clone()).sorted();
+        assert_eq!(covered.collect_vec(), items, "seed {seed}");
+        for Outcome { items, call, .. } in outcomes {
+            assert!(!answered.contains(&call) || sent[call] == items, "seed {seed}");
+        }
+    }
+}
