@@ -41,9 +41,8 @@ impl Reach {
 
 impl Node {
     fn of_root(root: &Root) -> Self {
-        let objects = root.segments.iter().flat_map(|segment| segment.objects());
         Self {
-            leaves: objects.map(|object| object.id).collect(),
+            leaves: root.objects().map(|object| object.id).collect(),
             file_lists: root.file_lists.clone(),
         }
     }
@@ -65,18 +64,57 @@ impl Graph {
 
     pub async fn reach(&mut self, store: &IndexStore, roots: &[ObjectRef]) -> Result<Reach> {
         self.read(store, roots, |root| Node::of_root(&root)).await?;
-        let known = roots.iter().filter_map(|root| self.0.get(&root.id));
-        let lists: Vec<_> = known.flat_map(|root| &root.file_lists).copied().unique().collect();
+        let lists = self.lists_of(roots);
         self.read(store, &lists, Node::of_files).await?;
-        let mut reach = Reach::default();
-        for object in roots.iter().chain(&lists) {
-            reach.extend([object.id]);
-            match self.0.get(&object.id) {
-                Some(node) => reach.extend(node.leaves.iter().copied()),
-                None => reach.lost.push(object.id),
-            }
-        }
+        Ok(self.gather(roots.iter().chain(&lists), &HashSet::new()))
+    }
+
+    /// What `roots` need and the root `safe` does not name. Only the file lists in which they
+    /// differ are read. All else is then forgotten.
+    #[allow(dead_code)]
+    pub async fn beyond(
+        &mut self,
+        store: &IndexStore,
+        roots: &[ObjectRef],
+        safe: Option<ObjectRef>,
+    ) -> Result<Reach> {
+        let every_root = roots.iter().copied().chain(safe).collect_vec();
+        self.read(store, &every_root, |root| Node::of_root(&root)).await?;
+        let safe_lists: HashSet<_> = self.lists_of(safe.as_slice()).into_iter().collect();
+        let lists = roots.iter().flat_map(|root| self.lists_of(&[*root])).counts();
+        let new_lists = lists.keys().filter(|list| !safe_lists.contains(list));
+        // The files of a new list that are not new come from a list that some root lacks.
+        let replaced = safe_lists.iter().filter(|list| lists.get(list) != Some(&roots.len()));
+        let differing = new_lists.clone().chain(replaced.clone()).copied().collect_vec();
+        self.read(store, &differing, Node::of_files).await?;
+
+        let known = self.gather(safe.iter().chain(replaced), &HashSet::new());
+        let reach = self.gather(roots.iter().chain(new_lists), &known.members);
+        let kept: HashSet<_> = every_root.iter().chain(&differing).map(|one| one.id).collect();
+        self.retain(|object| kept.contains(object));
         Ok(reach)
+    }
+
+    fn lists_of(&self, roots: &[ObjectRef]) -> Vec<ObjectRef> {
+        let known = roots.iter().filter_map(|root| self.0.get(&root.id));
+        known.flat_map(|root| &root.file_lists).copied().unique().collect()
+    }
+
+    /// `nodes` and their leaves, without those that are `left_out`.
+    fn gather<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a ObjectRef>,
+        left_out: &HashSet<ObjectId>,
+    ) -> Reach {
+        let mut reach = Reach::default();
+        for object in nodes {
+            let node = self.0.get(&object.id);
+            let leaves = node.into_iter().flat_map(|node| &node.leaves);
+            let named = [&object.id].into_iter().chain(leaves);
+            reach.extend(named.filter(|id| !left_out.contains(id)).copied());
+            reach.lost.extend(node.is_none().then_some(object.id));
+        }
+        reach
     }
 
     async fn read<T: serde::de::DeserializeOwned>(

@@ -173,6 +173,12 @@ impl Root {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()
     }
 
+    /// Every object that it names, but for its file lists and their page maps. Clean-up keeps no
+    /// others.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
+        self.segments.iter().flat_map(SegmentEntry::objects)
+    }
+
     /// The entry for this root, once it is stored as `root`.
     pub fn entry(&self, root: ObjectRef) -> Entry {
         let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());
