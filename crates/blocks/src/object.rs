@@ -10,10 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::format::{FORMAT_VERSION, parse_header_payload};
 use crate::{Error, Result};
-
-/// The format of every object that this release writes.
-pub const FORMAT_VERSION: u32 = 1;
 
 const CHECKSUM_BYTES: usize = 4;
 
@@ -142,13 +140,6 @@ impl ObjectRef {
             return Err(Error::Corrupt(format!("bad checksum over the blocks of {}", self.id)));
         }
         Ok(())
-    }
-}
-
-pub(crate) fn parse_header_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes::<u32>(payload).map_err(Error::corrupt)? {
-        (FORMAT_VERSION, header) => from_bytes(header),
-        (version, _) => Err(Error::Format(version)),
     }
 }
 

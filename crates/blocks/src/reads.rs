@@ -12,7 +12,7 @@ use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
-use crate::object::parse_header_payload;
+use crate::format::parse_header_payload;
 use crate::{Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectRef, Result, Weight, join};
 
 /// Ranges to fetch side by side, in the order of their objects.
