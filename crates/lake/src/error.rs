@@ -25,6 +25,9 @@ pub enum Error {
     /// The catalog failed, refused or did not answer.
     #[error("catalog: {0}")]
     Catalog(String),
+    /// The catalog or the store does not allow us this, and a retry changes nothing.
+    #[error("not allowed: {0}")]
+    Denied(String),
     /// The store failed, refused or did not answer.
     #[error("store: {0}")]
     Store(String),
@@ -53,6 +56,17 @@ impl Error {
         match error {
             object_store::Error::NotFound { .. } => Self::Missing(location.to_owned()),
             error => Self::Store(format!("{location}: {}", with_causes(&error))),
+        }
+    }
+
+    /// Like [`Error::of_store`], for a caller that has another way if it is not allowed.
+    pub(crate) fn of_store_or_denied(location: &str, error: object_store::Error) -> Self {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        match error {
+            PermissionDenied { .. } | Unauthenticated { .. } => {
+                Self::Denied(format!("{location}: {}", with_causes(&error)))
+            }
+            error => Self::of_store(location, error),
         }
     }
 

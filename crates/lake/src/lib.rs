@@ -12,9 +12,9 @@ mod snapshot;
 mod storage;
 mod table;
 
-pub use catalog::{Backend, Catalog, CatalogConfig, Listed, Loaded};
+pub use catalog::{Backend, Catalog, CatalogConfig, Listed, Loaded, Namespaces};
 pub use error::{Error, Result};
 pub use name::TableName;
 pub use snapshot::{DeleteFile, DeleteKind, LiveFile};
-pub use storage::{Properties, Storage, StoredFile, is_within};
+pub use storage::{Found, Properties, Revision, Storage, StoredFile, is_within};
 pub use table::Table;

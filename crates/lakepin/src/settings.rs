@@ -99,6 +99,7 @@ impl Settings {
             ("catalog-credential", catalog.credential.clone()),
             ("catalog-property", properties.reduce(|all, one| all + "," + &one)),
             ("warehouse", catalog.warehouse.clone()),
+            ("index-location", catalog.index_location.clone()),
             ("token", self.token.clone()),
             ("cluster-key", self.cluster_key.clone()),
             ("tls-cert", text(&self.tls_cert)),

@@ -17,7 +17,7 @@ const DROP_NOTICE: Duration = Duration::from_secs(2);
 
 /// The tables that have an index, sorted by name. It is cheap to call every second or so.
 pub async fn indexed_tables(catalog: &Catalog) -> Result<Vec<TableName>> {
-    Ok(catalog.tables_with_property(DEFINITION).await?)
+    Ok(catalog.indexed_tables(DEFINITION, Duration::ZERO).await?)
 }
 
 /// Declares the index of a table, for the indexers to build. Declaring the same one again is fine.

@@ -55,6 +55,10 @@ pub struct CatalogConfig {
     )]
     #[arg(value_delimiter = ',', value_parser = key_and_value)]
     pub properties: Vec<(String, String)>,
+    /// The folder under which indexes are kept [default: _lakepin, beside each table's folder].
+    /// If the catalog takes no commits from lakepin, give every process the same
+    #[arg(id = "index-location", long, env = "LAKEPIN_INDEX_LOCATION", value_name = "URI")]
+    pub index_location: Option<String>,
     /// Whether to create a SQL catalog that does not exist, as a writer would.
     #[arg(skip)]
     pub create: bool,

@@ -1,6 +1,9 @@
-//! Finds the tables that have a property, at a bounded cost however many the catalog holds.
+//! Finds the indexed tables, at a bounded cost however many the catalog holds.
+//!
+//! A table is indexed if it has a certain property, or if its [marker](Catalog::marker_of) file has
+//! contents. An empty marker only says that the table is worth loading again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,18 +13,24 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
+use uuid::Uuid;
 
-use super::{Catalog, Listed, limited};
-use crate::{Error, Result, TableName};
+use super::survey::{Errand, Survey};
+use super::{Catalog, Listed, Namespaces, limited};
+use crate::{Error, Found, Result, Revision, Storage, Table, TableName};
 
-/// How many tables that were seen before one call looks at again. The others wait their turn.
+/// How many tables that were seen before one call loads again. The others wait their turn.
 const REVISITS_PER_CALL: usize = 32;
+/// How many markers one call reads.
+const PROBES_PER_CALL: usize = 16;
 const PARALLEL_VISITS: usize = 32;
 /// A call returns once no visit has ended for this long. The slow ones go on for a later call.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Discovery {
     tables: Mutex<BTreeMap<TableName, Seen>>,
+    /// None until the whole catalog has been listed once.
+    survey: Mutex<Option<Survey>>,
     visits: Semaphore,
 }
 
@@ -30,14 +39,44 @@ struct Seen {
     /// The metadata file that `properties` come from.
     location: Option<String>,
     properties: Vec<String>,
+    /// None if the table can have none, or if we may not read it.
+    marker: Option<Marker>,
     visited_at: Option<Instant>,
-    visiting: bool,
-    failing: bool,
+    probed_at: Option<Instant>,
+    is_busy: bool,
+    is_failing: bool,
+}
+
+#[derive(Clone)]
+struct Marker {
+    storage: Storage,
+    location: String,
+    revision: Option<Revision>,
+    has_contents: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Look {
+    /// Loads the table from the catalog, and reads its marker.
+    Visit,
+    /// Reads only the marker.
+    Probe,
 }
 
 impl Default for Discovery {
     fn default() -> Self {
-        Self { tables: Mutex::default(), visits: Semaphore::new(PARALLEL_VISITS) }
+        let (tables, survey) = Default::default();
+        Self { tables, survey, visits: Semaphore::new(PARALLEL_VISITS) }
+    }
+}
+
+impl Seen {
+    fn has(&self, property: &str) -> bool {
+        self.properties.iter().any(|name| name == property)
+    }
+
+    fn is_indexed(&self, property: &str) -> bool {
+        self.has(property) || self.marker.as_ref().is_some_and(|marker| marker.has_contents)
     }
 }
 
@@ -45,67 +84,183 @@ impl Discovery {
     pub async fn refresh(
         self: &Arc<Self>,
         catalog: &Catalog,
-        listed: Vec<Listed>,
         property: &str,
-    ) -> Vec<TableName> {
-        let visit = |name| tokio::spawn(self.clone().visit(catalog.clone(), name));
-        let mut visits = FuturesUnordered::new();
-        for (name, failing) in self.due(listed) {
-            let visit = visit(name);
-            if !failing {
-                visits.push(visit);
+        spacing: Duration,
+    ) -> Result<Vec<TableName>> {
+        let is_paced = !spacing.is_zero() && self.survey.lock().is_some();
+        let changed = match catalog.backend.namespaces().filter(|_| is_paced) {
+            Some(namespaces) => self.run_errand(namespaces, property, spacing).await?,
+            None => {
+                let listed = limited(catalog.backend.list(), Error::Catalog).await?;
+                self.survey.lock().get_or_insert_with(Survey::default);
+                self.take_listing(listed)
+            }
+        };
+        let mut looks = FuturesUnordered::new();
+        for (name, look, is_failing) in self.due(changed, property) {
+            let look = self.clone().look(catalog.clone(), name, look, property.to_owned());
+            let look = tokio::spawn(look);
+            if !is_failing {
+                looks.push(look);
             }
         }
-        while let Ok(Some(_)) = timeout(PATIENCE, visits.next()).await {}
+        while let Ok(Some(_)) = timeout(PATIENCE, looks.next()).await {}
         let tables = self.tables.lock();
-        let found = tables.iter().filter(|(_, seen)| seen.properties.iter().any(|p| p == property));
-        found.map(|(name, _)| name.clone()).collect()
+        let found = tables.iter().filter(|(_, seen)| seen.is_indexed(property));
+        Ok(found.map(|(name, _)| name.clone()).collect())
     }
 
-    /// The new tables, and those that may have changed and have waited longest, each with whether
-    /// its last visit failed.
-    fn due(&self, listed: Vec<Listed>) -> Vec<(TableName, bool)> {
+    /// Learns from a load that was made for another purpose.
+    pub fn note(&self, table: &Table) {
+        let mut tables = self.tables.lock();
+        let seen = tables.entry(table.name.clone()).or_default();
+        seen.properties = table.metadata.properties().keys().cloned().collect();
+    }
+
+    pub fn forget(&self, name: &TableName) {
+        self.tables.lock().remove(name);
+    }
+
+    /// Returns the tables that may have changed.
+    fn take_listing(&self, listed: Vec<Listed>) -> Vec<TableName> {
         let mut tables = self.tables.lock();
         let mut before = std::mem::take(&mut *tables);
-        let mut stale = Vec::new();
+        let mut changed = Vec::new();
         for Listed { name, location } in listed {
             let seen = before.remove(&name).unwrap_or_default();
-            if !seen.visiting && (location.is_none() || location != seen.location) {
-                stale.push((seen.visited_at, name.clone(), seen.failing));
+            if location.is_none() || location != seen.location {
+                changed.push(name.clone());
             }
             tables.insert(name, seen);
         }
-        stale.sort_unstable();
-        stale.truncate(stale.partition_point(|(at, ..)| at.is_none()) + REVISITS_PER_CALL);
-        for (_, name, _) in &stale {
-            tables.entry(name.clone()).and_modify(|seen| seen.visiting = true);
-        }
-        stale.into_iter().map(|(_, name, failing)| (name, failing)).collect()
+        changed
     }
 
-    async fn visit(self: Arc<Self>, catalog: Catalog, name: TableName) {
-        let _turn = self.visits.acquire().await;
-        let found = property_names(&catalog, &name).await;
+    /// Makes at most one request, and returns the table that it is time to load, if any.
+    async fn run_errand(
+        &self,
+        catalog: &dyn Namespaces,
+        property: &str,
+        spacing: Duration,
+    ) -> Result<Vec<TableName>> {
+        let errand = {
+            let tables = self.tables.lock();
+            let tables = tables.iter().map(|(name, seen)| (name, seen.is_indexed(property)));
+            self.survey.lock().as_mut().and_then(|survey| survey.next(tables, spacing))
+        };
+        match errand {
+            None => {}
+            Some(Errand::Load(name)) => return Ok(vec![name]),
+            Some(Errand::ListNamespaces(parent)) => {
+                let children = limited(catalog.namespaces_in(&parent), Error::Catalog).await?;
+                self.survey.lock().get_or_insert_default().take_children(&parent, children);
+            }
+            Some(Errand::ListTables(namespace)) => {
+                let names = limited(catalog.tables_in(&namespace), Error::Catalog).await?;
+                let mut tables = self.tables.lock();
+                tables.retain(|name, _| name.namespace != namespace || names.contains(name));
+                for name in names {
+                    tables.entry(name).or_default();
+                }
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The new tables, those of `changed` that have waited longest, and the markers that have. Each
+    /// comes with whether the last look at it failed.
+    fn due(&self, changed: Vec<TableName>, property: &str) -> Vec<(TableName, Look, bool)> {
         let mut tables = self.tables.lock();
-        let Some(seen) = tables.get_mut(&name) else { return };
-        let was_failing = std::mem::replace(&mut seen.failing, found.is_err());
-        (seen.visiting, seen.visited_at) = (false, Some(Instant::now()));
-        match found {
-            Ok((location, names)) => (seen.location, seen.properties) = (Some(location), names),
-            Err(error) if !was_failing => tracing::warn!(table = %name, %error, "cannot load"),
-            Err(_) => {}
-        }
+        let mut due = Vec::new();
+        let mut choose = |look, most, waited: &dyn Fn(&TableName, &Seen) -> Option<_>| {
+            let idle = tables.iter_mut().filter(|(_, seen)| !seen.is_busy);
+            let mut waiting: Vec<(Option<Instant>, _, _)> =
+                idle.filter_map(|(name, seen)| Some((waited(name, seen)?, name, seen))).collect();
+            waiting.sort_by_key(|(since, ..)| *since);
+            for (_, name, seen) in waiting.into_iter().take(most) {
+                seen.is_busy = true;
+                due.push((name.clone(), look, seen.is_failing));
+            }
+        };
+        let changed: HashSet<_> = changed.into_iter().collect();
+        choose(Look::Visit, usize::MAX, &|_, seen| seen.visited_at.is_none().then_some(None));
+        choose(Look::Visit, REVISITS_PER_CALL, &|name, seen| {
+            changed.contains(name).then_some(seen.visited_at)
+        });
+        choose(Look::Probe, PROBES_PER_CALL, &|_, seen| {
+            (seen.marker.is_some() && !seen.has(property)).then_some(seen.probed_at)
+        });
+        due
     }
-}
 
-/// The table's metadata file and the names of its properties. Nothing else is parsed or kept.
-async fn property_names(catalog: &Catalog, name: &TableName) -> Result<(String, Vec<String>)> {
-    #[derive(Deserialize)]
-    struct Metadata {
-        properties: Option<HashMap<String, IgnoredAny>>,
+    async fn look(self: Arc<Self>, catalog: Catalog, name: TableName, look: Look, key: String) {
+        let _turn = self.visits.acquire().await;
+        let looked = async {
+            if look == Look::Visit {
+                self.visit(&catalog, &name).await?;
+            }
+            if self.probe(&name, &key).await? && look == Look::Probe {
+                self.visit(&catalog, &name).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let looked = looked.await;
+        self.update(&name, |seen| {
+            let was_failing = std::mem::replace(&mut seen.is_failing, looked.is_err());
+            (seen.is_busy, seen.probed_at) = (false, Some(Instant::now()));
+            if let (Err(error), false) = (looked, was_failing) {
+                tracing::warn!(table = %name, %error, "cannot tell whether a table is indexed");
+            }
+        });
     }
-    let loaded = limited(catalog.backend.load(name, catalog.known(name)), Error::Catalog).await?;
-    let Metadata { properties } = serde_json::from_slice(&loaded.json)
-        .map_err(|cause| Error::unreadable(&loaded.location, cause))?;
-    Ok((loaded.location, properties.unwrap_or_default().into_keys().collect()))
+
+    /// Of the table's metadata, only a few fields are parsed.
+    async fn visit(&self, catalog: &Catalog, name: &TableName) -> Result<()> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "kebab-case")]
+        struct Metadata {
+            properties: Option<HashMap<String, IgnoredAny>>,
+            table_uuid: Option<Uuid>,
+            location: Option<String>,
+        }
+        self.update(name, |seen| seen.visited_at = Some(Instant::now()));
+        let load = catalog.backend.load(name, catalog.known(name));
+        let loaded = limited(load, Error::Catalog).await?;
+        let Metadata { properties, table_uuid, location } = serde_json::from_slice(&loaded.json)
+            .map_err(|cause| Error::unreadable(&loaded.location, cause))?;
+        let marker = table_uuid.zip(location).and_then(|(id, at)| catalog.marker_of(id, &at));
+        let storage = loaded.storage.preferring_own_credentials();
+        self.update(name, |seen| {
+            seen.location = Some(loaded.location);
+            seen.properties = properties.unwrap_or_default().into_keys().collect();
+            seen.marker = marker.map(|location| match seen.marker.take() {
+                Some(known) if known.location == location => Marker { storage, ..known },
+                _ => Marker { storage, location, revision: None, has_contents: false },
+            });
+        });
+        Ok(())
+    }
+
+    /// Reads the marker of a table that lacks the property, and says whether it is new and empty.
+    async fn probe(&self, name: &TableName, property: &str) -> Result<bool> {
+        let marker = self.update(name, |seen| seen.marker.clone().filter(|_| !seen.has(property)));
+        let Some(marker) = marker.flatten() else { return Ok(false) };
+        let found = marker.storage.get_if_changed(&marker.location, marker.revision.as_ref()).await;
+        let marker = match found {
+            Ok(Found::Unchanged) => return Ok(false),
+            Ok(Found::Nothing) => Some(Marker { revision: None, has_contents: false, ..marker }),
+            Ok(Found::Changed(bytes, new)) => {
+                Some(Marker { revision: Some(new), has_contents: !bytes.is_empty(), ..marker })
+            }
+            Err(error) if error.is_transient() => return Err(error),
+            Err(_) => None,
+        };
+        let is_hint = marker.as_ref().is_some_and(|it| it.revision.is_some() && !it.has_contents);
+        self.update(name, |seen| seen.marker = marker);
+        Ok(is_hint)
+    }
+
+    fn update<T>(&self, name: &TableName, change: impl FnOnce(&mut Seen) -> T) -> Option<T> {
+        self.tables.lock().get_mut(name).map(change)
+    }
 }

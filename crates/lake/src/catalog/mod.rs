@@ -6,6 +6,7 @@ mod metadata_file;
 mod rest;
 mod rest_session;
 mod sql;
+mod survey;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -71,6 +72,22 @@ pub trait Backend: Send + Sync {
 
     /// Forgets a table and leaves its files.
     async fn drop_table(&self, name: &TableName) -> Result<()>;
+
+    /// A catalog that is a service with a quota returns itself. It is then listed piece by piece,
+    /// and asked less often about a table that is idle.
+    fn namespaces(&self) -> Option<&dyn Namespaces> {
+        None
+    }
+}
+
+/// A catalog whose listing takes requests for each namespace.
+#[async_trait]
+pub trait Namespaces: Send + Sync {
+    /// The namespaces directly in `parent`, which is empty for the top level.
+    async fn namespaces_in(&self, parent: &[String]) -> Result<Vec<Vec<String>>>;
+
+    /// The tables directly in `namespace`.
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>>;
 }
 
 /// A connection to a catalog. It is cheap to clone, and every call has a time limit.
@@ -81,6 +98,7 @@ pub struct Catalog {
     parsed: Arc<ParsedFiles>,
     storages: Arc<TableStorages>,
     discovery: Arc<Discovery>,
+    index_location: Option<Arc<str>>,
 }
 
 impl Catalog {
@@ -88,13 +106,14 @@ impl Catalog {
     /// start while its catalog is down.
     pub async fn connect(config: &CatalogConfig) -> Result<Self> {
         let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
-        match scheme {
+        let catalog = match scheme {
             "sqlite" | "postgres" | "postgresql" => Ok(Self::over(sql::Sql::open(config).await?)),
             "http" | "https" => Ok(Self::over(rest::Rest::new(config)?)),
             _ => Err(Error::Config(
                 "a catalog's URI starts with sqlite:///, postgres://, http:// or https://".into(),
             )),
-        }
+        };
+        catalog?.with_index_location(config.index_location.as_deref())
     }
 
     /// A catalog of another kind.
@@ -105,7 +124,36 @@ impl Catalog {
             parsed: Arc::default(),
             storages: Arc::default(),
             discovery: Arc::default(),
+            index_location: None,
         }
+    }
+
+    /// This catalog, with indexes kept under `folder` and not beside each table.
+    pub fn with_index_location(self, folder: Option<&str>) -> Result<Self> {
+        if let Some(folder) = folder.filter(|it| !it.contains(":/") && !it.starts_with('/')) {
+            let remedy = "write s3://bucket/folder or an absolute path";
+            return Err(Error::Config(format!("index location {folder:?} is relative: {remedy}")));
+        }
+        Ok(Self { index_location: folder.map(|it| it.trim_end_matches('/').into()), ..self })
+    }
+
+    /// The folder under which the table at `location` gets a new index. By default it is beside the
+    /// table and not in it, because engines remove unknown files in a table's folder.
+    pub fn index_location_of(&self, location: &str) -> Option<String> {
+        self.index_location.as_deref().map(str::to_owned).or_else(|| {
+            let (parent, _) = location.rsplit_once('/')?;
+            (!parent.ends_with(":/")).then(|| format!("{parent}/_lakepin"))
+        })
+    }
+
+    /// The file by which the index of a table is found if the table's metadata cannot name it.
+    pub fn marker_of(&self, table: uuid::Uuid, location: &str) -> Option<String> {
+        Some(format!("{}/{table}.json", self.index_location_of(location)?))
+    }
+
+    /// Whether its requests are scarce, so that an idle table should be loaded seldom.
+    pub fn has_quota(&self) -> bool {
+        self.backend.namespaces().is_some()
     }
 
     /// Every table, sorted by name.
@@ -116,24 +164,34 @@ impl Catalog {
         Ok(names)
     }
 
-    /// The tables that have `property`, sorted by name. It is meant to be called every second or
-    /// so. A table that cannot be read keeps its last verdict, and holds up no other.
-    pub async fn tables_with_property(&self, property: &str) -> Result<Vec<TableName>> {
-        let listed = limited(self.backend.list(), Error::Catalog).await?;
-        let tables = self.discovery.refresh(self, listed, property).await;
+    /// The tables that have `property` or a [marker](Self::marker_of), sorted by name. It is meant to
+    /// be called every second or so. A table that cannot be read keeps its last verdict, and holds
+    /// up no other.
+    ///
+    /// The first call looks at every table. On a catalog with a quota, later calls together make one
+    /// request for each `spacing`, and one for each new table.
+    pub async fn indexed_tables(
+        &self,
+        property: &str,
+        spacing: Duration,
+    ) -> Result<Vec<TableName>> {
+        let tables = self.discovery.refresh(self, property, spacing).await?;
         self.known.lock().retain(|name, _| tables.binary_search(name).is_ok());
         Ok(tables)
     }
 
     /// The table as it is now. If it has not changed, this costs one small catalog request.
     pub async fn load(&self, name: &TableName) -> Result<Table> {
-        let loaded = limited(self.backend.load(name, self.known(name)), Error::Catalog).await?;
-        self.remember(name, loaded).await
+        let loaded = limited(self.backend.load(name, self.known(name)), Error::Catalog).await;
+        if let Err(Error::NoSuchTable(_)) = loaded {
+            self.discovery.forget(name);
+        }
+        self.remember(name, loaded?).await
     }
 
     /// Applies `updates` to the table as it is now, provided that it is still the same table and
-    /// meets `requirements`. Fails with [`Error::Conflict`] if not, and with
-    /// [`Error::CommitUnknown`] if there is no telling.
+    /// meets `requirements`. Fails with [`Error::Conflict`] if not, with [`Error::Denied`] if the
+    /// catalog takes no such commit from us, and with [`Error::CommitUnknown`] if there is no telling.
     pub async fn commit(
         &self,
         table: &Table,
@@ -179,6 +237,7 @@ impl Catalog {
             let parsed = tokio::task::spawn_blocking(parse).await;
             parsed.map_err(|lost| Error::unreadable(&loaded.location, lost))?
         }?;
+        self.discovery.note(&table);
         self.known.lock().insert(name.clone(), (loaded, table.clone()));
         Ok(table)
     }

@@ -15,12 +15,14 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::rest_session::Session;
-use super::{Backend, CatalogConfig, Listed, Loaded};
+use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
 use crate::storage::{Grants, Renew, is_credential};
 use crate::{Error, Properties, Result, Storage, TableName};
 
 const PARALLEL_LISTINGS: usize = 16;
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "\u{1f}";
+/// How catalogs answer a commit that they do not support, or not from us.
+const DENIALS: [u16; 6] = [400, 403, 405, 406, 422, 501];
 const PLANNING_MODE: &str = "scan-planning-mode";
 
 pub(super) struct Rest {
@@ -150,20 +152,30 @@ impl Rest {
 
     /// The tables and namespaces directly in `namespace`.
     async fn contents(&self, namespace: Vec<String>) -> Result<Page> {
-        let joined = joined(&self.session, &namespace).await?;
-        let tables = ["namespaces", &joined, "tables"];
-        let (tables, children) = tokio::try_join!(
-            self.pages(&tables, None),
-            self.pages(&["namespaces"], Some(&joined))
-        )?;
-        Ok(Page { identifiers: tables.identifiers, ..children })
+        let (identifiers, namespaces) =
+            tokio::try_join!(self.tables_in(&namespace), self.namespaces_in(&namespace))?;
+        Ok(Page { identifiers, namespaces, next_page_token: None })
+    }
+}
+
+#[async_trait]
+impl Namespaces for Rest {
+    async fn namespaces_in(&self, parent: &[String]) -> Result<Vec<Vec<String>>> {
+        let joined = joined(&self.session, parent).await?;
+        let parent = Some(&*joined).filter(|_| !parent.is_empty());
+        Ok(self.pages(&["namespaces"], parent).await?.namespaces)
+    }
+
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>> {
+        let joined = joined(&self.session, namespace).await?;
+        Ok(self.pages(&["namespaces", &joined, "tables"], None).await?.identifiers)
     }
 }
 
 #[async_trait]
 impl Backend for Rest {
     async fn list(&self) -> Result<Vec<Listed>> {
-        let mut level = self.pages(&["namespaces"], None).await?.namespaces;
+        let mut level = self.namespaces_in(&[]).await?;
         let mut namespaces: BTreeSet<_> = level.iter().cloned().collect();
         let mut tables = BTreeSet::new();
         while !level.is_empty() {
@@ -224,6 +236,7 @@ impl Backend for Rest {
         match reply.status {
             StatusCode::CONFLICT => Err(Error::Conflict(reply.complaint)),
             StatusCode::NOT_FOUND => Err(Error::NoSuchTable(name.clone())),
+            status if DENIALS.contains(&status.as_u16()) => Err(Error::Denied(reply.complaint)),
             status if status.is_client_error() => Err(Error::Catalog(reply.complaint)),
             _ => Ok(reply.parse::<TableReply>().map_err(unknown)?.into_loaded(storage, None)),
         }
@@ -265,6 +278,10 @@ impl Backend for Rest {
             return Err(Error::NoSuchTable(name.clone()));
         }
         reply.successful().map(drop)
+    }
+
+    fn namespaces(&self) -> Option<&dyn Namespaces> {
+        Some(self)
     }
 }
 

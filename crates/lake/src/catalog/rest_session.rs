@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::header::{ETAG, HeaderMap, HeaderName, HeaderValue};
+use reqwest::header::{ETAG, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER};
 use reqwest::{Client, Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +20,8 @@ const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const MAX_MESSAGE_CHARS: usize = 500;
 /// How long a token that is still valid serves after a failure to renew it.
 const RENEWAL_PAUSE: Duration = Duration::from_secs(30);
+/// A longer `Retry-After` is cut to this, so that one wrong header cannot stop us for good.
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(600);
 /// Java's servers read a `+` in a path as a space, and cut a segment at a `;`.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
@@ -29,6 +31,8 @@ pub(super) struct Session {
     http: Client,
     token: Mutex<Option<Token>>,
     server: OnceCell<Server>,
+    /// No request is sent before this time, which a `Retry-After` gave.
+    resume_at: parking_lot::Mutex<Instant>,
 }
 
 struct Token {
@@ -88,6 +92,7 @@ impl Session {
             http,
             token: Mutex::new(token),
             server: OnceCell::new(),
+            resume_at: Instant::now().into(),
         })
     }
 
@@ -208,8 +213,13 @@ impl Session {
         if let Some(token) = token {
             request = request.bearer_auth(token);
         }
+        self.await_resumption().await?;
         let response = request.send().await.map_err(failed)?;
         let status = response.status();
+        if let Some(pause) = retry_after(response.headers()).filter(|_| !status.is_success()) {
+            let mut resume_at = self.resume_at.lock();
+            *resume_at = (*resume_at).max(Instant::now() + pause);
+        }
         let etag = response.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         let etag = etag.map(str::to_owned);
         let body = response.bytes().await.map_err(failed)?;
@@ -224,6 +234,32 @@ impl Session {
         let words: String = words.chars().take(MAX_MESSAGE_CHARS).collect();
         Ok(Reply { status, etag, body, complaint: format!("{status}: {words}") })
     }
+
+    /// Waits out a short pause that the catalog has asked for, and fails during a long one.
+    async fn await_resumption(&self) -> Result<()> {
+        loop {
+            let pause = *self.resume_at.lock() - Instant::now();
+            if pause.is_zero() {
+                return Ok(());
+            }
+            if pause > REQUEST_LIMIT {
+                let seconds = pause.as_secs();
+                return Err(Error::Catalog(format!("it asks for no requests for {seconds} s")));
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+}
+
+/// The header gives either seconds or a date.
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?.trim();
+    let until_date = || {
+        let date = chrono::DateTime::parse_from_rfc2822(text).ok()?;
+        date.signed_duration_since(chrono::Utc::now()).to_std().ok()
+    };
+    let pause = text.parse().ok().map(Duration::from_secs).or_else(until_date)?;
+    Some(pause.min(LONGEST_RETRY_AFTER))
 }
 
 /// The headers that the `header.NAME` among `properties` set.

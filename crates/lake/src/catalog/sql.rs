@@ -20,6 +20,9 @@ const HINT_LIMIT: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS: u32 = 4;
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
+/// PostgreSQL's codes for a missing privilege and a read-only session, and SQLite's for a file and
+/// a folder that cannot be written.
+const DENIALS: [&str; 4] = ["42501", "25006", "8", "1544"];
 
 const CREATE_TABLES: [&str; 2] = [
     "CREATE TABLE IF NOT EXISTS iceberg_tables (
@@ -83,7 +86,7 @@ impl Sql {
 
     /// Under a name that no writer uses, the catalog looks empty. A failure is left to the next call.
     async fn warn_of_other_names(&self) {
-        let select = self.run(sqlx::query(SELECT_NAMES));
+        let select = self.run(sqlx::query(SELECT_NAMES), Error::Catalog);
         let Ok(Ok((rows, _))) = tokio::time::timeout(HINT_LIMIT, select).await else { return };
         let names: Vec<String> = rows.iter().filter_map(|row| row.try_get(0).ok()).collect();
         if !names.is_empty() && !names.contains(&self.name) {
@@ -102,22 +105,26 @@ impl Sql {
     }
 
     async fn tables(&self, select: Statement) -> Result<Vec<Listed>> {
-        let (rows, _) = self.run(select).await.map_err(Error::Catalog)?;
+        let (rows, _) = self.run(select, Error::Catalog).await?;
         Ok(rows.iter().filter_map(table_in).collect())
     }
 
     /// Runs a statement, and says whether it changed a row.
     async fn change(&self, statement: Statement) -> Result<bool> {
-        let (_, changed) = self.run(statement).await.map_err(Error::CommitUnknown)?;
+        let (_, changed) = self.run(statement, Error::CommitUnknown).await?;
         Ok(changed > 0)
     }
 
     /// The rows that a statement returns, and the number that it changes.
-    async fn run(&self, statement: Statement) -> std::result::Result<(Vec<AnyRow>, u64), String> {
-        let silence = || format!("the database did not answer within {STATEMENT_LIMIT:?}");
+    async fn run(
+        &self,
+        statement: Statement,
+        failed: fn(String) -> Error,
+    ) -> Result<(Vec<AnyRow>, u64)> {
+        let silence = || failed(format!("the database did not answer within {STATEMENT_LIMIT:?}"));
         let mut connection = self.pool.acquire().await.map_err(|cause| match cause {
             sqlx::Error::PoolTimedOut => silence(),
-            cause => cause.to_string(),
+            cause => failed(cause.to_string()),
         })?;
         // PostgreSQL fails a cached `SELECT *` once the catalog's schema has been migrated.
         let results = connection.fetch_many(statement.persistent(false)).try_collect::<Vec<_>>();
@@ -126,7 +133,11 @@ impl Sql {
             drop(connection.detach());
             return Err(silence());
         };
-        let results = results.map_err(|cause| cause.to_string())?;
+        let results = results.map_err(|cause| {
+            let code = cause.as_database_error().and_then(|cause| cause.code());
+            let is_denial = code.is_some_and(|code| DENIALS.contains(&&*code));
+            if is_denial { Error::Denied(cause.to_string()) } else { failed(cause.to_string()) }
+        })?;
         let changed = results.iter().filter_map(|result| result.as_ref().left());
         let changed = changed.map(|done| done.rows_affected()).sum();
         Ok((results.into_iter().filter_map(|result| result.right()).collect(), changed))
@@ -161,7 +172,11 @@ impl Backend for Sql {
             let base = self.load(name, known.clone()).await?;
             let staged = metadata_file::stage(&base, requirements, updates).await?;
             let swap = self.about(SWAP, name).bind(staged.loaded.location.clone());
-            let swapped = self.change(swap.bind(base.location)).await?;
+            let swapped = self.change(swap.bind(base.location)).await;
+            if let Err(Error::Denied(_)) = swapped {
+                self.storage.delete(&staged.loaded.location).await.ok();
+            }
+            let swapped = swapped?;
             let unused =
                 if swapped { staged.obsolete } else { vec![staged.loaded.location.clone()] };
             for location in unused {

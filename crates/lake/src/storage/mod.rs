@@ -2,6 +2,7 @@
 
 mod access;
 mod by_table;
+mod conditional;
 mod direct;
 mod file_io;
 mod http;
@@ -25,6 +26,7 @@ use parking_lot::RwLock;
 
 use self::access::Access;
 pub(crate) use self::by_table::TableStorages;
+pub use self::conditional::{Found, Revision};
 use self::location::Location;
 pub use self::location::is_within;
 pub(crate) use self::s3::{is_credential, is_encryption};

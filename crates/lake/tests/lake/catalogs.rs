@@ -1,6 +1,7 @@
 //! One suite for every kind of catalog, and what is particular to the SQL ones.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -80,12 +81,12 @@ pub async fn conforms(catalog: &Catalog) {
     assert_eq!(table.refs.keys().collect::<Vec<_>>(), ["at-8", "main"]);
 
     assert_eq!(
-        ours(catalog.tables_with_property("count").await.unwrap()),
+        ours(catalog.indexed_tables("count", Duration::ZERO).await.unwrap()),
         std::slice::from_ref(&name)
     );
     catalog.commit(&other, Vec::new(), vec![set("count", "0")]).await.unwrap();
     assert_eq!(
-        ours(catalog.tables_with_property("count").await.unwrap()),
+        ours(catalog.indexed_tables("count", Duration::ZERO).await.unwrap()),
         [name.clone(), nested.clone()]
     );
 
@@ -131,7 +132,7 @@ async fn an_unreadable_table_hides_no_other() {
     let sound = table_in(&catalog, &folder, "c").await;
     catalog.commit(&sound, Vec::new(), vec![set("mark", "")]).await.unwrap();
     let catalog = sqlite(&folder).await;
-    assert_eq!(catalog.tables_with_property("mark").await.unwrap(), [sound.name]);
+    assert_eq!(catalog.indexed_tables("mark", Duration::ZERO).await.unwrap(), [sound.name]);
     assert!(matches!(catalog.load(&corrupt.name).await, Err(Error::Unreadable(_))));
     assert!(matches!(catalog.load(&gone.name).await, Err(Error::Missing(_))));
 }

@@ -33,6 +33,12 @@ struct Server {
     token: usize,
     key: usize,
     whole_loads: usize,
+    requests: usize,
+    /// The next request gets 429 with this `Retry-After`.
+    retry_after: Option<&'static str>,
+    is_read_only: bool,
+    /// The contents of marker files, by location.
+    markers: HashMap<String, &'static str>,
     loses_commit_replies: bool,
     token_life_s: Option<u32>,
     issues_no_tokens: bool,
@@ -48,6 +54,13 @@ fn refusal(status: StatusCode, message: String) -> Response {
 }
 
 async fn authenticate(server: Shared, request: Request, next: Next) -> Response {
+    server.lock().requests += 1;
+    if let Some(pause) = server.lock().retry_after.take() {
+        return (StatusCode::TOO_MANY_REQUESTS, [("retry-after", pause)]).into_response();
+    }
+    if server.lock().is_read_only && request.method() == Method::POST {
+        return StatusCode::FORBIDDEN.into_response();
+    }
     let given =
         request.headers().get("authorization").map(|value| value.to_str().unwrap().to_owned());
     let of_table = server.lock().table_config.get("token").cloned();
@@ -190,9 +203,14 @@ async fn forget(server: Shared, Path(key): Path<(String, String)>) -> StatusCode
 }
 
 /// Stands for S3, and answers with the key that signed the request.
-async fn object(headers: HeaderMap) -> String {
+async fn object(server: Shared, Path(key): Path<String>, headers: HeaderMap) -> Response {
+    if key.ends_with(".json") {
+        let marker = server.lock().markers.get(&format!("s3://lake/{key}")).copied();
+        let found = marker.map(|contents| ([("etag", format!("\"{contents}\""))], contents));
+        return found.ok_or(StatusCode::NOT_FOUND).into_response();
+    }
     let (_, scope) = headers["authorization"].to_str().unwrap().split_once("Credential=").unwrap();
-    scope.split('/').next().unwrap().to_owned()
+    scope.split('/').next().unwrap().to_owned().into_response()
 }
 
 async fn start() -> (Arc<Mutex<Server>>, CatalogConfig) {
@@ -340,7 +358,7 @@ async fn new_storage_settings_reach_whoever_holds_an_older_state() {
     let unchanged = catalog.commit(&first, Vec::new(), vec![set("other", "")]).await.unwrap();
     assert!(Arc::ptr_eq(&store_before, &(source.store)().unwrap()));
     // A listing that leaves the table out makes the catalog forget its last state.
-    catalog.tables_with_property("absent").await.unwrap();
+    catalog.indexed_tables("absent", Duration::ZERO).await.unwrap();
     server.lock().table_config.insert("s3.endpoint".into(), moved);
     catalog.load(&unchanged.name).await.unwrap();
     assert_eq!(index.get(file).await.unwrap(), "moved");
@@ -359,18 +377,83 @@ async fn a_commit_whose_reply_is_lost_is_not_called_failed() {
 
 #[tokio::test]
 async fn discovery_costs_a_bounded_number_of_loads_and_gets_round_to_every_table() {
-    let (server, catalog, first) = with_table().await;
-    let mut last = first;
-    for number in 0..100 {
-        let name = format!("db.t{number:03}").parse().unwrap();
-        last = catalog.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
-    }
-    assert_eq!(catalog.tables_with_property("mark").await.unwrap(), []);
-    catalog.commit(&last, Vec::new(), vec![set("mark", "")]).await.unwrap();
+    let (server, writer, catalog, mut tables) = many_tables(|n| format!("db.t{n:03}")).await;
+    let last = tables.pop().unwrap();
+    assert_eq!(catalog.indexed_tables("mark", Duration::ZERO).await.unwrap(), []);
+    writer.commit(&last, Vec::new(), vec![set("mark", "")]).await.unwrap();
     let (before, mut found) = (server.lock().whole_loads, Vec::new());
     for _ in 0..4 {
-        found = catalog.tables_with_property("mark").await.unwrap();
+        found = catalog.indexed_tables("mark", Duration::ZERO).await.unwrap();
     }
     assert_eq!(found, [last.name]);
     assert!(server.lock().whole_loads - before <= 4 * 32);
+}
+
+/// A hundred tables, the catalog that wrote them, and one that has not seen them.
+async fn many_tables(
+    name: fn(usize) -> String,
+) -> (Arc<Mutex<Server>>, Catalog, Catalog, Vec<Table>) {
+    let (server, config) = start().await;
+    let (writer, mut tables) = (Catalog::connect(&config).await.unwrap(), Vec::new());
+    for name in (0..100).map(|number| name(number).parse().unwrap()) {
+        tables.push(writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap());
+    }
+    (server, writer, Catalog::connect(&config).await.unwrap(), tables)
+}
+
+#[tokio::test]
+async fn markers_show_new_indexes_without_a_listing_of_the_catalog() {
+    let (server, writer, catalog, tables) = many_tables(|n| format!("n{n}.t")).await;
+    let look = async || catalog.indexed_tables("mark", Duration::from_secs(3600)).await.unwrap();
+    assert_eq!(look().await, []);
+    writer.commit(&tables[3], Vec::new(), vec![set("mark", "")]).await.unwrap();
+    for (table, contents) in [(&tables[3], ""), (&tables[4], "state"), (&tables[5], "")] {
+        let marker = writer.marker_of(table.metadata.uuid(), table.metadata.location());
+        server.lock().markers.insert(marker.unwrap(), contents);
+    }
+    let (before, mut found) = (server.lock().requests, Vec::new());
+    for _ in 0..20 {
+        found = look().await;
+    }
+    assert_eq!(found, [tables[3].name.clone(), tables[4].name.clone()]);
+    assert_eq!(server.lock().requests - before, 2);
+}
+
+#[tokio::test]
+async fn a_paced_survey_finds_a_table_in_a_new_namespace() {
+    let (server, writer, catalog, _) = many_tables(|n| format!("n{n}.t")).await;
+    let look = async || catalog.indexed_tables("mark", Duration::from_nanos(1)).await.unwrap();
+    for _ in 0..10 {
+        assert_eq!(look().await, []);
+    }
+    let name = "new.t".parse().unwrap();
+    let table = writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
+    writer.commit(&table, Vec::new(), vec![set("mark", "")]).await.unwrap();
+    let (before, mut calls) = (server.lock().whole_loads, 0);
+    while look().await.is_empty() {
+        calls += 1;
+        assert!(calls < 400);
+    }
+    assert!(server.lock().whole_loads - before <= calls + 1);
+}
+
+#[tokio::test]
+async fn nothing_is_sent_until_the_time_that_the_catalog_names() {
+    let (server, catalog, table) = with_table().await;
+    server.lock().retry_after = Some("120");
+    assert!(catalog.load(&table.name).await.unwrap_err().to_string().contains("429"));
+    let requests = server.lock().requests;
+    skip(60).await;
+    assert!(catalog.load(&table.name).await.unwrap_err().is_transient());
+    assert_eq!(server.lock().requests, requests);
+    skip(60).await;
+    catalog.load(&table.name).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_commit_that_is_forbidden_is_not_worth_a_retry() {
+    let (server, catalog, table) = with_table().await;
+    server.lock().is_read_only = true;
+    let outcome = catalog.commit(&table, Vec::new(), vec![set("a", "b")]).await;
+    assert!(matches!(outcome, Err(Error::Denied(_))), "{outcome:?}");
 }

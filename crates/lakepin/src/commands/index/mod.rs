@@ -15,13 +15,7 @@ pub use status::progress;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Declare the index of an existing table
-    Create {
-        #[command(flatten)]
-        declaration: Declaration,
-        /// The folder under which to keep the index [default: _lakepin, beside the table's folder]
-        #[arg(long, value_name = "URI")]
-        index_location: Option<String>,
-    },
+    Create(Declaration),
     /// Show what is indexed and how far, for one table or for all
     Status {
         /// namespace.table
@@ -53,9 +47,10 @@ pub struct Declaration {
 pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     match command {
-        Command::Create { declaration, index_location } => {
+        Command::Create(declaration) => {
             let table = catalog.load(&declaration.table).await?;
-            let empty = IndexSpec { location: index_location, ..IndexSpec::default() };
+            let location = settings.catalog.index_location.clone();
+            let empty = IndexSpec { location, ..IndexSpec::default() };
             let spec = declaration.columns.applied_to(empty, table.metadata.current_schema())?;
             let definition = lakepin_version::create(&catalog, &table.name, &spec).await?;
             declaration.conclude(&catalog, &definition).await
