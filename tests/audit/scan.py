@@ -106,8 +106,7 @@ class Scan:
             fits = self.worded.copy()
             for minus, part in re.findall(r'(-?)("[^"]*"|\S+)', side):
                 words = tokens(part)
-                phrases = [words] if part[0] == '"' else [[word] for word in words]
-                fits &= np.logical_and.reduce(list(map(self.phrase, phrases))) != bool(minus)
+                fits &= self.phrase(words) != bool(minus)
                 scoring |= set() if minus else set(words)
             matches |= fits
         return matches, scoring

@@ -42,6 +42,15 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
         check_queries(service, table, seed=2, total=50)
         assert service.status(table)["segments"] == segments + 1
 
+        def count(query):
+            return service.search(table, text={"query": query}, count=True)["count"]
+
+        assert (count("cafe") == 0) == (archive.name == "format-1.tar.gz")
+        lake.lakepin("index", "alter", TABLE, "--text=notes", "--wait")
+        table.refresh().append(frames(6000, 10))
+        service.catch_up(table)
+        assert count("cafe") == count("café") > 0
+
 
 def write_archive(path):
     """The table's history gives the index a mask, a rewritten row map and an older version."""

@@ -25,7 +25,10 @@ class Oracle:
     With columns `_file` and `_position`, addresses and the order of ties are checked too.
     """
 
-    def __init__(self, rows, key="frame_id", vector="embedding", text="notes", metric="cosine"):
+    def __init__(
+        self, rows, key="frame_id", vector="embedding", text="notes", metric="cosine", plain=False
+    ):
+        self.plain = plain
         self.key, self.vector, self.text, self.metric = key, vector, text, metric
         self.has_addresses = "_file" in rows.column_names
         if self.has_addresses:
@@ -59,7 +62,8 @@ class Oracle:
         order = f"{request['order_by']} NULLS LAST, " if "order_by" in request else ""
         ranked = [(row, None) for row in self.where(request.get("filter"), order)]
         if text := request.get("text"):
-            scores = words.bm25(self.tokens(text.get("column", self.text)), text["query"])
+            columns = text.get("columns", [text.get("column", self.text)])
+            scores = words.bm25([*map(self.tokens, columns)], text["query"], self.plain)
             ranked = [
                 (row, None if order else scores[row])
                 for row, _ in ranked
@@ -153,7 +157,8 @@ class Oracle:
 
     def _tokens(self, column):
         return [
-            None if text is None else words.tokens(text) for text in self.rows[column].to_pylist()
+            None if text is None else words.tokens(text, self.plain)
+            for text in self.rows[column].to_pylist()
         ]
 
     def _vectors(self, column):

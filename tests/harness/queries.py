@@ -18,6 +18,7 @@ FILTERS = [
     "frame_id < 0",
 ]
 TEXTS = ["slipped", "cup slipped", '"the cup"', "lid OR towel -blue", "café", "-the", "absent"]
+TEXTS += ["(slipped OR lid) AND NOT blue", "sl* -(cup towel)"]
 LEAST_RECALL = 0.95
 # Recall is a mean, and any one query may miss a row. So each kind gets this many queries, by limit.
 LEAST_SAMPLE = {1: 8, 10: 20, 300: 1}

@@ -1,52 +1,107 @@
 """Text queries and BM25, as naively as they can be written."""
 
 import math
-import re
 import unicodedata
-from itertools import groupby
+
+import regex
+
+UNSPACED = "".join(
+    rf"\p{{Script={script}}}"
+    for script in ("Han", "Hiragana", "Katakana", "Hangul", "Thai", "Lao", "Khmer", "Myanmar")
+)
+ALONE = rf"[\p{{L}}&&[{UNSPACED}ー]]"
+FOLDED_TOKEN = regex.compile(rf"(?V1){ALONE}\p{{M}}*|[[\p{{L}}\p{{N}}\p{{M}}]--{ALONE}]+")
+ITEM = regex.compile(r'(?<![^\s(])-(?=[\p{L}"(])|[()]|"[^"]*"|[^\s()"]+')
 
 
-def tokens(text):
-    runs = groupby(unicodedata.normalize("NFC", text), lambda c: unicodedata.category(c)[0] in "LN")
-    return ["".join(run).lower() for is_token, run in runs if is_token]
+def tokens(text, plain=False):
+    if plain:
+        runs = regex.findall(r"[\p{L}\p{N}]+", unicodedata.normalize("NFC", text))
+        return [run.lower() for run in runs]
+    caseless = unicodedata.normalize("NFD", unicodedata.normalize("NFKC", text).casefold())
+    bare = regex.sub("[\u0300-\u036f]", "", caseless)
+    return FOLDED_TOKEN.findall(unicodedata.normalize("NFC", bare))
 
 
-def parse(query):
-    """The sides of the `OR`, each a list of (excluded, is a phrase, tokens)."""
-    sides = [[]]
-    for minus, phrase, word in re.findall(r'(-?)(?:"([^"]*)"|(\S+))', query):
-        if word == "OR" and not minus:
-            sides.append([])
-        elif found := tokens(phrase or word):
-            sides[-1].append((bool(minus), bool(phrase), found))
-    return sides
+def parse(query, plain=False):
+    """A tree of ("any", parts), ("all", parts), ("not", [part]) and ("phrase", tokens)."""
+    items = [
+        item for item in ITEM.findall(query) if item in "()" or tokens(item, plain) or item == "-"
+    ]
+
+    def alternatives():
+        sides = [[]]
+        while items and (item := items.pop(0)) != ")":
+            if item == "OR":
+                sides.append([])
+            elif item != "AND":
+                sides[-1].append(one(item))
+        return "any", [("all", side) for side in sides]
+
+    def one(item):
+        if item in ("NOT", "-"):
+            return "not", [one(items.pop(0))]
+        if item == "(":
+            return alternatives()
+        *others, last = tokens(item, plain)
+        return "phrase", [*others, last + "*" * item.rstrip('"').endswith("*")]
+
+    return alternatives()
 
 
-def holds(row, is_phrase, wanted):
-    if is_phrase:
-        return any(row[at : at + len(wanted)] == wanted for at in range(len(row)))
-    return all(token in row for token in wanted)
+def evaluate(tree, holds):
+    """Whether a row meets `tree`, given whether it `holds` a phrase. It works on arrays too."""
+    kind, parts = tree
+    if kind == "phrase":
+        return holds(parts)
+    met = sum(evaluate(part, holds) for part in parts)
+    return {"any": met > 0, "all": met == len(parts), "not": met == 0}[kind]
 
 
-def bm25(rows, query):
-    """The score of each of the tokenized `rows`, or None where it does not match."""
-    sides = parse(query)
-    present = [row for row in rows if row is not None]
+def scored(tree, wanted=True):
+    """The distinct tokens that are not excluded."""
+    kind, parts = tree
+    if kind == "phrase":
+        return set(parts) if wanted else set()
+    return set().union(*(scored(part, wanted != (kind == "not")) for part in parts))
+
+
+def count(row, phrase):
+    """How often the tokens of `row` hold `phrase`, whose last token may be a prefix."""
+    *others, last = phrase
+    if not others and not last.endswith("*"):
+        return row.count(last)
+    return sum(
+        row[at - len(others) : at] == others
+        and (row[at].startswith(last[:-1]) if last.endswith("*") else row[at] == last)
+        for at in range(len(others), len(row))
+    )
+
+
+def bm25(columns, query, plain=False):
+    """The score of each row of the tokenized `columns`, or None where it does not match."""
+    tree = parse(query, plain)
+    scorers = [_scorer(column, sorted(scored(tree))) for column in columns]
+
+    def score(texts):
+        present = [text for text in texts if text is not None]
+        if present and evaluate(tree, lambda phrase: any(count(t, phrase) for t in present)):
+            return sum(scorer(text or []) for scorer, text in zip(scorers, texts, strict=True))
+        return None
+
+    return [score(texts) for texts in zip(*columns, strict=True)]
+
+
+def _scorer(column, terms):
+    present = [row for row in column if row is not None]
     mean_length = sum(map(len, present)) / max(len(present), 1)
-    terms = {term for side in sides for minus, _, found in side if not minus for term in found}
-    holders = {term: sum(term in row for row in present) for term in sorted(terms)}
+    holders = {term: sum(count(row, [term]) > 0 for row in present) for term in terms}
 
     def weight(row, term):
         rarity = math.log(1 + (len(present) - holders[term] + 0.5) / (holders[term] + 0.5))
-        count = row.count(term)
-        return rarity * count * 2.2 / (count + 1.2 * (0.25 + 0.75 * len(row) / mean_length))
+        times = count(row, [term])
+        return times and rarity * times * 2.2 / (
+            times + 1.2 * (0.25 + 0.75 * len(row) / mean_length)
+        )
 
-    def score(row):
-        if row is not None and any(
-            all(holds(row, is_phrase, found) != minus for minus, is_phrase, found in side)
-            for side in sides
-        ):
-            return sum(weight(row, term) for term in holders if term in row)
-        return None
-
-    return [score(row) for row in rows]
+    return lambda row: sum(weight(row, term) for term in terms)

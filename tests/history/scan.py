@@ -135,17 +135,14 @@ class Scan:
         def count(*phrase):
             return self.archive.occurrences(*phrase)[self.archived]
 
-        sides, lengths = words.parse(query), self.archive.lengths[self.archived]
+        tree, lengths = words.parse(query), self.archive.lengths[self.archived]
         present = ~np.isnan(lengths)
         norms = 1.2 * (0.25 + 0.75 * lengths / lengths[present].mean())
         scores = np.zeros(len(self))
-        for term in {t for side in sides for minus, _, found in side if not minus for t in found}:
+        for term in words.scored(tree):
             counts = count(term)
             holders = np.count_nonzero(counts)
             rarity = np.log(1 + (present.sum() - holders + 0.5) / (holders + 0.5))
             scores += rarity * counts * 2.2 / (counts + norms)
-        matches = [
-            np.all([(count(*found) > 0) != minus for minus, _, found in side], axis=0)
-            for side in sides
-        ]
-        return np.where(present & np.any(matches, axis=0), scores, np.nan)
+        matches = words.evaluate(tree, lambda phrase: count(*phrase) > 0)
+        return np.where(present & matches, scores, np.nan)

@@ -3,18 +3,16 @@
 import { bytes, element } from "./dom.js";
 import { textColumn } from "./form.js";
 import { typeOf } from "./sql.js";
+import { marked } from "./words.js";
 
 /** How each format's first bytes read in base64. SVG is left out, since it is a document. */
 const PICTURE_FORMATS = { iVBORw0KGgo: "png", "/9j/": "jpeg", R0lGOD: "gif", UklGR: "webp" };
 const SHARP_BELOW_PIXELS = 128;
 const MAX_FIELD_CHARS = 2000;
-const TOKEN = /([\p{L}\p{N}]+)/u;
 
 /** `onSimilar` takes the hit whose "More like this" was pressed. */
 export function cards(table, query, hits, onSimilar) {
-  const searched = textColumn(table, query);
-  const isStemmed = table.index.text.some(({ column, stem }) => column === searched && stem);
-  const isWanted = wordTest(query.text, isStemmed ? roughStem : (word) => word);
+  const searched = table.index.text.find(({ column }) => column === textColumn(table, query));
   return hits.map((hit) => {
     const [pictures, texts, others] = [[], [], []];
     for (const [column, value] of Object.entries(hit.row)) {
@@ -23,7 +21,7 @@ export function cards(table, query, hits, onSimilar) {
       if (picture) {
         pictures.push(picture);
       } else if (value && table.index.text.some((text) => text.column === column)) {
-        const parts = column === searched ? marked(value, isWanted) : value;
+        const parts = column === searched?.column ? marked(value, query.text, searched) : value;
         texts.push(element("p", { title: column, dir: "auto" }, parts));
       } else {
         others.push(field(column, type === "binary" && value ? bytes(atob(value).length) : value));
@@ -71,24 +69,3 @@ function asPicture(column, base64) {
     picture.classList.toggle("sharp", picture.naturalWidth < SHARP_BELOW_PIXELS);
   return picture;
 }
-
-/** Splitting by `TOKEN` leaves the tokens at the odd places. */
-function marked(text, isWanted) {
-  const mark = (part, place) => (place % 2 && isWanted(part) ? element("mark", {}, part) : part);
-  return text.normalize("NFC").split(TOKEN).map(mark);
-}
-
-/** Tells whether a token is one of those that `query` asks for and does not exclude. */
-function wordTest(query, stem) {
-  const parts = query.normalize("NFC").match(/-?"[^"]*"|[^\s"]+/g) ?? [];
-  const asked = parts.filter((part) => part !== "OR" && !part.startsWith("-"));
-  const tokens = asked
-    .join(" ")
-    .split(TOKEN)
-    .filter((_, place) => place % 2);
-  const wanted = new Set(tokens.map((token) => stem(token.toLowerCase())));
-  return (token) => wanted.has(stem(token.toLowerCase()));
-}
-
-/** Close enough to the index's stemmer to mark words by. It decides no match. */
-const roughStem = (word) => word.replace(/(?<=..)(ing|ed|es|e|s|ly)$/, "").replace(/(.)\1$/, "$1");

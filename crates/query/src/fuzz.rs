@@ -7,7 +7,7 @@ use std::sync::Arc;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use lakepin_blocks::{ObjectWriter, Reads, from_bytes, to_bytes};
 use lakepin_segment::filter::{Predicate, resolve_column};
-use lakepin_segment::text::{Analyzer, Statistics, TextQuery};
+use lakepin_segment::text::{Analyzer, Statistics, TextError, TextQuery};
 use lakepin_segment::{Address, Columns};
 use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
 use serde::Serialize;
@@ -108,15 +108,20 @@ fn roots_and_file_lists() {
     fuzz_header(&vec![file; 3], FileList::open);
 }
 
+fn text(query: &str) -> Result<TextQuery, TextError> {
+    let analyzer = Analyzer { stem: true, ..Analyzer::default() };
+    TextQuery::parse(query, &[lakepin_segment::TextColumn { field: 2, analyzer }])
+}
+
 #[test]
 fn requests() {
     let request = serde_json::json!({
-        "vector": {"values": [1, 2.5]}, "text": {"query": "a \"b c\" OR d -e"}, "filter": FILTER,
+        "vector": {"values": [1, 2.5]}, "text": {"query": "a \"b c\" OR (d* -e)"}, "filter": FILTER,
         "select": ["\"id\"", "MODEL"], "snapshot": {"exact": "7"}, "limit": 3,
     });
     fuzz(request.to_string().as_bytes(), |body| {
         serde_json::from_slice(body).is_ok_and(|request: SearchRequest| {
-            let words = |query| TextQuery::parse(query, Analyzer { stem: true }).is_ok();
+            let words = |query| text(query).is_ok();
             request.filter.iter().all(|sql| filter(sql).is_some())
                 && request.text.iter().all(|text| words(&text.query))
                 && request
@@ -130,11 +135,11 @@ fn requests() {
 
 #[test]
 fn calls_of_peers() {
-    let text = TextQuery::parse("a \"b c\" OR d -e", Analyzer { stem: false }).unwrap();
-    let matching = Matching { filter: filter(FILTER), text: Some((2, text)), ..Default::default() };
+    let text = text("a \"b c\" OR (d* -e)").unwrap();
+    let matching = Matching { filter: filter(FILTER), text: Some(text), ..Default::default() };
     let address = Address { file: "s3://lake/a.parquet".into(), position: 4 };
     let task = Task::First {
-        order: Order::Bm25(Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }),
+        order: Order::Bm25(vec![Statistics { rows: 9, tokens: 30, rows_with: vec![1, 2, 3, 4] }]),
         window: Window {
             after: Some(Place { key: SortKey::Score(1.5), address }),
             depth: 10,

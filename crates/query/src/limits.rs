@@ -34,3 +34,5 @@ pub(crate) fn check_row_bytes(
     );
     Err(crate::api::ErrorCode::TooLarge.because(cause))
 }
+/// The most columns that one text query may search.
+pub const TEXT_COLUMNS: usize = 32;

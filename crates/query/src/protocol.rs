@@ -88,7 +88,7 @@ pub struct Step {
 pub enum Task {
     /// For each of the `filters`, up to two [`Example`]s that it picks.
     Example { filters: Vec<Predicate>, field: i32 },
-    /// The live [`Statistics`] of the matching text's terms.
+    /// The live [`Statistics`] of each of the matching text's columns.
     Statistics,
     /// The [`Candidate`]s for the `depth` nearest rows.
     Nearest {
@@ -144,7 +144,7 @@ impl Task {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Matching {
     pub filter: Option<Predicate>,
-    pub text: Option<(i32, TextQuery)>,
+    pub text: Option<TextQuery>,
     /// The rows must have a vector here that can be ranked.
     pub vector: Option<i32>,
     /// Whether it is enough that either `text` or `vector` holds, as under fusion.
@@ -223,8 +223,8 @@ impl Candidate {
 pub enum Order {
     /// Every row ties.
     Address,
-    /// By the matching text, descending.
-    Bm25(Statistics),
+    /// By the matching text, descending, given the statistics of each of its columns.
+    Bm25(Vec<Statistics>),
     /// By a filter column, nulls last.
     Column { field: i32, descending: bool },
 }

@@ -14,18 +14,24 @@ use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result, UnboundedCache};
 use lakepin_segment::text::{
-    Analyzer, Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery,
+    Analyzer, Ranking, Scope, Statistics, TextBuilder, TextPart, TextQuery, Texts,
 };
-use lakepin_segment::{Numbering, RowMap, RowSet};
+use lakepin_segment::{Numbering, RowMap, RowSet, TextColumn};
 
 const SEGMENTS: usize = 10;
 const LIMIT: usize = 10;
 
 struct Built {
     object: ObjectId,
-    part: TextPart,
+    parts: [(i32, TextPart); 1],
     map: RowMap,
     one_in_twenty: RowSet,
+}
+
+impl Built {
+    fn texts(&self) -> Texts<'_> {
+        Texts { object: self.object, parts: &self.parts }
+    }
 }
 
 /// Between half and three halves of `count` words, Zipf over 20,000.
@@ -75,7 +81,12 @@ fn build(reads: &Reads, rng: &mut Rng, texts: &[String], run_rows: usize) -> any
     reads.supply(object.id, 0, bytes);
     reads.supply(map.id, 0, map_bytes);
     let one_in_twenty = (0..rows).filter(|_| rng.u8(..20) == 0).collect();
-    Ok(Built { object: object.id, part, map: RowMap::open(reads, map)?, one_in_twenty })
+    Ok(Built {
+        object: object.id,
+        parts: [(1, part)],
+        map: RowMap::open(reads, map)?,
+        one_in_twenty,
+    })
 }
 
 /// Finds the top ten. Returns the matching rows, and the time to match, to rank and to break ties.
@@ -87,15 +98,15 @@ fn search(
 ) -> Result<(u32, [Duration; 3])> {
     let start = Instant::now();
     let mut among = Vec::new();
-    for Built { object, part, one_in_twenty, .. } in segments {
-        let rows = part.matches(reads, *object, query)?;
-        among.push(if filtered { rows.and(one_in_twenty) } else { rows });
+    for segment in segments {
+        let rows = segment.texts().matches(reads, query)?;
+        among.push(if filtered { rows.and(&segment.one_in_twenty) } else { rows });
     }
     let matched = start.elapsed();
-    let (mut statistics, mut scopes) = (Statistics::default(), Vec::new());
-    for (Built { object, part, .. }, rows) in segments.iter().zip(&among) {
-        statistics += part.statistics(reads, *object, query.scored_terms(), None)?;
-        scopes.push(Scope { object: *object, part, rows });
+    let (mut statistics, mut scopes) = (Vec::new(), Vec::new());
+    for (texts, rows) in segments.iter().map(Built::texts).zip(&among) {
+        Statistics::add_columns(&mut statistics, &texts.statistics(reads, query, None)?);
+        scopes.push(Scope { texts, rows });
     }
     let (mut ranking, mut best) = (Ranking::new(reads, query, &statistics, &scopes, None)?, vec![]);
     while best.iter().map(|(_, rows): &(_, RowSet)| rows.len() as usize).sum::<usize>() < LIMIT {
@@ -113,13 +124,13 @@ fn search(
 fn draw_query(rng: &mut Rng, texts: &[String], pattern: &str) -> anyhow::Result<TextQuery> {
     let mut spelled = pattern.to_owned();
     while spelled.contains('_') {
-        let tokens = Analyzer::default().tokens(&texts[rng.usize(..texts.len())]);
+        let tokens = Analyzer::default().terms(&texts[rng.usize(..texts.len())]);
         let spare = tokens.len().saturating_sub(spelled.matches('_').count());
         for token in &tokens[rng.usize(..=spare)..] {
-            spelled = spelled.replacen('_', &token.term, 1);
+            spelled = spelled.replacen('_', token, 1);
         }
     }
-    Ok(TextQuery::parse(&spelled, Analyzer::default())?)
+    Ok(TextQuery::parse(&spelled, &[TextColumn { field: 1, analyzer: Analyzer::default() }])?)
 }
 
 fn main() -> anyhow::Result<()> {

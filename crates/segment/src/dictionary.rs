@@ -5,9 +5,10 @@
 //! of its key and of its payload, and then those two.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use bytes::Bytes;
-use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectWriter, Reads, Result, all};
 use serde::{Deserialize, Serialize};
 
 use crate::varint;
@@ -44,30 +45,74 @@ impl Dictionary {
     /// The payload of `key`, if it has one.
     pub fn get(&self, reads: &Reads, object: ObjectId, key: &[u8]) -> Result<Option<Bytes>> {
         let Some(block) = self.locate(key) else { return Ok(None) };
-        let bytes = reads.bytes(object, block)?;
-        let (mut entries, mut current) = (&bytes[..], Vec::new());
-        while !entries.is_empty() {
-            let shared = varint::take(&mut entries)?;
-            let (rest_len, payload_len) =
-                (varint::take(&mut entries)?, varint::take(&mut entries)?);
-            if shared > current.len() as u64 {
-                return Err(Error::corrupt("a key shares more than the key before it holds"));
-            }
-            current.truncate(shared as usize);
-            current.extend_from_slice(varint::take_bytes(&mut entries, rest_len)?);
-            let payload = varint::take_bytes(&mut entries, payload_len)?;
-            match current[..].cmp(key) {
+        let mut entries = Entries::new(reads.bytes(object, block)?);
+        while let Some((found, payload)) = entries.next()? {
+            match found.cmp(key) {
                 Ordering::Less => {}
-                Ordering::Equal => return Ok(Some(bytes.slice_ref(payload))),
+                Ordering::Equal => return Ok(Some(entries.bytes.slice(payload))),
                 Ordering::Greater => break,
             }
         }
         Ok(None)
     }
 
+    /// The entries whose keys begin with `start`, in order. Takes one wave.
+    pub fn starting_with(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        start: &[u8],
+    ) -> Result<Vec<(Vec<u8>, Bytes)>> {
+        let after = self.fences.partition_point(|fence| self.key_of(fence) <= start);
+        let later = self.fences[after..].iter();
+        let later = later.take_while(|fence| self.key_of(fence).starts_with(start));
+        let blocks = self.locate(start).into_iter().chain(later.map(|fence| fence.block));
+        let mut found = Vec::new();
+        for bytes in all(blocks.map(|block| reads.bytes(object, block)))? {
+            let mut entries = Entries::new(bytes.clone());
+            while let Some((key, payload)) = entries.next()? {
+                if key.starts_with(start) {
+                    found.push((key.to_vec(), bytes.slice(payload)));
+                }
+            }
+        }
+        Ok(found)
+    }
+
     fn key_of(&self, fence: &Fence) -> &[u8] {
         let start = fence.key_start as usize;
         self.keys.get(start..start + fence.key_len as usize).unwrap_or_default()
+    }
+}
+
+/// Reads one block's entries in order.
+struct Entries {
+    bytes: Bytes,
+    offset: usize,
+    key: Vec<u8>,
+}
+
+impl Entries {
+    fn new(bytes: Bytes) -> Self {
+        Self { bytes, offset: 0, key: Vec::new() }
+    }
+
+    /// The next key, and where in the block its payload lies.
+    fn next(&mut self) -> Result<Option<(&[u8], Range<usize>)>> {
+        let rest = &mut &self.bytes[self.offset..];
+        if rest.is_empty() {
+            return Ok(None);
+        }
+        let shared = varint::take(rest)?;
+        let (suffix_len, payload_len) = (varint::take(rest)?, varint::take(rest)?);
+        if shared > self.key.len() as u64 {
+            return Err(Error::corrupt("a key shares more than the key before it holds"));
+        }
+        self.key.truncate(shared as usize);
+        self.key.extend_from_slice(varint::take_bytes(rest, suffix_len)?);
+        let payload_len = varint::take_bytes(rest, payload_len)?.len();
+        self.offset = self.bytes.len() - rest.len();
+        Ok(Some((&self.key, self.offset - payload_len..self.offset)))
     }
 }
 
@@ -160,6 +205,13 @@ mod tests {
                 let get = |reads: &Reads| dictionary.get(reads, object.id, key);
                 let (found, waves) = run_in_memory(&[(object.id, bytes.clone())], get).unwrap();
                 assert_eq!(found.as_deref(), model.get(key).map(Vec::as_slice));
+                assert!(waves <= 1);
+            }
+            for start in &others[..50] {
+                let list = |reads: &Reads| dictionary.starting_with(reads, object.id, start);
+                let (found, waves) = run_in_memory(&[(object.id, bytes.clone())], list).unwrap();
+                let expected = model.iter().filter(|(key, _)| key.starts_with(start));
+                assert!(expected.map(|(k, v)| (k.clone(), Bytes::from(v.clone()))).eq(found));
                 assert!(waves <= 1);
             }
         }

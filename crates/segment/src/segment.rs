@@ -8,7 +8,7 @@ use lakepin_blocks::{Error, ObjectId, ObjectRef, ObjectWriter, Reads};
 use serde::{Deserialize, Serialize};
 
 use crate::filter::{FilterBuilder, FilterPart};
-use crate::text::{TextBuilder, TextPart};
+use crate::text::{TextBuilder, TextPart, Texts};
 use crate::vector::{VectorBuilder, VectorPart};
 use crate::{BuildError, Columns, MAX_SEGMENT_ROWS, Numbering};
 
@@ -61,9 +61,9 @@ impl Segment {
         part_of(&self.header.vectors, field)
     }
 
-    /// The text part for a field, if it has one.
-    pub fn text(&self, field: i32) -> Option<&TextPart> {
-        part_of(&self.header.texts, field)
+    /// Its text columns.
+    pub fn texts(&self) -> Texts<'_> {
+        Texts { object: self.id, parts: &self.header.texts }
     }
 
     /// The filter part for a field, if it has one.
@@ -138,6 +138,11 @@ impl SegmentBuilder {
     /// How many rows it holds so far.
     pub fn rows(&self) -> u32 {
         self.rows
+    }
+
+    /// An estimate of the memory that its text columns take, at the peak of [`Self::finish`].
+    pub fn text_memory_bytes(&self) -> u64 {
+        self.texts.iter().map(|(_, builder)| builder.memory_bytes()).sum()
     }
 
     /// Adds the next rows, given as one array for each of [`Columns::fields`].

@@ -91,7 +91,7 @@ fn mount(reads: &Reads, [segment, map, mask]: [ObjectRef; 3]) -> Result<Mounted>
 }
 
 fn text_query(query: &str) -> TextQuery {
-    TextQuery::parse(query, Analyzer::default()).unwrap()
+    TextQuery::parse(query, &columns().texts).unwrap()
 }
 
 impl Mounted {
@@ -104,11 +104,11 @@ impl Mounted {
     /// The addresses of the candidates of the typical query.
     fn nearest(&self, reads: &Reads, query: &[f32]) -> Result<Vec<Address>> {
         let (object, segment) = (self.segment.id(), &self.segment);
-        let (Some(notes), Some(part)) = (segment.text(NOTES), segment.vector(EMBEDDING)) else {
+        let Some(part) = segment.vector(EMBEDDING) else {
             return Ok(Vec::new());
         };
         part.hint(reads, object);
-        let words = notes.matches(reads, object, &text_query("\"cup slipped\" -lost"));
+        let words = segment.texts().matches(reads, &text_query("\"cup slipped\" -lost"));
         let sets = all([words, self.filter(reads, "model = 'v1' AND id >= 100")])?;
         let rows = &RowSet::intersection(&sets).and_not(self.mask.dead());
         let search = vector::Search {
@@ -128,12 +128,11 @@ impl Mounted {
 
     /// The lowest addresses of each of the best `ties` ties by BM25.
     fn best(&self, reads: &Reads, query: &str, ties: usize) -> Result<Vec<Vec<(u32, Address)>>> {
-        let (object, query) = (self.segment.id(), text_query(query));
-        let Some(part) = self.segment.text(NOTES) else { return Ok(Vec::new()) };
-        part.hint(reads, object, &query);
-        let statistics = part.statistics(reads, object, query.scored_terms(), Some(&self.mask))?;
-        let rows = &part.matches(reads, object, &query)?.and_not(self.mask.dead());
-        let scopes = [text::Scope { object, part, rows }];
+        let (texts, query) = (self.segment.texts(), text_query(query));
+        texts.hint(reads, &query);
+        let statistics = texts.statistics(reads, &query, Some(&self.mask))?;
+        let rows = &texts.matches(reads, &query)?.and_not(self.mask.dead());
+        let scopes = [text::Scope { texts, rows }];
         let ranking = Ranking::new(reads, &query, &statistics, &scopes, None)?;
         all(ranking.take(ties).map(|tie| self.map.first(reads, &tie?.rows[0].1, None, 10)))
     }

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::writer::{NOTES, Row, WORDS, Writer};
+use crate::writer::{Row, WORDS, Writer};
 
 /// Only a test that hangs comes near this.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -194,10 +194,8 @@ impl Index {
     }
 
     pub async fn text(&self, root: &Root, word: &str) -> Vec<Address> {
-        let query = TextQuery::parse(word, root.columns.texts[0].analyzer).unwrap();
-        let pick = |reads: &Reads, segment: &Segment| {
-            segment.text(NOTES).unwrap().matches(reads, segment.id(), &query)
-        };
+        let query = TextQuery::parse(word, &root.columns.texts).unwrap();
+        let pick = |reads: &Reads, segment: &Segment| segment.texts().matches(reads, &query);
         self.find(root, pick).await
     }
 }

@@ -96,7 +96,10 @@ async fn an_altered_definition_takes_over_while_commits_go_on() {
     let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
     writer.append(0..30).await;
     writer.checked_head().await;
-    let stemmed = IndexSpec { texts: vec![("notes".into(), Analyzer { stem: true })], ..spec() };
+    let stemmed = IndexSpec {
+        texts: vec![("notes".into(), Analyzer { stem: true, ..Analyzer::default() })],
+        ..spec()
+    };
     let definition = lakepin_version::alter(&lake.catalog, &writer.name, &stemmed).await.unwrap();
     for commit in 3..6 {
         writer.append(commit * 10..commit * 10 + 10).await;

@@ -9,7 +9,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     ("/web/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
     ("/web/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
@@ -22,6 +22,7 @@ const FILES: [(&str, &str, &str); 12] = [
     ("/web/hits.js", SCRIPT, include_str!("../../web/hits.js")),
     ("/web/similar.js", SCRIPT, include_str!("../../web/similar.js")),
     ("/web/sql.js", SCRIPT, include_str!("../../web/sql.js")),
+    ("/web/words.js", SCRIPT, include_str!("../../web/words.js")),
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

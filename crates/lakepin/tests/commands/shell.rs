@@ -64,7 +64,7 @@ fn an_index_is_altered_part_by_part_and_dropped() {
         serde_json::from_str(&lake.succeed(&["index", "status", "--json"])).unwrap();
     let expected = json!({
         "vector": [{"column": "embedding", "metric": "l2", "dimensions": 16}],
-        "text": [{"column": "notes", "stem": true}],
+        "text": [{"column": "notes", "stem": true, "plain": false}],
         "filter": [],
     });
     assert_eq!(

@@ -96,7 +96,10 @@ pub struct TextSearch {
     /// Default: the index's first text column.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub column: Option<String>,
-    /// Words, `"phrases"`, `-exclusions` and `OR`.
+    /// Several columns, in place of `column`. A word may stand in any of them, and their scores add up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub columns: Option<Vec<String>>,
+    /// Words, which are all required, `"phrases"`, `prefix*`, `AND`, `OR`, `NOT` or `-`, and parentheses.
     pub query: String,
 }
 

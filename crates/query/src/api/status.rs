@@ -67,7 +67,8 @@ impl IndexStatus {
             })
         });
         let text = columns.texts.iter().filter_map(|column| {
-            Some(TextColumnStatus { column: name(column.field)?, stem: column.analyzer.stem })
+            let (stem, plain) = (column.analyzer.stem, column.analyzer.is_plain());
+            Some(TextColumnStatus { column: name(column.field)?, stem, plain })
         });
         let filter = columns.filters.iter().copied().filter_map(name);
         Self { vector: vector.collect(), text: text.collect(), filter: filter.collect() }
@@ -92,4 +93,6 @@ pub struct TextColumnStatus {
     pub column: String,
     /// Whether English words are stemmed.
     pub stem: bool,
+    /// Whether its words tell accents apart.
+    pub plain: bool,
 }

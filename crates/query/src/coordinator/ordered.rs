@@ -10,7 +10,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
-use lakepin_segment::text::Statistics;
+use lakepin_segment::text::{ScoredColumn, Statistics, Term};
 
 use super::query::{Page, Query, Rest, hit};
 use crate::failure::Result;
@@ -64,28 +64,32 @@ impl Query<'_> {
     }
 
     /// The statistics of the matching text over all live rows, kept for each version and term.
-    async fn statistics(&self, session: u64, matching: &Matching) -> Result<Statistics> {
-        let (field, query) = matching.text.as_ref().expect("BM25 ranks only queries with text");
+    async fn statistics(&self, session: u64, matching: &Matching) -> Result<Vec<Statistics>> {
+        let query = matching.text.as_ref().expect("BM25 ranks only queries with text");
         let cache = &self.node.cache;
-        let key =
-            |term: Option<&String>| (ObjectId::derived((self.version.name.root, field, term)), 0);
-        let kept = |term| cache.value(key(term))?.downcast_ref::<[u64; 2]>().copied();
-        let terms = query.scored_terms();
-        let rows_with = terms.iter().map(|term| Some(kept(Some(term))?[0])).collect();
-        if let (Some([rows, tokens]), Some(rows_with)) = (kept(None), rows_with) {
-            return Ok(Statistics { rows, tokens, rows_with });
-        }
-        let mut sum = Statistics { rows: 0, tokens: 0, rows_with: vec![0; terms.len()] };
-        let parts = self
-            .on_segments::<Vec<Statistics>>(session, matching.clone(), Task::Statistics)
-            .await?;
-        parts.into_iter().flatten().for_each(|part| sum += part);
-        let keep = |term, counts: [u64; 2]| {
-            cache.keep_value(key(term), Arc::new(counts), size_of_val(&counts))
+        let key = |field: i32, term: Option<&Term>| {
+            (ObjectId::derived((self.version.name.root, field, term)), 0)
         };
-        keep(None, [sum.rows, sum.tokens]);
-        terms.iter().zip(&sum.rows_with).for_each(|(term, rows)| keep(Some(term), [*rows, 0]));
-        Ok(sum)
+        let kept = |field, term| cache.value(key(field, term))?.downcast_ref::<[u64; 2]>().copied();
+        let kept_columns = query.columns().iter().map(|&ScoredColumn { field, ref terms }| {
+            let [rows, tokens] = kept(field, None)?;
+            let rows_with = terms.iter().map(|term| Some(kept(field, Some(term))?[0]));
+            Some(Statistics { rows, tokens, rows_with: rows_with.collect::<Option<_>>()? })
+        });
+        if let Some(statistics) = kept_columns.collect() {
+            return Ok(statistics);
+        }
+        let mut sums = Vec::new();
+        let parts = self.on_segments::<Vec<_>>(session, matching.clone(), Task::Statistics).await?;
+        parts.iter().for_each(|part| Statistics::add_columns(&mut sums, part));
+        for (ScoredColumn { field, terms }, sum) in query.columns().iter().zip(&sums) {
+            let keep = |term, counts: [u64; 2]| {
+                cache.keep_value(key(*field, term), Arc::new(counts), size_of_val(&counts))
+            };
+            keep(None, [sum.rows, sum.tokens]);
+            terms.iter().zip(&sum.rows_with).for_each(|(term, rows)| keep(Some(term), [*rows, 0]));
+        }
+        Ok(sums)
     }
 }
 

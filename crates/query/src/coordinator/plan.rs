@@ -172,14 +172,21 @@ impl Names<'_> {
         Ok(values.to_vec())
     }
 
-    fn text(&self, search: &TextSearch) -> Result<(i32, TextQuery)> {
-        let column =
-            self.one_of("text", search.column.as_deref(), &self.root.columns.texts, |column| {
-                column.field
-            })?;
-        let query = TextQuery::parse(&search.query, column.analyzer)
-            .map_err(|cause| bad("text.query", cause))?;
-        Ok((column.field, query))
+    fn text(&self, search: &TextSearch) -> Result<TextQuery> {
+        let names = match (&search.column, &search.columns) {
+            (Some(_), Some(_)) => return Err(bad("text", "give either `column` or `columns`")),
+            (_, Some(names)) if !(1..=limits::TEXT_COLUMNS).contains(&names.len()) => {
+                return Err(bad(
+                    "text.columns",
+                    format!("name 1 to {} columns", limits::TEXT_COLUMNS),
+                ));
+            }
+            (_, Some(names)) => names.iter().map(|name| Some(&**name)).collect(),
+            (name, None) => vec![name.as_deref()],
+        };
+        let column = |name| self.one_of("text", name, &self.root.columns.texts, |it| it.field);
+        let columns: Vec<_> = names.into_iter().map(column).try_collect()?;
+        TextQuery::parse(&search.query, &columns).map_err(|cause| bad("text.query", cause))
     }
 
     fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {

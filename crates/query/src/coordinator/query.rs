@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use iceberg::spec::Schema;
 use itertools::Itertools;
 use lakepin_segment::Address;
+use lakepin_segment::text::TextQuery;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -148,7 +149,9 @@ impl<'a> Query<'a> {
     ) -> Result<Vec<T>> {
         let partial = self.may_skip() && task.may_be_partial();
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
-        let light = task.is_light() && is_short(self.request);
+        let light = task.is_light()
+            && is_short(self.request)
+            && matching.text.as_ref().is_none_or(TextQuery::is_cheap);
         let grouped = self.plan.distinct_by.filter(|_| !matches!(task, Task::Tally { .. }));
         let step = Arc::new(Step { session, matching, task, grouped, light });
         let scatter = Scatter {
@@ -198,19 +201,16 @@ impl<'a> Query<'a> {
     }
 }
 
-/// Whether the request's columns, filter and words are few enough to be quick to parse and to evaluate.
-/// A phrase of common words is not: it compares positions in every row that holds them all.
+/// Whether the request's columns, filter and words are few enough to be quick to parse.
 pub fn is_short(request: &SearchRequest) -> bool {
     const FILTER_BYTES: usize = 1024;
     const NAMES: usize = 100;
-    const WORDS: usize = 6;
+    const TEXT_BYTES: usize = 256;
     let examples =
         request.vector.iter().flat_map(|vector| vector.like.iter().chain(&vector.unlike));
     request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
         && request.filter.iter().chain(examples).map(String::len).sum::<usize>() <= FILTER_BYTES
-        && request.text.as_ref().is_none_or(|text| {
-            text.query.split_whitespace().nth(WORDS).is_none() && !text.query.contains('"')
-        })
+        && request.text.as_ref().is_none_or(|text| text.query.len() <= TEXT_BYTES)
 }
 
 /// A hit whose row is still to be written.

@@ -20,7 +20,7 @@ const MOST_ROWS_A_ROUND: usize = 1 << 17;
 
 pub(super) struct First<'a> {
     pub order: &'a Order,
-    pub text: Option<&'a (i32, TextQuery)>,
+    pub text: Option<&'a TextQuery>,
     pub after: Option<&'a Place>,
 }
 
@@ -143,14 +143,13 @@ impl First<'_> {
         &self,
         reads: &Reads,
         scopes: &[Scope],
-        (field, query): &(i32, TextQuery),
-        statistics: &Statistics,
+        query: &TextQuery,
+        statistics: &[Statistics],
         depth: usize,
     ) -> Result<Vec<Tie>> {
-        let ranked = scopes.iter().map(|Scope { mounted, rows, .. }| {
-            let part =
-                mounted.segment.text(*field).expect("rows that match words have a text part");
-            text::Scope { object: mounted.id(), part, rows }
+        let ranked = scopes.iter().map(|Scope { mounted, rows, .. }| text::Scope {
+            texts: mounted.segment.texts(),
+            rows,
         });
         let ranked = ranked.collect_vec();
         let ceiling = self.after.and_then(|after| after.key.score());

@@ -100,10 +100,7 @@ fn matching_rows(
     if filtered.as_ref().is_some_and(|rows| rows.as_ref().is_ok_and(RowSet::is_empty)) {
         return Ok(RowSet::empty());
     }
-    let worded = matching.text.as_ref().map(|(field, query)| match segment.text(*field) {
-        Some(part) => part.matches(reads, segment.id(), query),
-        None => Ok(RowSet::empty()),
-    });
+    let worded = matching.text.as_ref().map(|query| segment.texts().matches(reads, query));
     let rankable = matching.vector.map(|field| match segment.vector(field) {
         Some(part) => part.rankable(reads, segment.id()),
         None => Ok(RowSet::empty()),
@@ -135,10 +132,9 @@ fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
         part.hint(reads, segment.id());
     }
     if let Task::Statistics | Task::First { order: Order::Bm25(_), .. } = step.task
-        && let Some((field, query)) = &step.matching.text
-        && let Some(part) = segment.text(*field)
+        && let Some(query) = &step.matching.text
     {
-        part.hint(reads, segment.id(), query);
+        segment.texts().hint(reads, query);
     }
     // Any error but a miss comes again when these are needed.
     if let Task::First { order: Order::Column { field, descending }, ref window } = step.task

@@ -248,21 +248,13 @@ impl Leaf<'_> {
     }
 
     fn statistics(&self, reads: &Reads) -> lakepin_blocks::Result<Vec<Statistics>> {
-        let Some((field, query)) = &self.step.matching.text else { return Ok(Vec::new()) };
-        let of_segments = all(self.segments.iter().filter_map(|(_, mounted)| {
-            let part = mounted.segment.text(*field)?;
-            Some(part.statistics(
-                reads,
-                mounted.id(),
-                query.scored_terms(),
-                mounted.mask.as_deref(),
-            ))
+        let Some(query) = &self.step.matching.text else { return Ok(Vec::new()) };
+        let of_segments = all(self.segments.iter().map(|(_, mounted)| {
+            mounted.segment.texts().statistics(reads, query, mounted.mask.as_deref())
         }))?;
-        let sum = of_segments.into_iter().reduce(|mut sum, more| {
-            sum += more;
-            sum
-        });
-        Ok(sum.into_iter().collect())
+        let mut sums = Vec::new();
+        of_segments.iter().for_each(|more| Statistics::add_columns(&mut sums, more));
+        Ok(sums)
     }
 
     /// A node may be asked about other segments in a later step, if their owner has failed since.

@@ -1,57 +1,107 @@
 //! Turns text into terms.
 
 use std::borrow::Cow;
-use std::ops::Range;
+use std::fmt;
+use std::ops::RangeInclusive;
 
+use icu_casemap::CaseMapper;
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
+use icu_properties::CodePointMapData;
+use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
+use icu_properties::script::ScriptWithExtensions;
 use rust_stemmers::{Algorithm, Stemmer};
 use serde::{Deserialize, Serialize};
-use unicode_normalization::char::canonical_combining_class;
-use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfc_quick};
-use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// A longer term is replaced by its hash, so that one blob cannot swell a segment's header.
-const MAX_TERM_BYTES: usize = 64;
+/// A longer word is cut here and followed by its hash, so that one blob cannot swell a header.
+pub(super) const MAX_WORD_BYTES: usize = 64;
+
+const ACCENTS: RangeInclusive<char> = '\u{300}'..='\u{36F}';
+
+/// These scripts do not put spaces around each word.
+const UNSPACED_SCRIPTS: [Script; 8] = [
+    Script::Han,
+    Script::Hiragana,
+    Script::Katakana,
+    Script::Hangul,
+    Script::Thai,
+    Script::Lao,
+    Script::Khmer,
+    Script::Myanmar,
+];
 
 /// How a text column's values, and the queries on it, become terms.
-///
-/// A token is a maximal run of Unicode letters and numbers (general categories L and N) after NFC.
-/// Its term is its lowercase form, stemmed if the column asks for that.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Analyzer {
     /// Whether terms are reduced to their English (Snowball) stems.
     pub stem: bool,
+    /// What counts as a word.
+    #[serde(default, deserialize_with = "lakepin_blocks::since_format_2")]
+    pub words: Words,
 }
 
-/// One token of a text.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Token {
-    /// What it is indexed under.
-    pub term: String,
-    /// The bytes that it came from, in the text as it was given.
-    pub range: Range<usize>,
+/// What counts as a word, and which spellings count as the same word.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Words {
+    /// Plain words as format 1 stores them: a very long one is known by its hash alone. An index
+    /// that records no choice has these.
+    #[default]
+    Format1,
+    /// Runs of letters and numbers, in NFC and lower case.
+    Plain,
+    /// Runs of letters, numbers and marks, in NFKC, case-folded and without accents. In scripts that
+    /// are written without spaces, each letter is a word.
+    Folded,
+}
+
+impl Default for Analyzer {
+    fn default() -> Self {
+        Self { stem: false, words: Words::Folded }
+    }
+}
+
+impl fmt::Display for Analyzer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let words = if self.is_plain() { "plain words" } else { "folded words" };
+        write!(f, "{words}{}", if self.stem { ", stemmed" } else { "" })
+    }
 }
 
 impl Analyzer {
-    /// The tokens of `text`, in order.
-    ///
-    /// ```
-    /// let tokens = lakepin_segment::text::Analyzer { stem: true }.tokens("It SLIPPED.");
-    /// assert_eq!((tokens[1].term.as_str(), tokens[1].range.clone()), ("slip", 3..10));
-    /// ```
-    pub fn tokens(self, text: &str) -> Vec<Token> {
-        let mut tokens = Vec::new();
-        Splitter::default().split(text, |word, range| {
-            tokens.push(Token { term: self.term(word).into_owned(), range });
-        });
-        tokens
+    /// Whether its words tell accents apart.
+    pub fn is_plain(self) -> bool {
+        self.words != Words::Folded
     }
 
-    /// The term for a lowercase `word`.
+    /// The terms of `text`, in order.
+    ///
+    /// ```
+    /// use lakepin_segment::text::Analyzer;
+    ///
+    /// let stemming = Analyzer { stem: true, ..Analyzer::default() };
+    /// assert_eq!(stemming.terms("Cafés SLIPPED, 抓取"), ["cafe", "slip", "抓", "取"]);
+    /// ```
+    pub fn terms(self, text: &str) -> Vec<String> {
+        self.split(text).iter().map(|word| self.term(word).into_owned()).collect()
+    }
+
+    /// The words of `text`, in order and not yet stemmed.
+    pub(super) fn split(self, text: &str) -> Vec<String> {
+        let mut words = Vec::new();
+        Splitter::default().split(self.words, text, |word| words.push(word.to_owned()));
+        words
+    }
+
+    /// The term for a `word` that a [`Splitter`] found.
     pub(super) fn term(self, word: &str) -> Cow<'_, str> {
-        if word.len() > MAX_TERM_BYTES {
-            // No token holds a '#', so this equals no short term.
-            format!("#{:032x}", xxh3_128(word.as_bytes())).into()
+        if word.len() > MAX_WORD_BYTES {
+            let kept = match self.words {
+                Words::Format1 => "",
+                _ => &word[..word.ceil_char_boundary(MAX_WORD_BYTES)],
+            };
+            // No word holds a '#', so this equals no short term.
+            format!("{kept}#{:032x}", xxh3_128(word.as_bytes())).into()
         } else if self.stem {
             Stemmer::create(Algorithm::English).stem(word)
         } else {
@@ -60,24 +110,27 @@ impl Analyzer {
     }
 }
 
-/// Splits texts into lowercase words, reusing one buffer.
+/// Splits texts into words, reusing one buffer.
 #[derive(Default)]
 pub(super) struct Splitter {
     buffer: String,
 }
 
 impl Splitter {
-    /// Visits each word of `text`, with the bytes that it came from.
+    /// Visits each word of `text`.
     #[inline]
-    pub fn split(&mut self, text: &str, visit: impl FnMut(&str, Range<usize>)) {
-        self.buffer.clear();
-        if text.is_ascii() { self.split_ascii(text, visit) } else { self.split_any(text, visit) }
+    pub fn split(&mut self, words: Words, text: &str, visit: impl FnMut(&str)) {
+        match words {
+            _ if text.is_ascii() => self.split_ascii(text, visit),
+            Words::Folded => split_folded(&fold(text), visit),
+            Words::Plain | Words::Format1 => split_plain(text, visit),
+        }
     }
 
     /// Finds the edges of words 64 bytes at a time, so that no branch depends on a single byte.
     #[inline]
-    fn split_ascii(&mut self, text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
-        self.buffer.push_str(text);
+    fn split_ascii(&mut self, text: &str, mut visit: impl FnMut(&str)) {
+        text.clone_into(&mut self.buffer);
         self.buffer.make_ascii_lowercase();
         self.buffer.push(' ');
         let mut word_start = None;
@@ -90,53 +143,79 @@ impl Splitter {
                 let edge = index * 64 + edges.trailing_zeros() as usize;
                 edges &= edges - 1;
                 match word_start.take() {
-                    Some(start) => visit(&self.buffer[start..edge], start..edge),
+                    Some(start) => visit(&self.buffer[start..edge]),
                     None => word_start = Some(edge),
                 }
             }
         }
     }
+}
 
-    fn split_any(&mut self, text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
-        let word = &mut self.buffer;
-        let mut range = 0..0;
-        let mut take = |character: char, source: Range<usize>| {
-            if is_letter_or_number(character) {
-                range = if word.is_empty() { source } else { range.start..source.end };
-                word.push(character);
-            } else if !word.is_empty() {
-                // A whole word is lowercased at once, since a Greek sigma depends on its place.
-                visit(&word.to_lowercase(), range.clone());
-                word.clear();
-            }
-        };
-        // Normalising piece by piece tells which bytes each character came from.
-        let starts = text.char_indices().filter(|&(_, character)| starts_piece(character));
-        let mut start = 0;
-        for end in starts.map(|(at, _)| at).chain([text.len()]) {
-            match &text[start..end] {
-                piece if piece.len() == 1 => take(piece.as_bytes()[0].into(), start..end),
-                piece => piece.nfc().for_each(|character| take(character, start..end)),
-            }
-            start = end;
+fn split_plain(text: &str, mut visit: impl FnMut(&str)) {
+    let text = ComposingNormalizerBorrowed::new_nfc().normalize(text);
+    let words = text.split(|character| matches!(Role::of(character), Role::Gap | Role::Mark));
+    // A whole word is lowercased at once, since a Greek sigma depends on its position.
+    words.filter(|word| !word.is_empty()).for_each(|word| visit(&word.to_lowercase()));
+}
+
+/// `text` in NFKC, case-folded and without accents.
+fn fold(text: &str) -> String {
+    let compatible = ComposingNormalizerBorrowed::new_nfkc().normalize(text);
+    let caseless = CaseMapper::new().fold_string(&compatible);
+    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(&caseless);
+    let bare: String = decomposed.chars().filter(|mark| !ACCENTS.contains(mark)).collect();
+    ComposingNormalizerBorrowed::new_nfc().normalize(&bare).into_owned()
+}
+
+fn split_folded(text: &str, mut visit: impl FnMut(&str)) {
+    let (mut start, mut current) = (0, Role::Gap);
+    for (at, character) in text.char_indices().chain([(text.len(), ' ')]) {
+        let role = Role::of(character);
+        if matches!((current, role), (Role::Joining, Role::Joining | Role::Mark))
+            || (current, role) == (Role::Alone, Role::Mark)
+        {
+            continue;
         }
-        take(' ', start..start);
+        if current != Role::Gap {
+            visit(&text[start..at]);
+        }
+        (start, current) = (at, if role == Role::Mark { Role::Joining } else { role });
     }
 }
 
-/// Whether NFC leaves `character` as it is, and never joins or swaps it with what precedes it.
-fn starts_piece(character: char) -> bool {
-    character.is_ascii()
-        || canonical_combining_class(character) == 0
-            && is_nfc_quick([character].into_iter()) == IsNormalized::Yes
+/// What a character does in a word.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Gap,
+    /// A number, or a letter of a script that has spaces.
+    Joining,
+    /// A letter of any other script.
+    Alone,
+    Mark,
 }
 
-fn is_letter_or_number(character: char) -> bool {
-    if character.is_ascii() {
-        return character.is_ascii_alphanumeric();
+impl Role {
+    fn of(character: char) -> Self {
+        let category = CodePointMapData::<GeneralCategory>::new().get(character);
+        if GeneralCategoryGroup::Letter.contains(category) {
+            if is_unspaced(character) { Self::Alone } else { Self::Joining }
+        } else if GeneralCategoryGroup::Number.contains(category) {
+            Self::Joining
+        } else if GeneralCategoryGroup::Mark.contains(category) {
+            Self::Mark
+        } else {
+            Self::Gap
+        }
     }
-    let group = character.general_category_group();
-    matches!(group, GeneralCategoryGroup::Letter | GeneralCategoryGroup::Number)
+}
+
+fn is_unspaced(letter: char) -> bool {
+    let scripts = ScriptWithExtensions::new();
+    match scripts.get_script_val(letter) {
+        // Both kinds of kana share some letters, such as the long vowel sign, which so have no script.
+        Script::Common => scripts.has_script(letter, Script::Katakana),
+        script => UNSPACED_SCRIPTS.contains(&script),
+    }
 }
 
 #[cfg(test)]
@@ -145,48 +224,55 @@ mod tests {
 
     use super::*;
 
-    fn terms(text: &str) -> Vec<String> {
-        Analyzer::default().tokens(text).into_iter().map(|token| token.term).collect()
+    fn terms(words: Words, text: &str) -> String {
+        Analyzer { stem: false, words }.terms(text).join(" ")
     }
 
     #[test]
-    fn tokens_are_runs_of_letters_and_numbers() {
-        assert_eq!(terms("Pick-up robot's v7_b, 3.5!"), terms("pick up robot s v7 b 3 5"));
-        assert_eq!(
-            terms("CAFE\u{301} Straße ΟΔΟΣ 抓取失败 ½ ☕"),
-            ["café", "straße", "οδος", "抓取失败", "½"]
-        );
-        assert_eq!(terms("\u{1112}\u{1161}\u{11AB}"), ["한"]);
-        assert!(terms(" -- ").is_empty());
+    fn folded_words() {
+        for (text, expected) in [
+            ("Pick-up robot's v7_b, 3.5!", "pick up robot s v7 b 3 5"),
+            ("CAFE\u{301} café İstanbul Tiếng", "cafe cafe istanbul tieng"),
+            ("Straße ΟΔΟΣ οδός ﬁne ＵＲ５ｅ ½", "strasse οδοσ οδοσ fine ur5e 1 2"),
+            ("机械臂UR5抓取", "机 械 臂 ur5 抓 取"),
+            ("ｶﾞラスのエラー404", "ガ ラ ス の エ ラ ー 404"),
+            ("\u{1112}\u{1161}\u{11AB}국어", "한 국 어"),
+            ("ที่นี่ ๑๒", "ที่ นี่ ๑๒"),
+            ("हिन्दी किताब", "हिन्दी किताब"),
+            ("мʼяч", "мʼяч"),
+            (" -- ☕", ""),
+        ] {
+            assert_eq!(terms(Words::Folded, text), expected);
+        }
     }
 
     #[test]
-    fn ranges_point_into_the_text_as_given() {
-        let text = "e\u{301}te\u{301}, “İs” ok";
-        let found = Analyzer::default().tokens(text).into_iter().map(|token| &text[token.range]);
-        assert_eq!(found.collect_vec(), ["e\u{301}te\u{301}", "İs", "ok"]);
+    fn plain_words() {
+        let text = "CAFE\u{301} Straße ΟΔΟΣ 抓取失败 ½ ☕ \u{1112}\u{1161}\u{11AB} किताब";
+        for words in [Words::Plain, Words::Format1] {
+            assert_eq!(terms(words, text), "café straße οδος 抓取失败 ½ 한 क त ब");
+        }
     }
 
     #[test]
-    fn long_tokens_stay_distinct_and_short() {
-        let long = "a".repeat(100_000);
-        let found = terms(&format!("{long}x {long}y {long}X"));
-        assert!(found[0] != found[1] && found[0] == found[2] && found[0].len() < MAX_TERM_BYTES);
+    fn long_words_stay_distinct_and_short() {
+        let long = "é".repeat(100_000);
+        for words in [Words::Format1, Words::Plain, Words::Folded] {
+            let found = Analyzer { stem: false, words }.terms(&format!("{long}x {long}y {long}X"));
+            assert!(found[0] != found[1] && found[0] == found[2] && found[0].len() < 100);
+        }
     }
 
     #[test]
-    fn splitting_equals_normalising_the_whole_text() {
-        let ascii = "abXZ09 -_@[`{/:";
-        let any = "aeIİΣσ1 <=\u{301}\u{323}\u{338}\u{344}\u{212B}\u{1112}\u{1161}\u{11AB}하\u{9C7}\u{9BE}\u{958}\u{F73}中";
+    fn ascii_is_split_as_any_text_is() {
+        let alphabet = "abXZ09 -_@[`{/:".chars().collect_vec();
         let mut rng = fastrand::Rng::with_seed(1);
-        for round in 0..20_000 {
-            let alphabet = [ascii, any][round % 2].chars().collect_vec();
+        for _ in 0..5_000 {
             let text: String =
                 (0..rng.usize(..140)).map(|_| *rng.choice(&alphabet).unwrap()).collect();
-            let normal: String = text.nfc().collect();
-            let words = normal.split(|c| !is_letter_or_number(c)).filter(|word| !word.is_empty());
-            let expected = words.map(|word| Analyzer::default().term(&word.to_lowercase()).into());
-            assert_eq!(terms(&text), expected.collect::<Vec<String>>(), "{text:?}");
+            for words in [Words::Plain, Words::Folded] {
+                assert_eq!(terms(words, &text), terms(words, &format!("{text}…")), "{text:?}");
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
 
-/// Counts over live rows whose text is not null. A snapshot's are the sum of its segments'.
+/// Counts over the live rows in which one column is not null. A snapshot's are the sum of its segments'.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
     /// How many such rows there are.
@@ -27,9 +27,11 @@ impl AddAssign<&Self> for Statistics {
     }
 }
 
-impl AddAssign for Statistics {
-    fn add_assign(&mut self, other: Self) {
-        *self += &other;
+impl Statistics {
+    /// Adds `more` to `sums`, column by column.
+    pub fn add_columns(sums: &mut Vec<Self>, more: &[Self]) {
+        sums.resize_with(sums.len().max(more.len()), Self::default);
+        sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
     }
 }
 
@@ -46,7 +48,8 @@ impl Bm25 {
             let rows_with = statistics.rows_with.get(term).copied().unwrap_or(0) as f64;
             (1.0 + (statistics.rows as f64 - rows_with + 0.5) / (rows_with + 0.5)).ln()
         };
-        let average_length = statistics.tokens as f64 / statistics.rows as f64;
+        // Where no row has a token, no term is held and the average is of no account.
+        let average_length = statistics.tokens.max(1) as f64 / statistics.rows.max(1) as f64;
         Self { idf: (0..terms).map(idf).collect(), average_length }
     }
 

@@ -16,8 +16,10 @@ use super::{Analyzer, TextPart};
 use crate::dictionary::DictionaryWriter;
 use crate::{BuildError, Numbering};
 
-/// Terms are inverted in batches of about this many occurrences, which take eight bytes each.
-const BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 25 };
+/// Terms are inverted in this many batches, at eight bytes for each occurrence of a batch...
+const BATCHES: usize = 4;
+/// ...unless that would make the batches smaller than this.
+const LEAST_BATCH_OCCURRENCES: usize = if cfg!(test) { 1 << 12 } else { 1 << 22 };
 /// Lengths are cut into blocks of this size, which a wave reads in parallel.
 const LENGTHS_BLOCK_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 /// Keeps every count within `u32`, and every entry within a block.
@@ -42,6 +44,17 @@ impl TextBuilder {
         Self { vocabulary: Vocabulary { analyzer, ..Vocabulary::default() }, ..Self::default() }
     }
 
+    /// An estimate of the memory that it takes at the peak of [`TextBuilder::finish`].
+    pub fn memory_bytes(&self) -> u64 {
+        // A token's share of a batch, and its encoded row and position, which are copied once.
+        const OCCURRENCE_BYTES: u64 = 7;
+        // Two hash tables, the term itself and its encoded positions.
+        const TERM_BYTES: u64 = 200;
+        size_of_val(&self.tokens[..]) as u64
+            + self.token_count * OCCURRENCE_BYTES
+            + self.vocabulary.terms.len() as u64 * TERM_BYTES
+    }
+
     /// Adds the next rows.
     pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
         match array.data_type() {
@@ -62,7 +75,8 @@ impl TextBuilder {
             if let Some(text) = text {
                 if text != previous {
                     let start = tokens.len() as u32;
-                    splitter.split(text, |word, _| tokens.push(vocabulary.id_of(word)));
+                    let words = vocabulary.analyzer.words;
+                    splitter.split(words, text, |word| tokens.push(vocabulary.id_of(word)));
                     (previous, share) = (text, start..tokens.len() as u32);
                 }
                 *token_count += share.len() as u64;
@@ -90,15 +104,18 @@ impl TextBuilder {
         let mut postings = DictionaryWriter::default();
         let mut positions_by_term = Vec::with_capacity(terms.len());
         let mut encoder = Encoder::default();
-        let texts = Texts { tokens: &tokens, shares: &shares };
-        texts.invert(&Texts { tokens: &tokens, shares: &rows }.count(terms.len()), |id, found| {
-            let Encoded { rows, repeats, positions } = encoder.encode(found);
-            postings.push(&Entry::Rows.key(&terms[id]), &rows, out);
-            if !repeats.is_empty() {
-                postings.push(&Entry::Repeats.key(&terms[id]), &repeats, out);
-            }
-            positions_by_term.push(positions);
-        });
+        let texts = TermIds { tokens: &tokens, shares: &shares };
+        texts.invert(
+            &TermIds { tokens: &tokens, shares: &rows }.count(terms.len()),
+            |id, found| {
+                let Encoded { rows, repeats, positions } = encoder.encode(found);
+                postings.push(&Entry::Rows.key(&terms[id]), &rows, out);
+                if !repeats.is_empty() {
+                    postings.push(&Entry::Repeats.key(&terms[id]), &repeats, out);
+                }
+                positions_by_term.push(positions);
+            },
+        );
         let postings = postings.finish(out);
         let mut positions = DictionaryWriter::default();
         for (term, payload) in terms.iter().zip(positions_by_term) {
@@ -168,12 +185,12 @@ fn short_key(word: &[u8]) -> Option<u128> {
 }
 
 /// Rows as lists of term ids.
-struct Texts<'a> {
+struct TermIds<'a> {
     tokens: &'a [u32],
     shares: &'a [Option<Range<u32>>],
 }
 
-impl Texts<'_> {
+impl TermIds<'_> {
     fn rows(&self) -> impl Iterator<Item = &[u32]> {
         let shares = self.shares.iter().map(|share| share.clone().unwrap_or_default());
         shares.map(|share| &self.tokens[share.start as usize..share.end as usize])
@@ -189,9 +206,11 @@ impl Texts<'_> {
     /// Visits each term id in order, with its occurrences. This is a counting sort.
     fn invert(&self, counts: &[u32], mut visit: impl FnMut(usize, &[Occurrence])) {
         let (mut first_id, mut occurrences) = (0, Vec::new());
+        let all_occurrences: usize = counts.iter().map(|count| *count as usize).sum();
+        let batch = all_occurrences.div_ceil(BATCHES).max(LEAST_BATCH_OCCURRENCES);
         while first_id < counts.len() {
             let (mut next_slots, mut total) = (Vec::new(), 0);
-            while total < BATCH_OCCURRENCES
+            while total < batch
                 && let Some(&count) = counts.get(first_id + next_slots.len())
             {
                 next_slots.push(total as u32);

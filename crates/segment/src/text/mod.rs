@@ -1,7 +1,7 @@
 //! Search by words: exact matching, and exact BM25 over the live rows of a whole snapshot.
 //!
-//! [`TextPart::matches`] gives a segment's matching rows. To rank them, sum
-//! [`TextPart::statistics`] over all segments of the snapshot, then read a [`Ranking`].
+//! [`Texts::matches`] gives a segment's matching rows. To rank them, sum
+//! [`Texts::statistics`] over all segments of the snapshot, then read a [`Ranking`].
 
 mod analyzer;
 mod bm25;
@@ -9,17 +9,23 @@ mod builder;
 mod lengths;
 mod part;
 mod postings;
+mod prefix;
 mod query;
 mod ranking;
 mod region;
 mod sweep;
+mod syntax;
 mod term;
 #[cfg(test)]
 mod tests;
+mod texts;
 
-pub use analyzer::{Analyzer, Token};
+pub use analyzer::{Analyzer, Words};
 pub use bm25::Statistics;
 pub use builder::TextBuilder;
 pub use part::TextPart;
-pub use query::{MAX_QUERY_BYTES, MAX_QUERY_TOKENS, TextError, TextQuery};
+pub use query::{
+    Condition, MAX_QUERY_BYTES, MAX_QUERY_TOKENS, Phrase, ScoredColumn, Term, TextError, TextQuery,
+};
 pub use ranking::{Ranking, Scope, Tie};
+pub use texts::Texts;

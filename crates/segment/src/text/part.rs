@@ -1,15 +1,16 @@
-//! The text part of one segment: which rows match, and what they add to the statistics.
+//! One text column of one segment, and the decoding of its postings.
 
 use std::hash::Hash;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lakepin_blocks::{Block, Error, ObjectId, Reads, Result, Weight, all};
 use serde::{Deserialize, Serialize};
 
 use super::lengths::{Class, Lengths};
 use super::postings::{Positions, Repeats, rows_with_phrase};
-use super::query::Clause;
-use super::{Statistics, TextQuery};
+use super::prefix::Prefix;
+use super::{Statistics, Term};
 use crate::dictionary::Dictionary;
 use crate::{Mask, RowSet};
 
@@ -28,7 +29,7 @@ pub struct TextPart {
 }
 
 /// A term's entries in the postings. They are adjacent, so one request reads both.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Entry {
     Rows,
     Repeats,
@@ -38,52 +39,18 @@ impl Entry {
     pub fn key(self, term: &str) -> Vec<u8> {
         [term.as_bytes(), &[self as u8]].concat()
     }
+
+    /// The inverse of [`Entry::key`].
+    pub fn parse(key: &[u8]) -> Option<(&[u8], Self)> {
+        let (last, term) = key.split_last()?;
+        Some((term, *[Self::Rows, Self::Repeats].get(usize::from(*last))?))
+    }
 }
 
 impl TextPart {
     /// How many rows it covers, null ones included.
     pub fn rows(&self) -> u32 {
         self.rows
-    }
-
-    /// The rows that match `query`, dead ones included. Takes one wave.
-    pub fn matches(&self, reads: &Reads, object: ObjectId, query: &TextQuery) -> Result<RowSet> {
-        let reader = Reader { reads, object, part: self };
-        Ok(RowSet::union(&all(query.sides.iter().map(|side| reader.side_rows(side)))?))
-    }
-
-    /// What this segment's live rows add to the statistics of `terms`. Takes one wave.
-    pub fn statistics(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        terms: &[String],
-        mask: Option<&Mask>,
-    ) -> Result<Statistics> {
-        let reader = Reader { reads, object, part: self };
-        let dead = mask.map(|mask| reader.dead_totals(mask)).transpose();
-        let live_rows_with = |term: &String| {
-            let rows = reader.rows(term)?;
-            Ok(u64::from(rows.len() - mask.map_or(0, |mask| rows.and_len(mask.dead()))))
-        };
-        let rows_with = all(terms.iter().map(live_rows_with))?;
-        let dead = dead?.unwrap_or_default();
-        Ok(Statistics {
-            rows: self.not_null.saturating_sub(dead.rows).into(),
-            tokens: self.tokens.saturating_sub(dead.tokens),
-            rows_with,
-        })
-    }
-
-    /// Puts what matching and ranking by `query` would miss into the next wave, should there be one.
-    pub fn hint(&self, reads: &Reads, object: ObjectId, query: &TextQuery) {
-        let reader = Reader { reads, object, part: self };
-        // An error shows again when the value is needed.
-        for clause in query.sides.iter().flatten() {
-            _ = reader.clause_sets(clause);
-        }
-        _ = reader.lengths();
-        query.scored_terms().iter().for_each(|term| _ = reader.repeats(term));
     }
 }
 
@@ -98,8 +65,8 @@ pub(super) struct Reader<'a> {
 /// Tells apart the sets of rows that are kept for one part.
 #[derive(Hash)]
 enum Kept<'a> {
-    Term(&'a str),
-    Phrase(&'a [String]),
+    Term(&'a Term),
+    Phrase(&'a [Term]),
     Class(Class),
     NotNull,
 }
@@ -118,6 +85,22 @@ impl Weight for DeadTotals {
 }
 
 impl Reader<'_> {
+    /// What the live rows add to the statistics of `terms`.
+    pub fn statistics(&self, terms: &[Term], mask: Option<&Mask>) -> Result<Statistics> {
+        let dead = mask.map(|mask| self.dead_totals(mask)).transpose();
+        let live_rows_with = |term: &Term| {
+            let rows = self.rows(term)?;
+            Ok(u64::from(rows.len() - mask.map_or(0, |mask| rows.and_len(mask.dead()))))
+        };
+        let rows_with = all(terms.iter().map(live_rows_with))?;
+        let dead = dead?.unwrap_or_default();
+        Ok(Statistics {
+            rows: self.part.not_null.saturating_sub(dead.rows).into(),
+            tokens: self.part.tokens.saturating_sub(dead.tokens),
+            rows_with,
+        })
+    }
+
     /// Keeps a value under its type, this part and `name`.
     pub fn memo<T: Weight>(
         &self,
@@ -146,54 +129,54 @@ impl Reader<'_> {
         self.kept_rows(Kept::Class(class), || Ok(lengths.rows_of(class)))
     }
 
-    pub fn rows(&self, term: &str) -> Result<RowSet> {
-        self.kept_rows(Kept::Term(term), || {
-            let entry = self.part.postings.get(self.reads, self.object, &Entry::Rows.key(term))?;
-            RowSet::decode(&entry.unwrap_or_default(), self.part.rows)
+    pub fn rows(&self, term: &Term) -> Result<RowSet> {
+        self.kept_rows(Kept::Term(term), || match term {
+            Term::Word(word) => {
+                RowSet::decode(&self.entry(Entry::Rows, word)?.unwrap_or_default(), self.part.rows)
+            }
+            Term::Prefix { start, stem } => self.prefix(start, stem).rows(),
         })
     }
 
-    pub fn repeats(&self, term: &str) -> Result<Arc<Repeats>> {
-        self.memo(term, || {
-            let key = Entry::Repeats.key(term);
-            let entry = self.part.postings.get(self.reads, self.object, &key)?;
-            Repeats::decode(entry.as_deref(), self.part.rows)
+    pub fn repeats(&self, term: &Term) -> Result<Arc<Repeats>> {
+        self.memo(term, || match term {
+            Term::Word(word) => {
+                Repeats::decode(self.entry(Entry::Repeats, word)?.as_deref(), self.part.rows)
+            }
+            Term::Prefix { start, stem } => self.prefix(start, stem).repeats(),
         })
     }
 
-    fn positions(&self, term: &str) -> Result<Arc<Positions>> {
-        self.memo(term, || {
-            let (rows, repeats) = (self.rows(term), self.repeats(term));
-            let entry = self.part.positions.get(self.reads, self.object, term.as_bytes())?;
-            Positions::decode(&entry.unwrap_or_default(), rows?, repeats?)
+    fn positions(&self, term: &Term) -> Result<Arc<Positions>> {
+        self.memo(term, || match term {
+            Term::Word(word) => {
+                let (rows, repeats) = (self.rows(term), self.repeats(term));
+                let entry = self.part.positions.get(self.reads, self.object, word.as_bytes())?;
+                Positions::decode(&entry.unwrap_or_default(), rows?, repeats?)
+            }
+            Term::Prefix { start, stem } => self.prefix(start, stem).positions(),
         })
     }
 
-    /// Sets whose intersection is the rows for which `clause` holds.
-    fn clause_sets(&self, clause: &Clause) -> Result<Vec<RowSet>> {
-        if !clause.phrase {
-            return all(clause.terms.iter().map(|term| self.rows(term)));
+    fn entry(&self, entry: Entry, word: &str) -> Result<Option<Bytes>> {
+        self.part.postings.get(self.reads, self.object, &entry.key(word))
+    }
+
+    fn prefix<'b>(&'b self, start: &'b str, stem: &'b Option<String>) -> Prefix<'b> {
+        Prefix { reader: *self, start, stem: stem.as_deref() }
+    }
+
+    /// The rows in which `terms` follow one another.
+    pub fn phrase_rows(&self, terms: &[Term]) -> Result<RowSet> {
+        if let [term] = terms {
+            return self.rows(term);
         }
-        let rows = self.kept_rows(Kept::Phrase(&clause.terms), || {
-            Ok(rows_with_phrase(&all(clause.terms.iter().map(|term| self.positions(term)))?))
-        });
-        Ok(vec![rows?])
+        self.kept_rows(Kept::Phrase(terms), || {
+            Ok(rows_with_phrase(&all(terms.iter().map(|term| self.positions(term)))?))
+        })
     }
 
-    fn side_rows(&self, side: &[Clause]) -> Result<RowSet> {
-        let sets_of = |excluded| {
-            let clauses = side.iter().filter(|clause| clause.excluded == excluded);
-            all(clauses.map(|clause| self.clause_sets(clause)))
-        };
-        let (required, excluded) = (sets_of(false), sets_of(true));
-        let rows = match required? {
-            required if required.is_empty() => self.not_null()?,
-            required => RowSet::intersection(required.iter().flatten()),
-        };
-        Ok(excluded?.iter().fold(rows, |rows, sets| rows.and_not(&RowSet::intersection(sets))))
-    }
-
-    fn not_null(&self) -> Result<RowSet> {
+    pub fn not_null(&self) -> Result<RowSet> {
         if self.part.not_null == self.part.rows {
             return Ok(RowSet::all(self.part.rows));
         }

@@ -15,7 +15,7 @@ use crate::packed::Packed;
 use crate::rows::{RankCursor, Ranks, encode_sorted};
 
 /// One token of one row.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Occurrence {
     pub row: u32,
     pub position: u32,
@@ -86,6 +86,16 @@ impl Repeats {
         Ok(Self { ranks, counts })
     }
 
+    /// Those of a term that each row holds `counts` times.
+    pub fn of_counts(counts: &[u32]) -> Result<Self> {
+        let (rows, counts): (Vec<u32>, Vec<u32>) =
+            (0..).zip(counts).filter(|(_, count)| **count > 1).unzip();
+        let mut packed = Vec::new();
+        Packed::put(&counts, &mut packed);
+        let counts = Packed::take(&mut &packed[..], rows.len())?;
+        Ok(Self { ranks: Ranks::new(RowSet::from_sorted(rows)), counts })
+    }
+
     pub fn rows(&self) -> &RowSet {
         self.ranks.rows()
     }
@@ -136,6 +146,14 @@ impl Positions {
         further_starts.push(total);
         let further = take(total as usize)?;
         Ok(Self { rows: Ranks::new(rows), firsts, repeats, further_starts, further })
+    }
+
+    /// All of them, by row and then position.
+    pub fn occurrences(&self) -> impl Iterator<Item = Occurrence> {
+        let mut cursor = PositionCursor::new(self);
+        self.rows.rows().iter().flat_map(move |row| {
+            cursor.positions(row).map(move |at| Occurrence { row, position: at as u32 })
+        })
     }
 }
 

@@ -1,29 +1,34 @@
-//! The syntax of text queries.
+//! A text query, bound to the columns that it searches.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Analyzer;
+use super::analyzer::MAX_WORD_BYTES;
+use super::syntax::{self, Typed};
+use crate::TextColumn;
 
 /// The most tokens that one query may hold.
 pub const MAX_QUERY_TOKENS: usize = 128;
 /// The longest query, in bytes.
 pub const MAX_QUERY_BYTES: usize = 16 << 10;
 
-const QUOTES: [char; 4] = ['"', '“', '”', '„'];
-
 /// Why a text query was refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum TextError {
-    /// A phrase has no closing quote.
-    #[error("the text query opens a quote and never closes it; close it or remove it")]
-    UnclosedQuote,
+    /// The query does not follow the grammar.
+    #[error("at character {position} (`{near}`): {cause}")]
+    Syntax {
+        /// Where the trouble starts, counting characters from one.
+        position: usize,
+        /// The query from there on, shortened.
+        near: String,
+        /// What is wrong.
+        cause: &'static str,
+    },
     /// Nothing is left to search for.
     #[error("the text query has no word: it needs at least one letter or digit")]
     NoToken,
-    /// An `OR` lacks a side.
-    #[error("OR in the text query needs a word on each side; to find the word itself, write or")]
-    EmptySide,
     /// The query has more than [`MAX_QUERY_TOKENS`] tokens.
     #[error("the text query has {0} words, and the limit is {MAX_QUERY_TOKENS}")]
     TooManyTokens(usize),
@@ -32,112 +37,197 @@ pub enum TextError {
     TooLong(usize),
 }
 
-/// A parsed text query. A row matches if it meets every clause of some side of the `OR`.
+/// A parsed text query.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TextQuery {
-    pub(super) sides: Vec<Vec<Clause>>,
-    scored_terms: Vec<String>,
+    condition: Condition,
+    columns: Vec<ScoredColumn>,
 }
 
-/// A word or a phrase. It holds for a row that has all of its terms.
+/// A column that a query searches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Clause {
-    pub terms: Vec<String>,
-    /// Whether the terms must also be adjacent and in order.
-    pub phrase: bool,
-    /// Whether the rows for which it holds are the ones left out.
-    pub excluded: bool,
+pub struct ScoredColumn {
+    /// Its field id.
+    pub field: i32,
+    /// The distinct terms that are not excluded, sorted. Scores are summed in this order.
+    pub terms: Vec<Term>,
+}
+
+/// What a row must hold. Every `NOT` has been pushed down to the words.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Condition<L = Vec<Phrase>> {
+    /// The row holds a word or a phrase. It has a [`Phrase`] for each column, and one is enough.
+    Has(L),
+    /// The row has a text, and does not hold this.
+    Lacks(L),
+    /// All of these hold.
+    All(Vec<Self>),
+    /// One of these holds.
+    Any(Vec<Self>),
+}
+
+/// One or more terms that follow each other in one column.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Phrase {
+    /// The column's field id.
+    pub field: i32,
+    /// The terms, in order.
+    pub terms: Vec<Term>,
+}
+
+/// One token of a query.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Term {
+    /// One indexed term.
+    Word(String),
+    /// Stands for all indexed terms that begin with `start`.
+    Prefix {
+        /// What they begin with.
+        start: String,
+        /// The term of `start` as a whole word, where stemming makes that begin otherwise.
+        stem: Option<String>,
+    },
 }
 
 impl TextQuery {
-    /// Parses `query` for a column that `analyzer` indexed.
+    /// Parses `query` for a search of `columns`.
     ///
     /// ```
-    /// use lakepin_segment::text::{Analyzer, TextQuery};
+    /// use lakepin_segment::TextColumn;
+    /// use lakepin_segment::text::{Analyzer, Term, TextQuery};
     ///
-    /// let query = TextQuery::parse(r#""Cup slipped" -glass OR dropped"#, Analyzer::default());
-    /// assert_eq!(query.unwrap().scored_terms(), ["cup", "dropped", "slipped"]);
+    /// let notes = TextColumn { field: 3, analyzer: Analyzer::default() };
+    /// let query = TextQuery::parse("Cup NOT (glass OR mug)", &[notes]).unwrap();
+    /// assert_eq!(query.columns()[0].terms, [Term::Word("cup".into())]);
     /// ```
-    pub fn parse(query: &str, analyzer: Analyzer) -> Result<Self, TextError> {
+    pub fn parse(query: &str, columns: &[TextColumn]) -> Result<Self, TextError> {
         if query.len() > MAX_QUERY_BYTES {
             return Err(TextError::TooLong(query.len()));
         }
-        let sides = parse_sides(query, analyzer)?;
-        match sides.iter().flatten().map(|clause| clause.terms.len()).sum() {
-            0 => return Err(TextError::NoToken),
-            tokens if tokens > MAX_QUERY_TOKENS => return Err(TextError::TooManyTokens(tokens)),
-            _ if sides.iter().any(Vec::is_empty) => return Err(TextError::EmptySide),
-            _ => {}
-        }
-        let required = sides.iter().flat_map(|side| required_terms(side));
-        let scored_terms = required.sorted().dedup().cloned().collect();
-        Ok(Self { sides, scored_terms })
-    }
-
-    /// The distinct terms that are not excluded, sorted. Scores are summed in this order.
-    pub fn scored_terms(&self) -> &[String] {
-        &self.scored_terms
-    }
-}
-
-/// The terms that every row matched by `side` holds.
-pub(super) fn required_terms(side: &[Clause]) -> impl Iterator<Item = &String> {
-    side.iter().filter(|clause| !clause.excluded).flat_map(|clause| &clause.terms)
-}
-
-fn parse_sides(query: &str, analyzer: Analyzer) -> Result<Vec<Vec<Clause>>, TextError> {
-    let (mut sides, mut side) = (Vec::new(), Vec::new());
-    let (mut rest, mut after_space) = (query.trim_start(), true);
-    while !rest.is_empty() {
-        let excluded = after_space && rest.starts_with('-');
-        let item = &rest[usize::from(excluded)..];
-        let quoted = item.strip_prefix(QUOTES);
-        let (text, after) = match quoted {
-            Some(quoted) => quoted.split_once(QUOTES).ok_or(TextError::UnclosedQuote)?,
-            None => {
-                let end = item.find(|c: char| c.is_whitespace() || QUOTES.contains(&c));
-                item.split_at(end.unwrap_or(item.len()))
+        let mut tokens = 0;
+        let condition = syntax::parse(query, |typed| {
+            let mut phrases = Vec::new();
+            for &TextColumn { field, analyzer } in columns {
+                let terms = terms_of(typed, analyzer)?;
+                phrases.extend((!terms.is_empty()).then_some(Phrase { field, terms }));
             }
-        };
-        rest = after.trim_start();
-        after_space = rest.len() < after.len();
-        if text == "OR" && quoted.is_none() && !excluded {
-            sides.push(std::mem::take(&mut side));
-            continue;
+            tokens += phrases.iter().map(|phrase| phrase.terms.len()).max().unwrap_or(0);
+            Ok((!phrases.is_empty()).then_some(phrases))
+        })?;
+        if tokens > MAX_QUERY_TOKENS {
+            return Err(TextError::TooManyTokens(tokens));
         }
-        let terms = analyzer.tokens(text).into_iter().map(|token| token.term).collect_vec();
-        if !terms.is_empty() {
-            side.push(Clause { phrase: quoted.is_some() && terms.len() > 1, excluded, terms });
+        let wanted = condition.phrases(false);
+        let scored = |&TextColumn { field, .. }: &TextColumn| {
+            let phrases = wanted.iter().filter(|phrase| phrase.field == field);
+            let terms = phrases.flat_map(|phrase| &phrase.terms).sorted().dedup().cloned();
+            ScoredColumn { field, terms: terms.collect() }
+        };
+        let columns = columns.iter().map(scored).sorted_by_key(|column| column.field).dedup();
+        Ok(Self { columns: columns.collect(), condition })
+    }
+
+    /// What a row must hold.
+    pub fn condition(&self) -> &Condition {
+        &self.condition
+    }
+
+    /// The searched columns, in the order in which their scores are summed.
+    pub fn columns(&self) -> &[ScoredColumn] {
+        &self.columns
+    }
+
+    /// Whether it asks for a few whole words in one column. Phrases compare positions in every row
+    /// that holds their words, and a prefix may stand for any number of words.
+    pub fn is_cheap(&self) -> bool {
+        const FEW_WORDS: usize = 6;
+        let phrases = self.condition.phrases(true);
+        self.columns.len() == 1
+            && phrases.len() <= FEW_WORDS
+            && phrases.iter().all(|phrase| matches!(phrase.terms[..], [Term::Word(_)]))
+    }
+}
+
+fn terms_of(typed: Typed, analyzer: Analyzer) -> Result<Vec<Term>, &'static str> {
+    let mut words = analyzer.split(typed.text);
+    let start = words.pop_if(|_| typed.is_prefix);
+    let mut terms = words.iter().map(|word| Term::Word(analyzer.term(word).into())).collect_vec();
+    if let Some(start) = start {
+        if start.len() > MAX_WORD_BYTES {
+            return Err("a prefix may have at most 64 bytes");
+        }
+        let stem =
+            Some(analyzer.term(&start).into_owned()).filter(|stem| !stem.starts_with(&start));
+        terms.push(Term::Prefix { start, stem });
+    }
+    Ok(terms)
+}
+
+impl<L> Condition<L> {
+    pub(super) fn negated(self) -> Self {
+        match self {
+            Self::Has(leaf) => Self::Lacks(leaf),
+            Self::Lacks(leaf) => Self::Has(leaf),
+            Self::All(parts) => Self::Any(parts.into_iter().map(Self::negated).collect()),
+            Self::Any(sides) => Self::All(sides.into_iter().map(Self::negated).collect()),
         }
     }
-    sides.push(side);
-    Ok(sides)
+}
+
+impl Condition {
+    /// Its phrases, with or without those that a row must lack.
+    pub(super) fn phrases(&self, with_excluded: bool) -> Vec<&Phrase> {
+        match self {
+            Self::Lacks(_) if !with_excluded => Vec::new(),
+            Self::Has(phrases) | Self::Lacks(phrases) => phrases.iter().collect(),
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().flat_map(|part| part.phrases(with_excluded)).collect()
+            }
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn parse(query: &str) -> Result<String, TextError> {
-        let spell = |clause: &Clause| {
-            let terms = clause.terms.join(if clause.phrase { "_" } else { "&" });
-            format!("{}{terms}", if clause.excluded { "-" } else { "" })
+    fn spell(condition: &Condition) -> String {
+        let term = |term: &Term| match term {
+            Term::Word(word) => word.clone(),
+            Term::Prefix { start, .. } => format!("{start}*"),
         };
-        let query = TextQuery::parse(query, Analyzer::default())?;
-        Ok(query.sides.iter().map(|side| side.iter().map(spell).join(" ")).join(" | "))
+        match condition {
+            Condition::Has(phrases) => phrases[0].terms.iter().map(term).join("_"),
+            Condition::Lacks(phrases) => format!("-{}", spell(&Condition::Has(phrases.clone()))),
+            Condition::All(parts) => format!("({})", parts.iter().map(spell).join(" ")),
+            Condition::Any(sides) => format!("({})", sides.iter().map(spell).join("|")),
+        }
+    }
+
+    fn parse(query: &str) -> Result<String, TextError> {
+        let column = TextColumn { field: 1, analyzer: Analyzer::default() };
+        Ok(spell(&TextQuery::parse(query, &[column])?.condition))
     }
 
     #[test]
-    fn clauses_and_sides() {
+    fn queries_mean_what_they_say() {
         for (query, expected) in [
-            ("  Cup\tslipped ", "cup slipped"),
-            ("a b OR c -d", "a b | c -d"),
-            ("a or b \"OR\" -OR", "a or b or -or"),
-            ("pick-up -robot's", "pick&up -robot&s"),
-            ("\"a, b\" -\"c d\" \"e\"", "a_b -c_d e"),
-            ("“a b” -„c d“", "a_b -c_d"),
-            ("x\"a b\"-like", "x a_b like"),
-            ("a - b & \"\"", "a b"),
+            ("  Cup\tslipped ", "(cup slipped)"),
+            ("cup AND slipped", "(cup slipped)"),
+            ("a b OR c -d", "((a b)|(c -d))"),
+            ("(slipped OR dropped) towel", "((slipped|dropped) towel)"),
+            ("（抓取 OR 放）towel", "((抓_取|放) towel)"),
+            ("cup NOT glass", "(cup -glass)"),
+            ("cup AND NOT glass OR NOT NOT mug", "((cup -glass)|mug)"),
+            ("a -(b OR -c d)", "(a (-b (c|-d)))"),
+            ("a or b \"OR\" -OR and", "(a or b or -or and)"),
+            ("UR5e-2 -robot's", "(ur5e_2 -robot_s)"),
+            ("-20 degrees --force", "(20 degrees force)"),
+            ("slip* -UR5e-2* \"a b\"* \"c d*\" \"*e* 2*3\"", "(slip* -ur5e_2* a_b* c_d* e_2_3)"),
+            ("\"a, b\" -\"c d\" \"e\"", "(a_b -c_d e)"),
+            ("“a b” -„c d“", "(a_b -c_d)"),
+            ("x\"a b\"-like", "(x a_b like)"),
+            ("a - b & \"\"", "(a b)"),
             ("-a", "-a"),
         ] {
             assert_eq!(parse(query).as_deref(), Ok(expected), "{query}");
@@ -145,13 +235,34 @@ mod tests {
     }
 
     #[test]
-    fn refusals() {
+    fn a_refusal_names_the_position() {
+        for (query, expected) in [
+            ("é \"b c", 3),
+            ("a OR", 3),
+            ("a OR ! OR b", 8),
+            ("AND a", 1),
+            ("a NOT", 3),
+            ("a (b (c)", 3),
+            ("a) b", 2),
+            ("a ()", 4),
+            ("a *", 3),
+            ("a *ed", 3),
+            ("sl*p", 1),
+            (&format!("b {}*", "a".repeat(65)), 3),
+            (&format!("{}a", "(".repeat(5_000)), 34),
+        ] {
+            let refusal = parse(query);
+            let named =
+                matches!(refusal, Err(TextError::Syntax { position, .. }) if position == expected);
+            assert!(named, "{query}: {refusal:?}");
+        }
+    }
+
+    #[test]
+    fn limits() {
         for (query, expected) in [
             ("", TextError::NoToken),
             ("- \"?\" OR", TextError::NoToken),
-            ("a \"b c", TextError::UnclosedQuote),
-            ("a OR", TextError::EmptySide),
-            ("a OR ! OR b", TextError::EmptySide),
             (&"a-b ".repeat(65), TextError::TooManyTokens(130)),
             (&"a".repeat(20_000), TextError::TooLong(20_000)),
         ] {

@@ -8,17 +8,18 @@
 //! rows are found only when it reaches the front. A fully split region is a whole set of tied rows.
 //!
 //! Splitting has a budget: once a segment's regions have cost what a sweep over all its rows would,
-//! it is swept instead. So no query costs much more than twice a sweep.
+//! it is swept instead. So no query costs much more than twice a sweep. A query of several
+//! columns has no regions, since a row has a length in each, so it is always swept.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, Reads, Result, all};
+use lakepin_blocks::{Reads, Result, all};
 
 use super::bm25::Bm25;
 use super::region::{Plan, Region, Source};
-use super::{Statistics, TextPart, TextQuery, sweep};
+use super::{ScoredColumn, Statistics, TextQuery, Texts, sweep};
 use crate::RowSet;
 
 /// A segment with no more matching rows is scored row by row.
@@ -27,7 +28,7 @@ const FEW_IN_SEGMENT: u32 = 64;
 const FEW_IN_REGION: u32 = 16;
 /// About how many of a sweep's steps one split costs, and one look-up of a term's count in a row.
 const SPLIT_STEPS: u64 = if cfg!(test) { 64 } else { 2_000 };
-const LOOK_UP_STEPS: u64 = if cfg!(test) { 0 } else { 10 };
+const LOOK_UP_STEPS: u64 = if cfg!(test) { 3 } else { 10 };
 /// Even the smallest segment may split this often.
 const FREE_SPLITS: u64 = 32;
 /// The first sweep of a segment scores this many rows, and each further one this many times more.
@@ -37,10 +38,8 @@ const BOUND_MARGIN: f64 = 1.0 + 1e-12;
 
 /// Where to rank.
 pub struct Scope<'a> {
-    /// The segment.
-    pub object: ObjectId,
-    /// Its text part.
-    pub part: &'a TextPart,
+    /// The segment's text columns.
+    pub texts: Texts<'a>,
     /// The rows to rank. All must match the query.
     pub rows: &'a RowSet,
 }
@@ -57,8 +56,12 @@ pub struct Tie {
 /// The rows of several segments as [`Tie`]s, by descending score. The work grows with how far it is
 /// read. It never returns [`lakepin_blocks::Error::Pending`].
 pub struct Ranking<'a> {
-    bm25: Bm25,
-    plan: Plan,
+    /// For each of the query's columns.
+    bm25: Vec<Bm25>,
+    /// The number of scored terms, in all columns.
+    terms: u64,
+    /// Present if the query has one column.
+    plan: Option<Plan>,
     /// Scores above this are left out, or have been returned.
     ceiling: f64,
     segments: Vec<Ranked<'a>>,
@@ -68,7 +71,8 @@ pub struct Ranking<'a> {
 struct Ranked<'a> {
     scope: usize,
     rows: &'a RowSet,
-    source: Source<'a>,
+    /// Those of the query's columns that the segment has, each after its index.
+    sources: Vec<(usize, Source<'a>)>,
     /// What splitting may still cost, in a sweep's steps. Absent once the segment has been swept.
     budget: Option<u64>,
 }
@@ -90,26 +94,38 @@ enum Rows {
 }
 
 impl<'a> Ranking<'a> {
-    /// Starts ranking `scopes` with a whole snapshot's `statistics`, leaving out scores above
-    /// `ceiling`. Takes one wave, which [`TextPart::hint`] can join to an earlier one.
+    /// Starts ranking `scopes` with a whole snapshot's `statistics` for each column, leaving out scores above
+    /// `ceiling`. Takes one wave, which [`Texts::hint`] can join to an earlier one.
     pub fn new(
         reads: &'a Reads,
         query: &'a TextQuery,
-        statistics: &Statistics,
+        statistics: &[Statistics],
         scopes: &[Scope<'a>],
         ceiling: Option<f64>,
     ) -> Result<Self> {
-        let terms = query.scored_terms();
+        let columns = query.columns();
         let occupied = scopes.iter().enumerate().filter(|(_, scope)| !scope.rows.is_empty());
-        let load = |(index, scope): (usize, &Scope<'a>)| {
-            let source = Source::load(reads, terms, scope)?;
-            let budget = sweep::steps(&source, scope.rows) + FREE_SPLITS * SPLIT_STEPS;
-            Ok(Ranked { scope: index, rows: scope.rows, source, budget: Some(budget) })
+        let load = |(index, &Scope { texts, rows }): (usize, &Scope<'a>)| {
+            let sources =
+                all((0..).zip(columns).filter_map(|(column, ScoredColumn { field, terms })| {
+                    Some(
+                        Source::load(texts.reader(reads, *field)?, terms, rows)
+                            .map(|it| (column, it)),
+                    )
+                }))?;
+            let steps: u64 = sources.iter().map(|(_, source)| sweep::steps(source, rows)).sum();
+            let budget = Some(steps + FREE_SPLITS * SPLIT_STEPS);
+            Ok(Ranked { scope: index, rows, sources, budget })
         };
-        let bm25 = Bm25::new(statistics, terms.len());
+        let none = Statistics::default();
+        let bm25_of = |(index, column): (usize, &ScoredColumn)| {
+            Bm25::new(statistics.get(index).unwrap_or(&none), column.terms.len())
+        };
+        let bm25 = columns.iter().enumerate().map(bm25_of).collect_vec();
         let mut ranking = Self {
             segments: all(occupied.map(load))?,
-            plan: Plan::new(query, &bm25),
+            terms: columns.iter().map(|column| column.terms.len() as u64).sum(),
+            plan: (columns.len() == 1).then(|| Plan::new(query, &columns[0].terms, &bm25[0])),
             bm25,
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             queue: BinaryHeap::new(),
@@ -119,21 +135,33 @@ impl<'a> Ranking<'a> {
     }
 
     fn push_segment(&mut self, segment: usize) {
-        let rows = self.segments[segment].rows;
-        if self.plan.order.is_empty() {
+        let Ranked { rows, ref sources, budget, .. } = self.segments[segment];
+        if self.terms == 0 || sources.is_empty() {
             self.push_tied(segment, 0.0, rows.clone());
         } else if rows.len() <= FEW_IN_SEGMENT {
             self.push_scored(segment, rows);
-        } else {
-            for region in self.segments[segment].source.first_regions(rows).collect_vec() {
+        } else if self.plan.is_some() {
+            for region in sources[0].1.first_regions(rows).collect_vec() {
                 self.push_region(segment, region);
             }
+        } else if budget > Some(self.scoring_steps(rows)) {
+            self.push_scored(segment, rows);
+        } else {
+            self.sweep(segment, rows, SWEPT_ROWS);
         }
     }
 
+    fn scoring_steps(&self, rows: &RowSet) -> u64 {
+        u64::from(rows.len()) * self.terms * LOOK_UP_STEPS
+    }
+
+    fn columns(&self, segment: usize) -> impl Iterator<Item = (&Source<'a>, &Bm25)> {
+        self.segments[segment].sources.iter().map(|(column, source)| (source, &self.bm25[*column]))
+    }
+
     fn push_region(&mut self, segment: usize, region: Region) {
-        if self.plan.allows(&region.counts) {
-            let best = self.bm25.score(region.counts.iter().copied(), region.class.shortest());
+        if self.plan.as_ref().is_some_and(|plan| plan.allows(&region.counts)) {
+            let best = self.bm25[0].score(region.counts.iter().copied(), region.class.shortest());
             let rows = Rows::Region(region);
             self.queue.push(Queued { score: best * BOUND_MARGIN, segment, rows });
         }
@@ -146,8 +174,11 @@ impl<'a> Ranking<'a> {
     }
 
     fn push_scored(&mut self, segment: usize, rows: &RowSet) {
-        self.spend(segment, u64::from(rows.len()) * self.plan.order.len() as u64 * LOOK_UP_STEPS);
-        let mut scored = self.segments[segment].source.scores(&self.bm25, rows);
+        self.spend(segment, self.scoring_steps(rows));
+        let mut scored = rows.iter().map(|row| (0.0, row)).collect_vec();
+        for (source, bm25) in self.columns(segment) {
+            scored.iter_mut().zip(source.scores(bm25, rows)).for_each(|(sum, more)| sum.0 += more);
+        }
         scored.retain(|&(score, _)| score <= self.ceiling);
         scored.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         self.push_sorted(segment, scored);
@@ -182,8 +213,7 @@ impl<'a> Ranking<'a> {
     }
 
     fn sweep(&mut self, segment: usize, rows: &RowSet, count: usize) {
-        let (best, score) =
-            sweep::most_promising(&self.segments[segment].source, &self.bm25, rows, count);
+        let (best, score) = sweep::most_promising(self.columns(segment), rows, count);
         self.push_scored(segment, &best);
         if best.len() < rows.len() {
             let rows = Rows::Unswept(rows.and_not(&best), count.saturating_mul(SWEPT_ROWS));
@@ -193,19 +223,25 @@ impl<'a> Ranking<'a> {
 
     /// Queues what `region` splits into, and the region with the next lower count.
     fn split(&mut self, segment: usize, region: Region) -> Result<()> {
-        if let Some(next) = self.segments[segment].source.next_region(&self.plan, &region)? {
-            self.push_region(segment, next);
-        }
-        if self.segments[segment].source.should_wait(&self.plan, &region) {
+        let plan = self.plan.as_ref().expect("regions come from a plan");
+        let (_, source) = &mut self.segments[segment].sources[0];
+        let next = source.next_region(plan, &region)?;
+        let waits = source.should_wait(plan, &region);
+        let rows = (!waits).then(|| source.rows(plan, &region)).transpose()?;
+        next.into_iter().for_each(|next| self.push_region(segment, next));
+        let Some(rows) = rows else {
             self.push_region(segment, region.first_part(None));
             return Ok(());
-        }
-        let rows = self.segments[segment].source.rows(&self.plan, &region)?;
+        };
         if rows.is_empty() {
             return Ok(());
         }
         if region.is_final() && region.class.is_exact() {
-            self.push_tied(segment, self.bm25.score(region.counts, region.class.shortest()), rows);
+            self.push_tied(
+                segment,
+                self.bm25[0].score(region.counts, region.class.shortest()),
+                rows,
+            );
         } else if region.is_final() || rows.len() <= FEW_IN_REGION {
             self.push_scored(segment, &rows);
         } else {

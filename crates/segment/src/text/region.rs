@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{Error, Reads, Result, all};
+use lakepin_blocks::{Error, Result, all};
 
 use super::bm25::Bm25;
 use super::lengths::{Class, Lengths};
 use super::part::Reader;
-use super::query::required_terms;
-use super::term::Term;
-use super::{Scope, TextQuery};
+use super::term::TermRows;
+use super::{Condition, Phrase, Term, TextQuery};
 use crate::RowSet;
 
 /// A set of more rows is not narrowed by a condition that would leave most of them.
@@ -22,26 +21,56 @@ const MAX_WAITING_OPTIONAL: usize = 2;
 pub struct Plan {
     /// Indexes of the scored terms, rarest first.
     pub order: Vec<usize>,
-    /// For each side of the query, the indexes of the terms that it requires.
-    sides: Vec<Vec<usize>>,
-    /// By scored term: whether some side does without it.
+    /// The query's condition, on the indexes of the scored terms.
+    needs: Needs,
+    /// By scored term: whether a row may match without it.
     optional: Vec<bool>,
 }
 
+/// The terms that a matching row must hold.
+enum Needs {
+    Term(usize),
+    All(Vec<Self>),
+    Any(Vec<Self>),
+}
+
 impl Plan {
-    pub fn new(query: &TextQuery, bm25: &Bm25) -> Self {
-        let terms = query.scored_terms();
-        let index_of = |term: &String| terms.binary_search(term).ok();
-        let required = |side: &Vec<_>| required_terms(side).filter_map(index_of).collect_vec();
-        let sides = query.sides.iter().map(required).collect_vec();
-        let optional = (0..terms.len()).map(|term| !sides.iter().all(|side| side.contains(&term)));
+    /// The plan for a `query` of one column, which scores `terms`.
+    pub fn new(query: &TextQuery, terms: &[Term], bm25: &Bm25) -> Self {
+        let needs = Needs::of(query.condition(), terms);
+        let optional = (0..terms.len()).map(|term| needs.is_met(&|held| held != term)).collect();
         let order = (0..terms.len()).sorted_by(|&a, &b| bm25.idf[b].total_cmp(&bm25.idf[a]));
-        Self { order: order.collect(), optional: optional.collect(), sides }
+        Self { order: order.collect(), optional, needs }
     }
 
     /// Whether a row could match although it lacks the terms whose `counts` are zero.
     pub fn allows(&self, counts: &[u32]) -> bool {
-        self.sides.iter().any(|side| side.iter().all(|&term| counts[term] > 0))
+        self.needs.is_met(&|term| counts[term] > 0)
+    }
+}
+
+impl Needs {
+    fn of(condition: &Condition, scored: &[Term]) -> Self {
+        let each = |parts: &[Condition]| parts.iter().map(|it| Self::of(it, scored)).collect();
+        match condition {
+            Condition::Has(phrases) => {
+                let terms = phrases.iter().flat_map(|Phrase { terms, .. }| terms);
+                Self::All(
+                    terms.flat_map(|term| scored.binary_search(term)).map(Self::Term).collect(),
+                )
+            }
+            Condition::Lacks(_) => Self::All(Vec::new()),
+            Condition::All(parts) => Self::All(each(parts)),
+            Condition::Any(sides) => Self::Any(each(sides)),
+        }
+    }
+
+    fn is_met(&self, holds: &impl Fn(usize) -> bool) -> bool {
+        match self {
+            Self::Term(term) => holds(*term),
+            Self::All(parts) => parts.iter().all(|part| part.is_met(holds)),
+            Self::Any(sides) => sides.iter().any(|side| side.is_met(holds)),
+        }
     }
 }
 
@@ -78,23 +107,21 @@ impl Region {
     }
 }
 
-/// A segment that has rows to rank.
+/// One column of a segment that has rows to rank.
 pub struct Source<'a> {
     reader: Reader<'a>,
     pub lengths: Arc<Lengths>,
-    pub terms: Vec<Term<'a>>,
+    pub terms: Vec<TermRows<'a>>,
 }
 
 impl<'a> Source<'a> {
     /// Takes one wave.
-    pub fn load(reads: &'a Reads, terms: &'a [String], scope: &Scope<'a>) -> Result<Self> {
-        let Scope { object, part, rows } = *scope;
-        if rows.end() > part.rows {
-            return Err(Error::Corrupt(format!("{object} lacks a row that is to be ranked")));
+    pub fn load(reader: Reader<'a>, terms: &'a [Term], rows: &RowSet) -> Result<Self> {
+        if rows.end() > reader.part.rows {
+            return Err(Error::Corrupt(format!("{} lacks a row to be ranked", reader.object)));
         }
-        let reader = Reader { reads, object, part };
         let lengths = reader.lengths();
-        let terms = all(terms.iter().map(|term| Term::load(reader, term, &lengths)))?;
+        let terms = all(terms.iter().map(|term| TermRows::load(reader, term, &lengths)))?;
         Ok(Self { reader, lengths: lengths?, terms })
     }
 
@@ -158,12 +185,12 @@ impl<'a> Source<'a> {
         }))
     }
 
-    /// Each of `rows` after its score.
-    pub fn scores(&self, bm25: &Bm25, rows: &RowSet) -> Vec<(f64, u32)> {
-        let mut counters = self.terms.iter().map(Term::counter).collect_vec();
+    /// The score of each of `rows`.
+    pub fn scores(&self, bm25: &Bm25, rows: &RowSet) -> Vec<f64> {
+        let mut counters = self.terms.iter().map(TermRows::counter).collect_vec();
         let scored = |row| {
             let counts = counters.iter_mut().map(|count_in| count_in(row));
-            (bm25.score(counts, self.lengths.of(row).unwrap_or(0)), row)
+            bm25.score(counts, self.lengths.of(row).unwrap_or(0))
         };
         rows.iter().map(scored).collect()
     }

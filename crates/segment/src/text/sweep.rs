@@ -1,7 +1,7 @@
 //! Bounds every row's score in one pass over the terms' rows.
 //!
 //! This is the way for queries of many optional terms, whose regions multiply faster than their
-//! bounds fall.
+//! bounds fall, and for queries of several columns.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -21,8 +21,18 @@ pub fn steps(source: &Source, rows: &RowSet) -> u64 {
 }
 
 /// At least `count` of `rows`, or all, and a bound on the scores of the others.
-pub fn most_promising(source: &Source, bm25: &Bm25, rows: &RowSet, count: usize) -> (RowSet, f64) {
-    let bounds = bounds(source, bm25);
+pub fn most_promising<'a>(
+    columns: impl Iterator<Item = (&'a Source<'a>, &'a Bm25)>,
+    rows: &RowSet,
+    count: usize,
+) -> (RowSet, f64) {
+    let add = |mut sums: Vec<f32>, more: Vec<f32>| {
+        sums.iter_mut().zip(more).for_each(|(sum, bound)| *sum += bound);
+        sums
+    };
+    let Some(bounds) = columns.map(|(source, bm25)| bounds(source, bm25)).reduce(add) else {
+        return (rows.clone(), 0.0);
+    };
     // Floats that are not negative sort as their bits do.
     let key = |row: u32| bounds[row as usize].to_bits();
     let mut best = BinaryHeap::new();

@@ -7,15 +7,16 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{Result, Weight};
 
+use super::Term;
 use super::lengths::{Class, Lengths};
 use super::part::Reader;
 use super::postings::Repeats;
 use crate::RowSet;
 
 /// What ranking needs of a term.
-pub struct Term<'a> {
+pub struct TermRows<'a> {
     reader: Reader<'a>,
-    text: &'a str,
+    term: &'a Term,
     pub rows: RowSet,
     pub repeats: Arc<Repeats>,
     peaks: Arc<Peaks>,
@@ -54,12 +55,16 @@ impl Weight for Levels {
     }
 }
 
-impl<'a> Term<'a> {
+impl<'a> TermRows<'a> {
     /// Asks for the term's blocks even while `lengths` is pending.
-    pub fn load(reader: Reader<'a>, text: &'a str, lengths: &Result<Arc<Lengths>>) -> Result<Self> {
-        let (rows, repeats) = (reader.rows(text), reader.repeats(text));
+    pub fn load(
+        reader: Reader<'a>,
+        term: &'a Term,
+        lengths: &Result<Arc<Lengths>>,
+    ) -> Result<Self> {
+        let (rows, repeats) = (reader.rows(term), reader.repeats(term));
         let (rows, repeats, lengths) = (rows?, repeats?, lengths.as_ref().map_err(Clone::clone)?);
-        let peaks = reader.memo(text, || {
+        let peaks = reader.memo(term, || {
             let mut peaks = Vec::new();
             for (row, count) in repeats.iter() {
                 let class = lengths.class_of(row).index();
@@ -68,7 +73,7 @@ impl<'a> Term<'a> {
             }
             Ok(Peaks(peaks))
         })?;
-        Ok(Self { reader, text, rows, repeats, peaks, levels: HashMap::default() })
+        Ok(Self { reader, term, rows, repeats, peaks, levels: HashMap::default() })
     }
 
     /// No row of `class` holds the term more often.
@@ -82,7 +87,7 @@ impl<'a> Term<'a> {
             Entry::Occupied(levels) => return Ok(levels.into_mut()),
             Entry::Vacant(slot) => slot,
         };
-        let levels = self.reader.memo((self.text, class), || {
+        let levels = self.reader.memo((self.term, class), || {
             let rows = self.repeats.rows().and(&self.reader.class_rows(lengths, class)?);
             let mut count_in = self.repeats.counter();
             let counted = rows.iter().map(|row| (count_in(row), row)).sorted_by_key(|row| row.0);

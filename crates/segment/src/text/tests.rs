@@ -10,60 +10,59 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result, UnboundedCache, all, run_in_memory};
 
 use super::*;
-use crate::{Mask, Numbering, RowSet};
+use crate::{Mask, Numbering, RowSet, TextColumn};
 
-/// A segment's text part, beside what it was built from.
+type Column = Vec<Option<String>>;
+
+/// A segment's text parts, beside what they were built from.
 struct Fixture {
     object: ObjectId,
     bytes: Bytes,
-    part: TextPart,
+    parts: Vec<(i32, TextPart)>,
     mask: Option<Mask>,
-    /// By row number.
-    texts: Vec<Option<String>>,
+    /// By field, and then by row number.
+    columns: Vec<Column>,
 }
 
 impl Fixture {
-    fn new(texts: Vec<Option<String>>, numbering: &Numbering, analyzer: Analyzer) -> Self {
-        let mut builder = TextBuilder::new(analyzer);
-        for (index, batch) in texts.chunks(700).enumerate() {
-            let batch = batch.iter().map(Option::as_deref);
-            match index % 3 {
-                0 => builder.push(&StringArray::from_iter(batch)),
-                1 => builder.push(&LargeStringArray::from_iter(batch)),
-                _ => builder.push(&StringViewArray::from_iter(batch)),
+    fn new(columns: Vec<Column>, numbering: &Numbering, analyzer: Analyzer) -> Self {
+        let (mut out, mut parts) = (ObjectWriter::default(), Vec::new());
+        for (field, texts) in (0..).zip(&columns) {
+            let mut builder = TextBuilder::new(analyzer);
+            for (index, batch) in texts.chunks(700).enumerate() {
+                let batch = batch.iter().map(Option::as_deref);
+                match index % 3 {
+                    0 => builder.push(&StringArray::from_iter(batch)),
+                    1 => builder.push(&LargeStringArray::from_iter(batch)),
+                    _ => builder.push(&StringViewArray::from_iter(batch)),
+                }
+                .unwrap();
             }
-            .unwrap();
+            parts.push((field, builder.finish(numbering, &mut out)));
         }
-        let mut out = ObjectWriter::default();
-        let part = builder.finish(numbering, &mut out);
         let (object, bytes) = out.finish(&());
-        let texts = numbering.arrival_of.iter().map(|&at| texts[at as usize].clone()).collect();
-        Self { object: object.id, bytes, part, mask: None, texts }
+        let numbered = |texts: &Column| {
+            numbering.arrival_of.iter().map(|&at| texts[at as usize].clone()).collect()
+        };
+        let columns = columns.iter().map(numbered).collect();
+        Self { object: object.id, bytes, parts, mask: None, columns }
     }
 
     fn plain(texts: impl IntoIterator<Item = &'static str>, analyzer: Analyzer) -> Self {
         let texts = texts.into_iter().map(|text| Some(text.to_owned())).collect_vec();
         let numbering = Numbering::by_arrival(texts.len() as u32);
-        Self::new(texts, &numbering, analyzer)
+        Self::new(vec![texts], &numbering, analyzer)
     }
 
+    /// Most have two columns, and some lack the second.
     fn random(rng: &mut Rng, vocabulary: u32) -> Self {
         let rows = rng.choice([0, 1, 70, 600, 2_500]).unwrap();
-        let lengths = rng.choice([0..5, 3..4, 2..20, 25..45, 1..300]).unwrap();
-        let (null_share, repeat_share) = (rng.choice([0.0, 0.2]).unwrap(), rng.f64().powi(2));
-        let mut text = String::new();
-        let mut next_text = |_| {
-            if rng.f64() >= repeat_share {
-                text = (0..rng.u32(lengths.clone())).map(|_| word(rng, vocabulary)).join(" ");
-            }
-            (rng.f64() >= null_share).then(|| text.clone())
-        };
-        let texts = (0..rows).map(&mut next_text).collect();
-        let mut arrival_of = (0..rows).collect_vec();
+        let columns = (0..rng.choice([1, 2, 2]).unwrap()).map(|_| column(rng, rows, vocabulary));
+        let (columns, mut arrival_of) = (columns.collect(), (0..rows).collect_vec());
         if rng.bool() {
             rng.shuffle(&mut arrival_of);
         }
-        let fixture = Self::new(texts, &Numbering::new(arrival_of), Analyzer::default());
+        let fixture = Self::new(columns, &Numbering::new(arrival_of), Analyzer::default());
         let dead_share = rng.choice([0.0, 0.02, 0.4, 1.0]).unwrap();
         fixture.without(&(0..rows).filter(|_| rng.f64() < dead_share).collect())
     }
@@ -77,6 +76,30 @@ impl Fixture {
     fn is_live(&self, row: u32) -> bool {
         self.mask.as_ref().is_none_or(|mask| !mask.dead().contains(row))
     }
+
+    fn texts(&self) -> Texts<'_> {
+        Texts { object: self.object, parts: &self.parts }
+    }
+
+    /// The tokens of `row` in each of the first `columns`.
+    fn tokens(&self, row: u32, columns: usize) -> Vec<Option<Vec<&str>>> {
+        let text =
+            |field| self.columns.get(field).and_then(|it: &Column| it[row as usize].as_ref());
+        (0..columns).map(|field| Some(text(field)?.split_whitespace().collect())).collect()
+    }
+}
+
+fn column(rng: &mut Rng, rows: u32, vocabulary: u32) -> Column {
+    let lengths = rng.choice([0..5, 3..4, 2..20, 25..45, 1..300]).unwrap();
+    let (null_share, repeat_share) = (rng.choice([0.0, 0.2]).unwrap(), rng.f64().powi(2));
+    let mut text = String::new();
+    let next_text = |_| {
+        if rng.f64() >= repeat_share {
+            text = (0..rng.u32(lengths.clone())).map(|_| word(rng, vocabulary)).join(" ");
+        }
+        (rng.f64() >= null_share).then(|| text.clone())
+    };
+    (0..rows).map(next_text).collect()
 }
 
 /// A word whose rank is about Zipf.
@@ -84,50 +107,107 @@ fn word(rng: &mut Rng, vocabulary: u32) -> String {
     format!("w{}", f64::from(vocabulary).powf(rng.f64()) as u32)
 }
 
-/// The words, whether they are a phrase, and whether they are excluded.
-type NaiveClause = (Vec<String>, bool, bool);
+/// A query, as the interface defines it.
+enum Naive {
+    /// The last word may end in a star.
+    Phrase(Vec<String>),
+    Not(Box<Self>),
+    All(Vec<Self>),
+    Any(Vec<Self>),
+}
 
-fn random_query(rng: &mut Rng, vocabulary: u32) -> (String, Vec<Vec<NaiveClause>>) {
-    let clause = |rng: &mut Rng| {
-        let len = rng.choice([1, 1, 1, 1, 2, 2, 3]).unwrap();
-        ((0..len).map(|_| word(rng, vocabulary + 2)).collect(), rng.bool(), rng.u8(..5) == 0)
-    };
-    let side = |rng: &mut Rng| (0..rng.usize(1..=2)).map(|_| clause(rng)).collect_vec();
-    let sides = (0..rng.choice([1, 1, 2, 4]).unwrap()).map(|_| side(rng)).collect_vec();
-    let spell = |(words, phrase, excluded): &NaiveClause| {
-        let body = if *phrase { format!("\"{}\"", words.join(" ")) } else { words.join("-") };
-        if *excluded { format!("-{body}") } else { body }
-    };
-    (sides.iter().map(|side| side.iter().map(spell).join(" ")).join(" OR "), sides)
+fn is_word(token: &str, wanted: &str) -> bool {
+    wanted.strip_suffix('*').map_or(token == wanted, |start| token.starts_with(start))
+}
+
+impl Naive {
+    fn random(rng: &mut Rng, vocabulary: u32, depth: u32) -> Self {
+        let kind = if depth == 0 { 9 } else { rng.u8(..9) };
+        let count = rng.choice([2, 2, 3]).unwrap();
+        let mut inner = || Self::random(rng, vocabulary, depth - 1);
+        match kind {
+            0 => Self::Not(inner().into()),
+            1..3 => Self::All((0..count).map(|_| inner()).collect()),
+            3..6 => Self::Any((0..count).map(|_| inner()).collect()),
+            _ => {
+                let len = rng.choice([1, 1, 1, 1, 1, 2, 2, 3]).unwrap();
+                let mut words = (0..len).map(|_| word(rng, vocabulary + 2)).collect_vec();
+                words[len - 1].extend((rng.u8(..6) == 0).then_some('*'));
+                Self::Phrase(words)
+            }
+        }
+    }
+
+    fn spell(&self, rng: &mut Rng) -> String {
+        let short = rng.bool();
+        let mut joined = |parts: &[Self], gap| parts.iter().map(|part| part.spell(rng)).join(gap);
+        match self {
+            Self::Phrase(words) if short => words.join("-"),
+            Self::Phrase(words) => format!("\"{}\"", words.join(" ")),
+            Self::Not(inner) => {
+                format!("{}({})", if short { "-" } else { "NOT " }, inner.spell(rng))
+            }
+            Self::All(parts) => joined(parts, if short { " " } else { " AND " }),
+            Self::Any(sides) => format!("({})", joined(sides, " OR ")),
+        }
+    }
+
+    fn holds(&self, row: &[Option<Vec<&str>>]) -> bool {
+        match self {
+            Self::Phrase(words) => row.iter().flatten().any(|tokens| {
+                tokens
+                    .windows(words.len())
+                    .any(|it| it.iter().zip(words).all(|(a, b)| is_word(a, b)))
+            }),
+            Self::Not(inner) => !inner.holds(row),
+            Self::All(parts) => parts.iter().all(|part| part.holds(row)),
+            Self::Any(sides) => sides.iter().any(|side| side.holds(row)),
+        }
+    }
+
+    fn words(&self, wanted: bool) -> Vec<&str> {
+        match self {
+            Self::Phrase(words) => words.iter().filter(|_| wanted).map(|word| &**word).collect(),
+            Self::Not(inner) => inner.words(!wanted),
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().flat_map(|part| part.words(wanted)).collect()
+            }
+        }
+    }
 }
 
 /// A score, a scope and a row.
 type Hit = (f64, usize, u32);
+/// A scope, a row, and its tokens in each searched column.
+type LiveRow<'a> = (usize, u32, Vec<Option<Vec<&'a str>>>);
 
-/// Scores every live matching row as the interface defines it.
-fn scan(rows: &[(usize, u32, Vec<&str>)], sides: &[Vec<NaiveClause>]) -> Vec<Hit> {
-    let total = rows.len() as f64;
-    let average = rows.iter().map(|row| row.2.len()).sum::<usize>() as f64 / total;
-    let terms: BTreeSet<_> = sides.iter().flatten().filter(|c| !c.2).flat_map(|c| &c.0).collect();
-    let with_df = |term: &&String| rows.iter().filter(|row| row.2.contains(&&***term)).count();
-    let df = terms.iter().map(with_df).collect_vec();
-    let meets = |tokens: &[&str], (words, phrase, excluded): &NaiveClause| match phrase {
-        true => *excluded != tokens.windows(words.len()).any(|window| window == &words[..]),
-        false => *excluded != words.iter().all(|word| tokens.contains(&&**word)),
-    };
-    let score = |tokens: &[&str]| {
-        let weights = terms.iter().zip(&df).filter(|(term, _)| tokens.contains(&&****term));
-        weights.fold(0.0, |score, (term, &df)| {
-            let tf = tokens.iter().filter(|token| token == term).count() as f64;
-            let idf = (1.0 + (total - df as f64 + 0.5) / (df as f64 + 0.5)).ln();
-            score + idf * tf * 2.2 / (tf + 1.2 * (0.25 + 0.75 * tokens.len() as f64 / average))
-        })
-    };
-    let matching = rows
-        .iter()
-        .filter(|row| sides.iter().any(|side| side.iter().all(|clause| meets(&row.2, clause))));
-    let hits = matching.map(|(scope, row, tokens)| (score(tokens), *scope, *row));
-    hits.sorted_by(|a, b| b.0.total_cmp(&a.0)).collect()
+/// Scores every live matching row.
+fn scan(rows: &[LiveRow], columns: usize, query: &Naive) -> Vec<Hit> {
+    let terms: BTreeSet<_> = query.words(true).into_iter().map(|w| (w.ends_with('*'), w)).collect();
+    let mut scores = vec![0.0; rows.len()];
+    for column in 0..columns {
+        let texts = || rows.iter().filter_map(|row| row.2[column].as_ref());
+        let total = texts().count() as f64;
+        let average = texts().map(Vec::len).sum::<usize>() as f64 / total;
+        let mut in_column = vec![0.0; rows.len()];
+        for (_, term) in &terms {
+            let count =
+                |tokens: &[&str]| tokens.iter().filter(|it| is_word(it, term)).count() as f64;
+            let df = texts().filter(|tokens| count(tokens) > 0.0).count() as f64;
+            let idf = (1.0 + (total - df + 0.5) / (df + 0.5)).ln();
+            for (score, row) in in_column.iter_mut().zip(rows) {
+                let tokens = row.2[column].as_deref().unwrap_or_default();
+                let (tf, len) = (count(tokens), tokens.len() as f64);
+                if tf > 0.0 {
+                    *score += idf * tf * 2.2 / (tf + 1.2 * (0.25 + 0.75 * len / average));
+                }
+            }
+        }
+        scores.iter_mut().zip(in_column).for_each(|(sum, score)| *sum += score);
+    }
+    let matches = |row: &LiveRow| row.2.iter().any(Option::is_some) && query.holds(&row.2);
+    let hits = scores.into_iter().zip(rows).filter(|(_, row)| matches(row));
+    hits.map(|(score, row)| (score, row.0, row.1)).sorted_by(|a, b| b.0.total_cmp(&a.0)).collect()
 }
 
 /// Searches as a query node does, among the rows that `filter` accepts.
@@ -138,18 +218,17 @@ fn search(
     filter: impl Fn(u32) -> bool,
     ceiling: Option<f64>,
 ) -> Result<Vec<Hit>> {
-    let mut statistics = Statistics::default();
-    let parts = all(fixtures.iter().map(|Fixture { object, part, mask, .. }| {
-        part.hint(reads, *object, query);
-        part.statistics(reads, *object, query.scored_terms(), mask.as_ref())
+    let mut statistics = Vec::new();
+    let parts = all(fixtures.iter().map(|fixture| {
+        fixture.texts().hint(reads, query);
+        fixture.texts().statistics(reads, query, fixture.mask.as_ref())
     }))?;
-    parts.into_iter().for_each(|part| statistics += part);
+    parts.iter().for_each(|part| Statistics::add_columns(&mut statistics, part));
     let among = all(fixtures.iter().map(|fixture| {
-        let rows = fixture.part.matches(reads, fixture.object, query)?;
+        let rows = fixture.texts().matches(reads, query)?;
         Ok(RowSet::from_sorted(rows.iter().filter(|&row| fixture.is_live(row) && filter(row))))
     }))?;
-    let scopes = fixtures.iter().zip(&among);
-    let scopes = scopes.map(|(of, rows)| Scope { object: of.object, part: &of.part, rows });
+    let scopes = fixtures.iter().zip(&among).map(|(of, rows)| Scope { texts: of.texts(), rows });
     let ranking = Ranking::new(reads, query, &statistics, &scopes.collect_vec(), ceiling)?;
     let ties: Vec<Tie> = ranking.try_collect()?;
     assert!(ties.is_sorted_by(|a, b| a.score > b.score), "a tie came in pieces");
@@ -168,31 +247,41 @@ fn search_cold(fixtures: &[Fixture], query: &TextQuery) -> (Vec<Hit>, usize) {
     run_in_memory(&objects, |reads| search(reads, fixtures, query, |_| true, None)).unwrap()
 }
 
+fn parse(query: &str, columns: usize, analyzer: Analyzer) -> TextQuery {
+    let columns = (0..columns as i32).map(|field| TextColumn { field, analyzer }).collect_vec();
+    TextQuery::parse(query, &columns).unwrap()
+}
+
 fn hits_of(fixtures: &[Fixture], query: &str, analyzer: Analyzer) -> Vec<Hit> {
-    search_cold(fixtures, &TextQuery::parse(query, analyzer).unwrap()).0
+    search_cold(fixtures, &parse(query, 1, analyzer)).0
+}
+
+fn rows_of(texts: &[&'static str], query: &str, analyzer: Analyzer) -> Vec<u32> {
+    let hits = hits_of(&[Fixture::plain(texts.to_vec(), analyzer)], query, analyzer);
+    hits.iter().map(|hit| hit.2).sorted().collect()
 }
 
 #[test]
 fn matches_and_scores_equal_a_scan_cold_and_warm() {
     let mut compared = 0;
-    for seed in 0..60 {
+    for seed in 0..80 {
         let rng = &mut Rng::with_seed(seed);
-        let vocabulary = rng.choice([4, 30, 2_000]).unwrap();
+        let (vocabulary, columns) =
+            (rng.choice([4, 30, 2_000]).unwrap(), 1 + seed as usize % 4 / 3);
         let fixtures =
             (0..rng.usize(1..=3)).map(|_| Fixture::random(rng, vocabulary)).collect_vec();
         let warm = Reads::new(Arc::new(UnboundedCache::default()));
         let mut live_rows = Vec::new();
         for (scope, fixture) in fixtures.iter().enumerate() {
             warm.supply(fixture.object, 0, fixture.bytes.clone());
-            for (row, text) in (0..).zip(&fixture.texts).filter(|(row, _)| fixture.is_live(*row)) {
-                live_rows
-                    .extend(text.iter().map(|it| (scope, row, it.split_whitespace().collect())));
-            }
+            let live = (0..fixture.columns[0].len() as u32).filter(|row| fixture.is_live(*row));
+            live_rows.extend(live.map(|row| (scope, row, fixture.tokens(row, columns))));
         }
-        for _ in 0..25 {
-            let (spelled, sides) = random_query(rng, vocabulary);
-            let query = TextQuery::parse(&spelled, Analyzer::default()).unwrap();
-            let mut expected = scan(&live_rows, &sides);
+        for depth in (0..4).cycle().take(24) {
+            let naive = Naive::random(rng, vocabulary, depth);
+            let spelled = naive.spell(rng);
+            let query = parse(&spelled, columns, Analyzer::default());
+            let mut expected = scan(&live_rows, columns, &naive);
             let (cold, waves) = search_cold(&fixtures, &query);
             assert!(cold == expected && waves <= 1, "seed {seed}: {spelled} in {waves} waves");
             compared += expected.len();
@@ -223,18 +312,33 @@ fn dead_rows_leave_no_trace_in_scores() {
 fn a_phrase_is_found_among_many_rows_with_its_words() {
     let mut notes = vec!["slipped gripper"; 200_000];
     [0, 100_000, 199_999].into_iter().for_each(|row| notes[row] = "gripper slipped");
-    let fixtures = [Fixture::plain(notes, Analyzer::default())];
-    let hits = hits_of(&fixtures, "\"gripper slipped\"", Analyzer::default());
-    assert_eq!(hits.iter().map(|hit| hit.2).collect_vec(), [0, 100_000, 199_999]);
+    assert_eq!(rows_of(&notes, "\"gripper slipped\"", Analyzer::default()), [0, 100_000, 199_999]);
 }
 
 #[test]
 fn stemming_is_opt_in() {
     let notes = ["Cups slipping", "the cup slipped", "a slipper"];
-    for (stem, expected) in [(false, vec![1]), (true, vec![0, 1])] {
-        let fixtures = [Fixture::plain(notes, Analyzer { stem })];
-        let hits = hits_of(&fixtures, "\"cup slipped\"", Analyzer { stem });
-        assert_eq!(hits.iter().map(|hit| hit.2).collect_vec(), expected);
+    let stemming = Analyzer { stem: true, ..Analyzer::default() };
+    assert_eq!(rows_of(&notes, "\"cup slipped\"", Analyzer::default()), [1]);
+    assert_eq!(rows_of(&notes, "\"cup slipped\"", stemming), [0, 1]);
+    assert_eq!(rows_of(&notes, "slip*", stemming), [0, 1, 2]);
+    assert_eq!(rows_of(&notes, "cups-slipped*", stemming), [0, 1]);
+}
+
+#[test]
+fn text_is_found_as_people_type_it() {
+    let long = format!("{}z", "k".repeat(80)).leak();
+    let notes = ["机械臂抓取失败", "取抓", "Café", "ＵＲ５ｅ-2", "UR5e-7 dropped 2 cups", long];
+    let plain = Analyzer { words: Words::Plain, ..Analyzer::default() };
+    for (query, folded_rows, plain_rows) in [
+        ("抓取", &[0][..], &[][..]),
+        ("cafe", &[2], &[]),
+        ("CAFÉ", &[2], &[2]),
+        ("UR5e-2", &[3], &[]),
+        ("kkk*", &[5], &[5]),
+    ] {
+        assert_eq!(rows_of(&notes, query, Analyzer::default()), folded_rows, "{query}");
+        assert_eq!(rows_of(&notes, query, plain), plain_rows, "{query}");
     }
 }
 

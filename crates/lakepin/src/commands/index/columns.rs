@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use iceberg::spec::Schema;
 use lakepin_segment::filter::resolve_column;
-use lakepin_segment::text::Analyzer;
+use lakepin_segment::text::{Analyzer, Words};
 use lakepin_segment::vector::Metric;
 use lakepin_version::IndexSpec;
 
@@ -25,6 +25,9 @@ pub struct ColumnFlags {
     /// The text columns whose English words are stemmed
     #[arg(long, value_name = "COL,…")]
     stem: Option<Vec<ColumnList>>,
+    /// The text columns whose words tell accents apart, and are not cut within scripts that have no spaces
+    #[arg(long, value_name = "COL,…")]
+    plain: Option<Vec<ColumnList>>,
     /// Columns that filters may name. A struct stands for its fields
     #[arg(long, value_name = "COL,…")]
     filter: Option<Vec<ColumnList>>,
@@ -45,17 +48,16 @@ impl ColumnFlags {
             *metric = *given;
         }
         if let Some(names) = names(&self.text) {
-            spec.texts = keeping_options(names, &spec.texts, Analyzer { stem: false }, schema);
+            spec.texts = keeping_options(names, &spec.texts, Analyzer::default(), schema);
         }
-        if let Some(stemmed) = names(&self.stem) {
-            spec.texts.iter_mut().for_each(|(_, analyzer)| analyzer.stem = false);
-            for name in stemmed {
-                let column = spec.texts.iter_mut().find(|(text, _)| is_same(text, &name, schema));
-                column
-                    .ok_or_else(|| exit::usage(format!("--stem {name} is not a --text column")))?
-                    .1
-                    .stem = true;
-            }
+        let stemmed = chosen_texts("--stem", &self.stem, &spec, schema)?;
+        let plain = chosen_texts("--plain", &self.plain, &spec, schema)?;
+        for (index, (_, analyzer)) in spec.texts.iter_mut().enumerate() {
+            analyzer.stem = stemmed.as_ref().map_or(analyzer.stem, |it| it.contains(&index));
+            // The words of format 1 were nobody's choice, so they do not stay.
+            let was_plain = analyzer.words == Words::Plain;
+            let is_plain = plain.as_ref().map_or(was_plain, |it| it.contains(&index));
+            analyzer.words = if is_plain { Words::Plain } else { Words::Folded };
         }
         if let Some(names) = names(&self.filter) {
             spec.filters = names;
@@ -63,6 +65,20 @@ impl ColumnFlags {
         spec.max_segment_rows = self.max_segment_rows.or(spec.max_segment_rows);
         Ok(spec)
     }
+}
+
+/// The indexes of the text columns that `flag` names, if it was given.
+fn chosen_texts(
+    flag: &str,
+    lists: &Option<Vec<ColumnList>>,
+    spec: &IndexSpec,
+    schema: &Schema,
+) -> anyhow::Result<Option<Vec<usize>>> {
+    let index_of = |name: String| {
+        let index = spec.texts.iter().position(|(text, _)| is_same(text, &name, schema));
+        Ok(index.ok_or_else(|| exit::usage(format!("{flag} {name} is not a --text column")))?)
+    };
+    names(lists).map(|names| names.into_iter().map(index_of).collect()).transpose()
 }
 
 fn keeping_options<T: Copy>(

@@ -142,10 +142,10 @@ fn columns(definition: &Definition, table: &Table, root: Option<&Root>) -> Index
 fn describe(index: &IndexStatus) -> String {
     let vectors =
         index.vector.iter().map(|vector| format!("{} ({})", vector.column, vector.metric));
-    let texts = index
-        .text
-        .iter()
-        .map(|text| text.column.clone() + if text.stem { " (stemmed)" } else { "" });
+    let texts = index.text.iter().map(|text| {
+        let (plain, stem) = (text.plain.then_some(" (plain)"), text.stem.then_some(" (stemmed)"));
+        [&*text.column, plain.unwrap_or(""), stem.unwrap_or("")].concat()
+    });
     let kinds = [
         ("vector", vectors.collect()),
         ("text", texts.collect()),

@@ -1,0 +1,89 @@
+//! Gives a prefix the postings that one term would have if it stood for all the prefix's words.
+
+use bytes::Bytes;
+use lakepin_blocks::{Error, Result, all};
+
+use super::part::{Entry, Reader};
+use super::postings::{Encoder, Positions, Repeats};
+use crate::RowSet;
+use crate::dictionary::Dictionary;
+
+/// The words of one segment that begin with `start` or equal `stem`.
+#[derive(Clone, Copy)]
+pub(super) struct Prefix<'a> {
+    pub reader: Reader<'a>,
+    pub start: &'a str,
+    pub stem: Option<&'a str>,
+}
+
+impl Prefix<'_> {
+    pub fn rows(self) -> Result<RowSet> {
+        let counts = (0..).zip(self.counts()?);
+        Ok(RowSet::from_sorted(counts.filter(|(_, count)| *count > 0).map(|(row, _)| row)))
+    }
+
+    pub fn repeats(self) -> Result<Repeats> {
+        Repeats::of_counts(&self.counts()?)
+    }
+
+    pub fn positions(self) -> Result<Positions> {
+        let part = self.reader.part;
+        let positions = self.entries(&part.positions, |stem| vec![stem.into()]);
+        let (words, mut occurrences) = (self.words()?, Vec::new());
+        for (word, (_, positions)) in words.zip(positions?) {
+            let (rows, repeats) = word?;
+            occurrences.extend(Positions::decode(&positions, rows, repeats.into())?.occurrences());
+        }
+        occurrences.sort_unstable();
+        occurrences.dedup();
+        let merged = Encoder::default().encode(&occurrences);
+        let repeats = Some(&merged.repeats[..]).filter(|repeats| !repeats.is_empty());
+        let (rows, repeats) =
+            (RowSet::decode(&merged.rows, part.rows)?, Repeats::decode(repeats, part.rows)?);
+        Positions::decode(&merged.positions, rows, repeats.into())
+    }
+
+    /// How many of its words each row holds.
+    fn counts(self) -> Result<Vec<u32>> {
+        let words = self.words()?;
+        let mut counts = vec![0u32; self.reader.part.rows as usize];
+        let mut add = |row: u32, count: u32| {
+            counts[row as usize] = counts[row as usize].saturating_add(count);
+        };
+        for word in words {
+            let (rows, repeats) = word?;
+            rows.iter().for_each(|row| add(row, 1));
+            repeats.iter().for_each(|(row, count)| add(row, count - 1));
+        }
+        Ok(counts)
+    }
+
+    /// The rows and repeats of one word after another.
+    fn words(self) -> Result<impl Iterator<Item = Result<(RowSet, Repeats)>>> {
+        let part = self.reader.part;
+        let keys = |stem: &str| vec![Entry::Rows.key(stem), Entry::Repeats.key(stem)];
+        let mut entries = self.entries(&part.postings, keys)?.into_iter().peekable();
+        Ok(std::iter::from_fn(move || {
+            let (key, rows) = entries.next()?;
+            if Entry::parse(&key).is_none_or(|(_, entry)| entry != Entry::Rows) {
+                return Some(Err(Error::corrupt("a term has repeats but no rows")));
+            }
+            let repeats = entries.next_if(|(key, _)| key.ends_with(&[Entry::Repeats as u8]));
+            let repeats = Repeats::decode(repeats.as_ref().map(|it| &it.1[..]), part.rows);
+            Some(repeats.and_then(|repeats| Ok((RowSet::decode(&rows, part.rows)?, repeats))))
+        }))
+    }
+
+    /// The entries that begin with `start`, and then those under the `keys` of `stem`.
+    fn entries(
+        self,
+        dictionary: &Dictionary,
+        keys: impl Fn(&str) -> Vec<Vec<u8>>,
+    ) -> Result<Vec<(Vec<u8>, Bytes)>> {
+        let Reader { reads, object, .. } = self.reader;
+        let starting = dictionary.starting_with(reads, object, self.start.as_bytes());
+        let keyed = |key: Vec<u8>| Ok(dictionary.get(reads, object, &key)?.map(|it| (key, it)));
+        let of_stem = all(self.stem.into_iter().flat_map(keys).map(keyed))?;
+        Ok(starting?.into_iter().chain(of_stem.into_iter().flatten()).collect())
+    }
+}

@@ -1,0 +1,184 @@
+//! The grammar of text queries.
+//!
+//! ```text
+//! any  = all { "OR" all }
+//! all  = one { ["AND"] one }
+//! one  = ("NOT" | "-") one | "(" any ")" | word | '"' phrase '"'
+//! ```
+
+use std::iter::Peekable;
+use std::vec;
+
+use super::TextError;
+use super::query::Condition;
+
+const QUOTES: [char; 4] = ['"', '“', '”', '„'];
+/// With the full-width forms, which Chinese and Japanese keyboards type.
+const OPENING: [char; 2] = ['(', '（'];
+const CLOSING: [char; 2] = [')', '）'];
+const STARS: [char; 2] = ['*', '＊'];
+/// How deeply parentheses and `NOT`s may nest.
+const MAX_DEPTH: usize = 32;
+
+/// A word or a phrase, as it was typed.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Typed<'a> {
+    pub text: &'a str,
+    /// Whether a `*` follows it.
+    pub is_prefix: bool,
+}
+
+#[derive(PartialEq)]
+enum Item<L> {
+    Leaf(L),
+    And,
+    Or,
+    Not,
+    Open,
+    Close,
+}
+
+/// Parses `query`. `bind` gives each word or phrase its meaning, or none if it is only punctuation.
+pub(super) fn parse<L: PartialEq>(
+    query: &str,
+    bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
+) -> Result<Condition<L>, TextError> {
+    let items = items(query, bind)?;
+    if !items.iter().any(|(_, item)| matches!(item, Item::Leaf(_))) {
+        return Err(TextError::NoToken);
+    }
+    let mut parser = Parser { query, items: items.into_iter().peekable(), last: 0 };
+    let condition = parser.any(0)?;
+    match parser.items.next() {
+        Some((at, _)) => Err(refusal(query, at, "this parenthesis closes nothing")),
+        None => Ok(condition),
+    }
+}
+
+/// Cuts `query` into items, each with the byte at which it starts.
+fn items<L>(
+    query: &str,
+    mut bind: impl FnMut(Typed) -> Result<Option<L>, &'static str>,
+) -> Result<Vec<(usize, Item<L>)>, TextError> {
+    let (mut items, mut rest) = (Vec::new(), query.trim_start());
+    while !rest.is_empty() {
+        let at = query.len() - rest.len();
+        let refuse = |cause| refusal(query, at, cause);
+        let mut leaf = |typed| Ok(bind(typed).map_err(refuse)?.map(Item::Leaf));
+        let (item, after) = if let Some(after) = rest.strip_prefix(OPENING) {
+            (Some(Item::Open), after)
+        } else if let Some(after) = rest.strip_prefix(CLOSING) {
+            (Some(Item::Close), after)
+        } else if is_minus(&query[..at], rest) {
+            (Some(Item::Not), &rest[1..])
+        } else if let Some(quoted) = rest.strip_prefix(QUOTES) {
+            let unclosed = || refuse("this quote is never closed");
+            let (text, after) = quoted.split_once(QUOTES).ok_or_else(unclosed)?;
+            let starred = after.strip_prefix(STARS);
+            let is_prefix = starred.is_some() || ends_in_prefix(text);
+            (leaf(Typed { text, is_prefix })?, starred.unwrap_or(after))
+        } else {
+            let (word, after) = rest.split_at(rest.find(ends_word).unwrap_or(rest.len()));
+            let text = word.strip_suffix(STARS).unwrap_or(word);
+            let item = match word {
+                _ if query[..at].ends_with('-') => leaf(typed_word(word, text).map_err(refuse)?)?,
+                "AND" => Some(Item::And),
+                "OR" => Some(Item::Or),
+                "NOT" => Some(Item::Not),
+                _ => leaf(typed_word(word, text).map_err(refuse)?)?,
+            };
+            (item, after)
+        };
+        items.extend(item.map(|item| (at, item)));
+        rest = after.trim_start();
+    }
+    Ok(items)
+}
+
+/// `word`, which is `text` with or without a final star.
+fn typed_word<'a>(word: &str, text: &'a str) -> Result<Typed<'a>, &'static str> {
+    let is_prefix = text.len() < word.len();
+    if text.contains(STARS) || is_prefix && text.chars().all(|c| c.is_ascii_punctuation()) {
+        return Err("a * may only end a word, as in slip*; in quotes it is punctuation");
+    }
+    Ok(Typed { text, is_prefix })
+}
+
+fn ends_in_prefix(phrase: &str) -> bool {
+    let start = phrase.strip_suffix(STARS);
+    start.is_some_and(|start| start.ends_with(char::is_alphanumeric) && !start.contains(STARS))
+}
+
+fn ends_word(character: char) -> bool {
+    character.is_whitespace() || [&QUOTES[..], &OPENING, &CLOSING].concat().contains(&character)
+}
+
+/// Whether `rest` starts with a `-` that means `NOT`.
+fn is_minus(before: &str, rest: &str) -> bool {
+    let starts_item =
+        before.chars().last().is_none_or(|c| c.is_whitespace() || OPENING.contains(&c));
+    let can_be_excluded =
+        |c: char| c.is_alphabetic() || QUOTES.contains(&c) || OPENING.contains(&c);
+    starts_item && rest.strip_prefix('-').is_some_and(|after| after.starts_with(can_be_excluded))
+}
+
+fn refusal(query: &str, at: usize, cause: &'static str) -> TextError {
+    const SHOWN_CHARACTERS: usize = 20;
+    let near = query[at..].chars().take(SHOWN_CHARACTERS).collect();
+    TextError::Syntax { position: query[..at].chars().count() + 1, near, cause }
+}
+
+struct Parser<'a, L> {
+    query: &'a str,
+    items: Peekable<vec::IntoIter<(usize, Item<L>)>>,
+    /// Where the item that was taken last starts.
+    last: usize,
+}
+
+impl<L: PartialEq> Parser<'_, L> {
+    fn any(&mut self, depth: usize) -> Result<Condition<L>, TextError> {
+        let mut sides = vec![self.all(depth)?];
+        while self.take(&Item::Or) {
+            sides.push(self.all(depth)?);
+        }
+        Ok(if sides.len() == 1 { sides.remove(0) } else { Condition::Any(sides) })
+    }
+
+    fn all(&mut self, depth: usize) -> Result<Condition<L>, TextError> {
+        let mut parts = vec![self.one(depth)?];
+        while !matches!(self.items.peek(), None | Some((_, Item::Or | Item::Close))) {
+            self.take(&Item::And);
+            parts.push(self.one(depth)?);
+        }
+        Ok(if parts.len() == 1 { parts.remove(0) } else { Condition::All(parts) })
+    }
+
+    fn one(&mut self, depth: usize) -> Result<Condition<L>, TextError> {
+        let refuse = |at, cause| Err(refusal(self.query, at, cause));
+        let Some((at, item)) = self.items.next() else {
+            return refuse(self.last, "a word must follow this");
+        };
+        self.last = at;
+        match item {
+            _ if depth > MAX_DEPTH => refuse(at, "parentheses and NOTs nest too deeply here"),
+            Item::Leaf(leaf) => Ok(Condition::Has(leaf)),
+            Item::Not => Ok(self.one(depth + 1)?.negated()),
+            Item::Open => {
+                let inner = self.any(depth + 1)?;
+                match self.take(&Item::Close) {
+                    true => Ok(inner),
+                    false => Err(refusal(self.query, at, "this parenthesis is never closed")),
+                }
+            }
+            Item::Close => refuse(at, "a word must come before this parenthesis"),
+            Item::And | Item::Or => {
+                refuse(at, "a word must come before this; in lower case, it is a word itself")
+            }
+        }
+    }
+
+    fn take(&mut self, wanted: &Item<L>) -> bool {
+        let taken = self.items.next_if(|(_, item)| item == wanted);
+        taken.inspect(|(at, _)| self.last = *at).is_some()
+    }
+}

@@ -1,0 +1,95 @@
+//! The text columns of one segment: which rows match, and what they add to the statistics.
+
+use lakepin_blocks::{ObjectId, Reads, Result, all};
+
+use super::part::Reader;
+use super::{Condition, Phrase, ScoredColumn, Statistics, TextPart, TextQuery};
+use crate::{Mask, RowSet};
+
+/// The text parts of one segment. A column that has no part is null in every row.
+#[derive(Debug, Clone, Copy)]
+pub struct Texts<'a> {
+    /// The segment.
+    pub object: ObjectId,
+    /// Its parts, each with its column's field id.
+    pub parts: &'a [(i32, TextPart)],
+}
+
+impl<'a> Texts<'a> {
+    /// The rows that match `query`, dead ones included. Takes one wave.
+    pub fn matches(self, reads: &Reads, query: &TextQuery) -> Result<RowSet> {
+        self.meeting(reads, query, query.condition())
+    }
+
+    /// What the live rows add to the statistics of each of the query's columns. Takes one wave.
+    pub fn statistics(
+        self,
+        reads: &Reads,
+        query: &TextQuery,
+        mask: Option<&Mask>,
+    ) -> Result<Vec<Statistics>> {
+        all(query.columns().iter().map(|ScoredColumn { field, terms }| {
+            let reader = self.reader(reads, *field);
+            reader.map_or(Ok(Statistics::default()), |reader| reader.statistics(terms, mask))
+        }))
+    }
+
+    /// Puts what matching and ranking by `query` would miss into the next wave, should there be one.
+    pub fn hint(self, reads: &Reads, query: &TextQuery) {
+        // An error shows again when the value is needed.
+        for phrase in query.condition().phrases(true) {
+            _ = self.holding(reads, std::slice::from_ref(phrase));
+        }
+        for ScoredColumn { field, terms } in query.columns() {
+            let Some(reader) = self.reader(reads, *field) else { continue };
+            _ = reader.lengths();
+            terms.iter().for_each(|term| _ = reader.repeats(term));
+        }
+    }
+
+    pub(super) fn reader(self, reads: &'a Reads, field: i32) -> Option<Reader<'a>> {
+        let (_, part) = self.parts.iter().find(|(id, _)| *id == field)?;
+        Some(Reader { reads, object: self.object, part })
+    }
+
+    fn meeting(self, reads: &Reads, query: &TextQuery, condition: &Condition) -> Result<RowSet> {
+        let parts = match condition {
+            Condition::Has(phrases) => return self.holding(reads, phrases),
+            Condition::Any(sides) => {
+                let sides = all(sides.iter().map(|side| self.meeting(reads, query, side)))?;
+                return Ok(RowSet::union(&sides));
+            }
+            Condition::Lacks(_) => std::slice::from_ref(condition),
+            Condition::All(parts) => parts,
+        };
+        let (mut required, mut excluded) = (Vec::new(), Vec::new());
+        for part in parts {
+            match part {
+                Condition::Lacks(phrases) => excluded.push(self.holding(reads, phrases)),
+                _ => required.push(self.meeting(reads, query, part)),
+            }
+        }
+        if required.is_empty() {
+            required.push(self.with_text(reads, query));
+        }
+        let rows = RowSet::intersection(&all(required)?);
+        Ok(all(excluded)?.iter().fold(rows, |rows, excluded| rows.and_not(excluded)))
+    }
+
+    /// The rows that hold any of `phrases`.
+    fn holding(self, reads: &Reads, phrases: &[Phrase]) -> Result<RowSet> {
+        let in_column = |Phrase { field, terms }: &Phrase| {
+            self.reader(reads, *field).map_or(Ok(RowSet::empty()), |it| it.phrase_rows(terms))
+        };
+        match phrases {
+            [phrase] => in_column(phrase),
+            _ => Ok(RowSet::union(&all(phrases.iter().map(in_column))?)),
+        }
+    }
+
+    /// The rows in which one of the query's columns is not null.
+    fn with_text(self, reads: &Reads, query: &TextQuery) -> Result<RowSet> {
+        let readers = query.columns().iter().filter_map(|column| self.reader(reads, column.field));
+        Ok(RowSet::union(&all(readers.map(|reader| reader.not_null()))?))
+    }
+}

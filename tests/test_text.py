@@ -1,0 +1,108 @@
+"""Text as people type it: other scripts, accents, part numbers and the whole grammar."""
+
+import random
+
+import pyarrow as pa
+import pytest
+from harness import Oracle
+
+PIECES = [
+    *("slipped", "slips", "slipper", "dropped", "towel", "cup", "glass", "force", "20 degrees"),
+    *(
+        "机械臂抓取失败",
+        "取抓",
+        "エラー404",
+        "ｶﾞラス",
+        "로봇이 떨어뜨렸다",
+        "หุ่นยนต์ทำแก้วตก",
+        "किताब गिरी",
+    ),
+    *("Café", "CAFE\u0301", "cafe", "Straße", "ＵＲ５ｅ-2", "UR5e-2", "UR5e-7 dropped 2 cups"),
+]
+QUERIES = [
+    *("(slipped OR dropped) towel", "cup AND slipped", "cup NOT glass", "slip*", "-20 degrees"),
+    *("--force", "-force", "NOT (cup OR -towel) OR 抓取", "slip* slipped -slipper", '"cup slip*"'),
+    *(
+        "抓取",
+        "エラー",
+        "ガラス",
+        "로봇",
+        "แก้ว",
+        "किताब",
+        "cafe",
+        "café",
+        "STRASSE",
+        "UR5e-2",
+        "ur5*",
+    ),
+]
+
+
+def some_rows(first, count):
+    rng = random.Random(first)
+
+    def text(most):
+        return " ".join(rng.choices(PIECES, k=rng.randint(0, most))) if rng.random() > 0.1 else None
+
+    ids = range(first, first + count)
+    return pa.table(
+        {"frame_id": ids, "notes": [text(5) for _ in ids], "task": [text(2) for _ in ids]}
+    )
+
+
+def indexed(lake, service, name, *flags):
+    table = lake.create_table(name, some_rows(0, 900))
+    service.index(table, "--text=notes,task", *flags)
+    table.append(some_rows(900, 600))
+    table.delete("frame_id < 100")
+    service.catch_up(table)
+    return table
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    return indexed(lake, service, "robots.typed")
+
+
+def check(service, table, oracle, **columns):
+    """Returns how many rows each query matched."""
+    counts = {}
+    for query in QUERIES:
+        request = {"text": {"query": query, **columns}, "count": True, "limit": 50}
+        answer = service.search(table, **request)
+        oracle.check(request, answer)
+        counts[query] = answer["count"]
+    return counts
+
+
+@pytest.mark.parametrize("columns", [{}, {"column": "task"}, {"columns": ["task", "notes"]}])
+def test_matches_and_scores_equal_a_scan(service, table, columns):
+    assert all(check(service, table, Oracle.of(table), **columns).values())
+
+
+def test_plain_words_tell_accents_apart_until_the_index_is_altered(lake, service):
+    table = indexed(lake, service, "robots.plain", "--plain=notes")
+    assert [column["plain"] for column in service.status(table)["index"]["text"]] == [True, False]
+    counts = check(service, table, Oracle.of(table, plain=True))
+    assert counts["抓取"] == 0 and counts["cafe"] < counts["café"]
+
+    lake.lakepin("index", "alter", "robots.plain", "--plain=", "--wait")
+    table.refresh().append(some_rows(2000, 10))
+    service.catch_up(table)
+    assert all(check(service, table, Oracle.of(table)).values())
+
+
+@pytest.mark.parametrize(
+    ("text", "named"),
+    [
+        ({"query": "cup (slipped OR"}, "character 14"),
+        ({"query": "cup sl*p"}, "sl*p"),
+        ({"query": "cup", "column": "task", "columns": ["notes"]}, "either"),
+        ({"query": "cup", "columns": []}, "text.columns"),
+        ({"query": "cup", "columns": ["notes", "frame_id"]}, "frame_id"),
+    ],
+)
+def test_what_cannot_be_read_is_refused(service, table, text, named):
+    url = f"{service.urls[0]}/v1/tables/robots.typed/search"
+    answer = service.http.post(url, json={"text": text})
+    assert answer.status_code == 400 and named in answer.json()["error"]["message"]
