@@ -127,7 +127,15 @@ def test_verify_passes_a_sound_index_and_names_a_damaged_one(lake):
     report = json.loads(lake.lakepin("verify", "robots.frames", "--json").stdout)
     assert report["snapshot"] == str(table.current_snapshot().snapshot_id)
     assert (report["rows"], report["problems"]) == (5950, [])
-    assert {it["kind"] for it in report["recall"]} == {"at a row", "between rows", "filtered"}
+    assert {it["kind"] for it in report["recall"]} == {
+        "at a row",
+        "between rows",
+        "filtered",
+        "a row minus its surroundings",
+        "a row minus a nearby row",
+        "an outlying row minus its surroundings",
+        "at an outlying row, in other groups",
+    }
     assert all(it["recall"] >= 0.95 and it["queries"] > 20 for it in report["recall"])
 
     segment = max(lake.objects.rglob("objects/*"), key=lambda file: file.stat().st_size)

@@ -1,8 +1,10 @@
 //! `lakepin verify`: the current version against the table itself. No node need be running.
 
 mod full_scan;
+mod live_rows;
 mod probes;
 mod recall;
+mod survey;
 
 use std::io::Write;
 

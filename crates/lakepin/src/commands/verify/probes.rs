@@ -1,101 +1,139 @@
 //! Queries made from a table's own rows.
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, Scalar};
+use arrow::compute::kernels::cmp::{eq, neq};
 use arrow::util::display::array_value_to_string;
 use iceberg::spec::{NestedFieldRef, PrimitiveType};
-use lakepin_pages::Projection;
-use lakepin_segment::VectorColumn;
-use lakepin_segment::vector::{Metric, values};
+use itertools::Itertools;
+use lakepin_segment::vector::Metric;
+use lakepin_version::Root;
 
-use crate::commands::published::Published;
-
-/// Queries on one vector column, and the columns that their exact answers depend on.
-pub struct Probes {
-    pub column: VectorColumn,
-    /// The vector column, and then those that filters name.
-    pub projection: Projection,
-    pub queries: Vec<Probe>,
-}
+use super::survey::{Example, Examples, mean};
 
 pub struct Probe {
     pub kind: &'static str,
     pub vector: Vec<f32>,
-    pub filter: Option<Equality>,
+    pub filter: Option<Comparison>,
 }
 
-/// A filter of the form `column = value`.
-pub struct Equality {
+/// A filter of the form `label = value` or `label <> value`.
+pub struct Comparison {
     pub sql: String,
-    /// The column's place in the projection.
-    pub column: usize,
+    /// The column's number among the labels.
+    label: usize,
     /// An array of one.
-    pub value: ArrayRef,
+    value: ArrayRef,
+    operator: Operator,
 }
 
-impl Probes {
-    /// Up to `count` queries of each kind: at a row, between unrelated rows, where a text prompt
-    /// lies, and at a row under a filter that another row meets.
-    pub async fn draw(
-        version: &Published,
-        column: VectorColumn,
-        count: usize,
-        seed: u64,
-    ) -> anyhow::Result<Self> {
-        let root = &version.root;
-        let schema = &root.snapshot_schema;
-        let is_label = |field: &&NestedFieldRef| {
-            use PrimitiveType::{Boolean, Int, Long, String};
-            root.columns.filters.contains(&field.id)
-                && root.schema.field_by_id(field.id).is_some()
-                && matches!(
-                    field.field_type.as_primitive_type(),
-                    Some(Boolean | Int | Long | String)
-                )
+#[derive(Clone, Copy)]
+enum Operator {
+    Equals,
+    Differs,
+}
+
+/// The filter columns that queries may name.
+pub fn labels(root: &Root) -> Vec<NestedFieldRef> {
+    let is_label = |field: &&NestedFieldRef| {
+        use PrimitiveType::{Boolean, Int, Long, String};
+        root.columns.filters.contains(&field.id)
+            && root.schema.field_by_id(field.id).is_some()
+            && matches!(field.field_type.as_primitive_type(), Some(Boolean | Int | Long | String))
+    };
+    root.snapshot_schema.as_struct().fields().iter().filter(is_label).cloned().collect()
+}
+
+/// One query of each kind for each example, as far as the table's rows and labels allow.
+pub fn probes(examples: Examples, labels: &[NestedFieldRef]) -> anyhow::Result<Vec<Probe>> {
+    let Examples { mut ordinary, mut outlying } = examples;
+    let lengths = ordinary.iter().map(|example| example.vector.len()).counts();
+    let usual_length = lengths.into_iter().max_by_key(|(length, count)| (*count, *length));
+    for examples in [&mut ordinary, &mut outlying] {
+        examples.retain(|example| usual_length.is_some_and(|(it, _)| it == example.vector.len()));
+    }
+
+    let mut probes = Vec::new();
+    let mut ask = |kind, vector: Vec<f32>, filter| {
+        // A zero vector is refused as a query under all metrics but L2.
+        if Metric::Cosine.can_rank(&vector) {
+            probes.push(Probe { kind, vector, filter });
+        }
+    };
+    for (index, example) in ordinary.iter().enumerate() {
+        let Example { vector, surroundings, neighbour, .. } = example;
+        let unrelated = |step: usize| &ordinary[(index + step) % ordinary.len()];
+        ask("at a row", vector.clone(), None);
+        ask("between rows", mean((0..4).map(|step| &unrelated(step).vector[..])), None);
+        ask("a row minus its surroundings", difference(vector, surroundings), None);
+        ask("a row minus a nearby row", difference(vector, neighbour), None);
+        if let Some(label) = index.checked_rem(labels.len())
+            && let Some(filter) = Comparison::new(labels, label, Operator::Equals, unrelated(1))?
+        {
+            ask("filtered", vector.clone(), Some(filter));
+        }
+    }
+    let group = group_label(&ordinary, labels.len())?;
+    for example in &outlying {
+        let Example { vector, surroundings, .. } = example;
+        ask("an outlying row minus its surroundings", difference(vector, surroundings), None);
+        if let Some(label) = group
+            && let Some(filter) = Comparison::new(labels, label, Operator::Differs, example)?
+        {
+            ask("at an outlying row, in other groups", vector.clone(), Some(filter));
+        }
+    }
+    Ok(probes)
+}
+
+fn difference(a: &[f32], b: &[f32]) -> Vec<f32> {
+    a.iter().zip(b).map(|(a, b)| a - b).collect()
+}
+
+/// The label that most looks like an episode's id: adjacent rows tend to share it, and of such labels
+/// it has the most values.
+fn group_label(examples: &[Example], labels: usize) -> anyhow::Result<Option<usize>> {
+    let mut candidates = Vec::new();
+    for label in 0..labels {
+        let is_shared = |it: &&Example| *it.labels[label] == *it.previous_labels[label];
+        let values = examples.iter().map(|it| array_value_to_string(&it.labels[label], 0));
+        let distinct = values.process_results(|values| values.unique().count())?;
+        if distinct > 1 && 2 * examples.iter().filter(is_shared).count() > examples.len() {
+            candidates.push((distinct, label));
+        }
+    }
+    Ok(candidates.into_iter().max().map(|(_, label)| label))
+}
+
+impl Comparison {
+    /// Compares a label with an example's value of it, unless that is null.
+    fn new(
+        labels: &[NestedFieldRef],
+        label: usize,
+        operator: Operator,
+        example: &Example,
+    ) -> anyhow::Result<Option<Self>> {
+        let (field, value) = (&labels[label], example.labels[label].clone());
+        if value.is_null(0) {
+            return Ok(None);
+        }
+        let mut literal = array_value_to_string(&value, 0)?;
+        if field.field_type.as_primitive_type() == Some(&PrimitiveType::String) {
+            literal = format!("'{}'", literal.replace('\'', "''"));
+        }
+        let sign = match operator {
+            Operator::Equals => "=",
+            Operator::Differs => "<>",
         };
-        let labels: Vec<_> = schema.as_struct().fields().iter().filter(is_label).collect();
-        let fields: Vec<_> =
-            [column.field].into_iter().chain(labels.iter().map(|f| f.id)).collect();
-        let projection = Projection::new(schema, &fields, root.name_mapping.as_ref())?;
-
-        let mut rows = Vec::new();
-        for row in version.sample(&projection, count, seed).await? {
-            let vector = values(&row.columns[0], 0).filter(|it| is_fit_to_ask(it));
-            rows.extend(vector.map(|vector| (vector, row.columns)));
-        }
-        let mut queries = Vec::new();
-        for (index, (vector, _)) in rows.iter().enumerate() {
-            let neighbour = |step: usize| &rows[(index + step) % rows.len()];
-            queries.push(Probe { kind: "at a row", vector: vector.clone(), filter: None });
-            let blend = mean([vector, &neighbour(1).0, &neighbour(2).0, &neighbour(3).0]);
-            if is_fit_to_ask(&blend) {
-                queries.push(Probe { kind: "between rows", vector: blend, filter: None });
-            }
-            let Some(label) = index.checked_rem(labels.len()) else { continue };
-            let value = &neighbour(1).1[1 + label];
-            if value.is_valid(0) {
-                let sql = equality_sql(labels[label], value)?;
-                let filter = Some(Equality { sql, column: 1 + label, value: value.clone() });
-                queries.push(Probe { kind: "filtered", vector: vector.clone(), filter });
-            }
-        }
-        Ok(Self { column, projection, queries })
+        let sql = format!("\"{}\" {sign} {literal}", field.name.replace('"', "\"\""));
+        Ok(Some(Self { sql, label, value, operator }))
     }
-}
 
-/// A zero vector is refused as a query under all but L2.
-fn is_fit_to_ask(vector: &[f32]) -> bool {
-    Metric::Cosine.can_rank(vector)
-}
-
-fn mean<const N: usize>(vectors: [&[f32]; N]) -> Vec<f32> {
-    let share = |place: usize| vectors.iter().filter_map(move |it| Some(it.get(place)? / N as f32));
-    (0..vectors[0].len()).map(|place| share(place).sum()).collect()
-}
-
-fn equality_sql(field: &NestedFieldRef, value: &ArrayRef) -> anyhow::Result<String> {
-    let mut literal = array_value_to_string(value, 0)?;
-    if field.field_type.as_primitive_type() == Some(&PrimitiveType::String) {
-        literal = format!("'{}'", literal.replace('\'', "''"));
+    /// The rows that pass, in a batch that has the vector column and then the labels.
+    pub fn passing(&self, batch: &RecordBatch) -> anyhow::Result<BooleanArray> {
+        let (column, value) = (batch.column(1 + self.label), Scalar::new(&self.value));
+        Ok(match self.operator {
+            Operator::Equals => eq(column, &value)?,
+            Operator::Differs => neq(column, &value)?,
+        })
     }
-    Ok(format!("\"{}\" = {literal}", field.name.replace('"', "\"\"")))
 }

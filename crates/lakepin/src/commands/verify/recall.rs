@@ -9,11 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
 use lakepin_lake::Catalog;
+use lakepin_pages::Projection;
 use lakepin_query::api::{Hit, SearchRequest, SnapshotChoice, SnapshotId, VectorSearch};
 use lakepin_query::{Node, limits};
 
 use super::full_scan::{self, HITS, Nearest};
-use super::probes::{Probe, Probes};
+use super::live_rows::LiveRows;
+use super::probes::{self, Probe};
+use super::survey;
 use crate::commands::published::Published;
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -45,18 +48,30 @@ pub async fn measure(
     let (root, table) = (&version.root, version.table.name.to_string());
     let Some(snapshot_id) = root.snapshot_id() else { return Ok(Vec::new()) };
     let node = lone_node(catalog).await?;
+    let labels = probes::labels(root);
     let mut measured = Vec::new();
     for &column in &root.columns.vectors {
         let Some(name) = root.snapshot_schema.name_by_field_id(column.field) else { continue };
-        let probes = Arc::new(Probes::draw(version, column, queries, seed).await?);
-        let searches = stream::iter(&probes.queries)
+        let fields =
+            Vec::from_iter([column.field].into_iter().chain(labels.iter().map(|it| it.id)));
+        let projection =
+            Projection::new(&root.snapshot_schema, &fields, root.name_mapping.as_ref())?;
+        let rows = Arc::new(LiveRows {
+            table: version.table.clone(),
+            snapshot_id,
+            projection,
+            metric: column.metric,
+        });
+        let examples = survey::examples(&rows, queries, seed).await?;
+        let probes: Arc<[Probe]> = probes::probes(examples, &labels)?.into();
+        let searches = stream::iter(probes.iter())
             .map(|probe| node.search(&table, request(probe, name, snapshot_id)))
             .buffered(PARALLEL_QUERIES);
         let answers: Vec<_> = searches.try_collect().await?;
-        let exact = full_scan::nearest(&version.table, snapshot_id, &probes).await?;
+        let exact = full_scan::nearest(&rows, &probes).await?;
 
         let mut by_kind = BTreeMap::<_, Vec<f64>>::new();
-        for ((probe, answer), exact) in probes.queries.iter().zip(answers).zip(exact) {
+        for ((probe, answer), exact) in probes.iter().zip(answers).zip(exact) {
             by_kind.entry(probe.kind).or_default().push(share_found(&answer.body.hits, &exact));
         }
         measured.extend(by_kind.into_iter().map(|(kind, shares)| {
