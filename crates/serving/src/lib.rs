@@ -1,8 +1,10 @@
 //! The policies of a query node. Nothing here does I/O or reads a clock: events and the time go in,
 //! and decisions come out. The query crate carries them out, and so does a seeded simulation.
 //!
+//! - [`admission`] says which queries run, which wait and which are refused.
 //! - [`placement`] says which nodes own each part of an index.
 //! - [`routing`] says which of them to ask, and when to ask another.
 
+pub mod admission;
 pub mod placement;
 pub mod routing;

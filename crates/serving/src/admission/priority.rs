@@ -1,0 +1,50 @@
+//! Whose work something is, and how urgent. A query's calls carry this to every node.
+
+use serde::{Deserialize, Serialize};
+
+/// Stands for one client. The default is a node's own work.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ClientId(pub u64);
+
+impl ClientId {
+    /// The client with this name. Every node gives it the same id.
+    pub fn named(name: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(name))
+    }
+}
+
+/// A class of queries. Each yields to those before it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// No piece of the query keeps a core for long.
+    #[default]
+    Light,
+    /// Some piece does, so each runs on a thread of its own.
+    Heavy,
+    /// The request says that it can wait.
+    Bulk,
+}
+
+impl Lane {
+    /// The most urgent first.
+    pub const ALL: [Self; 3] = [Self::Light, Self::Heavy, Self::Bulk];
+
+    /// The most queries that a node coordinates at once, however little they cost.
+    pub const fn most_running(self) -> usize {
+        match self {
+            Self::Light => 4096,
+            Self::Heavy | Self::Bulk => 256,
+        }
+    }
+}
+
+/// What a query is given when it arrives, and keeps on every node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Priority {
+    /// Who sent it.
+    pub client: ClientId,
+    /// Its class.
+    pub lane: Lane,
+}
