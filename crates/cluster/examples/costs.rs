@@ -6,7 +6,6 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::serve::ListenerExt;
 use bytes::Bytes;
 use lakepin_blocks::{Cache, ObjectId};
 use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeCache, NodeId};
@@ -36,8 +35,12 @@ async fn start_node() -> std::io::Result<Arc<Cluster>> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let cluster = Cluster::start(ClusterConfig::new(listener.local_addr()?)).await?;
     cluster.serve(Arc::new(Filler(vec![1; 64 << 20].into())));
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, cluster.routes()).into_future());
+    let callee = cluster.clone();
+    tokio::spawn(async move {
+        while let Ok((connection, _)) = listener.accept().await {
+            callee.accept(connection);
+        }
+    });
     Ok(cluster)
 }
 

@@ -3,6 +3,10 @@
 /// The length of a tag.
 pub const TAG_BYTES: usize = blake3::OUT_LEN;
 
+/// Names the form of everything that nodes send each other, and changes whenever that does. It enters
+/// every key between nodes, so nodes that differ in it cannot decrypt each other, let alone misread.
+const PROTOCOL: &[u8] = b"lakepin-peer/2";
+
 /// Makes tags that only holders of the secret can.
 #[derive(Clone, Copy)]
 pub struct Key([u8; blake3::KEY_LEN]);
@@ -20,5 +24,10 @@ impl Key {
             hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
         }
         hasher.finalize()
+    }
+
+    /// A secret for one `purpose` between nodes.
+    pub(crate) fn for_peers(&self, purpose: &str) -> blake3::Hash {
+        self.tag(&[PROTOCOL, purpose.as_bytes()])
     }
 }

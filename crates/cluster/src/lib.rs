@@ -14,11 +14,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio_rustls::rustls::pki_types::CertificateDer;
 
 pub use cache::{CacheStats, NodeCache};
-pub use calls::{CallError, Handler, MAX_MESSAGE_BYTES, crypto_provider};
+pub use calls::{CallError, Handler, MAX_MESSAGE_BYTES, PEER_MARK, crypto_provider};
 pub use huge_pages::allow_huge_pages;
 pub use members::{Members, NodeId};
 
@@ -35,16 +35,14 @@ pub struct ClusterConfig {
     pub advertise: Option<String>,
     /// The `host:port` of any other nodes. A name may stand for many, and may resolve only later.
     pub join: Vec<String>,
-    /// The secret that all nodes share.
+    /// The secret that all nodes share. It encrypts all that they send each other.
     pub key: Option<String>,
-    /// The certificate with which the node serves HTTPS. All nodes use TLS, or none.
-    pub tls: Option<CertificateDer<'static>>,
 }
 
 impl ClusterConfig {
-    /// A node at `listen` that joins no other, with no key and no TLS.
+    /// A node at `listen` that joins no other, with no key.
     pub fn new(listen: SocketAddr) -> Self {
-        Self { listen, advertise: None, join: Vec::new(), key: None, tls: None }
+        Self { listen, advertise: None, join: Vec::new(), key: None }
     }
 }
 
@@ -63,9 +61,9 @@ impl Cluster {
     pub async fn start(config: ClusterConfig) -> io::Result<Arc<Self>> {
         let key = Key::new(config.key.as_deref());
         let (me, membership) = Membership::start(&config, key).await?;
-        let credentials = Credentials::new(key, config.tls);
+        let credentials = Credentials::new(key);
         let caller = Arc::new(Caller::new(credentials.clone(), membership.watch()));
-        let callee = Arc::new(Callee::new(me, credentials));
+        let callee = Arc::new(Callee::new(credentials));
         Ok(Arc::new(Self { me, key, membership, caller, callee }))
     }
 
@@ -74,10 +72,13 @@ impl Cluster {
         self.key
     }
 
-    /// The route on which peers connect. Serve it on `listen`, with upgrades and `TCP_NODELAY`. It
-    /// does its own authentication.
-    pub fn routes(&self) -> axum::Router {
-        self.callee.clone().routes()
+    /// Takes over a connection to `listen` whose first byte, still unread, is [`PEER_MARK`].
+    pub fn accept(&self, connection: TcpStream) {
+        let callee = self.callee.clone();
+        tokio::spawn(async {
+            let outcome = callee.accept(connection).await;
+            tracing::debug!(?outcome, "a peer's connection ended");
+        });
     }
 
     /// Answers calls with `handler` from now on. Until then they fail.

@@ -5,14 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
 use bytes::Bytes;
-use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeId, crypto_provider};
+use lakepin_cluster::{Cluster, ClusterConfig, Handler, NodeId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 /// Echoes, except for three words. It reports when a `hang` starts and when it is dropped.
 struct Echo(mpsc::UnboundedSender<&'static str>);
@@ -52,8 +50,12 @@ impl Node {
                 ClusterConfig { join, key, ..ClusterConfig::new(listener.local_addr().unwrap()) };
             let cluster = Cluster::start(config).await.unwrap();
             cluster.serve(Arc::new(Echo(report)));
-            let listener = listener.tap_io(|stream| stream.set_nodelay(true).unwrap());
-            tokio::spawn(axum::serve(listener, cluster.routes()).into_future());
+            let callee = cluster.clone();
+            tokio::spawn(async move {
+                loop {
+                    callee.accept(listener.accept().await.unwrap().0);
+                }
+            });
             cluster
         });
         Self { cluster: started.await.unwrap(), events, runtime: Some(runtime) }
@@ -176,46 +178,28 @@ async fn a_node_on_a_wildcard_address_is_joined_by_name_and_leaves() {
     assert_eq!(second.cluster.call(first.id(), "hello".into()).await.unwrap(), "hello");
 }
 
-struct TlsListener(TcpListener, TlsAcceptor);
-
-impl axum::serve::Listener for TlsListener {
-    type Io = TlsStream<TcpStream>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
-        let (stream, from) = self.0.accept().await.unwrap();
-        (self.1.accept(stream).await.unwrap(), from)
-    }
-
-    fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.0.local_addr()
-    }
-}
-
 #[tokio::test]
-async fn over_tls_a_call_passes_only_if_the_callee_itself_shows_the_certificate() {
-    let start = async |shows_its_own: bool| {
-        let [own, other] =
-            [(); 2].map(|()| rcgen::generate_simple_self_signed(["any".to_owned()]).unwrap());
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let config = ClusterConfig {
-            tls: Some(own.cert.der().clone()),
-            ..ClusterConfig::new(listener.local_addr().unwrap())
-        };
-        let cluster = Cluster::start(config).await.unwrap();
-        cluster.serve(Arc::new(Echo(mpsc::unbounded_channel().0)));
-        let shown = if shows_its_own { own } else { other };
-        let tls = ServerConfig::builder_with_provider(crypto_provider())
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_no_client_auth()
-            .with_single_cert(vec![shown.cert.der().clone()], shown.signing_key.into());
-        let listener = TlsListener(listener, Arc::new(tls.unwrap()).into());
-        tokio::spawn(axum::serve(listener, cluster.routes()).into_future());
-        cluster
+async fn whoever_carries_the_traffic_cannot_read_it() {
+    let (a, b) = Node::pair().await;
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (secret, mut seen) = (Bytes::from("the cup slipped"), Vec::new());
+    let carry = async {
+        let mut near = relay.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(b.id().0).await.unwrap();
+        loop {
+            let (mut out, mut back) = (Vec::new(), Vec::new());
+            tokio::select! {
+                _ = near.read_buf(&mut out) => far.write_all(&out).await.unwrap(),
+                _ = far.read_buf(&mut back) => near.write_all(&back).await.unwrap(),
+            }
+            seen.extend([out, back].concat());
+        }
     };
-    let (caller, direct, intercepted) = (start(true).await, start(true).await, start(false).await);
-    let request = Bytes::from(vec![7; 1 << 20]);
-    assert!(caller.call(direct.me(), request.clone()).await.unwrap() == request);
-    assert!(caller.call(intercepted.me(), request).await.is_err());
+    tokio::select! {
+        reply = a.cluster.call(NodeId(relay.local_addr().unwrap()), secret.clone()) => {
+            assert_eq!(reply.unwrap(), secret);
+        }
+        () = carry => {}
+    }
+    assert!(!seen.is_empty() && !seen.windows(secret.len()).any(|bytes| bytes == secret));
 }

@@ -5,42 +5,40 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::FutureExt;
-use hyper_util::rt::TokioIo;
 use parking_lot::RwLock;
+use tokio::net::TcpStream;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{MissedTickBehavior, timeout};
 
 use super::caller::IDLE_LIMIT;
-use super::handshake::{PATH, PROTOCOL, Stream};
+use super::handshake::Stream;
 use super::wire::{Kind, Message, Wire, check_size};
 use super::{Credentials, Handler};
-use crate::NodeId;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Callee {
-    me: NodeId,
     credentials: Credentials,
     handler: RwLock<Option<Arc<dyn Handler>>>,
 }
 
 impl Callee {
-    pub fn new(me: NodeId, credentials: Credentials) -> Self {
-        Self { me, credentials, handler: RwLock::default() }
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, handler: RwLock::default() }
     }
 
     pub fn set_handler(&self, handler: Arc<dyn Handler>) {
         *self.handler.write() = Some(handler);
     }
 
-    pub fn routes(self: Arc<Self>) -> axum::Router {
-        axum::Router::new().route(PATH, axum::routing::get(upgrade)).with_state(self)
+    /// Answers the calls of the peer that opened `tcp`, for as long as the connection lasts.
+    pub async fn accept(self: Arc<Self>, tcp: TcpStream) -> io::Result<()> {
+        tcp.set_nodelay(true)?;
+        let stream = timeout(HANDSHAKE_LIMIT, Box::pin(self.credentials.accept(tcp))).await??;
+        self.serve(Wire::new(stream)).await
     }
 
     /// The handler's reply, or why there is none.
@@ -90,25 +88,4 @@ impl Callee {
             }
         }
     }
-}
-
-async fn upgrade(State(callee): State<Arc<Callee>>, request: Request) -> Response {
-    let offer = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
-    if request.headers().get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
-        return (StatusCode::UPGRADE_REQUIRED, offer).into_response();
-    }
-    tokio::spawn(async move {
-        let handshake = async {
-            let upgraded = hyper::upgrade::on(request).await.map_err(io::Error::other)?;
-            callee.credentials.accept(callee.me, TokioIo::new(upgraded)).await
-        };
-        match timeout(HANDSHAKE_LIMIT, handshake).await.unwrap_or_else(|late| Err(late.into())) {
-            Ok(stream) => {
-                let outcome = callee.serve(Wire::new(stream)).await;
-                tracing::debug!(?outcome, "a peer's connection ended");
-            }
-            Err(error) => tracing::debug!(%error, "refused a peer"),
-        }
-    });
-    (StatusCode::SWITCHING_PROTOCOLS, offer).into_response()
 }

@@ -1,189 +1,129 @@
-//! Opening a connection: TCP, TLS if configured, an HTTP upgrade, then proof of the cluster key.
+//! Opening a connection: TCP, a preface, then TLS 1.3 in which both sides show one certificate.
 //!
-//! Each side proves the key with a tag over both sides' nonces, the callee's address and the callee's
-//! TLS certificate. A party in the middle would have to show another certificate, so peers need no
-//! certificate authority, and certificates need not name their addresses.
+//! Every node derives that certificate and its private key from the cluster key, and trusts no other.
+//! So traffic is encrypted and both ends are authenticated without any further setting. The preface
+//! tells a peer from an HTTP client on the same port. It also keeps the certificate from strangers, who
+//! could test guesses of a weak key against it.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::http::{Request, header};
-use hyper::upgrade::Upgraded;
-use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::client::danger::{
-    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
-};
-use tokio_rustls::rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature};
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::{self, DigitallySignedStruct, SignatureScheme};
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::NodeId;
 use crate::key::{Key, TAG_BYTES};
 
+/// The first byte that a peer sends. Neither HTTP nor TLS can start with it.
+pub const PEER_MARK: u8 = 0xFF;
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(500);
-pub(super) const PATH: &str = "/internal/peer";
-pub(super) const PROTOCOL: &str = "lakepin-peer/1";
+const NAME: &str = "lakepin-peer";
+/// What precedes the seed of an Ed25519 key in PKCS #8 (RFC 8410, section 7).
+const ED25519_PKCS8_START: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(super) type Stream = TokioIo<Upgraded>;
-type Nonce = [u8; 16];
+pub(super) type Stream = TlsStream<TcpStream>;
 
 /// What a node needs to open and accept connections.
 #[derive(Clone)]
 pub(crate) struct Credentials {
-    key: Key,
-    tls: Option<(CertificateDer<'static>, TlsConnector)>,
+    preface: blake3::Hash,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
 }
 
 impl Credentials {
-    pub fn new(key: Key, certificate: Option<CertificateDer<'static>>) -> Self {
-        Self { key, tls: certificate.map(|certificate| (certificate, connector())) }
+    pub fn new(key: Key) -> Self {
+        let seed = key.for_peers("certificate");
+        let (client, server) = configure(seed.as_bytes()).expect("any 32 bytes are an Ed25519 key");
+        Self {
+            preface: key.for_peers("preface"),
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        }
     }
 
     pub(super) async fn connect(&self, callee: NodeId) -> io::Result<Stream> {
         // TCP would retry ever more rarely, and so be slow to find that a cut has healed.
-        let tcp = loop {
+        let mut tcp = loop {
             if let Ok(connected) = timeout(CONNECT_AGAIN_AFTER, TcpStream::connect(callee.0)).await
             {
                 break connected?;
             }
         };
         tcp.set_nodelay(true)?;
-        let (mut stream, certificate) = match &self.tls {
-            None => (upgrade(tcp, callee).await?, Vec::new()),
-            Some((_, connector)) => {
-                let tls = connector.connect(callee.0.ip().into(), tcp).await?;
-                let chain = tls.get_ref().1.peer_certificates().unwrap_or_default();
-                let leaf = chain.first().ok_or(io::Error::other("it showed no certificate"))?;
-                let certificate = leaf.to_vec();
-                (upgrade(tls, callee).await?, certificate)
-            }
-        };
-        let nonces = exchange_nonces(&mut stream).await?;
-        let [ours, theirs] = self.proofs(callee, &certificate, nonces);
-        write(&mut stream, ours.as_bytes()).await?;
-        expect_proof(&mut stream, theirs).await?;
-        Ok(stream)
-    }
-
-    pub(super) async fn accept(&self, me: NodeId, mut stream: Stream) -> io::Result<Stream> {
-        let [our_nonce, their_nonce] = exchange_nonces(&mut stream).await?;
-        let certificate = self.tls.as_ref().map_or(&[][..], |(certificate, _)| certificate);
-        let [theirs, ours] = self.proofs(me, certificate, [their_nonce, our_nonce]);
-        expect_proof(&mut stream, theirs).await?;
-        write(&mut stream, ours.as_bytes()).await?;
-        Ok(stream)
-    }
-
-    /// The caller's proof and the callee's, from the caller's nonce and the callee's.
-    fn proofs(&self, callee: NodeId, certificate: &[u8], nonces: [Nonce; 2]) -> [blake3::Hash; 2] {
-        let address = callee.to_string();
-        [b"caller", b"callee"].map(|role| {
-            self.key.tag(&[role, nonces.as_flattened(), address.as_bytes(), certificate])
+        tcp.write_all(&[&[PEER_MARK], self.preface.as_slice()].concat()).await?;
+        let name = ServerName::try_from(NAME).map_err(io::Error::other)?;
+        self.connector.connect(name, tcp).await.map(Stream::from).map_err(|cause| {
+            io::Error::other(format!(
+                "it is stopping, or has another cluster key or release, or a proxy stands between \
+                 the nodes ({cause})"
+            ))
         })
     }
-}
 
-async fn upgrade<S>(stream: S, callee: NodeId) -> io::Result<Stream>
-where
-    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-{
-    let request = Request::get(PATH)
-        .header(header::HOST, callee.to_string())
-        .header(header::CONNECTION, "upgrade")
-        .header(header::UPGRADE, PROTOCOL)
-        .body(Body::empty())
-        .map_err(io::Error::other)?;
-    let upgraded = async {
-        let (mut sender, driver) =
-            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let upgraded = async move { hyper::upgrade::on(sender.send_request(request).await?).await };
-        tokio::try_join!(upgraded, driver.with_upgrades())
-    };
-    upgraded.await.map(|(upgraded, ())| TokioIo::new(upgraded)).map_err(io::Error::other)
-}
-
-/// Returns this side's nonce and the other's.
-async fn exchange_nonces(stream: &mut Stream) -> io::Result<[Nonce; 2]> {
-    let (ours, mut theirs) = (rand::random::<Nonce>(), Nonce::default());
-    write(stream, &ours).await?;
-    stream.read_exact(&mut theirs).await?;
-    Ok([ours, theirs])
-}
-
-async fn expect_proof(stream: &mut Stream, expected: blake3::Hash) -> io::Result<()> {
-    let mut proof = [0; TAG_BYTES];
-    if stream.read_exact(&mut proof).await.is_ok() && expected == proof {
-        return Ok(());
+    pub(super) async fn accept(&self, mut tcp: TcpStream) -> io::Result<Stream> {
+        let mut preface = [0; 1 + TAG_BYTES];
+        tcp.read_exact(&mut preface).await?;
+        if self.preface != preface[1..] {
+            return Err(io::Error::other("it has another cluster key or release"));
+        }
+        self.acceptor.accept(tcp).await.map(Stream::from)
     }
-    Err(io::Error::other("the nodes differ in their cluster key, or a proxy stands between them"))
 }
 
-async fn write(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
-    stream.write_all(bytes).await?;
-    stream.flush().await
+fn configure(seed: &[u8]) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let key = PrivatePkcs8KeyDer::from([ED25519_PKCS8_START, seed].concat());
+    let pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
+    let certificate = rcgen::CertificateParams::new([NAME.to_owned()])?.self_signed(&pair)?;
+    let (chain, mut roots) = (vec![certificate.der().clone()], RootCertStore::empty());
+    roots.add(certificate.into())?;
+    let callers =
+        WebPkiClientVerifier::builder_with_provider(roots.clone().into(), crypto_provider());
+    let server = ServerConfig::builder_with_provider(crypto_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(callers.build()?)
+        .with_single_cert(chain.clone(), key.clone_key().into())?;
+    let client = ClientConfig::builder_with_provider(crypto_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key.into())?;
+    Ok((client, server))
 }
 
 /// The cryptography of TLS between nodes, for the HTTPS server to share.
 #[allow(deprecated, reason = "the HTTP clients use ring already, and it builds without CMake")]
-pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub fn crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 
-fn connector() -> TlsConnector {
-    let provider = crypto_provider();
-    let verifier = AnyOwnedCertificate(provider.signature_verification_algorithms);
-    let mut config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("ring supports TLS 1.3")
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(verifier))
-        .with_no_client_auth();
-    // Nodes on one host share a server name, and a resumed session shows no fresh certificate.
-    config.resumption = rustls::client::Resumption::disabled();
-    Arc::new(config).into()
-}
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
 
-/// Checks only that the server holds its certificate's key. The proofs vouch for the certificate.
-#[derive(Debug)]
-struct AnyOwnedCertificate(WebPkiSupportedAlgorithms);
+    use super::*;
 
-impl ServerCertVerifier for AnyOwnedCertificate {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.0)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
+    #[tokio::test]
+    async fn a_copied_preface_lets_neither_side_pose_as_a_peer() {
+        let member = Credentials::new(Key::new(Some("one")));
+        let stranger =
+            Credentials { preface: member.preface, ..Credentials::new(Key::new(Some("two"))) };
+        for (caller, callee, is_accepted) in
+            [(&member, &member, true), (&stranger, &member, false), (&member, &stranger, false)]
+        {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let accept = async { callee.accept(listener.accept().await.unwrap().0).await };
+            let (connected, accepted) =
+                tokio::join!(caller.connect(NodeId(listener.local_addr().unwrap())), accept);
+            assert_eq!([connected.is_ok(), accepted.is_ok()], [is_accepted; 2]);
+        }
     }
 }

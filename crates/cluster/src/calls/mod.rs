@@ -1,5 +1,5 @@
-//! Calls between nodes. A caller opens one connection to a peer's HTTP port when it first needs it,
-//! upgrades it, and sends all its calls to that peer over it.
+//! Calls between nodes. A caller opens one connection to a peer's port when it first needs it, and
+//! sends all its calls to that peer over it.
 
 mod callee;
 mod caller;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub(crate) use callee::Callee;
 pub(crate) use caller::Caller;
 pub(crate) use handshake::Credentials;
-pub use handshake::crypto_provider;
+pub use handshake::{PEER_MARK, crypto_provider};
 pub use wire::MAX_MESSAGE_BYTES;
 
 use crate::NodeId;

@@ -1,17 +1,19 @@
-//! The datagrams of the membership protocol.
+//! The datagrams of the membership protocol. Each is encrypted, and ends with its random nonce.
 
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use foca::Member;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::key::{Key, TAG_BYTES};
+use crate::key::Key;
 
 pub(super) const MAX_PACKET_BYTES: usize = 1400;
-/// What is left for foca beside the longest envelope and the tag.
+/// What is left for foca beside the longest envelope, the tag and the nonce.
 pub(super) const MAX_SWIM_BYTES: usize = 1300;
 /// As many of the longest members as fit a packet.
 pub(super) const MEMBERS_PER_PACKET: usize = 38;
-const PURPOSE: &[u8] = b"membership 1";
+const NONCE_BYTES: usize = 24;
 
 /// One life of a node. SWIM never revives an identity, so a node that was declared down comes back
 /// under a higher generation.
@@ -56,16 +58,20 @@ pub(super) enum Body {
 
 impl Packet {
     pub fn seal(&self, key: &Key) -> Vec<u8> {
-        let mut bytes = lakepin_blocks::to_bytes(self);
-        bytes.extend_from_slice(key.tag(&[PURPOSE, &bytes]).as_bytes());
-        bytes
+        let (plain, nonce) = (lakepin_blocks::to_bytes(self), rand::random::<[u8; NONCE_BYTES]>());
+        let sealed = cipher(key).encrypt(&nonce.into(), plain.as_slice());
+        [&sealed.expect("a packet is short enough to encrypt"), nonce.as_slice()].concat()
     }
 
     /// `None` unless a holder of `key` sealed it.
     pub fn open(sealed: &[u8], key: &Key) -> Option<Self> {
-        let (bytes, tag) = sealed.split_last_chunk::<TAG_BYTES>()?;
-        (key.tag(&[PURPOSE, bytes]) == *tag).then(|| lakepin_blocks::from_bytes(bytes).ok())?
+        let (sealed, nonce) = sealed.split_last_chunk::<NONCE_BYTES>()?;
+        lakepin_blocks::from_bytes(&cipher(key).decrypt(nonce.into(), sealed).ok()?).ok()
     }
+}
+
+fn cipher(key: &Key) -> XChaCha20Poly1305 {
+    XChaCha20Poly1305::new(key.for_peers("membership").as_bytes().into())
 }
 
 #[cfg(test)]
@@ -83,6 +89,7 @@ mod tests {
         ] {
             let mut sealed = Packet { from, digest: u64::MAX, body }.seal(&key);
             assert!(sealed.len() <= MAX_PACKET_BYTES);
+            assert!(!sealed.windows(16).any(|bytes| bytes == [255; 16]), "an address shows");
             assert!(Packet::open(&sealed, &key).is_some());
             assert!(Packet::open(&sealed, &Key::new(Some("two"))).is_none());
             sealed[3] ^= 1;

@@ -50,7 +50,7 @@ pub struct CacheSizes {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let stop = process::stop_request()?;
-    let server = Server::bind(args.listen, settings)?;
+    let mut server = Server::bind(args.listen, settings)?;
     let url = url_of(server.address, settings);
     let metrics = telemetry::start_metrics()?;
     let catalog = settings.connect().await?;
@@ -61,12 +61,11 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         advertise: args.advertise,
         join: args.join.into_iter().filter(|name| !name.is_empty()).collect(),
         key: settings.cluster_key().map(str::to_owned),
-        tls: server.tls.as_ref().map(|tls| tls.certificate.clone()),
     })
     .await?;
     if !cluster.joined() {
         tracing::warn!(
-            "no node of --join has answered yet: is it up, on UDP too, with the same key?"
+            "no node of --join has answered yet: is it up, on UDP too, with the same key and release?"
         );
     }
     let node = Node::start(catalog, cluster.clone(), cache.clone());
@@ -75,7 +74,8 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     }
 
     let app = App { node, cache: cache.clone(), metrics, stop: stop.clone() };
-    let routes = http::node_routes(app, Access::new(settings.token())).merge(cluster.routes());
+    let routes = http::node_routes(app, Access::new(settings.token()));
+    server.cluster = Some(cluster.clone());
     let serving = server.run(routes, stop.clone(), Duration::from_millis(args.drain_ms));
     let leaving = async {
         stop.cancelled().await;

@@ -6,14 +6,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use axum::Router;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::extract::{ConnectInfo, Request};
+use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use lakepin_cluster::{Cluster, PEER_MARK};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -35,13 +38,11 @@ const IDLE_LIMIT: Duration = Duration::from_secs(300);
 const LAST_REQUEST_LIMIT: Duration = Duration::from_secs(65);
 
 /// A certificate and its key.
-pub struct Tls {
-    pub certificate: CertificateDer<'static>,
-    acceptor: TlsAcceptor,
-}
+#[derive(Clone)]
+struct Tls(TlsAcceptor);
 
 impl Tls {
-    pub fn of(settings: &Settings) -> anyhow::Result<Option<Self>> {
+    fn of(settings: &Settings) -> anyhow::Result<Option<Self>> {
         match (&settings.tls_cert, &settings.tls_key) {
             (Some(chain), Some(key)) => Self::read(chain, key).map(Some),
             (None, None) => Ok(None),
@@ -54,14 +55,14 @@ impl Tls {
         let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
             .and_then(Iterator::collect)
             .with_context(|| unreadable(chain_file))?;
-        let certificate = chain.first().cloned().context("--tls-cert holds no certificate")?;
+        ensure!(!chain.is_empty(), "--tls-cert holds no certificate");
         let key = PrivateKeyDer::from_pem_file(key_file).with_context(|| unreadable(key_file))?;
         let config = ServerConfig::builder_with_provider(lakepin_cluster::crypto_provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)
             .context("--tls-key does not fit --tls-cert")?;
-        Ok(Self { certificate, acceptor: Arc::new(config).into() })
+        Ok(Self(Arc::new(config).into()))
     }
 }
 
@@ -69,7 +70,9 @@ impl Tls {
 pub struct Server {
     listener: TcpListener,
     pub address: SocketAddr,
-    pub tls: Option<Tls>,
+    tls: Option<Tls>,
+    /// Takes the connections that other nodes open.
+    pub cluster: Option<Arc<Cluster>>,
 }
 
 impl Server {
@@ -84,7 +87,7 @@ impl Server {
             socket.listen(BACKLOG)
         };
         let listener = bind().with_context(|| format!("cannot listen on {listen}"))?;
-        Ok(Self { address: listener.local_addr()?, listener, tls })
+        Ok(Self { address: listener.local_addr()?, listener, tls, cluster: None })
     }
 
     /// Serves `routes` until `stop`, and for `drain` more, while it asks clients to close their
@@ -96,8 +99,9 @@ impl Server {
         let accept = async {
             loop {
                 let (stream, _) = Listener::accept(&mut self.listener).await;
-                let tls = self.tls.as_ref().map(|tls| tls.acceptor.clone());
-                let served = serve_connection(stream, tls, routes.clone(), drained.clone());
+                let (tls, cluster) = (self.tls.clone(), self.cluster.clone());
+                let served =
+                    serve_connection(stream, tls, cluster, routes.clone(), drained.clone());
                 connections.spawn(async {
                     if let Err(error) = served.await {
                         tracing::debug!(%error, "a connection failed");
@@ -118,25 +122,38 @@ impl Server {
 
 async fn serve_connection(
     stream: TcpStream,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
+    cluster: Option<Arc<Cluster>>,
     routes: Router,
     drained: CancellationToken,
 ) -> anyhow::Result<()> {
+    let mut first_byte = [0];
+    match drained.run_until_cancelled(timeout(IDLE_LIMIT, stream.peek(&mut first_byte))).await {
+        Some(peeked) => _ = peeked??,
+        None => return Ok(()),
+    }
+    if let Some(cluster) = cluster.filter(|_| first_byte == [PEER_MARK]) {
+        cluster.accept(stream);
+        return Ok(());
+    }
+    let (from, routes) = (ConnectInfo(stream.peer_addr()?), TowerToHyperService::new(routes));
+    let routes = service_fn(move |mut request: Request<_>| {
+        request.extensions_mut().insert(from);
+        routes.call(request)
+    });
     stream.set_nodelay(true)?;
     // An answer takes room on the node until it is sent, so a client that stops reading is dropped.
     #[cfg(target_os = "linux")]
     rustix::net::sockopt::set_tcp_user_timeout(&stream, LAST_REQUEST_LIMIT.as_millis() as u32)?;
     let stream = match tls {
-        Some(tls) => Either::Left(Box::new(
+        Some(Tls(tls)) => Either::Left(Box::new(
             timeout(TLS_HANDSHAKE_LIMIT, Box::pin(tls.accept(stream))).await??,
         )),
         None => Either::Right(stream),
     };
     let mut options = http1::Builder::new();
     options.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
-    let connection =
-        options.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
-    let mut connection = pin!(connection.with_upgrades());
+    let mut connection = pin!(options.serve_connection(TokioIo::new(stream), routes));
     if let Some(ended) = drained.run_until_cancelled(connection.as_mut()).await {
         return Ok(ended?);
     }
@@ -149,7 +166,7 @@ async fn close_if_stopping(
     stop: axum::extract::State<CancellationToken>,
     mut response: Response,
 ) -> Response {
-    if stop.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+    if stop.is_cancelled() {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     response
@@ -180,7 +197,7 @@ mod tests {
             Body::from_stream(futures::stream::repeat_with(|| io::Result::Ok(vec![0; 1 << 16])))
         };
         let routes = Router::new().fallback(endless);
-        let ended = serve_connection(stream, None, routes, CancellationToken::new()).await;
+        let ended = serve_connection(stream, None, None, routes, CancellationToken::new()).await;
         let error = ended.unwrap_err();
         let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
         assert_eq!(cause.map(io::Error::kind), Some(io::ErrorKind::TimedOut), "{error:#}");
