@@ -21,7 +21,7 @@ use crate::{Error, Result};
 pub type Fingerprint = u128;
 
 /// Few, so that a compaction reads little more than the fingerprints of the rows that it moved.
-const ROWS_PER_BLOCK: u32 = 1024;
+pub const ROWS_PER_BLOCK: u32 = 1024;
 const BLOCK_BYTES: u32 = ROWS_PER_BLOCK * size_of::<Fingerprint>() as u32 + Block::OVERHEAD;
 const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 
@@ -39,11 +39,23 @@ pub fn of_rows(fields: &[i32], columns: &[ArrayRef], rows: usize) -> Result<Vec<
 
 /// Lays `fingerprints` out as an object. Its blocks are of one size, so its header says nothing.
 pub fn write(fingerprints: &[Fingerprint]) -> (ObjectRef, Bytes) {
+    blocks_of(fingerprints).finish(&())
+}
+
+/// The same object before its header.
+pub fn blocks_of(fingerprints: &[Fingerprint]) -> ObjectWriter {
     let mut out = ObjectWriter::default();
     for chunk in fingerprints.chunks(ROWS_PER_BLOCK as usize) {
         out.block(chunk.iter().map(|one| one.to_le_bytes()).collect::<Vec<_>>().as_flattened());
     }
-    out.finish(&())
+    out
+}
+
+/// One block of such an object, by its index. Takes one wave.
+pub fn block(reads: &Reads, object: ObjectRef, index: u32) -> lakepin_blocks::Result<Bytes> {
+    let offset = u64::from(index) * u64::from(BLOCK_BYTES);
+    let len = object.header.offset.saturating_sub(offset).min(BLOCK_BYTES.into()) as u32;
+    reads.bytes(object.id, Block { offset, len })
 }
 
 /// The fingerprints of the ascending `rows` of what [`write`] wrote. Takes one wave.
@@ -52,11 +64,7 @@ pub fn read(
     object: ObjectRef,
     rows: impl Iterator<Item = u32> + Clone,
 ) -> lakepin_blocks::Result<Vec<Fingerprint>> {
-    let block = |index: u32| {
-        let offset = u64::from(index) * u64::from(BLOCK_BYTES);
-        let len = object.header.offset.saturating_sub(offset).min(BLOCK_BYTES.into()) as u32;
-        reads.bytes(object.id, Block { offset, len })
-    };
+    let block = |index| block(reads, object, index);
     let blocks = all(rows.clone().map(|row| row / ROWS_PER_BLOCK).dedup().map(block))?;
     let mut fingerprints = Vec::new();
     for (block, (_, rows)) in blocks.iter().zip(&rows.chunk_by(|row| row / ROWS_PER_BLOCK)) {

@@ -8,6 +8,7 @@ mod config;
 mod error;
 mod fingerprint;
 mod jobs;
+mod key_run;
 mod machine;
 mod plan;
 mod planner;

@@ -15,6 +15,9 @@ mod table;
 pub use catalog::{Backend, Catalog, CatalogConfig, Listed, Loaded, Namespaces};
 pub use error::{Error, Result};
 pub use name::TableName;
-pub use snapshot::{DeleteFile, DeleteKind, LiveFile};
+pub use snapshot::{
+    Bounds, Delete, DeleteFile, DeleteKind, Diff, Entries, Inventory, Item, LiveFile, Manifest,
+    Scope,
+};
 pub use storage::{Found, Properties, Revision, Storage, StoredFile, is_within};
 pub use table::Table;

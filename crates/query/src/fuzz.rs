@@ -93,17 +93,18 @@ fn roots_and_file_lists() {
         file_lists: vec![object],
         coming: Default::default(),
         index_bytes: 100,
+        ledger: vec![object],
+        key_runs: vec![vec![object; 2]],
     };
     fuzz_header(&root, Root::open);
     let file = FileEntry {
         location: "s3://lake/a.parquet".into(),
         size: 1000,
         rows: 9,
-        live: 8,
+        indexed_rows: 8,
         page_map: object,
         facts: Default::default(),
-        deletes_applied: 1,
-        deletes_digest: 7,
+        partition: 7,
     };
     fuzz_header(&vec![file; 3], FileList::open);
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, SchemaRef};
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads};
-use lakepin_lake::Table;
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, only_in_format_1, since_format_2};
+use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::FileFacts;
 use lakepin_segment::Columns;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Definition, Entry, Error, Result};
 
@@ -43,11 +43,17 @@ pub struct Root {
     pub segments: Vec<SegmentEntry>,
     /// [`FileList`]s that together hold each data file once. Versions share the unchanged ones.
     pub file_lists: Vec<ObjectRef>,
-    /// The size of all objects that the version names.
+    /// The size of all objects that the version names, but for its ledger.
     pub index_bytes: u64,
     /// Large merges that a later version will probably have, so that query nodes can copy them
     /// first. They are no part of this version, and clean-up does not keep them for it.
     pub coming: Vec<Coming>,
+    /// The chunks of what only the indexers must know to go on from this version, oldest first.
+    #[serde(deserialize_with = "since_format_2")]
+    pub ledger: Vec<ObjectRef>,
+    /// The objects of each run of the indexers' index of the keys that equality deletes name.
+    #[serde(deserialize_with = "since_format_2")]
+    pub key_runs: Vec<Vec<ObjectRef>>,
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -107,16 +113,41 @@ pub struct FileEntry {
     pub size: u64,
     /// Its rows, deleted ones included.
     pub rows: u64,
-    /// Its rows that are not deleted.
-    pub live: u64,
+    /// Its rows that were live when this entry was made. The ledger counts those that died since.
+    pub indexed_rows: u64,
     /// Where its rows' pages lie.
     pub page_map: ObjectRef,
     /// What its manifest says of its rows.
+    #[serde(deserialize_with = "facts_without_deletes")]
     pub facts: FileFacts,
-    /// How many delete files the masks reflect.
-    pub deletes_applied: u32,
-    /// A hash of those delete files.
-    pub deletes_digest: u64,
+    /// A hash of its partition.
+    #[serde(deserialize_with = "since_format_2")]
+    pub partition: u64,
+}
+
+/// In format 1, the number of the file's delete files and a hash of them follow its facts.
+fn facts_without_deletes<'a, D: Deserializer<'a>>(
+    from: D,
+) -> std::result::Result<FileFacts, D::Error> {
+    #[derive(Deserialize)]
+    struct Stored(FileFacts, #[serde(deserialize_with = "only_in_format_1")] (u32, u64));
+    Stored::deserialize(from).map(|Stored(facts, _deletes)| facts)
+}
+
+impl FileEntry {
+    /// The entry of a `file` of which so many rows are indexed.
+    pub fn new(file: &LiveFile, page_map: ObjectRef, indexed_rows: u64) -> Self {
+        let LiveFile { size, rows, partition, .. } = *file;
+        let (location, facts) = (file.location.clone(), file.facts.clone());
+        Self { location, size, rows, indexed_rows, page_map, facts, partition }
+    }
+
+    /// The file as its manifest lists it.
+    pub fn listed(&self) -> LiveFile {
+        let Self { size, rows, partition, .. } = *self;
+        let (location, facts) = (self.location.clone(), self.facts.clone());
+        LiveFile { location, size, rows, facts, partition, deletes: Vec::new() }
+    }
 }
 
 impl Root {
@@ -150,6 +181,8 @@ impl Root {
             file_lists: Vec::new(),
             index_bytes: 0,
             coming: Vec::new(),
+            ledger: Vec::new(),
+            key_runs: Vec::new(),
         })
     }
 
@@ -176,7 +209,8 @@ impl Root {
     /// Every object that it names, but for its file lists and their page maps. Clean-up keeps no
     /// others.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
-        self.segments.iter().flat_map(SegmentEntry::objects)
+        let for_indexers = self.ledger.iter().chain(self.key_runs.iter().flatten()).copied();
+        self.segments.iter().flat_map(SegmentEntry::objects).chain(for_indexers)
     }
 
     /// The entry for this root, once it is stored as `root`.

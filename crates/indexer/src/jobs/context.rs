@@ -58,6 +58,15 @@ impl<'a> Context<'a> {
         Ok(Reads::of_objects(try_join_all(objects.into_iter().map(get)).await?))
     }
 
+    /// What `compute` makes of those parts of `object` that it asks for.
+    pub async fn read<T>(
+        &self,
+        object: ObjectRef,
+        compute: impl FnMut(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Result<T> {
+        self.site.read(object, compute).await
+    }
+
     /// The fingerprints of a segment's rows in `spans`, in one wave.
     pub async fn fingerprints(
         &self,

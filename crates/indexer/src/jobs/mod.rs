@@ -3,11 +3,13 @@
 
 mod build;
 mod context;
+mod keys;
 mod layout;
 mod remap;
 mod scan;
 
 pub use build::{Build, Built, Merge};
+pub use keys::{BuildKeys, MergeKeys};
 pub use layout::Layout;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
 pub use scan::{Piece, Surveyed};
@@ -31,6 +33,9 @@ use crate::site::Site;
 /// One core masks or matches this many rows in about half a second.
 const QUICK_MATCHED_ROWS: u64 = 2_000_000;
 
+/// An entry of the key index is held up to three times: as it is read, sorted and stored.
+const KEY_BYTES_PER_ROW: u64 = 48;
+
 /// What a task does. Each variant names the type of its value.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
@@ -39,7 +44,7 @@ pub enum Job {
     /// Indexes the live rows of some segments again, as one. Yields [`Built`].
     Merge(Merge),
     /// Reads files that may hold moved rows. Yields a [`Surveyed`] for each.
-    Survey(Vec<LiveFile>),
+    Survey(Vec<Piece>),
     /// Points segments at the new places of their rows. Yields [`Remapped`].
     Remap(Remap),
     /// Brings a merged segment up to date with its inputs. Yields its new entry.
@@ -48,6 +53,10 @@ pub enum Job {
     Deletes(Vec<LiveFile>),
     /// Masks rows. Yields [`Killed`].
     Kill(Kill),
+    /// Reads the keys of some files. Yields a run's objects and its header.
+    BuildKeys(BuildKeys),
+    /// Merges one range of the keys of some runs. Yields a shard.
+    MergeKeys(MergeKeys),
 }
 
 impl Job {
@@ -61,6 +70,8 @@ impl Job {
             Self::Rebase(_) => "rebase",
             Self::Deletes(_) => "deletes",
             Self::Kill(_) => "kill",
+            Self::BuildKeys(_) => "build keys",
+            Self::MergeKeys(_) => "merge keys",
         }
     }
 }
@@ -93,11 +104,12 @@ impl Task {
 
     /// What it needs of a machine.
     pub fn demand(&self, urgency: Urgency) -> Demand {
-        let rows_of = |files: &[LiveFile]| files.iter().map(|file| file.rows).sum();
         let rows = match &self.job {
             Job::Build(build) => build.pieces.iter().map(|piece| piece.positions.len()).sum(),
             Job::Merge(merge) => merge.inputs.iter().map(|input| u64::from(input.live)).sum(),
-            Job::Survey(files) => rows_of(files),
+            Job::Survey(pieces) => pieces.iter().map(|piece| piece.file.rows).sum(),
+            Job::BuildKeys(build) => build.files.iter().map(|file| file.rows).sum(),
+            Job::MergeKeys(merge) => merge.rows,
             Job::Remap(remap) => {
                 let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();
                 arriving.max(remap.costs().sum())
@@ -114,6 +126,7 @@ impl Task {
                 sizes::build_bytes(rows.min((*segment_rows).into()), self.dimensions)
             }
             Job::Merge(_) => sizes::build_bytes(rows, self.dimensions),
+            Job::BuildKeys(_) | Job::MergeKeys(_) => sizes::SCAN_BYTES + rows * KEY_BYTES_PER_ROW,
             _ => sizes::SCAN_BYTES + rows * Unclaimed::BYTES_PER_ROW,
         };
         Demand { urgency, rows, memory_bytes }
@@ -136,11 +149,13 @@ impl Task {
                 let value = match self.job {
                     Job::Build(build) => to_bytes(&build.run(&context).await?),
                     Job::Merge(merge) => to_bytes(&merge.run(&context).await?),
-                    Job::Survey(files) => to_bytes(&scan::survey(&context, files).await?),
+                    Job::Survey(pieces) => to_bytes(&scan::survey(&context, pieces).await?),
                     Job::Remap(remap) => to_bytes(&remap.run(&context).await?),
                     Job::Rebase(rebase) => to_bytes(&rebase.run(&context).await?),
                     Job::Deletes(files) => to_bytes(&scan::deletes(&context, files).await?),
                     Job::Kill(kill) => to_bytes(&kill.run(&context).await?),
+                    Job::BuildKeys(build) => to_bytes(&build.run(&context).await?),
+                    Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),
                 };
                 Ok(Outcome { value: value.into(), objects: context.finish().await? })
             })

@@ -37,6 +37,12 @@ impl Piece {
         positions.insert_range(0..file.rows);
         Self { file, positions, map_pages: true }
     }
+
+    /// The same without the `dead` positions.
+    pub fn without(mut self, dead: Option<&RoaringTreemap>) -> Self {
+        dead.inspect(|dead| self.positions -= *dead);
+        self
+    }
 }
 
 /// A piece that is being read.
@@ -122,10 +128,9 @@ pub struct Surveyed {
     pub fingerprints: ObjectRef,
 }
 
-/// Maps the pages of `files` and takes the fingerprints of their live rows.
-pub async fn survey(context: &Context<'_>, files: Vec<LiveFile>) -> Result<Vec<Surveyed>> {
+/// Maps the pages of the files of `pieces`, and takes the fingerprints of their live rows.
+pub async fn survey(context: &Context<'_>, pieces: Vec<Piece>) -> Result<Vec<Surveyed>> {
     let fields = context.shape.columns.fields();
-    let pieces: Vec<Piece> = files.into_iter().map(Piece::whole).collect();
     let mut readers = std::pin::pin!(open_all(context, &pieces));
     let mut surveyed = Vec::new();
     while let Some(mut reader) = readers.try_next().await? {

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use lakepin_blocks::ObjectId;
+use bytes::Bytes;
+use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_lake::{Diff, Inventory};
 use lakepin_segment::{Columns, Segment};
 use lakepin_version::{FileEntry, SegmentEntry};
 use serde::{Deserialize, Serialize};
 
-use super::diff::Inventory;
+use super::files::{Files, StoredList};
+use super::ledger::{Ledger, Record};
 use super::shape::Shape;
 use crate::{Error, Result};
 
@@ -48,21 +51,62 @@ impl Dimensions {
     }
 }
 
-/// What an index version consists of.
-#[derive(Debug, Clone, Default)]
+/// What an index version consists of. A clone shares all but the list of segments.
+#[derive(Clone, Default)]
 pub struct Contents {
     /// Oldest first. Each has a live row.
     pub segments: Vec<SegmentEntry>,
-    /// By location.
-    pub files: BTreeMap<Arc<str>, Arc<FileEntry>>,
     /// The lengths of the segments' vectors.
     pub dimensions: Dimensions,
+    /// The files of its snapshot. The segments' masks reflect all the deletes among them.
+    pub inventory: Inventory,
+    files: Files,
+    /// By location, how many rows have died since a file's entry was made.
+    deaths: imbl::HashMap<Arc<str>, u64>,
+    total_deaths: u64,
+    ledger: Ledger,
 }
 
 impl Contents {
-    /// The files that are covered, with the deletes that are applied to them.
-    pub fn inventory(&self) -> Inventory {
-        Inventory::of_entries(self.files.values().map(|entry| &**entry))
+    /// The contents that these `lists` and this `ledger` hold, as yet without segments. It costs the
+    /// lists that differ from those of `self`, which must be as it was last read or written.
+    pub fn switched_to(&self, lists: Vec<Arc<StoredList>>, ledger: Ledger) -> Self {
+        let (mut items, mut deaths) = (Vec::new(), imbl::HashMap::new());
+        for record in ledger.records().cloned() {
+            match record {
+                Record::Listed(item) => items.push(item),
+                Record::Deaths(location, rows) => _ = deaths.insert(location, rows),
+            }
+        }
+        let (mut files, mut inventory) = (self.files.clone(), self.inventory.with_items(items));
+        let [went, came] = files.switch_to(lists);
+        for entry in went.iter().flat_map(|list| &list.entries) {
+            inventory.remove_file(&entry.location);
+        }
+        for entry in came.iter().flat_map(|list| &list.entries) {
+            inventory.insert_file(Arc::new(entry.listed()));
+        }
+        let unlisted = deaths.keys().filter(|location| files.get(location).is_none());
+        let unlisted: Vec<_> = unlisted.cloned().collect();
+        let total_deaths = deaths.values().sum();
+        let mut next = Self { inventory, files, deaths, total_deaths, ledger, ..Self::default() };
+        unlisted.iter().for_each(|location| next.remove_file(location));
+        next
+    }
+
+    /// The data files.
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    /// What its root says to the indexers alone.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Brings the file lists and the ledger up to date, and returns their new objects.
+    pub fn write(&mut self) -> Vec<(ObjectRef, Bytes)> {
+        self.files.write().into_iter().chain(self.ledger.write()).collect()
     }
 
     /// The rows that queries can find.
@@ -70,22 +114,54 @@ impl Contents {
         self.segments.iter().map(|entry| u64::from(entry.live)).sum()
     }
 
-    /// Those of them that lie in `files`.
-    pub fn live_rows_in(&self, files: &BTreeSet<Arc<str>>) -> u64 {
-        files.iter().filter_map(|file| self.files.get(file)).map(|entry| entry.live).sum()
+    /// Those of them that lie in the file at `location`.
+    pub fn live_rows_of(&self, location: &str) -> u64 {
+        let indexed_rows = self.files.get(location).map_or(0, |entry| entry.indexed_rows);
+        indexed_rows.saturating_sub(self.deaths.get(location).copied().unwrap_or(0))
     }
 
-    /// The files that `later` lacks, or has read anew because another may have taken the name.
-    pub fn files_gone_in(&self, later: &Self) -> BTreeSet<Arc<str>> {
-        let is_gone = |file: &&Arc<FileEntry>| {
-            later.files.get(&file.location).is_none_or(|now| now.page_map != file.page_map)
-        };
-        self.files.values().filter(is_gone).map(|file| file.location.clone()).collect()
+    /// Those of them that lie in `files`.
+    pub fn live_rows_in(&self, files: &BTreeSet<Arc<str>>) -> u64 {
+        files.iter().map(|location| self.live_rows_of(location)).sum()
+    }
+
+    /// Those of its `files` that `later` lacks, or has read anew because another may have taken the
+    /// name.
+    pub fn files_gone_in(&self, later: &Self, files: &[Arc<str>]) -> BTreeSet<Arc<str>> {
+        let page_map = |contents: &Self, file: &str| Some(contents.files.get(file)?.page_map);
+        let is_gone = |file: &&Arc<str>| page_map(self, file) != page_map(later, file);
+        files.iter().filter(is_gone).cloned().collect()
     }
 
     /// Adds a file's entry, in place of any earlier one.
     pub fn set_file(&mut self, entry: FileEntry) {
-        self.files.insert(entry.location.clone(), Arc::new(entry));
+        self.remove_file(&entry.location);
+        self.files.set(entry);
+    }
+
+    fn remove_file(&mut self, location: &Arc<str>) {
+        self.files.remove(location);
+        if let Some(rows) = self.deaths.remove(location) {
+            self.total_deaths -= rows;
+            self.ledger.withdraw(&Record::Deaths(location.clone(), rows));
+        }
+    }
+
+    /// Notes that so many more `rows` of a file have died.
+    pub fn add_deaths(&mut self, location: Arc<str>, rows: u64) {
+        let deaths = self.deaths.entry(location.clone()).or_default();
+        *deaths += rows;
+        self.total_deaths += rows;
+        self.ledger.add(Record::Deaths(location, *deaths));
+    }
+
+    /// Takes the `target` of a diff for its inventory, and drops the files that the diff removes.
+    pub fn begin(&mut self, diff: &Diff, target: Inventory) {
+        self.inventory = target;
+        diff.removed.iter().for_each(|location| self.remove_file(location));
+        let record = |item| Record::Listed(Clone::clone(item));
+        diff.gone_items.iter().for_each(|item| self.ledger.withdraw(&record(item)));
+        diff.new_items.iter().for_each(|item| self.ledger.add(record(item)));
     }
 
     /// Takes new row maps and masks for segments that it has, and drops those with no live row.
@@ -100,13 +176,15 @@ impl Contents {
         self.segments.retain(|entry| entry.live > 0);
     }
 
-    /// Checks that exactly the files and deletes of a snapshot are covered, given the digest of its
-    /// [`Inventory`], and that the segments map as many rows as those files have left.
-    pub fn check_coverage(&self, inventory_digest: u128) -> Result<()> {
-        if self.inventory().digest() != inventory_digest {
+    /// Checks that it has entries for exactly the files of its inventory, and that the segments map
+    /// as many rows as those files have left.
+    pub fn check_coverage(&self) -> Result<()> {
+        let totals = self.files.totals();
+        if totals.digest != self.inventory.files_digest() {
             return Err(Error::Bug("a version's files differ from its snapshot's".into()));
         }
-        let (mapped, live) = (self.live_rows(), self.files.values().map(|f| f.live).sum::<u64>());
+        let (mapped, live) =
+            (self.live_rows(), totals.indexed_rows.wrapping_sub(self.total_deaths));
         if mapped != live {
             return Err(Error::Bug(format!("a version maps {mapped} rows of {live}")));
         }

@@ -1,8 +1,9 @@
 //! Decides what must be built. Nothing here reads or writes.
 
 pub mod contents;
-pub mod diff;
+pub mod files;
 pub mod history;
+pub mod ledger;
 pub mod matching;
 pub mod shape;
 pub mod sizes;

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use iceberg::spec::{MappedField, NameMapping, Schema, SchemaRef};
+use lakepin_blocks::to_bytes;
 use lakepin_lake::Table;
 use lakepin_pages::Projection;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS};
 use lakepin_version::{Definition, Root, as_json};
 use serde::{Deserialize, Serialize};
 
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::key_run::KeyKind;
 use crate::{Error, Result};
 
 /// A definition as it applies to one schema.
@@ -39,6 +43,20 @@ impl Shape {
             columns: definition.columns_in(&table.metadata, schema),
             max_segment_rows: definition.max_segment_rows.unwrap_or(MAX_SEGMENT_ROWS),
         }))
+    }
+
+    /// The kind of the keys that have these ascending `fields`, and the shape that reads them.
+    pub fn of_keys(&self, table: &Table, fields: Vec<i32>) -> Result<(KeyKind, Arc<Self>)> {
+        #[derive(Serialize)]
+        struct Mapping<'a>(#[serde(with = "as_json")] &'a Option<NameMapping>);
+        let shape = Self {
+            schema: Arc::new(table.every_column_ever()?),
+            name_mapping: self.name_mapping.clone(),
+            columns: Columns { filters: fields.clone(), ..Columns::default() },
+            max_segment_rows: self.max_segment_rows,
+        };
+        let name_mapping = xxh3_64(&to_bytes(&Mapping(&self.name_mapping)));
+        Ok((KeyKind { fields, name_mapping }, Arc::new(shape)))
     }
 
     /// Whether `table` is still read this way.

@@ -10,7 +10,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::base::{Base, Target};
-use super::pipeline::live_files;
 use super::serve::Handover;
 use super::{Backoff, Planner};
 use crate::machine::Urgency;
@@ -75,8 +74,7 @@ impl Planner {
             let shape = Shape::new(&table, definition, table.metadata.current_schema())?;
             let base = self.base_for_head(&table, definition, &shape, built).await?;
             let snapshot = table.metadata.current_snapshot();
-            let files = live_files(&table, snapshot).await?;
-            let target = Target { table: &table, definition, shape, snapshot, files: &files };
+            let target = Target::new(&table, definition, shape, snapshot).await?;
             let base = self.derive(base, &target, Urgency::Background).await?;
             if started.elapsed() <= HANDOVER_LAG {
                 return Ok(base);

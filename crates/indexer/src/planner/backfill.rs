@@ -140,9 +140,7 @@ impl Planner {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
         let shape =
             Shape::new(table, definition, schema.unwrap_or(table.metadata.current_schema()))?;
-        let files = table.live_files(snapshot.snapshot_id()).await?;
-        let target = Target { table, definition, shape, snapshot: Some(snapshot), files: &files };
-
+        let target = Target::new(table, definition, shape, Some(snapshot)).await?;
         let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
         self.derive(base, &target, Urgency::Background).await
     }

@@ -8,31 +8,32 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, Reads};
-use lakepin_lake::{LiveFile, Table};
+use lakepin_lake::{Manifest, Table};
 use lakepin_version::{Definition, Entry, FileEntry, Root, SegmentEntry, Versions};
 use serde::de::DeserializeOwned;
 
 use super::Planner;
+use super::keys::Keys;
 use super::step::Step;
-use super::version::{StoredList, Version};
-use crate::Result;
+use super::version::Version;
 use crate::jobs::Layout;
 use crate::machine::Urgency;
 use crate::plan::contents::{Contents, Dimensions};
-use crate::plan::diff::Inventory;
+use crate::plan::files::StoredList;
 use crate::plan::history::lineage;
+use crate::plan::ledger::{Chunk, Ledger};
 use crate::plan::shape::Shape;
 use crate::work::Batch;
+use crate::{Error, Result};
 
-const PARALLEL_READS: usize = 32;
+const PARALLEL_READS: usize = 128;
 
 /// What a step starts from.
 #[derive(Clone)]
 pub struct Base {
-    /// The version, without what is damaged.
+    /// The version, without what is damaged. Its inventory distrusts the files that have lost rows
+    /// or their page map.
     pub version: Version,
-    /// Its files, of which those that have lost rows or their page map are distrusted.
-    pub inventory: Inventory,
     /// The work that it is made of, if it is not published.
     pub batches: Vec<Arc<Batch>>,
 }
@@ -47,8 +48,43 @@ pub struct Target<'a> {
     pub shape: Arc<Shape>,
     /// The snapshot.
     pub snapshot: Option<&'a SnapshotRef>,
-    /// Its data files.
-    pub files: &'a [LiveFile],
+    manifests: Vec<Manifest>,
+}
+
+impl<'a> Target<'a> {
+    /// The version of a `snapshot` of `table`, whose list of manifests is read.
+    pub async fn new(
+        table: &'a Table,
+        definition: &'a Definition,
+        shape: Arc<Shape>,
+        snapshot: Option<&'a SnapshotRef>,
+    ) -> Result<Self> {
+        Ok(Self {
+            table,
+            definition,
+            shape,
+            snapshot,
+            manifests: manifests(table, snapshot).await?,
+        })
+    }
+
+    async fn step_from(&self, base: &Version) -> Result<Step> {
+        Step::between(&base.contents.inventory, self.table, &self.manifests).await
+    }
+
+    /// The rows that must be read to get here from `base`, unless that is of no use.
+    async fn priced(&self, base: Option<Base>) -> Result<Option<(u64, Base)>> {
+        let Some(base) = base.filter(|base| self.shape.can_reuse(&base.version.root)) else {
+            return Ok(None);
+        };
+        Ok(Some((self.step_from(&base.version).await?.diff.rows_to_read(), base)))
+    }
+}
+
+/// The manifests of a snapshot. A table without one has none.
+pub async fn manifests(table: &Table, snapshot: Option<&SnapshotRef>) -> Result<Vec<Manifest>> {
+    let Some(snapshot) = snapshot else { return Ok(Vec::new()) };
+    Ok(table.manifests(snapshot.snapshot_id()).await?)
 }
 
 impl Planner {
@@ -62,23 +98,20 @@ impl Planner {
         later: Option<Entry>,
         versions: &Versions,
     ) -> Result<Base> {
-        let priced = |base: Base| {
-            let is_usable = target.shape.can_reuse(&base.version.root);
-            is_usable.then(|| (base.inventory.diff(target.files).rows_to_read(), base))
-        };
         let ancestors: Vec<Entry> = lineage(&target.table.metadata, target.snapshot)
             .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
             .collect();
         let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());
         let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
         let nearest = ancestors.iter().copied().find(|entry| Some(*entry) != own);
-        let mut best = at_hand.and_then(priced);
+        let mut best = target.priced(at_hand).await?;
         for entry in own.into_iter().chain(later).chain(ancestors).unique() {
             if best.as_ref().is_some_and(|(rows, _)| *rows == 0) {
                 break;
             }
             let Some(other) = self.load(entry.root).await? else { continue };
-            best = best.into_iter().chain(priced(other)).min_by_key(|(rows, _)| *rows);
+            let other = target.priced(Some(other)).await?;
+            best = best.into_iter().chain(other).min_by_key(|(rows, _)| *rows);
             let is_sound = best.is_some() && self.site.damaged.borrow().is_empty();
             if ![own, later].contains(&Some(entry)) || (is_sound && nearest == Some(entry)) {
                 break;
@@ -88,7 +121,7 @@ impl Planner {
             return Ok(base);
         }
         let version = Version::empty(target.table, target.definition)?;
-        Ok(Base { version, inventory: Inventory::default(), batches: Vec::new() })
+        Ok(Base { version, batches: Vec::new() })
     }
 
     /// Takes one step from `base` to `target`, outside the pipeline.
@@ -98,19 +131,20 @@ impl Planner {
         target: &Target<'_>,
         urgency: Urgency,
     ) -> Result<Base> {
-        let Base { mut version, inventory, mut batches } = base;
-        let (step, inventory) = Step::between(&inventory, target.files)?;
+        let Base { mut version, mut batches } = base;
+        let step = target.step_from(&version).await?;
         let root =
             Root::new(target.table, target.definition, target.snapshot.map(|s| s.snapshot_id()))?;
         let tasks = self.tasks(&target.shape, urgency, &root, &version.contents);
-        let tasks = tasks.for_step(&step, target.files).await?;
-        let contents = step.prepare(&tasks).await?.apply(&version.contents, &tasks).await?;
+        let tasks = tasks.for_step(&step).await?;
+        let prepared = step.prepare(&version.keys, &tasks).await?;
+        let contents = prepared.apply(&version.contents, &tasks).await?;
         version.advance(root, &target.shape, contents);
         batches.push(tasks.batch);
-        Ok(Base { version, inventory, batches })
+        Ok(Base { version, batches })
     }
 
-    /// A root or a file list, unless it is damaged.
+    /// The header of an object, unless it is damaged.
     pub(super) async fn read<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<Option<T>> {
         match self.site.store.header(object).await {
             Err(error) if error.is_loss() => {
@@ -121,33 +155,71 @@ impl Planner {
         }
     }
 
-    async fn load(&self, root: ObjectRef) -> Result<Option<Base>> {
-        let Some(root) = self.read::<Root>(root).await? else { return Ok(None) };
-        let read_list = |object| async move {
-            let entries = self.read::<Vec<Arc<FileEntry>>>(object).await?;
-            Ok::<_, crate::Error>(entries.map(|entries| Arc::new(StoredList { object, entries })))
+    /// Those of `objects` that are not damaged, each as `parse` makes it, unless it is `at_hand`.
+    async fn read_all<H: DeserializeOwned, T>(
+        &self,
+        objects: &[ObjectRef],
+        at_hand: HashMap<ObjectRef, Arc<T>>,
+        parse: fn(ObjectRef, H) -> T,
+    ) -> Result<Vec<Arc<T>>> {
+        let at_hand = &at_hand;
+        let read = |object: ObjectRef| async move {
+            if self.site.damaged.borrow().contains(&object.id) {
+                return Ok(None);
+            }
+            if let Some(found) = at_hand.get(&object) {
+                return Ok(Some(found.clone()));
+            }
+            Ok::<_, Error>(self.read(object).await?.map(|header| Arc::new(parse(object, header))))
         };
-        let lists = stream::iter(root.file_lists.clone()).map(read_list).buffered(PARALLEL_READS);
-        let lists: Vec<Option<_>> = lists.try_collect().await?;
-        let damaged = self.site.damaged.borrow().clone();
-        let lists = lists.into_iter().flatten().filter(|list| !damaged.contains(&list.object.id));
-        let lists = lists.collect_vec();
+        let reads = stream::iter(objects.to_vec()).map(read).buffered(PARALLEL_READS);
+        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
 
-        let is_whole = |entry: &SegmentEntry| entry.objects().all(|one| !damaged.contains(&one.id));
-        let entries = lists.iter().flat_map(|list| &list.entries);
-        let contents = Contents {
-            segments: root.segments.iter().copied().filter(is_whole).collect(),
-            files: entries.map(|entry| (entry.location.clone(), entry.clone())).collect(),
-            dimensions: Dimensions(root.dimensions.clone()),
-        };
-        let mut inventory = contents.inventory();
-        let unmapped = contents.files.values().filter(|file| damaged.contains(&file.page_map.id));
-        unmapped.for_each(|file| inventory.distrust(file.location.clone()));
-        if contents.segments.len() < root.segments.len() || lists.len() < root.file_lists.len() {
-            self.uncovered(&contents).await?.into_iter().for_each(|file| inventory.distrust(file));
+    /// A published version, unless its root is damaged. It reads what the nearby version lacks.
+    pub(super) async fn load(&self, root: ObjectRef) -> Result<Option<Base>> {
+        let Some(root) = self.read::<Root>(root).await? else { return Ok(None) };
+        let nearby = self.nearby.lock().clone();
+        let lists = nearby.files().lists().iter().map(|list| (list.object, list.clone()));
+        let chunks = nearby.ledger().chunks().iter().map(|chunk| (chunk.object, chunk.clone()));
+        let (lists, mut chunks) = tokio::try_join!(
+            self.read_all(&root.file_lists, lists.collect(), |object, entries| StoredList {
+                object,
+                entries
+            }),
+            self.read_all(&root.ledger, chunks.collect(), |object, changes| Chunk {
+                object,
+                changes
+            }),
+        )?;
+        let has_all_files =
+            lists.len() == root.file_lists.len() && chunks.len() == root.ledger.len();
+        // The other chunks might look whole, and be those of an earlier version.
+        if chunks.len() < root.ledger.len() {
+            chunks.clear();
         }
-        let version = Version { root, contents: Arc::new(contents), lists };
-        Ok(Some(Base { version, inventory, batches: Vec::new() }))
+        let switch = move || nearby.switched_to(lists, Ledger::of(chunks));
+        let mut contents = tokio::task::spawn_blocking(switch).await?;
+        *self.nearby.lock() = Arc::new(contents.clone());
+
+        let damaged = self.site.damaged.borrow().clone();
+        let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
+        let is_whole = |entry: &SegmentEntry| entry.objects().all(is_sound);
+        contents.segments = root.segments.iter().copied().filter(is_whole).collect();
+        contents.dimensions = Dimensions(root.dimensions.clone());
+        let mut distrusted = Vec::new();
+        if !damaged.is_empty() {
+            let unmapped = contents.files().iter().filter(|file| !is_sound(file.page_map));
+            distrusted.extend(unmapped.map(|file| file.location.clone()));
+        }
+        if contents.segments.len() < root.segments.len() || !has_all_files {
+            distrusted.extend(self.uncovered(&contents).await?);
+        }
+        distrusted.into_iter().for_each(|file| contents.inventory.distrust(file));
+        let key_runs = root.key_runs.iter().filter(|run| run.iter().copied().all(is_sound));
+        let keys = Arc::new(Keys::of(key_runs.cloned().collect()));
+        let version = Version { root, contents: Arc::new(contents), keys };
+        Ok(Some(Base { version, batches: Vec::new() }))
     }
 
     /// The files of which the segments hold another number of rows than their entries say.
@@ -158,10 +230,11 @@ impl Planner {
                 objects.push((object.id, self.site.get_verified(object).await?));
             }
             let read = move || Layout::read(&Reads::of_objects(objects), &entry).map(Layout::count);
-            Ok::<_, crate::Error>(tokio::task::spawn_blocking(read).await??)
+            Ok::<_, Error>(tokio::task::spawn_blocking(read).await??)
         };
+        let live = |file: &FileEntry| contents.live_rows_of(&file.location) as i64;
         let mut missing: HashMap<Arc<str>, i64> =
-            contents.files.values().map(|file| (file.location.clone(), file.live as i64)).collect();
+            contents.files().iter().map(|file| (file.location.clone(), live(file))).collect();
         let largest = contents.segments.iter().map(Layout::cost);
         let counts = stream::iter(contents.segments.clone()).map(count);
         let mut counts = std::pin::pin!(counts.buffer_unordered(Layout::ahead(largest)));

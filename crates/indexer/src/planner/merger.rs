@@ -8,8 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::LiveFile;
-use lakepin_version::{Coming, FileEntry, SegmentEntry};
+use lakepin_version::{Coming, SegmentEntry};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -23,7 +22,7 @@ use crate::{Error, Result};
 /// The most merges that are under way at once.
 const MOST_MERGES: usize = 64;
 /// How long the inputs of a merge that failed are left alone.
-const RETRY_PAUSE: Duration = Duration::from_secs(15);
+pub const RETRY_PAUSE: Duration = Duration::from_secs(15);
 /// Query nodes copy a segment of up to this size in the time that any new version waits for them.
 const LARGEST_UNANNOUNCED_BYTES: u64 = 128 << 20;
 /// How fast they are taken to copy a larger one, beside their other work.
@@ -109,7 +108,8 @@ impl Merger {
         let mut batches = vec![finished.tasks.batch.clone()];
         if inputs != finished.inputs {
             tracing::debug!(again = finished.was_rebased, "rows died or moved during a merge");
-            let gone = finished.seen.files_gone_in(contents);
+            let files = finished.tasks.planner.files_in(merged.row_map).await?;
+            let gone = finished.seen.files_gone_in(contents, &files);
             let gone_rows = finished.seen.live_rows_in(&gone);
             let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone, gone_rows });
             if !finished.was_rebased {
@@ -156,16 +156,9 @@ async fn merge(
 ) -> Result<SegmentEntry> {
     let locations = tasks.planner.files_of(&inputs).await?;
     let locations: BTreeSet<&Arc<str>> = locations.iter().flat_map(|files| files.iter()).collect();
-    let without_deletes = |entry: &Arc<FileEntry>| LiveFile {
-        location: entry.location.clone(),
-        size: entry.size,
-        rows: entry.rows,
-        facts: entry.facts.clone(),
-        deletes: Vec::new(),
-    };
-    let files = locations.into_iter().filter_map(|location| contents.files.get(location));
-    let files =
-        files.map(without_deletes).sorted_by_key(|file| file.facts.sequence_number).collect();
+    let files = locations.into_iter().filter_map(|location| contents.files().get(location));
+    let files = files.map(|entry| entry.listed());
+    let files = files.sorted_by_key(|file| file.facts.sequence_number).collect();
     let built: Built = tasks.run(Job::Merge(Merge { inputs, files })).await?;
     built.segments.into_iter().exactly_one().map_err(|_| Error::Bug("a merge lost its rows".into()))
 }

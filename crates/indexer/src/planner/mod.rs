@@ -7,6 +7,7 @@
 mod alter;
 mod backfill;
 mod base;
+mod keys;
 mod merger;
 mod pipeline;
 mod publish;
@@ -44,6 +45,8 @@ pub struct Planner {
     publisher: Publisher,
     /// The files that each row map names.
     row_map_files: Mutex<HashMap<ObjectId, Arc<[Arc<str>]>>>,
+    /// The version that was last read or written. The next is read as its difference from this one.
+    nearby: Mutex<Arc<Contents>>,
     /// The roots of older versions that name a damaged object or lack a column.
     spoiled_roots: Mutex<HashSet<ObjectId>>,
 }
@@ -56,6 +59,7 @@ impl Planner {
             publisher: Publisher::new(site.catalog.clone(), site.table().name, site.timing),
             site,
             row_map_files: Mutex::default(),
+            nearby: Mutex::default(),
             spoiled_roots: Mutex::default(),
         })
     }
@@ -118,8 +122,9 @@ impl Planner {
         Ok(files)
     }
 
-    /// Forgets what it has read of the row maps that `contents` no longer have.
-    fn forget_all_but(&self, contents: &Contents) {
+    /// Notes the newest version, and forgets the row maps that it no longer has.
+    fn note_sealed(&self, contents: &Arc<Contents>) {
+        *self.nearby.lock() = contents.clone();
         let kept: HashSet<ObjectId> = contents.segments.iter().map(|s| s.row_map.id).collect();
         self.row_map_files.lock().retain(|row_map, _| kept.contains(row_map));
     }

@@ -4,19 +4,23 @@
 //! the steps in order, fits finished merges in between, and hands each version to the publisher.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::try_join_all;
 use iceberg::spec::SnapshotRef;
-use lakepin_lake::{LiveFile, Table};
+use itertools::Itertools;
+use lakepin_lake::{Inventory, Manifest, Table};
 use lakepin_version::{Definition, Root};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::Planner;
-use super::base::Base;
+use super::base::{Base, manifests};
+use super::keys::{Head, KeyMerger, Keys};
 use super::merger::Merger;
 use super::step::{Prepared, Step};
 use super::tasks::Tasks;
@@ -24,7 +28,6 @@ use super::version::{Sealed, Version};
 use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::contents::Contents;
-use crate::plan::diff::Inventory;
 use crate::plan::history::since;
 use crate::plan::shape::Shape;
 use crate::work::Batch;
@@ -34,6 +37,9 @@ use crate::work::Batch;
 const QUEUE_ROOM: u32 = 96;
 /// The room that a step takes if it changes old rows, which it does while all later steps wait.
 const SLOW_STEP_ROOM: u32 = 8;
+/// While there is no room, as behind a very large commit, one step for all new snapshots is still
+/// begun this often. Their rows are then built by the time that they are needed.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 /// More new snapshots than this are covered by one step, and the others get their versions later.
 const MOST_STEPS_AT_ONCE: usize = 16;
 
@@ -57,7 +63,8 @@ struct Queued {
     root: Root,
     tasks: Tasks,
     prepared: AbortOnDropHandle<Result<Prepared>>,
-    _room: OwnedSemaphorePermit,
+    removes_files: bool,
+    _room: Option<OwnedSemaphorePermit>,
 }
 
 enum End {
@@ -72,7 +79,7 @@ impl Pipeline {
         let (queue, queued) = unbounded();
         let latest = watch::Sender::new(base.version.contents.clone());
         let resumed = base.version.root.snapshot_id().filter(|_| self.resumes);
-        let admitting = self.admit(base.inventory, resumed, &latest, queue);
+        let admitting = self.admit(base.version.keys.clone(), resumed, &latest, queue);
         let mut applying = std::pin::pin!(self.apply(base.version, base.batches, &latest, queued));
         tokio::select! {
             end = admitting => match end {
@@ -85,16 +92,16 @@ impl Pipeline {
 
     async fn admit(
         &self,
-        mut inventory: Inventory,
+        keys: Arc<Keys>,
         mut resumed: Option<i64>,
         latest: &watch::Sender<Arc<Contents>>,
         queue: UnboundedSender<Queued>,
     ) -> Result<End> {
         let room = Arc::new(Semaphore::new(QUEUE_ROOM as usize));
         let mut tables = self.planner.site.table.subscribe();
-        let mut tip = None;
+        let (mut inventory, mut tip) = (latest.borrow().inventory.clone(), None);
         loop {
-            drop(room.acquire_many(SLOW_STEP_ROOM).await);
+            _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_STEP_ROOM)).await;
             let table = tables.borrow_and_update().clone();
             if !self.shape.is_current(&table) {
                 return Ok(End::AfterQueue);
@@ -119,29 +126,26 @@ impl Pipeline {
                 Some(new) => new.into_iter().filter(was_so).map(Some).collect(),
                 None => vec![table.metadata.current_snapshot().cloned()],
             };
-            let listed = snapshots.iter().map(|snapshot| live_files(&table, snapshot.as_ref()));
-            let listed = try_join_all(listed.collect::<Vec<_>>()).await?;
-            for (snapshot, files) in snapshots.into_iter().zip(listed) {
-                let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
-                let (step, target) = Step::between(&inventory, &files)?;
+            for (snapshot_id, manifests) in list_all(&table, snapshots, &inventory).await? {
+                let step = Step::between(&inventory, &table, &manifests).await?;
                 let needed = if step.diff.touches_old_rows() { SLOW_STEP_ROOM } else { 1 };
                 let is_head = snapshot_id == table.metadata.current_snapshot_id();
-                let kept_for_head = if is_head { 0 } else { SLOW_STEP_ROOM };
+                let has_room = room.available_permits() >= (needed + SLOW_STEP_ROOM) as usize;
                 // PyIceberg overwrites with two snapshots, of which the second brings rows back.
-                let may_be_undone = !is_head && step.diff.only_removes_files();
-                if may_be_undone || room.available_permits() < (needed + kept_for_head) as usize {
+                if !is_head && (step.diff.only_removes_files() || !has_room) {
                     continue;
                 }
-                let _room = room.clone().try_acquire_many_owned(needed).expect("there is room");
+                (inventory, tip) = (step.target.clone(), Some(snapshot_id));
+                let _room = room.clone().try_acquire_many_owned(needed).ok();
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let tasks =
                     self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
-                let tasks = tasks.for_step(&step, &files).await?;
-                let own_tasks = tasks.clone();
-                let prepare = async move { step.prepare(&own_tasks).await };
+                let tasks = tasks.for_step(&step).await?;
+                let removes_files = !step.diff.removed.is_empty();
+                let (keys, own_tasks) = (keys.clone(), tasks.clone());
+                let prepare = async move { step.prepare(&keys, &own_tasks).await };
                 let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
-                queue.unbounded_send(Queued { root, tasks, prepared, _room }).ok();
-                (inventory, tip) = (target, Some(snapshot_id));
+                queue.unbounded_send(Queued { root, tasks, prepared, removes_files, _room }).ok();
             }
             tables.changed().await.ok();
         }
@@ -156,7 +160,8 @@ impl Pipeline {
     ) -> Result<()> {
         let ready = queued.then(|mut next| async move { ((&mut next.prepared).await, next) });
         let mut ready = std::pin::pin!(ready);
-        let mut merger = Merger::default();
+        let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
+        let keys = version.keys.clone();
         let tasks = |version: &Version, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
         };
@@ -169,7 +174,14 @@ impl Pipeline {
                     let sequence_number = version.root.snapshot.map(|one| one.sequence_number);
                     tracing::debug!(sequence_number, "applied");
                     batches.push(next.tasks.batch);
+                    let head = Head {
+                        inventory: &version.contents.inventory,
+                        sequence_number: sequence_number.unwrap_or(0),
+                        lost_files: next.removes_files,
+                    };
+                    key_merger.start(&keys, &head, || tasks(&version, Urgency::Background));
                 }
+                Some(batch) = key_merger.adopt_next(&keys) => batches.push(batch?),
                 Some(finished) = merger.next() => {
                     let fresh = || tasks(&version, Urgency::Fresh);
                     let adopted = merger.adopt(finished?, &version.contents, fresh).await?;
@@ -188,7 +200,7 @@ impl Pipeline {
             if !batches.is_empty() {
                 self.output.send(version.seal(std::mem::take(&mut batches))).ok();
                 latest.send_replace(version.contents.clone());
-                self.planner.forget_all_but(&version.contents);
+                self.planner.note_sealed(&version.contents);
             }
             // A merged segment would lack a dropped column that the version still serves.
             if version.root.columns == self.shape.columns {
@@ -198,8 +210,19 @@ impl Pipeline {
     }
 }
 
-/// The data files of a snapshot. A table without one has none.
-pub async fn live_files(table: &Table, snapshot: Option<&SnapshotRef>) -> Result<Vec<LiveFile>> {
-    let Some(snapshot) = snapshot else { return Ok(Vec::new()) };
-    Ok(table.live_files(snapshot.snapshot_id()).await?)
+/// The id and the manifests of each of `snapshots`. Steps are made one after another, so the
+/// manifests that they will read are fetched here, all at once.
+async fn list_all(
+    table: &Table,
+    snapshots: Vec<Option<SnapshotRef>>,
+    known: &Inventory,
+) -> Result<Vec<(Option<i64>, Vec<Manifest>)>> {
+    let lists = snapshots.iter().map(|snapshot| manifests(table, snapshot.as_ref()));
+    let lists = try_join_all(lists.collect_vec()).await?;
+    if lists.len() > 1 {
+        let new = lists.iter().flat_map(|list| known.lacking(list)).unique().collect_vec();
+        table.entries(&new).await?;
+    }
+    let ids = snapshots.iter().map(|snapshot| Some(snapshot.as_ref()?.snapshot_id()));
+    Ok(ids.zip(lists).collect())
 }

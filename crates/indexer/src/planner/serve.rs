@@ -9,7 +9,7 @@ use lakepin_version::{Definition, IndexerError, Versions};
 use tokio::sync::{mpsc, oneshot};
 
 use super::base::{Base, Target};
-use super::pipeline::{Pipeline, live_files};
+use super::pipeline::Pipeline;
 use super::publish::Older;
 use super::{Backoff, Planner};
 use crate::machine::Urgency;
@@ -124,11 +124,9 @@ impl Planner {
         let mut state = self.site.state_of(table)?;
         let snapshot = table.metadata.current_snapshot();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store);
-        let (versions, files) = tokio::join!(versions, live_files(table, snapshot));
-        let (versions, files) = (versions?, files?);
-        let mut target =
-            Target { table, definition, shape: shape.clone(), snapshot, files: &files };
-
+        let target = Target::new(table, definition, shape.clone(), snapshot);
+        let (versions, target) = tokio::join!(versions, target);
+        let (versions, mut target) = (versions?, target?);
         let base = self.choose_base(&target, at_hand, state.current, &versions).await?;
 
         // If a column was dropped after the head was written, `exact` still needs it for the head.

@@ -4,25 +4,26 @@
 //! many steps prepare at once. [`Prepared::apply`] needs the version before, so steps apply in
 //! order.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_lake::LiveFile;
+use lakepin_lake::{Diff, Inventory, LiveFile, Manifest, Table};
+use lakepin_version::{FileEntry, SegmentEntry};
 use roaring::RoaringTreemap;
 
+use super::keys::{Keys, Positions};
 use super::tasks::Tasks;
 use crate::jobs::{Built, Piece, Remap, Surveyed};
 use crate::plan::contents::{Contents, Dimensions};
-use crate::plan::diff::{Diff, Inventory, entry_of};
 use crate::{Error, Result};
 
 /// A change that the index is to follow.
 pub struct Step {
     /// The change.
     pub diff: Diff,
-    /// The digest of the [`Inventory`] that it leads to.
-    target_digest: u128,
+    /// The files that it leads to.
+    pub target: Inventory,
     /// Whether it starts from nothing.
     pub is_first: bool,
 }
@@ -33,53 +34,75 @@ pub struct Prepared {
     /// The added files, indexed. Empty if they were surveyed instead.
     built: Vec<Built>,
     surveyed: Vec<Surveyed>,
-    /// For each changed file, what its unread delete files name.
-    deleted: Vec<RoaringTreemap>,
+    /// What the deletes that were read remove from the files that stay.
+    dying: Positions,
 }
 
 impl Step {
-    /// The step from `base` to a snapshot's `files`, and the inventory that it leads to.
-    pub fn between(base: &Inventory, files: &[LiveFile]) -> Result<(Self, Inventory)> {
-        let target = Inventory::of_snapshot(files)?;
-        Ok((
-            Self {
-                diff: base.diff(files),
-                target_digest: target.digest(),
-                is_first: *base == Inventory::default(),
-            },
-            target,
-        ))
+    /// The step from `base` to the snapshot of `table` that has these `manifests`.
+    pub async fn between(base: &Inventory, table: &Table, manifests: &[Manifest]) -> Result<Self> {
+        let (diff, target) = base.diff(table, manifests).await?;
+        Ok(Self { diff, target, is_first: base.files().len() == 0 })
     }
 
     /// Reads the new data files and delete files.
-    pub async fn prepare(self, tasks: &Tasks) -> Result<Prepared> {
-        let added = &self.diff.added[..];
-        let (new, moved) =
-            if self.diff.may_move_rows() { (&[][..], added) } else { (added, &[][..]) };
-        let (built, surveyed, deleted) = tokio::try_join!(
-            tasks.build(new.iter().cloned().map(Piece::whole).collect()),
-            tasks.survey(moved),
-            tasks.deletes(self.diff.changed.iter().map(|changed| changed.unread()).collect()),
-        )?;
-        Ok(Prepared { step: self, built, surveyed, deleted })
+    pub async fn prepare(self, keys: &Arc<Keys>, tasks: &Tasks) -> Result<Prepared> {
+        let diff = &self.diff;
+        let by_key = keys.deleted(diff, &self.target, tasks);
+        let equalities = diff.new_equalities.iter().chain(&diff.old_equalities);
+        let newest_equality = equalities.map(|delete| delete.file.sequence_number).max();
+        let oldest_added = diff.added.first().map(|file| file.facts.sequence_number);
+        let read = async {
+            // An upsert's deletes spare its own rows, which therefore need not wait for them.
+            if newest_equality <= oldest_added {
+                return tokio::try_join!(self.read_added(None, tasks), by_key);
+            }
+            let by_key = by_key.await?;
+            Ok((self.read_added(Some(&by_key), tasks).await?, by_key))
+        };
+        let by_position = tasks.deletes(diff.shrunk.iter().chain(&diff.doubtful));
+        let (((built, surveyed), mut dying), by_position) = tokio::try_join!(read, by_position)?;
+        diff.added.iter().for_each(|file| _ = dying.remove(&file.location));
+        for (location, positions) in by_position {
+            *dying.entry(location).or_default() |= positions;
+        }
+        Ok(Prepared { step: self, built, surveyed, dying })
+    }
+
+    /// Indexes the added files, or surveys them if their rows may be indexed already.
+    async fn read_added(
+        &self,
+        dead: Option<&Positions>,
+        tasks: &Tasks,
+    ) -> Result<(Vec<Built>, Vec<Surveyed>)> {
+        let piece = |file: &LiveFile| {
+            Piece::whole(file.clone()).without(dead.and_then(|dead| dead.get(&file.location)))
+        };
+        let pieces = self.diff.added.iter().map(piece).collect_vec();
+        if self.diff.may_move_rows() {
+            return Ok((Vec::new(), tasks.survey(&pieces).await?));
+        }
+        Ok((tasks.build(pieces).await?, Vec::new()))
     }
 }
 
 impl Prepared {
     /// The version that follows `base`, checked for coverage.
     pub async fn apply(self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
-        let Self { step: Step { diff, target_digest, .. }, mut built, mut surveyed, deleted } =
-            self;
+        let Self { step: Step { diff, target, .. }, mut built, mut surveyed, dying } = self;
         let mut contents = base.clone();
-        contents.files.retain(|location, _| !diff.removed.contains(location));
-        let revived = mask(&mut contents, &diff, deleted, tasks).await?;
+        contents.begin(&diff, target);
+        mask(&mut contents, &diff, &dying, tasks).await?;
+        let revived = restate(&mut contents, &diff.doubtful, &dying);
 
         // A mask never shrinks. A file whose rows have come back is taken as removed and added.
         let mut gone = if diff.may_move_rows() { diff.removed } else { BTreeSet::new() };
         gone.extend(revived.iter().map(|file| file.location.clone()));
-        surveyed.extend(tasks.survey(&revived).await?);
+        let piece =
+            |file: &&LiveFile| Piece::whole((*file).clone()).without(dying.get(&file.location));
+        surveyed.extend(tasks.survey(&revived.iter().map(piece).collect_vec()).await?);
         let files: HashMap<&str, &LiveFile> =
-            diff.added.iter().chain(&revived).map(|file| (&*file.location, file)).collect();
+            diff.added.iter().chain(revived).map(|file| (&*file.location, file)).collect();
 
         let pieces = built.iter().flat_map(|built| &built.pieces);
         for (location, pieces) in pieces.into_group_map_by(|(location, ..)| location) {
@@ -87,10 +110,14 @@ impl Prepared {
             let page_map =
                 page_map.ok_or_else(|| Error::Bug(format!("{location} is not mapped")))?;
             let live = pieces.iter().map(|(_, live, _)| live).sum();
-            contents.set_file(entry_of(files[&**location], page_map, live));
+            contents.set_file(FileEntry::new(files[&**location], page_map, live));
         }
         for file in &surveyed {
-            contents.set_file(entry_of(files[&*file.location], file.page_map, file.live.len()));
+            contents.set_file(FileEntry::new(
+                files[&*file.location],
+                file.page_map,
+                file.live.len(),
+            ));
         }
         let gone_rows = base.live_rows_in(&gone);
         let unmatched = remap(&mut contents, (gone, gone_rows), surveyed, tasks).await?;
@@ -101,45 +128,54 @@ impl Prepared {
         built.extend(tasks.build(unmatched.into_iter().map(piece).collect()).await?);
 
         add_segments(&mut contents, built, tasks).await?;
-        contents.check_coverage(target_digest)?;
+        contents.check_coverage()?;
         Ok(contents)
     }
 }
 
-/// Masks the `deleted` positions, and the rows of removed files unless they may have moved. Returns
-/// the files that have rows which were dead before and are no longer deleted.
+/// Masks the `dying` positions, and the rows of removed files unless they may have moved.
 async fn mask(
     contents: &mut Contents,
     diff: &Diff,
-    deleted: Vec<RoaringTreemap>,
+    dying: &Positions,
     tasks: &Tasks,
-) -> Result<Vec<LiveFile>> {
-    if !diff.touches_old_rows() {
-        return Ok(Vec::new());
-    }
-    let locations = diff.changed.iter().map(|changed| changed.file.location.clone());
-    let dying: BTreeMap<Arc<str>, RoaringTreemap> = locations.zip(deleted).collect();
+) -> Result<()> {
     let no_files = BTreeSet::new();
     let gone = if diff.may_move_rows() { &no_files } else { &diff.removed };
-    if !gone.is_empty() {
-        let files = &contents.files;
-        contents.segments = tasks.holding(&contents.segments, |f| files.contains_key(f)).await?;
-    }
-    let killed = tasks.kill(&contents.segments, &dying, gone).await?;
-    contents.update_segments(killed.segments);
-    let deaths = killed.deaths.into_iter().into_grouping_map().sum();
+    let losers = tasks.holding(&contents.segments, gone).await?;
+    let files = tasks.planner.files_of(&losers).await?;
+    let is_emptied = |files: &[Arc<str>]| files.iter().all(|at| contents.files().get(at).is_none());
+    let emptied = losers.into_iter().zip(files).filter(|(_, files)| is_emptied(files));
+    let emptied = emptied.map(|(entry, _)| SegmentEntry { live: 0, ..entry }).collect_vec();
+    contents.update_segments(emptied);
 
+    let killed = tasks.kill(&contents.segments, dying, gone).await?;
+    contents.update_segments(killed.segments);
+    for (location, rows) in killed.deaths.into_iter().filter(|(file, _)| !gone.contains(file)) {
+        contents.add_deaths(location, rows);
+    }
+    Ok(())
+}
+
+/// Brings the entries of `doubtful` files up to date with their manifests. Returns those that have
+/// rows which were dead before and are not among the `deleted` now.
+fn restate<'a>(
+    contents: &mut Contents,
+    doubtful: &'a [LiveFile],
+    deleted: &Positions,
+) -> Vec<&'a LiveFile> {
     let mut revived = Vec::new();
-    for changed in &diff.changed {
-        let (file, location) = (&changed.file, &changed.file.location);
-        let before = contents.files[location].clone();
-        let live = before.live.saturating_sub(deaths.get(location).copied().unwrap_or(0));
-        contents.set_file(entry_of(file, before.page_map, live));
-        if changed.kept_deletes.is_none() && live != file.rows - dying[location].len() {
-            revived.push(file.clone());
+    for file in doubtful {
+        let live = contents.live_rows_of(&file.location);
+        let entry = contents.files().get(&file.location).expect("the inventory had it");
+        if entry.listed().digest() != file.digest() {
+            contents.set_file(FileEntry::new(file, entry.page_map, live));
+        }
+        if live + deleted.get(&file.location).map_or(0, RoaringTreemap::len) != file.rows {
+            revived.push(file);
         }
     }
-    Ok(revived)
+    revived
 }
 
 /// Moves the rows of `gone` files to their places in `arrivals`, and masks those that have none.
@@ -155,7 +191,7 @@ async fn remap(
         rounds(arrivals, &gone, tasks.match_rows()).into_iter().with_position()
     {
         let last = matches!(position, itertools::Position::Last | itertools::Position::Only);
-        let donors = tasks.holding(&contents.segments, |file| gone.contains(file)).await?;
+        let donors = tasks.holding(&contents.segments, &gone).await?;
         let locations = arrivals.iter().map(|file| file.location.clone()).collect_vec();
         let remap = Remap { donors, gone: gone.clone(), gone_rows, arrivals, last };
         let remapped = tasks.remap(remap).await?;

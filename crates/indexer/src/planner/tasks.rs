@@ -1,12 +1,12 @@
 //! Cuts the work for one version into tasks, and gathers their values.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
 use futures::future::try_join_all;
-use itertools::Itertools;
-use lakepin_blocks::all;
+use itertools::{Either, Itertools};
+use lakepin_blocks::{ObjectRef, all};
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
 use lakepin_segment::Segment;
@@ -15,11 +15,13 @@ use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
 
 use super::Planner;
+use super::keys::Positions;
 use super::step::Step;
 use crate::Result;
 use crate::jobs::{
-    Build, Built, Job, Kill, Killed, Layout, Piece, Remap, Remapped, Surveyed, Task,
+    Build, BuildKeys, Built, Job, Kill, Killed, Layout, Piece, Remap, Remapped, Surveyed, Task,
 };
+use crate::key_run::{KeyKind, RunHeader};
 use crate::plan::contents::Dimensions;
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::Shape;
@@ -33,6 +35,10 @@ const SCAN_TASKS: u64 = 8;
 const LEAST_SCAN_TASK_ROWS: u64 = 200_000;
 /// The most rows that one task goes through to mask some, unless one segment or file has more.
 const KILL_TASK_ROWS: u64 = 4_000_000;
+/// The most rows whose keys one task reads, unless one file has more.
+const KEY_TASK_ROWS: u64 = 2_000_000;
+/// The most files whose keys or deletes one task reads, since each takes round trips to the store.
+const TASK_FILES: u64 = 128;
 
 /// How many rows are read to learn the lengths of the vectors.
 const PROBED_ROWS: u64 = 1024;
@@ -55,9 +61,9 @@ pub struct Tasks {
 }
 
 impl Tasks {
-    /// These tasks, sized for a `step` to a snapshot's `files`.
-    pub async fn for_step(mut self, step: &Step, files: &[LiveFile]) -> Result<Self> {
-        self.table_rows = files.iter().map(|file| file.rows).sum();
+    /// These tasks, sized for a `step`.
+    pub async fn for_step(mut self, step: &Step) -> Result<Self> {
+        self.table_rows = step.target.rows();
         self.is_first = step.is_first;
         if let Some(file) = step.diff.added.first()
             && step.is_first
@@ -125,36 +131,50 @@ impl Tasks {
         self.run_all(groups.into_iter().map(job)).await
     }
 
-    /// Maps the pages of `files` and takes the fingerprints of their rows.
-    pub async fn survey(&self, files: &[LiveFile]) -> Result<Vec<Surveyed>> {
-        let rows: u64 = files.iter().map(|file| file.rows).sum();
+    /// Maps the pages of the files of `pieces`, and takes the fingerprints of their rows.
+    pub async fn survey(&self, pieces: &[Piece]) -> Result<Vec<Surveyed>> {
+        let rows: u64 = pieces.iter().map(|piece| piece.file.rows).sum();
         let task_rows = (rows / SCAN_TASKS).clamp(LEAST_SCAN_TASK_ROWS, SCAN_TASK_ROWS);
-        let jobs = groups(files, |file| file.rows, task_rows).map(Job::Survey);
+        let jobs = groups(pieces, |piece| piece.file.rows, task_rows).map(Job::Survey);
         Ok(self.run_all::<Vec<_>>(jobs).await?.concat())
     }
 
-    /// The deleted positions of each of `files`.
-    pub async fn deletes(&self, files: Vec<LiveFile>) -> Result<Vec<RoaringTreemap>> {
-        let jobs = groups(&files, |file| file.rows, KILL_TASK_ROWS).map(Job::Deletes);
-        Ok(self.run_all::<Vec<_>>(jobs).await?.concat())
+    /// The positions that the delete files of `files` name, for those that have any.
+    pub async fn deletes(&self, files: impl Iterator<Item = &LiveFile>) -> Result<Positions> {
+        let files = files.filter(|file| !file.deletes.is_empty()).cloned().collect_vec();
+        let jobs = groups(&files, |_| 1, TASK_FILES).map(Job::Deletes);
+        let positions = self.run_all::<Vec<RoaringTreemap>>(jobs).await?.concat();
+        Ok(files.into_iter().map(|file| file.location).zip(positions).collect())
+    }
+
+    /// Reads the keys of `files` into runs. Gives each run's objects and its header.
+    pub async fn build_keys(
+        &self,
+        kind: &KeyKind,
+        files: &[LiveFile],
+    ) -> Result<Vec<(Vec<ObjectRef>, RunHeader)>> {
+        let cost = |file: &LiveFile| file.rows.max(KEY_TASK_ROWS / TASK_FILES);
+        let job = |files| Job::BuildKeys(BuildKeys { kind: kind.clone(), files });
+        self.run_all(groups(files, cost, KEY_TASK_ROWS).map(job)).await
     }
 
     /// Masks the `dying` positions and all rows of `gone` files, wherever `segments` hold them.
     pub async fn kill(
         &self,
         segments: &[SegmentEntry],
-        dying: &BTreeMap<Arc<str>, RoaringTreemap>,
+        dying: &Positions,
         gone: &BTreeSet<Arc<str>>,
     ) -> Result<Killed> {
-        let has_dying = |file: &Arc<str>| dying.get(file).is_some_and(|rows| !rows.is_empty());
-        let hit = self.holding(segments, |file| has_dying(file) || gone.contains(file)).await?;
+        let losing = dying.iter().filter(|(_, rows)| !rows.is_empty()).map(|(file, _)| file);
+        let losing: BTreeSet<Arc<str>> = losing.chain(gone).cloned().collect();
+        let hit = self.holding(segments, &losing).await?;
         let mut jobs = Vec::new();
         for segments in groups(&hit, Layout::cost, KILL_TASK_ROWS) {
             let files = self.planner.files_of(&segments).await?;
-            let files = files.iter().flat_map(|files| files.iter());
-            let gone = files.clone().filter(|file| gone.contains(*file)).cloned().collect();
+            let files: BTreeSet<_> = files.iter().flat_map(|files| among(files, &losing)).collect();
+            let gone = files.iter().copied().filter(|file| gone.contains(*file)).cloned().collect();
             let dying =
-                files.unique().filter_map(|file| Some((file.clone(), dying.get(file)?.clone())));
+                files.into_iter().filter_map(|file| Some((file.clone(), dying.get(file)?.clone())));
             jobs.push(Job::Kill(Kill { dying: dying.collect(), gone, segments }));
         }
         let mut killed = Killed::default();
@@ -165,14 +185,18 @@ impl Tasks {
         Ok(killed)
     }
 
-    /// Those of `segments` whose row maps name a file that `is_wanted`.
+    /// Those of `segments` whose row maps name any of the `wanted` files.
     pub async fn holding(
         &self,
         segments: &[SegmentEntry],
-        is_wanted: impl Fn(&Arc<str>) -> bool,
+        wanted: &BTreeSet<Arc<str>>,
     ) -> Result<Vec<SegmentEntry>> {
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
         let files = self.planner.files_of(segments).await?;
-        let holders = segments.iter().zip(files).filter(|(_, files)| files.iter().any(&is_wanted));
+        let holders =
+            segments.iter().zip(&files).filter(|(_, of)| among(of, wanted).next().is_some());
         Ok(holders.map(|(entry, _)| *entry).collect())
     }
 
@@ -218,6 +242,18 @@ impl Tasks {
         jobs: impl IntoIterator<Item = Job>,
     ) -> Result<Vec<T>> {
         try_join_all(jobs.into_iter().map(|job| self.run(job))).await
+    }
+}
+
+/// Those of the sorted `files` that are `wanted`, at the cost of the smaller of the two.
+fn among<'a>(
+    files: &'a [Arc<str>],
+    wanted: &'a BTreeSet<Arc<str>>,
+) -> impl Iterator<Item = &'a Arc<str>> {
+    if files.len() < wanted.len() {
+        Either::Left(files.iter().filter(|file| wanted.contains(*file)))
+    } else {
+        Either::Right(wanted.iter().filter(|file| files.binary_search(file).is_ok()))
     }
 }
 

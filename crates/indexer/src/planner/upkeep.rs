@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_version::{Collector, FileEntry, Root, SegmentEntry, Versions};
+use lakepin_version::{Collector, FileEntry, Root, Versions};
 use tokio::time::sleep;
 
 use super::Planner;
@@ -94,7 +94,7 @@ impl Search<'_> {
     async fn is_version_damaged(&mut self, root: ObjectRef) -> Result<bool> {
         let Some(root) = self.planner.read::<Root>(root).await? else { return Ok(true) };
         let mut is_damaged = false;
-        for object in root.segments.iter().flat_map(SegmentEntry::objects) {
+        for object in root.objects().collect::<Vec<_>>() {
             is_damaged |= self.is_damaged(object).await?;
         }
         for list in root.file_lists {

@@ -5,11 +5,15 @@ use std::collections::HashMap;
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as FILE_PATH;
 use iceberg::spec::{PrimitiveType, TableMetadata};
 
+use serde::{Deserialize, Serialize};
+
 use super::avro::Record;
 
 /// The ranges of a file's integer and string columns, which is what keys are.
-pub(super) struct Bounds(Box<[Column]>);
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Bounds(Box<[Column]>);
 
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct Column {
     field: i32,
     lower: Bound,
@@ -17,7 +21,7 @@ struct Column {
     may_hold_null: bool,
 }
 
-#[derive(PartialEq, PartialOrd)]
+#[derive(Debug, Clone, PartialEq, PartialOrd, Serialize, Deserialize)]
 enum Bound {
     Integer(i64),
     Text(Box<str>),
@@ -70,8 +74,13 @@ impl<'a> BoundsReader<'a> {
 }
 
 impl Bounds {
+    /// Those of some `fields` alone.
+    pub fn of_fields(&self, fields: &[i32]) -> Self {
+        Self(self.0.iter().filter(|column| fields.contains(&column.field)).cloned().collect())
+    }
+
     /// The data file that a file of position deletes names, if its bounds leave only one.
-    pub fn only_path(&self) -> Option<&str> {
+    pub(super) fn only_path(&self) -> Option<&str> {
         match self.column(FILE_PATH)? {
             Column { lower: lower @ Bound::Text(path), upper, .. } if lower == upper => Some(path),
             _ => None,
@@ -79,18 +88,18 @@ impl Bounds {
     }
 
     /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         2 * size_of_val(&*self.0)
     }
 
     /// False only if no row of one file equals a row of the other in `field`. Null equals null.
-    pub fn may_meet(&self, other: &Self, field: i32) -> bool {
+    pub(super) fn may_meet(&self, other: &Self, field: i32) -> bool {
         let (Some(a), Some(b)) = (self.column(field), other.column(field)) else { return true };
         (a.may_hold_null && b.may_hold_null) || (a.lower <= b.upper && b.lower <= a.upper)
     }
 
     /// False only if a file of position deletes does not name `location`.
-    pub fn may_name(&self, location: &str) -> bool {
+    pub(super) fn may_name(&self, location: &str) -> bool {
         match self.column(FILE_PATH) {
             Some(Column { lower: Bound::Text(lower), upper: Bound::Text(upper), .. }) => {
                 **lower <= *location && *location <= **upper

@@ -74,7 +74,7 @@ impl Table {
     }
 
     /// The current schema with the dropped columns put back, since their deletes still apply.
-    fn every_column_ever(&self) -> Result<Schema> {
+    pub fn every_column_ever(&self) -> Result<Schema> {
         let mut schemas: Vec<_> = self.metadata.schemas_iter().collect();
         schemas.sort_by_key(|schema| std::cmp::Reverse(schema.schema_id()));
         let current = self.metadata.current_schema().as_struct().fields().to_vec();

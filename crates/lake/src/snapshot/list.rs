@@ -1,5 +1,9 @@
 //! Reads which manifests a snapshot has.
 
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
 use super::avro::{Parsed, Record, parse, records};
 use crate::metadata::manifests_without_list;
 use crate::{Error, Result, Table};
@@ -7,22 +11,23 @@ use crate::{Error, Result, Table};
 pub(super) const ENCRYPTED: &str = "it is encrypted, which is not supported";
 
 /// A manifest, with what its entries inherit. Version 1 may give no more than its location.
-#[derive(Clone, Default)]
-pub(super) struct Listed {
-    pub location: String,
-    pub spec_id: Option<i32>,
-    pub sequence_number: i64,
-    pub first_row_id: Option<i64>,
-    pub live_files: Option<u64>,
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(super) location: Arc<str>,
+    pub(super) spec_id: Option<i32>,
+    pub(super) sequence_number: i64,
+    pub(super) first_row_id: Option<i64>,
+    pub(super) live_files: Option<u64>,
 }
 
 impl Table {
-    pub(super) async fn manifest_list(&self, snapshot_id: i64) -> Result<Vec<Listed>> {
+    /// The manifests of a retained snapshot.
+    pub async fn manifests(&self, snapshot_id: i64) -> Result<Vec<Manifest>> {
         let snapshot = self.metadata.snapshot_by_id(snapshot_id);
         let snapshot = snapshot.ok_or_else(|| Error::Missing(format!("snapshot {snapshot_id}")))?;
         let location = snapshot.manifest_list();
         if let Some(manifests) = manifests_without_list(location) {
-            let listed = |location| Listed { location, ..Listed::default() };
+            let listed = |at: String| Manifest { location: at.into(), ..Manifest::default() };
             return Ok(manifests.into_iter().map(listed).collect());
         }
         if snapshot.encryption_key_id().is_some() {
@@ -33,7 +38,7 @@ impl Table {
     }
 }
 
-fn listed(record: &apache_avro::types::Value) -> Parsed<Listed> {
+fn listed(record: &apache_avro::types::Value) -> Parsed<Manifest> {
     let record = Record::of(record).ok_or("it holds no records")?;
     let location = record.text("manifest_path").ok_or("a manifest has no path")?;
     if record.bytes("key_metadata").is_some_and(|key| !key.is_empty()) {
@@ -44,8 +49,8 @@ fn listed(record: &apache_avro::types::Value) -> Parsed<Listed> {
         let named = |files| record.size(&format!("{status}_{files}_count"));
         named("files").or_else(|| named("data_files"))
     };
-    Ok(Listed {
-        location: location.to_owned(),
+    Ok(Manifest {
+        location: location.into(),
         spec_id: record.integer("partition_spec_id").map(i32::try_from).transpose()?,
         sequence_number: record.integer("sequence_number").unwrap_or(0),
         first_row_id: record.integer("first_row_id"),

@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH as FILE_PATH;
 use iceberg::spec::{PartitionSpec, PrimitiveLiteral, TableMetadata, Transform};
+use lakepin_blocks::to_bytes;
 use lakepin_pages::{Constant, FileFacts};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::avro::{Parsed, Record, parse, property, records};
 use super::bounds::{Bounds, BoundsReader};
-use super::list::{ENCRYPTED, Listed};
-use super::{DeleteFile, DeleteKind, LiveFile};
+use super::list::{ENCRYPTED, Manifest};
+use super::{Delete, DeleteFile, DeleteKind, LiveFile, PARALLEL_READS, Scope};
 use crate::{Result, Table};
 
-/// About what an entry takes beyond its own size and its bounds: names and constants.
-const ENTRY_HEAP_BYTES: usize = 256;
+/// About what an entry takes beyond its bounds.
+const ENTRY_BYTES: usize = 400;
 
 // The spec's codes for an entry's `status`, and for a file's `content`.
 const ADDED: i64 = 1;
@@ -21,52 +25,47 @@ const DATA: i64 = 0;
 const POSITION_DELETES: i64 = 1;
 const EQUALITY_DELETES: i64 = 2;
 
-/// A live entry of a manifest.
-pub(super) struct Entry {
-    pub partition: Partition,
-    pub bounds: Bounds,
-    pub content: Content,
+/// The live entries of a manifest.
+#[derive(Default)]
+pub struct Entries {
+    /// The data files, with no deletes: those depend on the snapshot.
+    pub files: Vec<(Arc<LiveFile>, Bounds)>,
+    pub(super) deletes: Vec<Arc<Delete>>,
+    /// The sum of the digests of both.
+    pub(super) digest: u128,
 }
 
-pub(super) enum Content {
-    /// With no deletes yet: those depend on the snapshot.
-    Data(LiveFile),
-    Deletes {
-        file: Arc<DeleteFile>,
-        /// The only data file that it names, if that is known.
-        target: Option<String>,
-    },
-}
-
-/// Two files are in one partition if both their specs and their values are equal.
-#[derive(PartialEq, Eq, Hash)]
-pub(super) struct Partition {
-    spec_id: i32,
-    /// In their widest types, so that a promotion does not split a partition.
-    values: Vec<Option<PrimitiveLiteral>>,
-    pub is_whole_table: bool,
+impl Entries {
+    fn len(&self) -> usize {
+        self.files.len() + self.deletes.len()
+    }
 }
 
 impl Table {
-    pub(super) async fn manifest(&self, file: &Listed) -> Result<Arc<Vec<Entry>>> {
-        let location = &file.location;
+    /// What each of `manifests` lists. Those that were read lately are not read again.
+    pub async fn entries(&self, manifests: &[&Manifest]) -> Result<Vec<Arc<Entries>>> {
+        let reads: Vec<_> = manifests.iter().map(|manifest| self.entries_of(manifest)).collect();
+        stream::iter(reads).buffered(PARALLEL_READS).try_collect().await
+    }
+
+    async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<Entries>> {
+        let location = &manifest.location;
         let read = async {
-            let (bytes, file) = (self.storage.get(location).await?, file.clone());
+            let (bytes, manifest) = (self.storage.get(location).await?, manifest.clone());
             let table = self.metadata.clone();
-            let entries = parse(location, move || live_entries(&bytes, &file, &table)).await?;
-            let weight =
-                |entry: &Entry| size_of::<Entry>() + ENTRY_HEAP_BYTES + entry.bounds.bytes();
-            let bytes = entries.iter().map(weight).sum();
+            let entries = parse(location, move || live_entries(&bytes, &manifest, &table)).await?;
+            let bounds: usize = entries.files.iter().map(|(_, bounds)| bounds.bytes()).sum();
+            let bytes = bounds + entries.len() * ENTRY_BYTES;
             Ok((entries, bytes))
         };
         // Entries inherit from the list, which an upgrade of the table's format can change.
-        self.parsed.get((location, file.sequence_number, file.first_row_id), read).await
+        self.parsed.get(manifest, Box::pin(read)).await
     }
 }
 
 const MALFORMED: &str = "an entry lacks a required field";
 
-fn live_entries(avro: &[u8], listed: &Listed, table: &TableMetadata) -> Parsed<Vec<Entry>> {
+fn live_entries(avro: &[u8], listed: &Manifest, table: &TableMetadata) -> Parsed<Entries> {
     let spec_id = match listed.spec_id {
         Some(id) => id,
         None => property(avro, "partition-spec-id")?.map_or(Ok(0), |id| id.parse())?,
@@ -78,15 +77,15 @@ fn live_entries(avro: &[u8], listed: &Listed, table: &TableMetadata) -> Parsed<V
         bounds: BoundsReader::new(table),
         next_row_id: listed.first_row_id,
     };
-    let mut entries = Vec::new();
+    let mut entries = Entries::default();
     for record in records(avro)? {
         let record = record?;
         let entry = Record::of(&record).ok_or(MALFORMED)?;
         if entry.integer("status").ok_or(MALFORMED)? != DELETED {
             let file = entry.record("data_file").ok_or(MALFORMED)?;
             let location = file.text("file_path").ok_or(MALFORMED)?;
-            let read = reader.read(entry, file, location);
-            entries.push(read.map_err(|cause| format!("it lists {location}, but {cause}"))?);
+            let read = reader.read(entry, file, location, &mut entries);
+            read.map_err(|cause| format!("it lists {location}, but {cause}"))?;
         }
     }
     match listed.live_files {
@@ -100,14 +99,20 @@ fn live_entries(avro: &[u8], listed: &Listed, table: &TableMetadata) -> Parsed<V
 
 /// Reads the live entries of one manifest, in order.
 struct EntryReader<'a> {
-    listed: &'a Listed,
+    listed: &'a Manifest,
     spec: &'a PartitionSpec,
     bounds: BoundsReader<'a>,
     next_row_id: Option<i64>,
 }
 
 impl EntryReader<'_> {
-    fn read(&mut self, entry: Record, file: Record, location: &str) -> Parsed<Entry> {
+    fn read(
+        &mut self,
+        entry: Record,
+        file: Record,
+        location: &str,
+        to: &mut Entries,
+    ) -> Parsed<()> {
         let content = file.integer("content").unwrap_or(DATA);
         let is_puffin = is_puffin(file, content)?;
         let inherits = entry.integer("status") == Some(ADDED) || self.listed.sequence_number == 0;
@@ -117,23 +122,33 @@ impl EntryReader<'_> {
         let partition = file.record("partition").ok_or(MALFORMED)?;
         let (location, size) = (location.into(), file.size("file_size_in_bytes").ok_or(MALFORMED)?);
         let bounds = self.bounds.read(file);
-        let content = if content == DATA {
+        let partition_hash = hash_of_partition(self.spec, partition);
+        if content == DATA {
             let rows = file.size("record_count").ok_or(MALFORMED)?;
             let first_row_id = self.first_row_id(file.integer("first_row_id"), rows);
             let constants = constants(self.spec, partition);
             let facts = FileFacts { constants, first_row_id, sequence_number };
-            Content::Data(LiveFile { location, size, rows, facts, deletes: Vec::new() })
-        } else {
-            let (kind, target) = deletes(file, content, is_puffin, &bounds)?;
-            let file = Arc::new(DeleteFile { sequence_number, location, kind, size });
-            Content::Deletes { file, target }
+            let (partition, deletes) = (partition_hash, Vec::new());
+            let file = LiveFile { location, size, rows, facts, partition, deletes };
+            to.digest = to.digest.wrapping_add(file.digest());
+            to.files.push((Arc::new(file), bounds));
+            return Ok(());
+        }
+        let (kind, target) = deletes(file, content, is_puffin, &bounds)?;
+        let (scope, fields) = match (target, &kind) {
+            (Some(target), _) => (Scope::File(target), &[][..]),
+            (None, DeleteKind::Equality(key)) if self.spec.is_unpartitioned() => {
+                (Scope::Table, &key[..])
+            }
+            (None, DeleteKind::Equality(key)) => (Scope::Partition(partition_hash), &key[..]),
+            (None, _) => (Scope::Partition(partition_hash), &[FILE_PATH][..]),
         };
-        let partition = Partition {
-            spec_id: self.spec.spec_id(),
-            values: partition.literals().map(|value| value.map(widened)).collect(),
-            is_whole_table: self.spec.is_unpartitioned(),
-        };
-        Ok(Entry { partition, bounds, content })
+        let bounds = bounds.of_fields(fields);
+        let file = Arc::new(DeleteFile { sequence_number, location, kind, size });
+        let delete = Delete { file, scope, bounds };
+        to.digest = to.digest.wrapping_add(delete.digest());
+        to.deletes.push(Arc::new(delete));
+        Ok(())
     }
 
     /// A file without one of its `own` takes the manifest's next.
@@ -162,6 +177,14 @@ fn constants(spec: &PartitionSpec, partition: Record) -> Vec<(i32, Option<Consta
         .collect()
 }
 
+/// Two files are in one partition if both their specs and their values are equal. The values are
+/// taken in their widest types, so that a promotion does not split a partition.
+fn hash_of_partition(spec: &PartitionSpec, partition: Record) -> u64 {
+    let constant = |value| Constant::from(&widened(value));
+    let values: Vec<_> = partition.literals().map(|value| value.map(constant)).collect();
+    xxh3_64(&to_bytes(&(spec.spec_id(), values)))
+}
+
 /// Floats are equal by their bits, so that the two zeros differ, and all NaNs are one.
 fn widened(value: PrimitiveLiteral) -> PrimitiveLiteral {
     let bits = |float: f64| if float.is_nan() { f64::NAN } else { float }.to_bits() as i64;
@@ -179,7 +202,7 @@ fn deletes(
     content: i64,
     is_puffin: bool,
     bounds: &Bounds,
-) -> Parsed<(DeleteKind, Option<String>)> {
+) -> Parsed<(DeleteKind, Option<Arc<str>>)> {
     let referenced = file.text("referenced_data_file");
     let (kind, target) = if content == EQUALITY_DELETES {
         let fields = file.field_ids("equality_ids").filter(|fields| !fields.is_empty());
@@ -191,7 +214,7 @@ fn deletes(
     } else {
         (DeleteKind::Positions, referenced.or(bounds.only_path()))
     };
-    Ok((kind, target.map(str::to_owned)))
+    Ok((kind, target.map(Arc::from)))
 }
 
 #[cfg(test)]

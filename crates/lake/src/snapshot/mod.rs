@@ -2,7 +2,9 @@
 
 mod avro;
 mod bounds;
+mod diff;
 mod equality;
+mod inventory;
 mod list;
 mod manifests;
 mod positions;
@@ -13,13 +15,19 @@ use std::hash::Hash;
 use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use lakepin_blocks::to_bytes;
 use lakepin_pages::FileFacts;
 use moka::future::Cache;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use self::manifests::Content;
+pub use self::bounds::Bounds;
+pub use self::diff::Diff;
+pub use self::inventory::{Inventory, Item};
+pub use self::list::Manifest;
+pub use self::manifests::Entries;
 use self::scope::DeleteIndex;
+pub use self::scope::{Delete, Scope};
 use crate::{Error, Result, Table};
 
 const PARALLEL_READS: usize = 256;
@@ -36,8 +44,24 @@ pub struct LiveFile {
     pub rows: u64,
     /// Its data sequence number, its first row id and its partition's values.
     pub facts: FileFacts,
+    /// A hash of its partition's spec and values.
+    pub partition: u64,
     /// The delete files that may remove rows from it, in the order of [`DeleteFile`].
     pub deletes: Vec<Arc<DeleteFile>>,
+}
+
+impl LiveFile {
+    /// A hash of all that its manifest says of it. Its deletes do not count.
+    pub fn digest(&self) -> u128 {
+        let Self { location, size, rows, facts, partition, deletes: _ } = self;
+        xxhash_rust::xxh3::xxh3_128(&to_bytes(&(location, size, rows, facts, partition)))
+    }
+
+    /// Whether it is taken to hold the same rows as `other`, which has the same location.
+    pub fn has_rows_of(&self, other: &Self) -> bool {
+        (self.size, self.rows) == (other.size, other.rows)
+            && self.facts.constants == other.facts.constants
+    }
 }
 
 /// A file of deletes. They sort by sequence number first, so later commits add to the end.
@@ -73,24 +97,18 @@ impl Table {
     /// The data files of a retained snapshot, oldest first. Manifests that were read before are not
     /// read again.
     pub async fn live_files(&self, snapshot_id: i64) -> Result<Vec<LiveFile>> {
-        let list = self.manifest_list(snapshot_id).await?;
-        let reads: Vec<_> = list.iter().map(|file| self.manifest(file)).collect();
-        let manifests: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
-        let entries = || manifests.iter().flat_map(|entries| entries.iter());
-        let deletes = DeleteIndex::of(entries());
+        let list = self.manifests(snapshot_id).await?;
+        let manifests = self.entries(&list.iter().collect::<Vec<_>>()).await?;
+        let deletes: DeleteIndex = manifests.iter().flat_map(|entries| &entries.deletes).collect();
         let mut files = Vec::new();
-        for entry in entries() {
-            if let Content::Data(file) = &entry.content {
-                files.push(LiveFile { deletes: deletes.applying_to(entry, file)?, ..file.clone() });
-            }
+        for (file, bounds) in manifests.iter().flat_map(|entries| &entries.files) {
+            let deletes = deletes.applying_to(file, |delete| delete.may_match(bounds))?;
+            files.push(LiveFile { deletes, ..LiveFile::clone(file) });
         }
         files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
         if let Some([twice, _]) = files.windows(2).find(|pair| pair[0].location == pair[1].location)
         {
-            return Err(Error::Unreadable(format!(
-                "snapshot {snapshot_id} lists {} twice, so its rows have no single address",
-                twice.location
-            )));
+            return Err(listed_twice(&twice.location));
         }
         files.sort_by_key(|file| file.facts.sequence_number);
         Ok(files)
@@ -108,6 +126,12 @@ impl Table {
         deleted.remove_range(file.rows..);
         Ok(deleted)
     }
+}
+
+fn listed_twice(location: &str) -> Error {
+    Error::Unreadable(format!(
+        "the snapshot lists {location} twice, so its rows have no single address"
+    ))
 }
 
 /// Manifests and delete files as they were parsed. They never change, so none goes stale.

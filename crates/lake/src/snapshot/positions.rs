@@ -1,22 +1,24 @@
 //! Deletes that name positions: position delete files and deletion vectors.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
+use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::{
     RESERVED_FIELD_ID_DELETE_FILE_PATH, RESERVED_FIELD_ID_DELETE_FILE_POS,
 };
 use lakepin_pages::{FileFacts, Projection, Scan, ScanOptions};
 use roaring::RoaringTreemap;
 
-use super::{DeleteFile, DeleteKind, LiveFile};
+use super::{Delete, DeleteFile, DeleteKind, LiveFile, PARALLEL_READS, Scope};
 use crate::{Error, Result, Table};
 
 const VECTOR_MAGIC: [u8; 4] = [0xD1, 0xD3, 0x39, 0x64];
 
 /// Deleted positions by data file.
-type ByFile = HashMap<String, RoaringTreemap>;
+type ByFile = HashMap<Arc<str>, RoaringTreemap>;
 
 impl Table {
     /// The positions of `data` that `delete` names. An equality delete names none.
@@ -28,8 +30,7 @@ impl Table {
         match delete.kind {
             DeleteKind::Equality(_) => Ok(RoaringTreemap::new()),
             DeleteKind::Positions => {
-                let by_file =
-                    self.parsed.get(&delete.location, self.read_positions(delete)).await?;
+                let by_file = self.positions_in(delete).await?;
                 Ok(by_file.get(&*data.location).cloned().unwrap_or_default())
             }
             DeleteKind::Vector { offset, len } => {
@@ -38,6 +39,29 @@ impl Table {
                 decode_vector(&blob).map_err(|cause| Error::unreadable(&delete.location, cause))
             }
         }
+    }
+
+    /// The data files that the position deletes among `deletes` name. One may come more than once.
+    pub(super) async fn files_named_by(
+        &self,
+        deletes: impl Iterator<Item = &Arc<Delete>>,
+    ) -> Result<Vec<Arc<str>>> {
+        let (mut named, mut reads) = (Vec::new(), Vec::new());
+        for delete in deletes.filter(|delete| delete.file.kind == DeleteKind::Positions) {
+            match &delete.scope {
+                Scope::File(location) => named.push(location.clone()),
+                _ => reads.push(self.positions_in(&delete.file)),
+            }
+        }
+        let mut reads = stream::iter(reads).buffer_unordered(PARALLEL_READS);
+        while let Some(by_file) = reads.try_next().await? {
+            named.extend(by_file.keys().cloned());
+        }
+        Ok(named)
+    }
+
+    async fn positions_in(&self, delete: &DeleteFile) -> Result<Arc<ByFile>> {
+        self.parsed.get(&delete.location, Box::pin(self.read_positions(delete))).await
     }
 
     async fn read_positions(&self, delete: &DeleteFile) -> Result<(ByFile, usize)> {
@@ -57,7 +81,7 @@ impl Table {
                 let (file, position) = file.zip(position).ok_or_else(malformed)?;
                 match by_file.get_mut(file) {
                     Some(deleted) => deleted.insert(position),
-                    None => by_file.entry(file.to_owned()).or_default().insert(position),
+                    None => by_file.entry(file.into()).or_default().insert(position),
                 };
             }
         }

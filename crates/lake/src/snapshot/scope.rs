@@ -1,58 +1,129 @@
 //! Which delete files apply to which data file, by the Iceberg spec's rules of scan planning.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use super::manifests::{Content, Entry, Partition};
-use super::{DeleteFile, DeleteKind, LiveFile};
+use lakepin_blocks::to_bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Bounds, DeleteFile, DeleteKind, LiveFile};
 use crate::{Error, Result};
 
-type Candidates<'a> = Vec<(&'a Arc<DeleteFile>, &'a Entry)>;
-
-/// A snapshot's delete files, by the data that they can reach.
-#[derive(Default)]
-pub(super) struct DeleteIndex<'a> {
-    by_file: HashMap<&'a str, Candidates<'a>>,
-    by_partition: HashMap<&'a Partition, Candidates<'a>>,
-    global: Candidates<'a>,
+/// A delete file, with what its manifest says of the data that it can reach.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delete {
+    /// The file.
+    pub file: Arc<DeleteFile>,
+    /// The data files that it is confined to.
+    pub scope: Scope,
+    /// The ranges of its keys, or of the paths that it names.
+    pub(super) bounds: Bounds,
 }
 
-impl<'a> DeleteIndex<'a> {
-    pub fn of(entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut index = Self::default();
-        for entry in entries {
-            let Content::Deletes { file, target } = &entry.content else { continue };
-            let candidates = match (target, &file.kind) {
-                (Some(target), _) => index.by_file.entry(target).or_default(),
-                (None, DeleteKind::Equality(_)) if entry.partition.is_whole_table => {
-                    &mut index.global
-                }
-                (None, _) => index.by_partition.entry(&entry.partition).or_default(),
-            };
-            candidates.push((file, entry));
-        }
-        index
+/// A set of data files.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// The file at this location.
+    File(Arc<str>),
+    /// The files whose [`LiveFile::partition`] is this.
+    Partition(u64),
+    /// All files.
+    Table,
+}
+
+impl Scope {
+    /// The scopes that hold `file`.
+    pub fn around(file: &LiveFile) -> [Self; 3] {
+        [Self::File(file.location.clone()), Self::Partition(file.partition), Self::Table]
+    }
+}
+
+impl Delete {
+    /// Tells it from every other delete file.
+    pub fn digest(&self) -> u128 {
+        xxh3_128(&to_bytes(&(&self.file, &self.scope)))
     }
 
-    pub fn applying_to(&self, entry: &Entry, data: &LiveFile) -> Result<Vec<Arc<DeleteFile>>> {
-        let written = data.facts.sequence_number;
-        let applies = |(file, deletes): &&(&Arc<DeleteFile>, &Entry)| match &file.kind {
-            DeleteKind::Vector { .. } => file.sequence_number >= written,
-            DeleteKind::Positions => {
-                file.sequence_number >= written && deletes.bounds.may_name(&data.location)
-            }
-            DeleteKind::Equality(fields) => {
-                file.sequence_number > written
-                    && fields.iter().all(|&field| deletes.bounds.may_meet(&entry.bounds, field))
-            }
+    /// The fields of its keys, if it deletes by equality.
+    pub fn key_fields(&self) -> Option<&[i32]> {
+        if let DeleteKind::Equality(fields) = &self.file.kind { Some(fields) } else { None }
+    }
+
+    /// Whether it applies to `data`, going by scope and age.
+    pub fn reaches(&self, data: &LiveFile) -> bool {
+        let (deleted, written) = (self.file.sequence_number, data.facts.sequence_number);
+        let is_in_scope = match &self.scope {
+            Scope::File(location) => *location == data.location,
+            Scope::Partition(partition) => *partition == data.partition,
+            Scope::Table => true,
         };
-        let scopes = [
-            self.by_file.get(&*data.location),
-            self.by_partition.get(&entry.partition),
-            Some(&self.global),
-        ];
-        let candidates = scopes.into_iter().flatten().flatten();
-        let mut files: Vec<_> = candidates.filter(applies).map(|&(file, _)| file.clone()).collect();
+        is_in_scope
+            && match self.file.kind {
+                DeleteKind::Vector { .. } => deleted >= written,
+                DeleteKind::Positions => deleted >= written && self.bounds.may_name(&data.location),
+                DeleteKind::Equality(_) => deleted > written,
+            }
+    }
+
+    /// False only if none of its keys lies within a data file's `bounds`.
+    pub fn may_match(&self, bounds: &Bounds) -> bool {
+        let fields = self.key_fields().unwrap_or_default();
+        fields.iter().all(|&field| self.bounds.may_meet(bounds, field))
+    }
+}
+
+/// The delete files of one scope, by sequence number and digest.
+type ByAge = imbl::OrdMap<(i64, u128), Arc<Delete>>;
+
+/// Delete files by the data that they can reach. It is cheap to clone.
+#[derive(Clone, Default)]
+pub(super) struct DeleteIndex(imbl::HashMap<Scope, ByAge>);
+
+impl DeleteIndex {
+    /// Adds `delete`, and says whether it is new.
+    pub fn insert(&mut self, delete: &Arc<Delete>) -> bool {
+        self.0
+            .entry(delete.scope.clone())
+            .or_default()
+            .insert(age(delete), delete.clone())
+            .is_none()
+    }
+
+    /// Removes `delete`, and says whether it was there.
+    pub fn remove(&mut self, delete: &Delete) -> bool {
+        let Some(peers) = self.0.get_mut(&delete.scope) else { return false };
+        let was_there = peers.remove(&age(delete)).is_some();
+        if peers.is_empty() {
+            self.0.remove(&delete.scope);
+        }
+        was_there
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Delete>> {
+        self.0.values().flat_map(ByAge::values)
+    }
+
+    /// Those of one scope whose sequence numbers are at least `first`.
+    pub fn since(&self, scope: &Scope, first: i64) -> impl Iterator<Item = &Arc<Delete>> + use<'_> {
+        let peers = self.0.get(scope).into_iter();
+        peers.flat_map(move |peers| peers.range((first, 0)..)).map(|(_, delete)| delete)
+    }
+
+    /// Those that [`Delete::reaches`] `data`.
+    pub fn reaching<'a>(&'a self, data: &'a LiveFile) -> impl Iterator<Item = &'a Arc<Delete>> {
+        let scopes = Scope::around(data).into_iter();
+        let candidates = scopes.flat_map(|scope| self.since(&scope, data.facts.sequence_number));
+        candidates.filter(|delete| delete.reaches(data))
+    }
+
+    /// The files that a scan applies to `data`, among those that are `wanted`, in their order.
+    pub fn applying_to(
+        &self,
+        data: &LiveFile,
+        wanted: impl Fn(&Delete) -> bool,
+    ) -> Result<Vec<Arc<DeleteFile>>> {
+        let applying = self.reaching(data).filter(|delete| wanted(delete));
+        let mut files: Vec<_> = applying.map(|delete| delete.file.clone()).collect();
         files.sort_unstable();
         files.dedup();
         match files.iter().filter(|file| matches!(file.kind, DeleteKind::Vector { .. })).count() {
@@ -63,4 +134,16 @@ impl<'a> DeleteIndex<'a> {
         }
         Ok(files)
     }
+}
+
+impl<'a> FromIterator<&'a Arc<Delete>> for DeleteIndex {
+    fn from_iter<I: IntoIterator<Item = &'a Arc<Delete>>>(deletes: I) -> Self {
+        let mut index = Self::default();
+        deletes.into_iter().for_each(|delete| _ = index.insert(delete));
+        index
+    }
+}
+
+fn age(delete: &Delete) -> (i64, u128) {
+    (delete.file.sequence_number, delete.digest())
 }

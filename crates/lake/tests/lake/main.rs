@@ -6,6 +6,7 @@
 
 mod catalogs;
 mod deletes;
+mod inventories;
 mod old_tables;
 mod pyiceberg;
 mod rest;

@@ -96,11 +96,10 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         location: "s3://lake/robots/frames/data/a.parquet".into(),
         size: 1,
         rows: 1,
-        live: 1,
+        indexed_rows: 1,
         page_map,
         facts: FileFacts::default(),
-        deletes_applied: 0,
-        deletes_digest: 0,
+        partition: 0,
     };
     let entry = SegmentEntry {
         segment,

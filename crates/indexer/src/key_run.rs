@@ -1,0 +1,170 @@
+//! A run of the key index: for every row of some data files, a hash of its key and where it lies.
+//!
+//! An entry is 128 bits. The upper 96 are from the hash, and the lower 32 are the row's *ordinal*:
+//! its place once the run's files are laid end to end. The entries are sorted, and dealt by their
+//! leading bits into shards of a size that one task can merge. So any key takes one read of a run.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{ObjectRef, Reads, Result, all};
+use lakepin_lake::LiveFile;
+use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::{self, Fingerprint, ROWS_PER_BLOCK};
+
+/// The most rows of a run.
+pub const MOST_ROWS: u64 = u32::MAX as u64;
+const ORDINAL_BITS: u128 = u32::MAX as u128;
+
+/// What keys are made of. Only keys of one kind can be compared.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyKind {
+    /// The key's fields, ascending.
+    pub fields: Vec<i32>,
+    /// A hash of the name mapping, which decides the values in files without field ids.
+    pub name_mapping: u64,
+}
+
+/// A data file whose keys a run holds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeyedFile {
+    /// Where it lies.
+    pub location: Arc<str>,
+    /// Tells it from another file that had or takes its name.
+    pub digest: u128,
+    /// Its data sequence number.
+    pub sequence_number: i64,
+    /// Its rows, deleted ones included.
+    pub rows: u64,
+}
+
+impl KeyedFile {
+    /// That of a listed file.
+    pub fn of(file: &LiveFile) -> Self {
+        let (location, sequence_number) = (file.location.clone(), file.facts.sequence_number);
+        Self { location, digest: file.digest(), sequence_number, rows: file.rows }
+    }
+}
+
+/// The first object of a run. Its shards follow, and their number is a power of two.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RunHeader {
+    /// What its keys are made of.
+    pub kind: KeyKind,
+    /// Its files, in the order of their ordinals.
+    pub files: Vec<KeyedFile>,
+}
+
+impl RunHeader {
+    /// The ordinal at which each file starts, then the one at which the last ends.
+    pub fn starts(&self) -> Vec<u32> {
+        let ends = self.files.iter().scan(0, |end, file| {
+            *end += file.rows;
+            Some(*end as u32)
+        });
+        [0].into_iter().chain(ends).collect()
+    }
+}
+
+/// The entry of the row at `ordinal`, whose key has this fingerprint or is that of this entry.
+pub fn entry(key: Fingerprint, ordinal: u32) -> u128 {
+    key & !ORDINAL_BITS | u128::from(ordinal)
+}
+
+/// The file, by its index, and the position of an entry's row, given the files' `starts`.
+pub fn locate(entry: u128, starts: &[u32]) -> (usize, u32) {
+    let file = starts.partition_point(|&start| start <= entry as u32) - 1;
+    (file, entry as u32 - starts[file])
+}
+
+/// All entries that a key may have.
+pub fn entries_of(key: Fingerprint) -> RangeInclusive<u128> {
+    entry(key, 0)..=entry(key, u32::MAX)
+}
+
+/// Which of so many `shards` holds an entry.
+pub fn shard_of(entry: u128, shards: usize) -> usize {
+    (((entry >> 64) * shards as u128) >> 64) as usize
+}
+
+/// All entries that one of so many `shards` may hold.
+pub fn entries_in(shard: usize, shards: usize) -> RangeInclusive<u128> {
+    let last_of_first = u128::MAX >> shards.ilog2();
+    let start = last_of_first.wrapping_add(1).wrapping_mul(shard as u128);
+    start..=start + last_of_first
+}
+
+/// A shard's header.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Shard {
+    /// The leading bits of each block's first entry.
+    fences: Vec<u64>,
+}
+
+impl Shard {
+    /// Lays out sorted `entries` as a new object.
+    pub fn write(entries: &[u128]) -> (ObjectRef, Bytes) {
+        let fences = entries.iter().step_by(ROWS_PER_BLOCK as usize).map(|one| (one >> 64) as u64);
+        let header = Self { fences: fences.collect() };
+        fingerprint::blocks_of(entries).finish(&header)
+    }
+
+    /// The entries of `object` that lie in each of `ranges`, one range after another. Takes one wave.
+    pub fn find(
+        &self,
+        reads: &Reads,
+        object: ObjectRef,
+        ranges: &[RangeInclusive<u128>],
+    ) -> Result<Vec<u128>> {
+        let find = |range: &RangeInclusive<u128>| {
+            let (low, high) = ((range.start() >> 64) as u64, (range.end() >> 64) as u64);
+            let first = self.fences.partition_point(|&fence| fence < low).saturating_sub(1);
+            let end = self.fences.partition_point(|&fence| fence <= high);
+            let blocks = (first..end).map(|index| fingerprint::block(reads, object, index as u32));
+            let mut found = Vec::new();
+            for block in all(blocks)? {
+                let stored = block.as_chunks().0;
+                let start =
+                    stored.partition_point(|one| u128::from_le_bytes(*one) < *range.start());
+                let later = stored[start..].iter().map(|one| u128::from_le_bytes(*one));
+                found.extend(later.take_while(|one| one <= range.end()));
+            }
+            Ok(found)
+        };
+        Ok(all(ranges.iter().map(find))?.concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_finds_what_a_scan_finds() {
+        for seed in 0..20 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let keys = (0..random.usize(1..3000)).map(|_| random.u128(..)).collect_vec();
+            // A few keys fill several blocks.
+            let key =
+                |ordinal| entry(keys[(random.f64().powi(8) * keys.len() as f64) as usize], ordinal);
+            let entries = (0..seed as u32 * 500).map(key).sorted().collect_vec();
+            let (object, bytes) = Shard::write(&entries);
+            let reads = Reads::of_objects([(object.id, bytes)]);
+            let shard: Shard = reads.header(object).unwrap();
+            let ranges = keys.iter().take(50).map(|key| entries_of(*key));
+            for range in ranges.chain([entries_in(0, 1), entries_in(3, 4)]) {
+                let expected = entries.iter().copied().filter(|one| range.contains(one));
+                let found = shard.find(&reads, object, std::slice::from_ref(&range)).unwrap();
+                assert_eq!(found, expected.collect_vec());
+            }
+            for shards in [1, 2, 64] {
+                let holds = |one: &u128| entries_in(shard_of(*one, shards), shards).contains(one);
+                assert!(entries.iter().chain(&[0, u128::MAX]).all(holds));
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What the planner must know of a version to go on from it, and queries need not: its snapshot's
+//! manifests and delete files, and how many rows of each data file have died.
+//!
+//! A ledger is stored as a few chunks of changes. A new chunk swallows those before it that are not
+//! much larger, so there are logarithmically many, and a version seldom writes more than it changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_blocks::{ObjectRef, ObjectWriter, to_bytes};
+use lakepin_lake::Item;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// One fact of a ledger.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// The snapshot has this manifest or delete file.
+    Listed(Item),
+    /// So many rows of the file at this location have died since it was indexed.
+    Deaths(Arc<str>, u64),
+}
+
+impl Record {
+    /// Equal for two records of which the later replaces the earlier.
+    fn key(&self) -> u128 {
+        match self {
+            Self::Listed(Item::Manifest(manifest, _)) => xxh3_128(&to_bytes(manifest)),
+            Self::Listed(Item::Delete(delete)) => delete.digest(),
+            Self::Deaths(location, _) => xxh3_128(location.as_bytes()),
+        }
+    }
+}
+
+/// Records by their keys. `None` withdraws a record of an earlier chunk.
+pub type Changes = BTreeMap<u128, Option<Record>>;
+
+/// A stored chunk.
+pub struct Chunk {
+    /// Where it is stored.
+    pub object: ObjectRef,
+    /// What it holds.
+    pub changes: Changes,
+}
+
+/// A version's ledger. It is cheap to clone.
+#[derive(Clone, Default)]
+pub struct Ledger {
+    /// Oldest first.
+    chunks: Vec<Arc<Chunk>>,
+    unwritten: Changes,
+}
+
+impl Ledger {
+    /// The ledger that these `chunks` hold, oldest first.
+    pub fn of(chunks: Vec<Arc<Chunk>>) -> Self {
+        Self { chunks, unwritten: Changes::new() }
+    }
+
+    /// The chunks as they were last read or written.
+    pub fn chunks(&self) -> &[Arc<Chunk>] {
+        &self.chunks
+    }
+
+    /// The records in force.
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        let changes = self.chunks.iter().flat_map(|chunk| &chunk.changes).chain(&self.unwritten);
+        changes.collect::<BTreeMap<_, _>>().into_values().flatten()
+    }
+
+    /// Adds a record, in place of any earlier one about the same thing.
+    pub fn add(&mut self, record: Record) {
+        self.unwritten.insert(record.key(), Some(record));
+    }
+
+    /// Withdraws what it says of the thing that `record` is about.
+    pub fn withdraw(&mut self, record: &Record) {
+        self.unwritten.insert(record.key(), None);
+    }
+
+    /// Brings the chunks up to date, and returns any new one to be stored.
+    pub fn write(&mut self) -> Option<(ObjectRef, Bytes)> {
+        let mut changes = std::mem::take(&mut self.unwritten);
+        while let Some(last) = self.chunks.pop_if(|last| last.changes.len() <= 2 * changes.len()) {
+            changes = last.changes.clone().into_iter().chain(changes).collect();
+        }
+        if self.chunks.is_empty() {
+            changes.retain(|_, record| record.is_some());
+        }
+        if changes.is_empty() {
+            return None;
+        }
+        let (object, bytes) = ObjectWriter::default().finish(&changes);
+        self.chunks.push(Arc::new(Chunk { object, changes }));
+        Some((object, bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use lakepin_blocks::Reads;
+
+    use super::*;
+
+    #[test]
+    fn stored_chunks_give_the_latest_records_and_cost_little_more_than_their_changes() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut ledger, mut model, mut stored) = (Ledger::default(), BTreeMap::new(), Vec::new());
+        let mut written = 0;
+        for commit in 0..2000 {
+            let location: Arc<str> = random.u32(..1000).to_string().into();
+            let record = Record::Deaths(location, commit);
+            if random.u8(..4) == 0 {
+                model.remove(&record.key());
+                ledger.withdraw(&record);
+            } else {
+                model.insert(record.key(), record.clone());
+                ledger.add(record);
+            }
+            if let Some((object, bytes)) = ledger.write() {
+                written += ledger.chunks().last().unwrap().changes.len();
+                stored.push((object.id, bytes));
+            }
+            assert!(ledger.chunks().len() <= 10);
+        }
+        let reads = Reads::of_objects(stored);
+        let read = |&object: &ObjectRef| Chunk { object, changes: reads.header(object).unwrap() };
+        let objects = ledger.chunks().iter().map(|chunk| chunk.object).collect_vec();
+        let ledger = Ledger::of(objects.iter().map(read).map(Arc::new).collect());
+        assert!(ledger.records().eq(model.values()));
+        assert!(written < 2000 * 12, "{written}");
+    }
+}

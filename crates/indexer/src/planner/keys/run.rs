@@ -1,0 +1,113 @@
+//! A run of the key index in the planner's memory, and look-ups in it.
+
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
+use lakepin_blocks::{ObjectRef, Reads};
+use tokio::sync::OnceCell;
+
+use crate::Result;
+use crate::key_run::{self, KeyedFile, RunHeader, Shard};
+use crate::site::Site;
+
+/// A shard of up to this size is read once and kept, since most keys would read much of it.
+const LARGEST_KEPT_BYTES: u64 = 4 << 20;
+/// These two bound the reads in flight, and the memory that they take.
+const KEYS_PER_LOOKUP: usize = 32;
+const PARALLEL_LOOKUPS: usize = 32;
+
+/// An opened run.
+pub struct Run {
+    /// Its header, then its shards.
+    pub objects: Vec<ObjectRef>,
+    /// Its kind of key and its files.
+    pub header: RunHeader,
+    starts: Vec<u32>,
+    digests: HashSet<u128>,
+    /// Each shard's header, and all its bytes if it is small.
+    shards: Vec<OnceCell<(Shard, Option<bytes::Bytes>)>>,
+}
+
+impl Run {
+    /// The run that has these `objects`, the first of which holds `header`.
+    pub fn new(objects: Vec<ObjectRef>, header: RunHeader) -> Arc<Self> {
+        Arc::new(Self {
+            starts: header.starts(),
+            digests: header.files.iter().map(|file| file.digest).collect(),
+            shards: objects[1..].iter().map(|_| OnceCell::new()).collect(),
+            objects,
+            header,
+        })
+    }
+
+    /// Reads a stored run's header.
+    pub async fn open(site: &Site, objects: Vec<ObjectRef>) -> Result<Arc<Self>> {
+        let header = site.read(objects[0], |reads| reads.header(objects[0])).await?;
+        Ok(Self::new(objects, header))
+    }
+
+    /// How many entries it has.
+    pub fn rows(&self) -> u64 {
+        self.starts[self.header.files.len()].into()
+    }
+
+    /// Whether it holds the keys of the file with this digest.
+    pub fn holds(&self, digest: &u128) -> bool {
+        self.digests.contains(digest)
+    }
+
+    /// The file and the position of an entry's row.
+    pub fn locate(&self, entry: u128) -> (&KeyedFile, u32) {
+        let (file, position) = key_run::locate(entry, &self.starts);
+        (&self.header.files[file], position)
+    }
+
+    async fn find(
+        &self,
+        site: &Site,
+        shard: usize,
+        ranges: &[RangeInclusive<u128>],
+    ) -> Result<Vec<u128>> {
+        let object = self.objects[1 + shard];
+        let open = async || -> Result<_> {
+            if object.size() > LARGEST_KEPT_BYTES {
+                return Ok((site.read(object, |reads| reads.header(object)).await?, None));
+            }
+            let bytes = site.get_verified(object).await?;
+            Ok((Reads::of_objects([(object.id, bytes.clone())]).header(object)?, Some(bytes)))
+        };
+        let (header, kept) = self.shards[shard].get_or_try_init(open).await?;
+        match kept {
+            Some(bytes) => {
+                Ok(header.find(&Reads::of_objects([(object.id, bytes.clone())]), object, ranges)?)
+            }
+            None => site.read(object, |reads| header.find(reads, object, ranges)).await,
+        }
+    }
+}
+
+/// The entries of `runs` that lie in the ascending `ranges`, each of which is one key's.
+pub fn find<'a>(
+    site: &'a Site,
+    runs: &'a [Arc<Run>],
+    ranges: &'a [RangeInclusive<u128>],
+) -> BoxStream<'a, Result<(&'a Run, Vec<u128>)>> {
+    let mut lookups = Vec::new();
+    for run in runs {
+        let shard_of =
+            |range: &RangeInclusive<u128>| key_run::shard_of(*range.start(), run.shards.len());
+        let by_shard = ranges.chunk_by(|a, b| shard_of(a) == shard_of(b));
+        let some = by_shard.flat_map(|ranges| ranges.chunks(KEYS_PER_LOOKUP));
+        lookups.extend(some.map(|ranges| (&**run, shard_of(&ranges[0]), ranges)).collect_vec());
+    }
+    let count = lookups.len();
+    let look_up = move |index: usize| {
+        let (run, shard, ranges) = lookups[index];
+        async move { Ok((run, run.find(site, shard, ranges).await?)) }.boxed()
+    };
+    stream::iter(0..count).map(look_up).buffer_unordered(PARALLEL_LOOKUPS).boxed()
+}
