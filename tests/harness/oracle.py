@@ -81,8 +81,12 @@ class Oracle:
         assert answer["skipped"] == []
         if request.get("count"):
             assert answer["count"] == len(ranked)
+            groups = [count.get("groups") for count in self._counts("NULL", request, ranked)]
+            assert answer.get("groups") == (groups or [0 if "distinct_by" in request else None])[0]
         for column in request.get("facets", []):
-            self._check_facet(column, ranked, answer["facets"][column])
+            facet, counts = answer["facets"][column], self._counts(column, request, ranked)
+            assert [e | {"value": 0} for e in facet] == [c | {"value": 0} for c in counts]
+            assert all(same(e["value"], c["value"]) for e, c in zip(facet, counts, strict=True))
         score_of = dict(ranked)
         found = [self.check_row(hit) for hit in hits]
         assert len(set(found)) == len(found), "a row repeats"
@@ -98,7 +102,7 @@ class Oracle:
             ]
         best = ranked[: request.get("limit", 10)]
         assert len(hits) == len(best)
-        assert ("next_cursor" in answer) == (len(ranked) > len(best)) or len(best) == 10_000
+        assert ("next_cursor" in answer or "truncated" in answer) == (len(ranked) > len(best))
         if "vector" in request:
             places = [(hit["score"], hit["file"], hit["position"]) for hit in hits]
             assert places == sorted(places)
@@ -129,8 +133,10 @@ class Oracle:
     def distances(self, search):
         """Each row's exact score, or NaN where it cannot hit."""
         vectors = self.vectors(search.get("column", self.vector))
-        example = self.where(search["like"]) if "like" in search else []
-        query = vectors[example[0]] if example else np.float32(search["values"]).astype(float)
+        like, unlike = (self._examples(search.get(kind, [])) for kind in ("like", "unlike"))
+        query = self._mean(vectors[like] if like else np.float32([search["values"]]).astype(float))
+        if unlike:
+            query = 2 * query - self._mean(vectors[unlike])
         if not vectors.size:
             return np.full(len(vectors), np.nan)
         with np.errstate(invalid="ignore"):
@@ -141,19 +147,29 @@ class Oracle:
             else:
                 lengths = np.linalg.norm(vectors, axis=1) * np.linalg.norm(query)
                 scores = 1 - vectors @ query / lengths
-        scores[example] = np.nan
+        scores[like + unlike] = np.nan
         return scores
 
-    def _check_facet(self, column, ranked, facet):
-        counts = (
-            self.rows[column]
-            .take(pa.array([row for row, _ in ranked], pa.int64()))
-            .value_counts()
-            .to_pylist()
-        )
-        counts.sort(key=lambda c: (-c["counts"], c["values"] is None, c["values"]))
-        assert [entry["count"] for entry in facet] == [c["counts"] for c in counts]
-        assert all(same(e["value"], c["values"]) for e, c in zip(facet, counts, strict=True))
+    def _examples(self, filters):
+        return [self.where(sql)[0] for sql in ([filters] if isinstance(filters, str) else filters)]
+
+    def _mean(self, vectors):
+        if self.metric == "cosine":
+            vectors = vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
+        return vectors.mean(axis=0)
+
+    def _counts(self, facet, request, ranked):
+        """Each value of a column or an expression among the `ranked` rows, as a facet lists it."""
+        rows = pa.table({"_row": pa.array([row for row, _ in ranked], pa.int64())})
+        self.sql.register("ranked", rows)
+        value = f'"{facet}"' if facet in self.rows.column_names else facet
+        group = request.get("distinct_by")
+        groups = f', count(DISTINCT ["{group}"]) AS groups' if group else ""
+        counts = f"""
+            SELECT {value} AS value, count(*) AS count {groups} FROM rows JOIN ranked USING (_row)
+            GROUP BY 1 ORDER BY 2 DESC, 1 NULLS LAST
+        """
+        return self.sql.sql(counts).to_arrow_table().to_pylist()
 
     def _tokens(self, column):
         return [

@@ -12,6 +12,8 @@ pub const SELECTED: usize = 10_000;
 pub const FACETS: usize = 64;
 /// Distinct values in one facet.
 pub const FACET_VALUES: usize = 100_000;
+/// Groups that one query counts: those of all matching rows, plus those of each facet value.
+pub const GROUPS: usize = 10_000_000;
 /// The selected fields of all hits, in memory.
 pub const ROW_BYTES: usize = 256 << 20;
 

@@ -6,14 +6,14 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectRef;
-use lakepin_segment::filter::{Key, Predicate};
+use lakepin_segment::filter::{Count, Expression, Key, Predicate};
 use lakepin_segment::text::{Statistics, TextQuery};
 use lakepin_segment::vector::Approximate;
 use lakepin_segment::{Address, VectorColumn};
 use lakepin_version::Wanted;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::FACET_VALUES;
+use crate::limits::{FACET_VALUES, GROUPS};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Call {
@@ -101,7 +101,7 @@ pub enum Task {
     /// The [`Ranked`] rows in a `window` of the ranking.
     First { order: Order, window: Window },
     /// A [`Tally`] of the matching rows.
-    Tally { facets: Vec<i32> },
+    Tally(Counting),
 }
 
 impl Task {
@@ -110,14 +110,18 @@ impl Task {
         const LIGHT_DEPTH: usize = 128;
         const LIGHT_EXAMPLES: usize = 16;
         match self {
-            Self::Example { filters, .. } => filters.len() <= LIGHT_EXAMPLES,
+            Self::Example { filters, .. } => {
+                filters.len() <= LIGHT_EXAMPLES && !filters.iter().any(Predicate::scans_keys)
+            }
             Self::Statistics => true,
             Self::Nearest { exhaustive: true, .. } => false,
             Self::Nearest { depth, distinct_by, .. }
             | Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
-            Self::Tally { facets } => facets.is_empty(),
+            Self::Tally(Counting { facets, distinct_by }) => {
+                facets.is_empty() && distinct_by.is_none()
+            }
         }
     }
 
@@ -135,7 +139,7 @@ impl Task {
             Self::Example { .. } => "example",
             Self::Statistics => "statistics",
             Self::Nearest { .. } | Self::First { .. } => "rank",
-            Self::Tally { .. } => "tally",
+            Self::Tally(_) => "tally",
         }
     }
 }
@@ -277,18 +281,39 @@ impl Order {
     }
 }
 
+/// What a [`Tally`] counts, beside the rows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Counting {
+    pub facets: Vec<Expression>,
+    pub distinct_by: Option<i32>,
+}
+
 /// How many rows match, in all and by each value of each facet.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Tally {
-    pub rows: u64,
-    pub facets: Vec<BTreeMap<Option<Key>, u64>>,
+    pub all: Count,
+    pub facets: Vec<BTreeMap<Option<Key>, Count>>,
+}
+
+impl Tally {
+    pub fn empty(counting: &Counting) -> Self {
+        Self { all: Count::default(), facets: vec![BTreeMap::new(); counting.facets.len()] }
+    }
+
+    /// The groups that it holds, in all its counts together.
+    pub fn groups(&self) -> usize {
+        let counts = self.facets.iter().flat_map(BTreeMap::values).chain([&self.all]);
+        counts.map(|count| count.groups.len()).sum()
+    }
 }
 
 impl AddAssign for Tally {
-    /// A facet stops growing once it is past the limit, since it will be refused.
+    /// What is past a limit stops growing, since it will be refused.
     fn add_assign(&mut self, more: Self) {
-        self.rows += more.rows;
-        self.facets.resize_with(self.facets.len().max(more.facets.len()), Default::default);
+        if !more.all.groups.is_empty() && self.groups() > GROUPS {
+            return;
+        }
+        self.all += more.all;
         for (counts, more) in self.facets.iter_mut().zip(more.facets) {
             if counts.len() <= FACET_VALUES {
                 for (value, count) in more {

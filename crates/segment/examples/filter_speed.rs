@@ -12,7 +12,7 @@ use fastrand::Rng;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, UnboundedCache, to_bytes};
-use lakepin_segment::filter::{FilterBuilder, FilterPart, Predicate};
+use lakepin_segment::filter::{Expression, FilterBuilder, FilterPart, Predicate};
 use lakepin_segment::{Numbering, Partition, RowSet};
 use roaring::RoaringBitmap;
 
@@ -173,9 +173,12 @@ impl Table {
             let matches = self.evaluate(sql)?;
             let each = || self.segments.iter().zip(&matches);
             let facets = |field: usize| {
+                let column = Expression::column(0);
                 median_micros(|| {
                     each()
-                        .map(|(s, rows)| s.parts[field].facets(reads, s.object, rows))
+                        .map(|(s, rows)| {
+                            s.parts[field].facets(reads, s.object, rows, &column, None)
+                        })
                         .collect_vec()
                 })
             };

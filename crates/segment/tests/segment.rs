@@ -14,7 +14,7 @@ use itertools::Itertools;
 use lakepin_blocks::{
     Block, Cache, CacheKey, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all, run_in_memory,
 };
-use lakepin_segment::filter::Predicate;
+use lakepin_segment::filter::{Expression, Predicate};
 use lakepin_segment::text::{self, Analyzer, Ranking, TextQuery};
 use lakepin_segment::vector::{self, Metric};
 use lakepin_segment::{
@@ -148,7 +148,7 @@ impl Mounted {
             self.map.spans(reads).is_err(),
         ];
         for part in columns().filters.into_iter().flat_map(|field| self.segment.filter(field)) {
-            failed.push(part.facets(reads, object, &rows).is_err());
+            failed.push(part.facets(reads, object, &rows, &Expression::column(0), None).is_err());
             failed.push(part.in_order(reads, object, &rows, true, None, 50).is_err());
             failed.push(part.column(reads, object).map(|column| column.group(9)).is_err());
         }

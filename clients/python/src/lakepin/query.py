@@ -1,6 +1,7 @@
 """The arguments of a search, and the request that they make."""
 
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from typing import Any, Literal, Protocol, TypedDict
 
 from .errors import BadRequest
@@ -26,8 +27,12 @@ class Query(TypedDict, total=False):
     text: str | None
     """Words that a row must hold. Without a vector, BM25 ranks."""
     text_column: str | None
+    text_columns: Sequence[str] | None
+    """Several text columns. A word may stand in any of them."""
     filter: str | None
     """A SQL `WHERE` expression."""
+    now: datetime | str | None
+    """What `now()` stands for in filters. A time without a zone is in UTC."""
     select: Sequence[str] | None
     limit: int | None
     distinct_by: str | None
@@ -58,6 +63,7 @@ _PARTS = {
     "vector_column": ("vector", "column"),
     "text": ("text", "query"),
     "text_column": ("text", "column"),
+    "text_columns": ("text", "columns"),
     "at_least": ("snapshot", "at_least"),
     "snapshot": ("snapshot", "exact"),
     "ref": ("snapshot", "ref"),
@@ -76,6 +82,8 @@ def request_for(query: Query) -> dict[str, Any]:
                 raise BadRequest("snapshot: the table has none")
         if value is None:
             continue
+        if isinstance(value, datetime):
+            value = value.replace(tzinfo=value.tzinfo or UTC).isoformat()
         if name == "vector":
             value = _one_vector(value)
         if name in _PARTS:

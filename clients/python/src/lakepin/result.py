@@ -25,6 +25,10 @@ class Result:
         self.skipped: list[dict[str, str]] = about["skipped"]
         """What `allow_partial` left out."""
         self.count: int | None = about.get("count")
+        self.groups: int | None = about.get("groups")
+        """With `count` and `distinct_by`, the number of that column's values."""
+        self.now: str | None = about.get("now")
+        """What `now()` stood for, if a filter used it."""
         self.facets: dict[str, list[dict[str, Any]]] | None = about.get("facets")
         self.explain: dict[str, Any] | None = about.get("explain")
         self.next_cursor: str | None = about.get("next_cursor")

@@ -1,15 +1,17 @@
 //! A flag's value that names columns.
 
-/// Names between commas. A comma within double quotes belongs to its name.
+/// Names between commas. A comma within double quotes or brackets belongs to its name.
 #[derive(Clone)]
 pub struct ColumnList(Vec<String>);
 
 impl From<&str> for ColumnList {
     fn from(list: &str) -> Self {
-        let mut is_quoted = false;
+        let (mut is_quoted, mut open_brackets) = (false, 0);
         let names = list.split(|c| {
             is_quoted ^= c == '"';
-            c == ',' && !is_quoted
+            open_brackets += i32::from(!is_quoted && matches!(c, '(' | '['));
+            open_brackets -= i32::from(!is_quoted && matches!(c, ')' | ']'));
+            c == ',' && !is_quoted && open_brackets <= 0
         });
         Self(names.map(str::trim).filter(|name| !name.is_empty()).map(str::to_owned).collect())
     }

@@ -8,7 +8,7 @@ use arrow::datatypes::{Field, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use chrono::{DateTime, SecondsFormat};
+use chrono::{DateTime, SecondsFormat, Utc};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -39,9 +39,16 @@ pub struct AnswerBody {
     /// The number of matching rows, if asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
+    /// With `count` and `distinct_by`, the number of that column's values among the matching rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub groups: Option<u64>,
     /// For each column asked for, its values among the matching rows, most frequent first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+    /// What `now()` stood for, if a filter used it. Send it as `now` to repeat the query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub now: Option<DateTime<Utc>>,
     /// Present whenever more hits remain.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<String>,
@@ -116,6 +123,9 @@ pub struct Facet {
     pub value: serde_json::Value,
     /// The number of rows.
     pub count: u64,
+    /// With `distinct_by`, the number of that column's values among those rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub groups: Option<u64>,
 }
 
 /// How a query ran.

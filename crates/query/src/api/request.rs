@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
@@ -20,6 +21,11 @@ pub struct SearchRequest {
     /// A SQL `WHERE` expression over filter columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
+    /// What `now()` stands for in filters, as an ISO 8601 time with an offset. Default: the time at
+    /// which the first page is asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub now: Option<DateTime<Utc>>,
     /// The columns of each hit. Default: all but vectors and binary columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub select: Option<Vec<String>>,
@@ -42,10 +48,11 @@ pub struct SearchRequest {
     /// A filter column: only the best hit of each of its values is returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub distinct_by: Option<String>,
-    /// Adds the exact number of matching rows.
+    /// Adds the exact number of matching rows and, with `distinct_by`, of their groups.
     #[serde(default, deserialize_with = "fields::flag")]
     pub count: bool,
-    /// Filter columns whose values are counted over the matching rows.
+    /// Filter columns whose values are counted over the matching rows. A function of one works too,
+    /// such as `date_trunc('day', captured_at)`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<Vec<String>>,
     /// A filter column and a direction, such as `captured_at DESC`, for a query without a vector.

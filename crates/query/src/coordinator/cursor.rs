@@ -2,6 +2,7 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use chrono::{DateTime, Utc};
 use lakepin_blocks::{ObjectRef, from_bytes, to_bytes};
 use lakepin_cluster::{Key, TAG_BYTES};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ pub struct Progress {
     pub seen: Vec<u64>,
     /// The ranks that fusion sums, which the first page fixes.
     pub window: Option<usize>,
+    /// What `now()` stands for, which the first page fixes too.
+    pub now: Option<DateTime<Utc>>,
 }
 
 impl Progress {
@@ -66,7 +69,7 @@ impl Progress {
         let mut seen = self.seen.clone();
         seen.extend(ids);
         seen.sort_unstable();
-        Self { hits: seen.len(), last: None, seen, window: self.window }
+        Self { hits: seen.len(), last: None, seen, window: self.window, now: self.now }
     }
 }
 

@@ -3,52 +3,70 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use iceberg::spec::Type;
 use itertools::Itertools;
-use lakepin_segment::filter::Key;
+use lakepin_segment::filter::{Count, Key};
 
 use super::query::Query;
 use crate::api::{ErrorCode, Facet};
 use crate::failure::Result;
-use crate::limits::FACET_VALUES;
-use crate::protocol::{Matching, RowId, Tally, Task};
+use crate::limits::{FACET_VALUES, GROUPS};
+use crate::protocol::{Counting, Matching, RowId, Tally, Task};
 
-type Facets = BTreeMap<String, Vec<Facet>>;
+/// Those of an answer's counts that its request asks for.
+pub struct Counted {
+    pub rows: Option<u64>,
+    pub groups: Option<u64>,
+    pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+}
 
 impl Query<'_> {
-    /// Each of the two that the request asks for, over the rows that could hit.
-    pub async fn count_and_facets(
-        &self,
-        except: &[RowId],
-    ) -> Result<(Option<u64>, Option<Facets>)> {
-        let (request, fields) = (self.request, &self.plan.facets);
-        let mut sum = Tally { rows: 0, facets: vec![BTreeMap::new(); fields.len()] };
-        if request.count || !fields.is_empty() {
+    /// Counts the rows that could hit.
+    pub async fn count_and_facets(&self, except: &[RowId]) -> Result<Counted> {
+        let (request, facets) = (self.request, &self.plan.facets);
+        let counting = Counting {
+            facets: facets.iter().map(|(expression, _)| expression.clone()).collect(),
+            distinct_by: self.plan.distinct_by,
+        };
+        let mut sum = Tally::empty(&counting);
+        if request.count || !facets.is_empty() {
             let matching = Matching { except: except.to_vec(), ..self.plan.matching.clone() };
-            let tallies = self
-                .on_segments(fastrand::u64(..), matching, Task::Tally { facets: fields.clone() })
-                .await?;
-            tallies.into_iter().for_each(|tally| sum += tally);
+            let tallies =
+                self.on_segments(fastrand::u64(..), matching, Task::Tally(counting)).await?;
+            let is_light = self.plan.distinct_by.is_none();
+            self.node.compute(is_light, || tallies.into_iter().for_each(|more| sum += more)).await;
         }
-        let facets = request.facets.as_ref().map(|names| {
-            let facet = |((name, field), counts): ((&String, _), _)| {
-                Ok((name.clone(), self.facet(name, field, counts)?))
-            };
-            names
-                .iter()
-                .zip(fields.iter().copied())
-                .zip(sum.facets)
-                .map(facet)
+        if sum.groups() > GROUPS {
+            let cause = format!(
+                "distinct_by: more than {GROUPS} groups would have to be counted, in all and by \
+                 facet value: narrow the filter, or count without `distinct_by`"
+            );
+            return Err(ErrorCode::TooLarge.because(cause).into());
+        }
+        let listed = request.facets.as_ref().map(|names| {
+            itertools::izip!(names, facets, sum.facets)
+                .map(|(name, (_, kind), counts)| {
+                    Ok((name.clone(), self.facet(name, kind, counts)?))
+                })
                 .collect::<Result<_>>()
         });
-        Ok((request.count.then_some(sum.rows), facets.transpose()?))
+        Ok(Counted {
+            rows: request.count.then_some(sum.all.rows),
+            groups: self.groups(&sum.all).filter(|_| request.count),
+            facets: listed.transpose()?,
+        })
+    }
+
+    fn groups(&self, count: &Count) -> Option<u64> {
+        self.plan.distinct_by.map(|_| count.groups.len() as u64)
     }
 
     /// Largest first, then by value, with null last.
     fn facet(
         &self,
         name: &str,
-        field: i32,
-        counts: BTreeMap<Option<Key>, u64>,
+        kind: &Type,
+        counts: BTreeMap<Option<Key>, Count>,
     ) -> Result<Vec<Facet>> {
         if counts.len() > FACET_VALUES {
             let cause = format!(
@@ -56,14 +74,12 @@ impl Query<'_> {
             );
             return Err(ErrorCode::TooLarge.because(cause).into());
         }
-        let kind = &self
-            .schema
-            .field_by_id(field)
-            .expect("the plan names fields of its schema")
-            .field_type;
-        let sorted =
-            counts.into_iter().sorted_by_key(|(value, count)| (Reverse(*count), value.is_none()));
-        let json = |value: Option<Key>| value.map(|value| value.to_json(kind)).unwrap_or_default();
-        Ok(sorted.map(|(value, count)| Facet { value: json(value), count }).collect())
+        let facet = |(value, count): (Option<Key>, Count)| Facet {
+            value: value.map(|value| value.to_json(kind)).unwrap_or_default(),
+            count: count.rows,
+            groups: self.groups(&count),
+        };
+        let order = |(value, count): &(Option<Key>, Count)| (Reverse(count.rows), value.is_none());
+        Ok(counts.into_iter().sorted_by_key(order).map(facet).collect())
     }
 }

@@ -1,9 +1,12 @@
 //! Checks a request against an index version, and binds its names to fields.
 
-use iceberg::spec::Schema;
+use chrono::{DateTime, Utc};
+use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::VectorColumn;
-use lakepin_segment::filter::{Predicate, check_single_valued, resolve_column, resolve_indexed};
+use lakepin_segment::filter::{
+    Expression, Now, Predicate, check_single_valued, resolve_column, resolve_indexed,
+};
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::Metric;
 use lakepin_version::Root;
@@ -27,7 +30,10 @@ pub struct Plan {
     pub limit: usize,
     pub select: Vec<i32>,
     pub distinct_by: Option<i32>,
-    pub facets: Vec<i32>,
+    /// What each facet counts by, and the type of its values.
+    pub facets: Vec<(Expression, Type)>,
+    /// What `now()` stands for, if a filter uses it.
+    pub now: Option<DateTime<Utc>>,
 }
 
 #[derive(Debug)]
@@ -48,8 +54,15 @@ pub struct VectorPlan {
 }
 
 impl Plan {
-    pub fn new(request: &SearchRequest, version: &Version, as_written: bool) -> Result<Self> {
-        let names = Names { root: &version.root, schema: version.schema(as_written) };
+    /// `fixed_now` is what `now()` stood for on an earlier page.
+    pub fn new(
+        request: &SearchRequest,
+        version: &Version,
+        as_written: bool,
+        fixed_now: Option<DateTime<Utc>>,
+    ) -> Result<Self> {
+        let now = Now::new(fixed_now.or(request.now).unwrap_or_else(Utc::now));
+        let names = Names { root: &version.root, schema: version.schema(as_written), now };
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
@@ -94,7 +107,8 @@ impl Plan {
                 .as_ref()
                 .map(|name| names.scalar("distinct_by", name))
                 .transpose()?,
-            facets: facets.iter().map(|name| names.filter_column("facets", name)).try_collect()?,
+            facets: facets.iter().map(|name| names.facet(name)).try_collect()?,
+            now: names.now.used(),
         })
     }
 
@@ -121,6 +135,7 @@ impl Plan {
 struct Names<'a> {
     root: &'a Root,
     schema: &'a Schema,
+    now: Now,
 }
 
 impl Names<'_> {
@@ -190,7 +205,7 @@ impl Names<'_> {
     }
 
     fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {
-        Predicate::parse(sql, self.schema, &self.root.columns.filters)
+        Predicate::parse_at(sql, self.schema, &self.root.columns.filters, &self.now)
             .map_err(|cause| bad(part, cause))
     }
 
@@ -227,14 +242,14 @@ impl Names<'_> {
 
     /// A filter column with one value a row.
     fn scalar(&self, part: &str, name: &str) -> Result<i32> {
-        let field = self.filter_column(part, name)?;
-        check_single_valued(self.schema, field).map_err(|cause| bad(part, cause))?;
-        Ok(field)
+        resolve_indexed(name, self.schema, &self.root.columns.filters)
+            .and_then(|field| check_single_valued(self.schema, field).map(|()| field))
+            .map_err(|cause| bad(part, cause))
     }
 
-    fn filter_column(&self, part: &str, name: &str) -> Result<i32> {
-        resolve_indexed(name, self.schema, &self.root.columns.filters)
-            .map_err(|cause| bad(part, cause))
+    fn facet(&self, sql: &str) -> Result<(Expression, Type)> {
+        Expression::parse(sql, self.schema, &self.root.columns.filters, &self.now)
+            .map_err(|cause| bad("facets", cause))
     }
 
     /// The one of the index's `kind` columns that `name` means, or else the first.

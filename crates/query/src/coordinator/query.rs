@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use iceberg::spec::Schema;
 use itertools::Itertools;
 use lakepin_segment::Address;
+use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -33,7 +33,6 @@ pub struct Query<'a> {
     pub node: &'a Node,
     pub version: &'a Version,
     pub request: &'a SearchRequest,
-    pub schema: &'a Schema,
     pub as_written: bool,
     pub plan: Plan,
     pub progress: &'a Progress,
@@ -78,14 +77,12 @@ impl<'a> Query<'a> {
         progress: &'a Progress,
         time: Range<Instant>,
     ) -> std::result::Result<Self, QueryError> {
-        let schema = version.schema(as_written);
-        let plan = Plan::new(request, version, as_written)?;
+        let plan = Plan::new(request, version, as_written, progress.now)?;
         let (trace, skipped) = (Mutex::new(Trace::new(time.start)), Mutex::default());
         Ok(Self {
             node,
             version,
             request,
-            schema,
             as_written,
             plan,
             progress,
@@ -109,11 +106,12 @@ impl<'a> Query<'a> {
                 _ => self.ordered_page(None).await,
             }
         };
-        let (Page { hits, rows, room, rest }, (count, facets)) =
+        let (Page { hits, rows, room, rest }, counted) =
             tokio::try_join!(page, self.count_and_facets(except))?;
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
             let (root, snapshot) = (version.name.root, lakepin_blocks::to_bytes(&request.snapshot));
+            let progress = Progress { now: self.plan.now, ..progress };
             let cursor = Cursor { root, as_written, snapshot, progress };
             cursor.encode(self.node.cluster.key(), &version.name.table, request)
         };
@@ -122,8 +120,10 @@ impl<'a> Query<'a> {
             snapshot: version.snapshot_name(as_written),
             hits,
             skipped: skipped.unique_by(|it| (it.segment.clone(), it.file.clone())).collect(),
-            count,
-            facets,
+            count: counted.rows,
+            groups: counted.groups,
+            facets: counted.facets,
+            now: self.plan.now,
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {
                 Some(cursor(progress))
@@ -151,8 +151,9 @@ impl<'a> Query<'a> {
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
         let light = task.is_light()
             && is_short(self.request)
-            && matching.text.as_ref().is_none_or(TextQuery::is_cheap);
-        let grouped = self.plan.distinct_by.filter(|_| !matches!(task, Task::Tally { .. }));
+            && matching.text.as_ref().is_none_or(TextQuery::is_cheap)
+            && !matching.filter.as_ref().is_some_and(Predicate::scans_keys);
+        let grouped = self.plan.distinct_by;
         let step = Arc::new(Step { session, matching, task, grouped, light });
         let scatter = Scatter {
             node: self.node,

@@ -78,7 +78,8 @@ impl RecallSampler {
             && (1..=MAX_HITS).contains(&answer.hits.len());
         if is_suitable && let Some(wanted) = self.0.lock().take() {
             let scores = answer.hits.iter().filter_map(|hit| hit.score).collect();
-            let (version, request) = (version.clone(), request.clone());
+            let (version, request) =
+                (version.clone(), SearchRequest { now: answer.now, ..request.clone() });
             _ = wanted.send(Sample { version, request, as_written, scores });
         }
     }
@@ -145,7 +146,8 @@ impl Rerun<'_> {
     /// Whether the nodes can bear an exhaustive search of this many rows, each in its own cell.
     fn is_affordable(&self, matching_rows: u64) -> Result<bool> {
         let Sample { version, request, as_written, .. } = self.sample;
-        let Ranking::Nearest(vector) = Plan::new(request, version, *as_written)?.ranking else {
+        let Ranking::Nearest(vector) = Plan::new(request, version, *as_written, None)?.ranking
+        else {
             return Ok(false);
         };
         let (root, cache) = (&version.root, &self.node.cache);

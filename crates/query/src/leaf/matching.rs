@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::RowSet;
+use lakepin_segment::filter::Column;
 use rayon::prelude::*;
 
 use super::{LIGHT_SEGMENTS, Scope};
@@ -150,31 +151,29 @@ fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
 }
 
 /// The value of `distinct_by` in each row of some scopes.
-pub(super) struct Groups(Vec<Option<Arc<lakepin_segment::filter::Column>>>);
+pub(super) struct Groups(Vec<Arc<Column>>);
 
 impl Groups {
     pub fn of(reads: &Reads, scopes: &[Scope], field: i32) -> Result<Self> {
-        let columns = scopes.iter().map(|Scope { mounted, .. }| {
-            mounted.segment.filter(field).map(|part| part.column(reads, mounted.id())).transpose()
-        });
-        all(columns).map(Self)
+        all(scopes.iter().map(|scope| Self::column(reads, &scope.mounted, field))).map(Self)
+    }
+
+    pub fn column(reads: &Reads, mounted: &MountedSegment, field: i32) -> Result<Arc<Column>> {
+        match mounted.segment.filter(field) {
+            Some(part) => part.column(reads, mounted.id()),
+            None => Ok(Column::all_null().into()),
+        }
     }
 
     /// Narrows `scopes`, which are the ones that it was made of, to the groups that are `wanted`.
     pub fn retain(&self, scopes: &mut [Scope], wanted: impl Fn(u64) -> bool) {
         for (scope, column) in scopes.iter_mut().zip(&self.0) {
-            match column {
-                Some(column) => scope.rows = column.rows_of(&scope.rows, &wanted),
-                None if wanted(lakepin_segment::filter::Column::NULL_GROUP) => {}
-                None => scope.rows = RowSet::empty(),
-            }
+            scope.rows = column.rows_of(&scope.rows, &wanted);
         }
     }
 
     /// Equal for equal values, in every segment.
     pub fn get(&self, scope: usize, row: u32) -> u64 {
-        self.0[scope]
-            .as_ref()
-            .map_or(lakepin_segment::filter::Column::NULL_GROUP, |column| column.group(row))
+        self.0[scope].group(row)
     }
 }

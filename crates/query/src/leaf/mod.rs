@@ -95,8 +95,8 @@ impl Node {
                 };
                 leaf.conclude(|reads, scopes| search.run(reads, scopes, window)).await
             }
-            Task::Tally { facets } => {
-                leaf.conclude(|reads, scopes| tally::tally(reads, scopes, facets)).await
+            Task::Tally(counting) => {
+                leaf.conclude(|reads, scopes| tally::tally(reads, scopes, counting)).await
             }
         }
     }

@@ -8,17 +8,21 @@ use iceberg::arrow::type_to_arrow_type;
 use iceberg::spec::{PrimitiveType, Type};
 use indexmap::{Equivalent, IndexSet};
 use itertools::Itertools;
-use lakepin_blocks::ObjectWriter;
+use lakepin_blocks::{ObjectWriter, to_bytes};
 
 use super::FilterPart;
+use super::expression::entry_key;
 use super::key::{Key, KeyRef, NANOS_PER_DAY, NANOS_PER_MICRO, float_rank};
 use super::write::PartWriter;
 use crate::{BuildError, Numbering};
 
 /// Builds the [`FilterPart`] of one column.
 pub struct FilterBuilder {
-    /// The type of the column, or of its list's elements.
+    /// The type of the column, of its list's elements, or of its map's values.
     scalar: Type,
+    /// The type of its map's keys.
+    map_key: Option<Type>,
+    /// A row may have any number of keys.
     list: bool,
     rows: u32,
     /// The null rows, by arrival.
@@ -34,12 +38,14 @@ pub struct FilterBuilder {
 impl FilterBuilder {
     /// Starts the index of a `column` that [`check_indexable`](super::check_indexable) accepts.
     pub fn new(column: &Type) -> Self {
-        let (scalar, list) = match column {
-            Type::List(list) => (&*list.element_field.field_type, true),
-            scalar => (scalar, false),
+        let (scalar, map_key) = match column {
+            Type::List(list) => (&*list.element_field.field_type, None),
+            Type::Map(map) => (&*map.value_field.field_type, Some(&*map.key_field.field_type)),
+            scalar => (scalar, None),
         };
+        let (scalar, map_key, list) = (scalar.clone(), map_key.cloned(), !column.is_primitive());
         let (nulls, codes, arrivals, interned) = Default::default();
-        Self { scalar: scalar.clone(), list, rows: 0, nulls, codes, arrivals, interned }
+        Self { scalar, map_key, list, rows: 0, nulls, codes, arrivals, interned }
     }
 
     /// Adds the next rows.
@@ -54,6 +60,7 @@ impl FilterBuilder {
         }
         let pushed = match array.data_type() {
             DataType::Null => Ok(()),
+            _ if let Some(key) = self.map_key.clone() => self.push_maps(array, &key, &arrivals),
             _ if self.list => self.push_lists(array, &arrivals),
             _ => self.push_values(array, arrivals.into_iter()),
         };
@@ -80,13 +87,39 @@ impl FilterBuilder {
         self.push_values(&lists.values().slice(start, end - start), arrivals)
     }
 
+    /// Adds each entry whose value is not null, as one key.
+    fn push_maps(
+        &mut self,
+        array: &dyn Array,
+        key_type: &Type,
+        arrivals: &[Option<u32>],
+    ) -> Result<(), ArrowError> {
+        let not_a_map = || ArrowError::CastError("the column is a map".into());
+        let maps = array.as_map_opt().ok_or_else(not_a_map)?;
+        let (keys, values) =
+            (widened(maps.keys(), key_type)?, widened(maps.values(), &self.scalar)?);
+        for (bounds, arrival) in maps.value_offsets().windows(2).zip(arrivals) {
+            for entry in bounds[0] as usize..bounds[1] as usize {
+                if let Some(arrival) = *arrival
+                    && let Some(key) = key_at(&keys, entry, key_type)
+                    && let Some(value) = key_at(&values, entry, &self.scalar)
+                {
+                    let entry = entry_key(&to_bytes(&key.owned()), value);
+                    self.codes.push(self.interned.insert_full(entry).0 as i64);
+                    self.arrivals.push(arrival);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Adds each of `values` that is not null and has a row in `arrivals`.
     fn push_values(
         &mut self,
         values: &dyn Array,
         arrivals: impl Iterator<Item = Option<u32>>,
     ) -> Result<(), ArrowError> {
-        let values = self.widened(values)?;
+        let values = widened(values, &self.scalar)?;
         let interned = &mut self.interned;
         let mut intern = |key: KeyRef<'_>| {
             interned.get_index_of(&key).unwrap_or_else(|| interned.insert_full(key.owned()).0)
@@ -113,38 +146,16 @@ impl FilterBuilder {
         Ok(())
     }
 
-    /// The same `values` in one of four types.
-    fn widened(&self, values: &dyn Array) -> Result<ArrayRef, ArrowError> {
-        use PrimitiveType::{Binary, Decimal, Double, Fixed, Float, String, Uuid};
-        let declared = type_to_arrow_type(&self.scalar)
-            .map_err(|cause| ArrowError::CastError(cause.to_string()))?;
-        let wide = match self.scalar.as_primitive_type() {
-            Some(Decimal { .. }) => &declared,
-            Some(Float | Double) => &DataType::Float64,
-            Some(String | Uuid | Fixed(_) | Binary) => &DataType::LargeBinary,
-            Some(_) => &DataType::Int64,
-            None => return Err(ArrowError::CastError("it is not a scalar".into())),
-        };
-        let strictly = CastOptions { safe: false, ..CastOptions::default() };
-        cast_with_options(&cast_with_options(values, &declared, &strictly)?, wide, &strictly)
-    }
-
     /// Writes the index, with its rows as `numbering` numbers them.
     pub fn finish(self, numbering: &Numbering, out: &mut ObjectWriter) -> FilterPart {
-        let Self { scalar, list, rows, nulls, mut codes, arrivals, interned } = self;
+        let Self { scalar, list, rows, nulls, mut codes, arrivals, interned, .. } = self;
         let interned = interned.iter().map(Key::as_ref).zip(0..).sorted_unstable().collect_vec();
         if !interned.is_empty() {
             let rank_of =
                 Numbering::new(interned.iter().map(|&(_, code)| code).collect()).number_of;
             codes.iter_mut().for_each(|code| *code = rank_of[*code as usize].into());
         }
-        let unit = match scalar.as_primitive_type() {
-            Some(PrimitiveType::Date) => NANOS_PER_DAY,
-            Some(PrimitiveType::Time | PrimitiveType::Timestamp | PrimitiveType::Timestamptz) => {
-                NANOS_PER_MICRO
-            }
-            _ => 1,
-        };
+        let unit = nanos_per_unit(&scalar);
         let key_of = |code: i128| match interned.get(code as usize) {
             Some(&(key, _)) => key,
             None => Key::Number(code * unit),
@@ -167,6 +178,50 @@ impl FilterBuilder {
             writer.push(key_of(tie[0] >> u32::BITS), &numbers);
         }
         writer.finish(sorted.iter().map(|&packed| packed as u32))
+    }
+}
+
+/// The same `values` in one of four types.
+fn widened(values: &dyn Array, scalar: &Type) -> Result<ArrayRef, ArrowError> {
+    use PrimitiveType::{Binary, Decimal, Double, Fixed, Float, String, Uuid};
+    let declared =
+        type_to_arrow_type(scalar).map_err(|cause| ArrowError::CastError(cause.to_string()))?;
+    let wide = match scalar.as_primitive_type() {
+        Some(Decimal { .. }) => &declared,
+        Some(Float | Double) => &DataType::Float64,
+        Some(String | Uuid | Fixed(_) | Binary) => &DataType::LargeBinary,
+        Some(_) => &DataType::Int64,
+        None => return Err(ArrowError::CastError("it is not a scalar".into())),
+    };
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(&cast_with_options(values, &declared, &strictly)?, wide, &strictly)
+}
+
+/// The key at `index` of a [`widened`] array, unless it is null.
+fn key_at<'a>(values: &'a dyn Array, index: usize, scalar: &Type) -> Option<KeyRef<'a>> {
+    values.is_valid(index).then(|| match values.data_type() {
+        DataType::Int64 => {
+            let number = values.as_primitive::<Int64Type>().value(index);
+            Key::Number(i128::from(number) * nanos_per_unit(scalar))
+        }
+        DataType::Float64 => {
+            Key::Number(float_rank(values.as_primitive::<Float64Type>().value(index)).into())
+        }
+        DataType::Decimal128(..) => {
+            Key::Number(values.as_primitive::<Decimal128Type>().value(index))
+        }
+        _ => Key::Bytes(values.as_binary::<i64>().value(index)),
+    })
+}
+
+/// What a date or time is multiplied by to become a key. It is 1 for other types.
+fn nanos_per_unit(scalar: &Type) -> i128 {
+    match scalar.as_primitive_type() {
+        Some(PrimitiveType::Date) => NANOS_PER_DAY,
+        Some(PrimitiveType::Time | PrimitiveType::Timestamp | PrimitiveType::Timestamptz) => {
+            NANOS_PER_MICRO
+        }
+        _ => 1,
     }
 }
 

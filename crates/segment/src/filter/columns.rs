@@ -27,12 +27,18 @@ pub fn resolve_indexed(name: &str, schema: &Schema, indexed: &[i32]) -> Result<i
     check_indexed(schema, field, indexed).map(|()| field)
 }
 
-/// Checks that `field` can be a filter column: a scalar, or a list of scalars.
+/// Checks that `field` can be a filter column: a scalar, or a list or map of scalars.
 pub fn check_indexable(schema: &Schema, field: i32) -> Result<(), FilterError> {
     let name = name_of(schema, field);
     let found = match type_of(schema, field)? {
         Type::Primitive(_) => return Ok(()),
         Type::List(list) if list.element_field.field_type.is_primitive() => return Ok(()),
+        Type::Map(map)
+            if map.key_field.field_type.is_primitive()
+                && map.value_field.field_type.is_primitive() =>
+        {
+            return Ok(());
+        }
         Type::Struct(_) => {
             let fields = listed(schema, &leaves(schema, field));
             return Err(FilterError(format!(
@@ -40,11 +46,11 @@ pub fn check_indexable(schema: &Schema, field: i32) -> Result<(), FilterError> {
             )));
         }
         Type::List(_) => "a list of nested values",
-        Type::Map(_) => "a map",
+        Type::Map(_) => "a map of nested values",
         Type::Variant(_) => "a variant",
     };
     Err(FilterError(format!(
-        "`{name}` is {found}, and a filter column is a scalar or a list of scalars; \
+        "`{name}` is {found}, and a filter column is a scalar, or a list or map of scalars; \
          copy the value that you need into a column of its own"
     )))
 }
@@ -55,7 +61,7 @@ pub fn check_single_valued(schema: &Schema, field: i32) -> Result<(), FilterErro
         return Ok(());
     }
     let name = name_of(schema, field);
-    Err(FilterError(format!("`{name}` is a list; name a column that has one value a row")))
+    Err(FilterError(format!("`{name}` is a list or a map; name a column that has one value a row")))
 }
 
 /// The fields within the struct `field`, at any depth, that can be filter columns. Any other field,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lakepin_blocks::{ObjectId, Reads, Result, all};
 
+use super::expression::KeyTest;
 use super::part::{FilterPart, Stretch};
 use super::predicate::{Condition, Join, Predicate, Within};
 use crate::RowSet;
@@ -38,6 +39,7 @@ enum Plan<'c, 'p> {
     Constant(bool),
     Null(&'p FilterPart),
     Within(&'p FilterPart, &'c Within, Vec<Stretch>),
+    Scanned(&'p FilterPart, &'c Within, &'c KeyTest),
     Not(Box<Self>),
     Joined(Join, Vec<Self>),
 }
@@ -55,6 +57,8 @@ impl<'c, 'p> Plan<'c, 'p> {
                     stretches => Self::Within(part, within, stretches),
                 }
             }
+            Condition::Scanned(within, test) => part_of(within.field)
+                .map_or(Self::Constant(false), |part| Self::Scanned(part, within, test)),
             Condition::Not(condition) => Self::new(condition, part_of).negated(),
             Condition::Joined(join, operands) => {
                 let mut open = Vec::new();
@@ -89,7 +93,7 @@ impl<'c, 'p> Plan<'c, 'p> {
     fn tests_only_labels(&self) -> bool {
         match self {
             Self::Constant(_) | Self::Null(_) => true,
-            Self::Within(part, ..) => part.has_few_keys(),
+            Self::Within(part, ..) | Self::Scanned(part, ..) => part.has_few_keys(),
             Self::Not(plan) => plan.tests_only_labels(),
             Self::Joined(_, operands) => operands.iter().all(Self::tests_only_labels),
         }
@@ -102,6 +106,9 @@ impl<'c, 'p> Plan<'c, 'p> {
             Self::Null(part) => return part.null_rows(reads, object),
             Self::Within(part, within, stretches) => {
                 return part.rows_within(reads, object, within, stretches);
+            }
+            Self::Scanned(part, within, test) => {
+                return part.rows_passing(reads, object, within, test);
             }
             Self::Not(plan) => {
                 return Ok(RowSet::all(rows).and_not(&plan.run(reads, object, rows)?));

@@ -6,8 +6,11 @@
 
 mod bin;
 mod build;
+mod calendar;
 mod columns;
 mod evaluate;
+mod expression;
+mod facets;
 mod key;
 mod part;
 mod predicate;
@@ -21,9 +24,12 @@ mod write;
 
 pub use build::FilterBuilder;
 pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, resolve_indexed};
+pub use expression::Expression;
+pub use facets::Count;
 pub use key::Key;
 pub use part::FilterPart;
 pub use predicate::Predicate;
+pub use sql::Now;
 pub use values::Column;
 
 /// Why a filter or a column's name is refused. The message names the part and the remedy.

@@ -7,7 +7,8 @@ use lakepin_blocks::{Block, ObjectId, Reads, Result, all};
 use serde::{Deserialize, Serialize};
 
 use super::bin::{Entries, for_each_posting};
-use super::key::Key;
+use super::expression::KeyTest;
+use super::key::{Key, KeyRef};
 use super::predicate::Within;
 use super::ranges::KeyRanges;
 use super::slices::{Band, Slices};
@@ -50,9 +51,9 @@ pub(super) struct Bin {
 
 /// Neighbouring bins that a search needs.
 pub(super) struct Stretch {
-    bins: Range<usize>,
+    pub bins: Range<usize>,
     /// All their keys match.
-    whole: bool,
+    pub whole: bool,
 }
 
 impl FilterPart {
@@ -117,7 +118,36 @@ impl FilterPart {
         reads.memo((object, within), gather).map(Arc::unwrap_or_clone)
     }
 
-    fn gather(
+    /// The rows that meet `within` with a key that passes `test`.
+    pub(super) fn rows_passing(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        within: &Within,
+        test: &KeyTest,
+    ) -> Result<RowSet> {
+        let passes = |key: KeyRef<'_>| within.keys.at(key).0 && test.passes(key);
+        let scan = || {
+            let (stretches, mut bits) = (self.stretches(&within.keys), RowBits::new(self.rows));
+            all(stretches.into_iter().flat_map(|stretch| &self.bins[stretch.bins]).map(|bin| {
+                if !bin.alone {
+                    let payload = self.inlined.bytes(reads, object, bin.block)?;
+                    let entries = Entries::parse(&payload, self.rows)?;
+                    for (_, posting) in entries.iter().filter(|(key, _)| passes(*key)) {
+                        posting.add_to(&mut bits)?;
+                    }
+                } else if passes(bin.span.start.as_ref()) {
+                    bits.insert_set(&self.set(reads, object, bin.block)?);
+                }
+                Ok(())
+            }))?;
+            Ok(bits.finish())
+        };
+        reads.memo((object, within, test), scan).map(Arc::unwrap_or_clone)
+    }
+
+    /// The rows of the keys in `stretches` that are among `keys`.
+    pub(super) fn gather(
         &self,
         reads: &Reads,
         object: ObjectId,

@@ -7,8 +7,9 @@ use iceberg::spec::Schema;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
+use super::expression::KeyTest;
 use super::ranges::KeyRanges;
-use super::{FilterError, sql};
+use super::{FilterError, Now, sql};
 
 /// The most tests that a filter may keep once those on one column are merged.
 const MAX_TESTS: usize = 20_000;
@@ -20,7 +21,17 @@ pub struct Predicate(pub(super) Condition);
 impl Predicate {
     /// Binds the SQL `WHERE` expression `sql`, which may use the `indexed` fields of `schema`.
     pub fn parse(sql: &str, schema: &Schema, indexed: &[i32]) -> Result<Self, FilterError> {
-        let predicate = Self(sql::condition(sql, schema, indexed)?);
+        Self::parse_at(sql, schema, indexed, &Now::new(std::time::SystemTime::now().into()))
+    }
+
+    /// Like [`Predicate::parse`], with a given time for `now()`.
+    pub fn parse_at(
+        sql: &str,
+        schema: &Schema,
+        indexed: &[i32],
+        now: &Now,
+    ) -> Result<Self, FilterError> {
+        let predicate = Self(sql::condition(sql, schema, indexed, now)?);
         let tests = predicate.0.tests();
         if tests > MAX_TESTS {
             return Err(FilterError(format!(
@@ -29,6 +40,11 @@ impl Predicate {
             )));
         }
         Ok(predicate)
+    }
+
+    /// Whether it tests a column's keys one by one, which takes time in proportion to their number.
+    pub fn scans_keys(&self) -> bool {
+        self.0.scans_keys()
     }
 }
 
@@ -40,6 +56,8 @@ pub(super) enum Condition {
     Within(Within),
     Not(#[serde(deserialize_with = "nested")] Box<Condition>),
     Joined(Join, #[serde(deserialize_with = "nested")] Vec<Condition>),
+    /// A key is within the ranges, and passes the test too.
+    Scanned(Within, KeyTest),
 }
 
 /// Bounds the depth of a condition from a peer, since running out of stack ends the process.
@@ -136,10 +154,19 @@ impl Condition {
         }
     }
 
+    fn scans_keys(&self) -> bool {
+        match self {
+            Self::Constant(_) | Self::Null(_) | Self::Within(_) => false,
+            Self::Scanned(..) => true,
+            Self::Not(condition) => condition.scans_keys(),
+            Self::Joined(_, operands) => operands.iter().any(Self::scans_keys),
+        }
+    }
+
     fn tests(&self) -> usize {
         match self {
             Self::Constant(_) => 0,
-            Self::Null(_) | Self::Within(_) => 1,
+            Self::Null(_) | Self::Within(_) | Self::Scanned(..) => 1,
             Self::Not(condition) => condition.tests(),
             Self::Joined(_, operands) => operands.iter().map(Self::tests).sum(),
         }

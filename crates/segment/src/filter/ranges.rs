@@ -36,6 +36,16 @@ impl KeyRanges {
         Self { edges }
     }
 
+    pub fn all() -> Self {
+        Self { edges: vec![Key::LEAST] }
+    }
+
+    /// The set whose edges lie where `to` moves them, in the same order. It stops at `end`.
+    pub fn moved(&self, end: Option<Key>, to: impl Fn(&Key) -> Key) -> Self {
+        let range = |edges: &[Key]| (to(&edges[0]), edges.get(1).map(&to).or_else(|| end.clone()));
+        Self::new(self.edges.chunks(2).map(range))
+    }
+
     pub fn union(sets: impl IntoIterator<Item = Self>) -> Self {
         Self::new(sets.into_iter().flat_map(|set| {
             set.edges.into_iter().batching(|edges| Some((edges.next()?, edges.next())))

@@ -52,6 +52,11 @@ impl Indexed {
         run_in_memory(&[(self.object, self.bytes.clone())], compute).unwrap()
     }
 
+    fn facets(&self, reads: &Reads, among: &RowSet) -> Result<Vec<(Option<Key>, u64)>> {
+        let facets = self.part.facets(reads, self.object, among, &Expression::column(1), None)?;
+        Ok(facets.into_iter().map(|(key, count)| (key, count.rows)).collect())
+    }
+
     fn rows(&self, sql: &str) -> (Vec<u32>, usize) {
         self.cold(|reads| Ok(self.evaluate(reads, sql)?.iter().collect()))
     }
@@ -187,7 +192,7 @@ fn facets_and_columns_equal_a_scan() {
         let among = sample.random_rows(&mut rng);
         let ties = sample.ties(&among, false);
         let counts = ties.iter().map(|(value, rows)| (sample.key(*value), rows.len() as u64));
-        let (facets, waves) = sample.indexed.cold(|reads| part.facets(reads, *object, &among));
+        let (facets, waves) = sample.indexed.cold(|reads| sample.indexed.facets(reads, &among));
         assert!(facets == counts.collect_vec() && waves <= 1);
 
         let (column, waves) = sample.indexed.cold(|reads| part.column(reads, *object));
@@ -196,6 +201,46 @@ fn facets_and_columns_equal_a_scan() {
             let digest = sample.key(value).map(|key| key.as_ref().digest());
             assert_eq!(column.group(row), digest.unwrap_or(Column::NULL_GROUP));
         }
+    }
+}
+
+#[test]
+fn functions_of_a_large_column_equal_a_scan() {
+    const ROWS: u32 = 60_000;
+    const MICROS_PER_HOUR: i64 = 3_600_000_000;
+    let (mut rng, numbering) = (Rng::with_seed(6), Numbering::by_arrival(ROWS));
+    let ids = (0..ROWS).map(|_| rng.i64(..) % 100_000).collect_vec();
+    let ids_indexed =
+        Indexed::in_arrival_order(PrimitiveType::Long, &Int64Array::from(ids.clone()));
+    let odd = ids.iter().positions(|id| id % 2 == 1).map(|row| row as u32);
+    assert_eq!(ids_indexed.rows("c % 2 = 1"), (odd.collect(), 1));
+
+    let episodes = Int64Array::from_iter_values((0..ROWS).map(|row| i64::from(row / 70)));
+    let episodes = Indexed::new(PrimitiveType::Long, &episodes, &numbering);
+    let (groups, _) = episodes.cold(|reads| episodes.part.column(reads, episodes.object));
+    let field = NestedField::optional(1, "c", PrimitiveType::Timestamptz.into());
+    let schema = Schema::builder().with_fields([field.into()]).build().unwrap();
+    let now = Now::new(Default::default());
+    let (hour, _) = Expression::parse("date_trunc('hour', c)", &schema, &[1], &now).unwrap();
+    for hours in [1, 3, 500] {
+        let time = |_| (rng.u8(..) > 9).then(|| rng.i64(-hours..hours * MICROS_PER_HOUR));
+        let times = (0..ROWS).map(time).collect_vec();
+        let array =
+            arrow::array::TimestampMicrosecondArray::from(times.clone()).with_timezone("+00:00");
+        let indexed = Indexed::new(PrimitiveType::Timestamptz, &array, &numbering);
+        let among: RowSet = (0..ROWS).filter(|_| rng.u8(..) < 40).collect();
+        let mut expected = BTreeMap::<_, Count>::new();
+        for row in among.iter() {
+            let start = times[row as usize].map(|time| time - time.rem_euclid(MICROS_PER_HOUR));
+            let key = start.map(|micros| Key::Number(i128::from(micros) * 1_000));
+            let count = Count { rows: 1, groups: [groups.group(row)].into_iter().collect() };
+            *expected.entry((key.is_none(), key)).or_default() += count;
+        }
+        let expected = expected.into_iter().map(|((_, key), count)| (key, count)).collect_vec();
+        let facets = |reads: &Reads| {
+            indexed.part.facets(reads, indexed.object, &among, &hour, Some(&groups))
+        };
+        assert!(indexed.cold(facets) == (expected, 1), "over {hours} hours");
     }
 }
 
@@ -248,7 +293,7 @@ fn lists_match_and_count_each_element_once() {
         *counts.entry(Some(Key::Number((*value).into()))).or_insert(0) += 1;
     }
     let expected = counts.into_iter().chain([(None, array.null_count() as u64)]).collect_vec();
-    let facets = |reads: &Reads| indexed.part.facets(reads, indexed.object, &RowSet::all(30_000));
+    let facets = |reads: &Reads| indexed.facets(reads, &RowSet::all(30_000));
     assert_eq!(indexed.cold(facets).0, expected);
 }
 
@@ -307,7 +352,7 @@ fn damaged_blocks_with_right_checksums_never_panic() {
             let among = sample.random_rows(&mut rng);
             let results = [
                 sample.indexed.evaluate(&reads, &sample.random_filter(&mut rng).0).map(drop),
-                part.facets(&reads, *object, &among).map(drop),
+                sample.indexed.facets(&reads, &among).map(drop),
                 part.in_order(&reads, *object, &among, rng.bool(), None, 100_000).map(drop),
                 part.column(&reads, *object).map(drop),
             ];

@@ -1,4 +1,4 @@
-//! Goes from rows to their values, for facets, sorting and grouping.
+//! Goes from rows to their values, for sorting and grouping.
 
 use std::sync::Arc;
 
@@ -17,41 +17,6 @@ const FIRST_BINS: usize = 2;
 type Tie = (Option<Key>, RowSet);
 
 impl FilterPart {
-    /// How many rows of `among` have each key that any has, by key and with null last. A list counts
-    /// once for each of its distinct elements. Takes one wave.
-    pub fn facets(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        among: &RowSet,
-    ) -> Result<Vec<(Option<Key>, u64)>> {
-        let mut facets = Vec::new();
-        if among.is_empty() {
-            return Ok(facets);
-        }
-        let (nulls, mut bits) = (self.null_rows(reads, object), None);
-        let mut add = |key: Option<KeyRef<'_>>, count: u32| {
-            if count > 0 {
-                facets.push((key.map(KeyRef::owned), count.into()));
-            }
-        };
-        all(self.bins.iter().map(|bin| {
-            if bin.alone {
-                let rows = self.set(reads, object, bin.block)?;
-                add(Some(bin.span.start.as_ref()), rows.and_len(among));
-                return Ok(());
-            }
-            let payload = self.inlined.bytes(reads, object, bin.block)?;
-            let bits = bits.get_or_insert_with(|| RowBits::of(among, self.rows));
-            for (key, posting) in Entries::parse(&payload, self.rows)?.iter() {
-                add(Some(key), posting.count_among(bits)?);
-            }
-            Ok(())
-        }))?;
-        add(None, nulls?.and_len(among));
-        Ok(facets)
-    }
-
     /// The first `at_least` rows of `among` in the order of their keys, with nulls last, in whole
     /// groups of equal keys. Starts at the key `from`, inclusive. Takes two waves at most.
     pub fn in_order(
@@ -221,6 +186,11 @@ impl Column {
     /// What [`Column::group`] gives for null.
     pub const NULL_GROUP: u64 = 0;
 
+    /// That of a field that a segment lacks.
+    pub fn all_null() -> Self {
+        Self { groups: vec![Self::NULL_GROUP], ranks: Either::Left(Vec::new()) }
+    }
+
     /// A hash of the key of `row`.
     pub fn group(&self, row: u32) -> u64 {
         self.groups[self.rank(row)]
@@ -230,6 +200,13 @@ impl Column {
     pub fn rows_of(&self, among: &RowSet, wanted: impl Fn(u64) -> bool) -> RowSet {
         let wanted = self.groups.iter().map(|group| wanted(*group)).collect_vec();
         RowSet::from_sorted(among.iter().filter(|row| wanted[self.rank(*row)]))
+    }
+
+    /// The distinct groups of `rows`.
+    pub fn groups_of(&self, rows: &RowSet) -> impl Iterator<Item = u64> + use<> {
+        let mut ranks = RowBits::new(self.groups.len() as u32);
+        rows.iter().for_each(|row| ranks.insert(self.rank(row) as u32));
+        ranks.finish().iter().map(|rank| self.groups[rank as usize]).collect_vec().into_iter()
     }
 
     fn rank(&self, row: u32) -> usize {

@@ -8,7 +8,9 @@ use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectWriter, Reads, UnboundedCache, from_bytes, to_bytes};
-use lakepin_segment::filter::{self, FilterBuilder, FilterError, FilterPart, Predicate};
+use lakepin_segment::filter::{
+    self, Expression, FilterBuilder, FilterError, FilterPart, Key, Now, Predicate,
+};
 use lakepin_segment::{Numbering, RowSet};
 use serde_json::json;
 
@@ -18,6 +20,7 @@ const ROWS: &str = include_str!("rows.jsonl");
 fn schema() -> Schema {
     let list = |id, of| json!({"type": "list", "element-id": id, "element": of, "element-required": false});
     let field = |id, name, kind| json!({"id": id, "name": name, "type": kind, "required": false});
+    let map = |id: i32, key, value| json!({"type": "map", "key-id": id, "key": key, "value-id": id + 1, "value": value, "value-required": false});
     let scalars = "flag=boolean small=int big=long single=float wide=double price=decimal(9,2) \
         huge=decimal(38,10) day=date timestamp=timestamp zoned=timestamptz nanos=timestamp_ns \
         zoned_nanos=timestamptz_ns time=time model=string observation.task=string id=uuid \
@@ -28,6 +31,9 @@ fn schema() -> Schema {
         ("counts", list(102, "long")),
         ("scores", list(103, "float")),
         ("days", list(104, "date")),
+        ("labels", map(110, "string", "string")),
+        ("readings", map(112, "int", "double")),
+        ("seen", map(114, "string", "timestamptz")),
         ("pose", json!({"type": "struct", "fields": [field(105, "index", json!("int"))]})),
     ]);
     let fields = (1..).zip(columns).map(|(id, (name, kind))| field(id, name, kind)).collect_vec();
@@ -85,12 +91,15 @@ impl Table {
         assert!(message.contains(expected) && message.len() < 500, "{sql:.80}: {message:.600}");
     }
 
-    fn facet_values(&self, column: &str) -> String {
-        let field = self.schema.field_by_name(column).unwrap();
-        let facets =
-            self.parts[&field.id].facets(&self.reads, self.object, &RowSet::all(self.rows));
-        let keys = facets.unwrap().into_iter().filter_map(|(key, _)| key);
-        keys.map(|key| key.to_json(&field.field_type)).join(" ")
+    /// Each value as JSON, with its number of rows.
+    fn facets(&self, sql: &str) -> Vec<(serde_json::Value, u64)> {
+        let (indexed, now) =
+            (self.parts.keys().copied().collect_vec(), Now::new(Default::default()));
+        let (expression, kind) = Expression::parse(sql, &self.schema, &indexed, &now).unwrap();
+        let (part, all) = (&self.parts[&expression.field()], RowSet::all(self.rows));
+        let facets = part.facets(&self.reads, self.object, &all, &expression, None).unwrap();
+        let json = |key: Option<Key>| key.map(|key| key.to_json(&kind)).unwrap_or_default();
+        facets.into_iter().map(|(key, count)| (json(key), count.rows)).collect()
     }
 }
 
@@ -136,6 +145,51 @@ fn other_spellings_mean_the_same() {
 }
 
 #[test]
+fn now_is_the_time_that_the_query_is_given() {
+    let table = Table::new();
+    let indexed = table.parts.keys().copied().collect_vec();
+    for (plain, other) in [
+        ("zoned > '2025-02-22 09:30:00'", "zoned > now() - INTERVAL 7 DAY"),
+        ("zoned > '2025-02-22 09:30:00'", "zoned + INTERVAL '1 week' > CURRENT_TIMESTAMP"),
+        ("zoned >= '2025-03-01' AND zoned < '2025-03-02'", "zoned::DATE = current_date"),
+        ("day = '2025-02-28'", "day = today() - 1"),
+        ("timestamp >= '2025-01-01'", "timestamp >= date_trunc('year', now())"),
+    ] {
+        let now = Now::new("2025-03-01T09:30:00Z".parse().unwrap());
+        let parse = |sql| Predicate::parse_at(sql, &table.schema, &indexed, &now).unwrap();
+        let expected = parse(plain);
+        assert!(now.used().is_none());
+        assert_eq!(parse(other), expected, "{other}");
+        assert!(now.used().is_some());
+    }
+}
+
+#[test]
+fn a_facet_counts_the_rows_that_a_filter_for_its_value_finds() {
+    let table = Table::new();
+    let times =
+        ["date_trunc('week', zoned)", "date_trunc('month', day)", "nanos::DATE", "seen['a']::DATE"];
+    for sql in times.into_iter().chain(["lower(model)", "small % 2", "labels['a']", "readings[1]"])
+    {
+        let facets = table.facets(sql);
+        assert_eq!(
+            facets.iter().map(|(_, rows)| rows).sum::<u64>(),
+            u64::from(table.rows),
+            "{sql}"
+        );
+        for (value, rows) in facets {
+            let test = match value {
+                serde_json::Value::Null => "IS NULL".to_owned(),
+                serde_json::Value::String(text) => format!("= '{}'", text.replace('\'', "''")),
+                number => format!("= '{number}'"),
+            };
+            let found = table.rows(&format!("{sql} {test}")).unwrap();
+            assert_eq!(u64::from(found.len()), rows, "{sql} {test}");
+        }
+    }
+}
+
+#[test]
 fn most_keywords_can_name_a_column_without_quotes() {
     let needs_quotes = |name: &&&str| {
         let field = NestedField::optional(1, name.to_lowercase(), PrimitiveType::Int.into());
@@ -175,17 +229,27 @@ fn refusals_name_the_part_and_the_remedy() {
         ("small = big", "`big` is a column where a value belongs"),
         ("small", "`small` is not a condition"),
         ("small + 1 = 2", "`small + 1` is not supported"),
-        ("lower(model) = 'v7'", "`lower(model)` is not supported"),
-        ("zoned > now() - INTERVAL 1 DAY", "compute values before the query"),
+        ("trim(model) = 'v7'", "`TRIM(model)` is not supported"),
+        ("length(model) = 2", "the functions are lower, upper"),
+        ("lower(small) = 'v7'", "it takes a string"),
+        ("model = lower(model)", "`model` is a column where a value belongs"),
+        ("small % 0 = 1", "division by zero"),
+        ("wide % 2 = 1", "an integer takes % n"),
+        ("zoned > now() - 7", "INTERVAL 7 DAY"),
+        ("zoned > now() - INTERVAL 'a while'", "write one such as INTERVAL 7 DAY"),
+        ("zoned > now() - INTERVAL 1.5 DAY", "write one such as INTERVAL 7 DAY"),
+        ("date_trunc('fortnight', zoned) = now()", "the units are"),
+        ("model::DATE = today()", "only a timestamp can be cast"),
+        ("labels = 'a'", "as in labels['key']"),
+        ("labels[1] = 'a'", "a key of `labels` is a string"),
+        ("tags[1] = 'a'", "only a map takes brackets"),
         ("small::DOUBLE = 1", "compare the column itself"),
         ("small = 1::DOUBLE", "without a cast"),
         ("list_contains(tags, NULL)", "no element equals NULL"),
         ("1 < small < 3", "a < b AND b < c"),
         ("small IN (SELECT 1)", "list the values"),
-        ("model LIKE '%7'", "% may only end the pattern"),
-        ("model LIKE 'v%7%'", "% may only end the pattern"),
-        ("model LIKE 'v_'", "ESCAPE"),
-        ("model ILIKE 'v%'", "use LIKE 'prefix%'"),
+        ("model LIKE 'v!' ESCAPE '!'", "must not end with its escape"),
+        ("model SIMILAR TO 'v.'", "use LIKE or ILIKE"),
         ("small LIKE '1%'", "LIKE needs a string column"),
         ("tags = 'v7'", "list_contains(tags, value)"),
         ("list_contains(model, 'v')", "not a list column"),
@@ -213,6 +277,7 @@ fn long_and_deep_filters_work_up_to_their_limits() {
     assert_eq!(table.rows(&nested("NOT (", 200)), table.rows("flag"));
 
     table.assert_refused(&pairs(10_001), "the limit is 20000");
+    table.assert_refused(&["model LIKE '%7'"; 201].join(" OR "), "200 LIKE patterns");
     table.assert_refused(&nested("NOT (", 201), "levels deep");
     table.assert_refused(&",".repeat(2_000_000), "too long");
     table.assert_refused(&format!("model = '{}'", "a".repeat(9 << 20)), "too long");
@@ -265,7 +330,7 @@ fn keys_show_as_rows_do() {
         ("id", r#""00000000-0000-0000-0000-00000000000a""#),
         ("blob", r#""" "YQ==" "YQA=""#),
     ] {
-        let found = table.facet_values(column);
+        let found = table.facets(column).into_iter().map(|(value, _)| value).join(" ");
         assert!(found.starts_with(expected), "{column}: {found}");
     }
 }

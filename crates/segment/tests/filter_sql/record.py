@@ -30,6 +30,7 @@ FLOATS = ["0", "-0.0", "0.1", "0.3", "-2.5", "1", "16777216", "NaN", "inf", "-in
 FLOATS += ["0.0008028549152229672", "0.015434501"]
 WIDE = [str(2**53), str(2**53 + 1), str(2**63 - 1), str(-(2**63))]
 STRINGS = ["", "v7", "v70", "V7", "v6", "v_", "it's", "é", "é1", "z", "a%", "\U0010ffff"]
+STRINGS += ["É1", "İ", "Straße", "ΟΔΟΣ", "ᾳ", "a\nb", "a.\\b"]
 UUIDS = [f"{first}0000000-0000-0000-0000-00000000000a" for first in "078f"]
 
 SPACED_NUMBERS = """
@@ -51,8 +52,23 @@ QUOTED_INSTANTS = [
 ]
 TYPES = ["", "", "DATE ", "TIMESTAMP ", "TIMESTAMPTZ ", "TIMESTAMP WITH TIME ZONE "]
 TEMPORAL = [kind + text for kind in TYPES for text in QUOTED_INSTANTS] + ["'2025-03-01'::DATE"]
-TEXTS = ["'" + text.replace("'", "''") + "'" for text in [*STRINGS, "v", "w"]]
+WRITTEN = [text for text in STRINGS if "\n" not in text] + ["v", "w", "i", "STRAẞE", "οδοσ", "ᾼ"]
+TEXTS = ["'" + text.replace("'", "''") + "'" for text in WRITTEN]
 PATTERNS = ["'v%'", "'v7%'", "'%'", "''", "'v7'", "'é%'", "'v%%'", "NULL", "'v!_%' ESCAPE '!'"]
+PATTERNS += ["'%7'", "'%7%'", "'_'", "'v_'", "'V_%'", "'_%_'", "'%É_'", "'%!%' ESCAPE '!'", "'v%0'"]
+PATTERNS += ["'%.%'", "'i%'", "'%ß%'", "'%σ'", "'a_b'", "'%__'", "upper('v%')", r"'%\%'"]
+UNITS = (
+    "microseconds millisecond second minute HOUR day days week month quarter year decade".split()
+)
+INTERVALS = ["INTERVAL 1 DAY", "INTERVAL 7 days", "INTERVAL '9' HOUR", "INTERVAL (-1) MONTH"]
+INTERVALS += [
+    "INTERVAL '1 month 1 day'",
+    "INTERVAL '1.5 days'",
+    "'15 hours'::INTERVAL",
+    "INTERVAL '1w'",
+]
+INTERVALS += ["INTERVAL 1 MICROSECOND", "INTERVAL 1 QUARTER", "INTERVAL 55 YEAR", "INTERVAL '90 m'"]
+TIMES = ["day", "timestamp", "zoned", "nanos", "zoned_nanos"]
 
 # Each column's DuckDB type, its values and the literals that it meets.
 SCALARS: dict[str, tuple[str, list[str], list[str]]] = {
@@ -80,6 +96,12 @@ SCALARS: dict[str, tuple[str, list[str], list[str]]] = {
     "pair": ("BLOB", ["0000", "6100", "ffff"], ["'a'", r"'a\x00'", "x'ffff'"]),
 }
 LISTS = {"tags": "model", "counts": "big", "scores": "single", "days": "day"}
+# Each map's keys, as JSON and as SQL writes them, and the column whose values it holds.
+MAPS = {
+    "labels": ({"a": "'a'", "ab": "'ab'", "": "''"}, "model"),
+    "readings": ({"1": "1", "-1": "-1", "200": "'200'"}, "wide"),
+    "seen": ({"a": "'a'", "b": "'b'"}, "zoned"),
+}
 NAMES = {"observation.task": '"observation.task"', "pose.index": "pose.INDEX"}
 
 
@@ -94,17 +116,52 @@ def random_row(rng: random.Random, number: int) -> dict[str, object]:
     for column, like in LISTS.items():
         row[column] = rng.choice([None, *([some(like) for _ in range(n)] for n in range(5))])
     row["pose"] = rng.choice([None, {"index": some("small")}, {"index": some("small")}])
+    for column, (keys, like) in MAPS.items():
+        entries = {key: some(like) for key in keys if rng.random() < 0.7}
+        row[column] = entries if rng.random() < 0.9 else None
     return row
+
+
+def random_operand(rng: random.Random) -> tuple[str, str]:
+    """A column or a function of one, and a column that holds such values."""
+    like = name = rng.choice([*SCALARS, "pose.index"])
+    name, like = NAMES.get(name, name), "small" if name == "pose.index" else like
+    if rng.random() < 0.15:
+        name, (keys, like) = rng.choice(list(MAPS.items()))
+        name = f"{name}[{rng.choice(list(keys.values()))}]"
+    while rng.random() < 0.45:
+        if like in TIMES:
+            name = random_time_function(rng, name)
+        elif SCALARS[like][0] == "VARCHAR":
+            name = f"{rng.choice(['lower', 'UPPER'])}({name})"
+        elif like in ("small", "big", "price"):
+            name = f"({name} % {rng.choice([2, 3, -7, 1000])})"
+    return name, like
+
+
+def random_time_function(rng: random.Random, time: str) -> str:
+    return rng.choice(
+        [
+            f"({time})::DATE",
+            f"CAST({time} AS DATE)",
+            f"(date({time}) - {rng.choice([1, 8])})",
+            f"date_trunc('{rng.choice(UNITS)}', {time})",
+            f"date_trunc('{rng.choice(UNITS)}', {time})",
+            f"({time} {rng.choice('+-')} {rng.choice(INTERVALS)})",
+            f"({rng.choice(INTERVALS)} + {time})",
+        ]
+    )
 
 
 def random_test(rng: random.Random) -> str:
     def literal(column: str) -> str:
+        if column in TIMES and rng.random() < 0.25:
+            kind = rng.choice(["DATE", "TIMESTAMP", "TIMESTAMPTZ"])
+            return random_time_function(rng, f"{kind} '{rng.choice(INSTANTS)}'")
         return "NULL" if rng.random() < 0.04 else rng.choice(SCALARS[column][2])
 
-    like = column = rng.choice([*SCALARS, "pose.index"])
-    if column == "pose.index":
-        like = "small"
-    name, negated = NAMES.get(column, column), rng.choice(["", "NOT "])
+    (name, like), negated = random_operand(rng), rng.choice(["", "NOT "])
+    text = rng.choice(["model", "model", "lower(model)", "upper(model)", "labels['a']", "'v7'"])
     operator = rng.choice(["=", "=", "==", "!=", "<>", "<", "<=", ">", ">="])
     values = ", ".join(literal(like) for _ in range(rng.randint(1, 4)))
     list_column = rng.choice(list(LISTS))
@@ -114,9 +171,9 @@ def random_test(rng: random.Random) -> str:
         f"{literal(like)} {operator} {name}": 2,
         f"{name} {negated}BETWEEN {literal(like)} AND {literal(like)}": 3,
         f"{name} {negated}IN ({values})": 3,
-        f"{rng.choice([name, list_column])} IS {negated}NULL": 1,
+        f"{rng.choice([name, name, list_column, *MAPS])} IS {negated}NULL": 1,
         f"{name} IS {negated}DISTINCT FROM {literal(like)}": 1,
-        f"model {negated}LIKE {rng.choice(PATTERNS)}": 1,
+        f"{text} {negated}{rng.choice(['LIKE', 'ILIKE'])} {rng.choice(PATTERNS)}": 3,
         f"list_contains({list_column}, {element})": 2,
         rng.choice(["flag", "TRUE", "FALSE", "NULL", "1 = 1", "1.5 < 1", "'a' < 'b'"]): 1,
     }
@@ -150,16 +207,22 @@ def load(rows: Path) -> duckdb.DuckDBPyConnection:
     for name, like in LISTS.items():
         strings = f"json_extract(json, '$.{name}')::VARCHAR[]"
         columns.append(f"{strings}::{SCALARS[like][0]}[] AS {name}")
+    for name, (_, like) in MAPS.items():
+        key = "INTEGER" if name == "readings" else "VARCHAR"
+        strings = f"json_extract(json, '$.{name}')::MAP(VARCHAR, VARCHAR)"
+        columns.append(f"{strings}::MAP({key}, {SCALARS[like][0]}) AS {name}")
     columns.append("(json->'pose')::STRUCT(index INTEGER) AS pose")
     database = duckdb.connect()
     database.execute("SET TimeZone = 'UTC'")
+    # Its rewrite of `date_trunc('hour', day) > DATE …` wrongly lets that very day through.
+    database.execute("SET disabled_optimizers = 'expression_rewriter'")
     database.execute(
         f"CREATE TABLE frames AS SELECT {', '.join(columns)} FROM read_ndjson_objects('{rows}')"
     )
     return database
 
 
-def main(count: int = 1500, seed: int = 1) -> None:
+def main(count: int = 2500, seed: int = 1) -> None:
     rng, folder = random.Random(seed), Path(__file__).parent
     rows = [json.dumps(random_row(rng, number)) for number in range(ROWS)]
     (folder / "rows.jsonl").write_text("\n".join(rows) + "\n")

@@ -143,7 +143,12 @@ async fn write_answer(
 
 /// All of an answer but its hits. It goes to standard error, so that pipes get only hits.
 fn summary(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
-    let of_all = answer.count.map(|count| format!(" of {count}")).unwrap_or_default();
+    let rows = |count: u64, groups: Option<u64>| match groups {
+        Some(groups) => format!("{count} rows in {groups} groups"),
+        None => count.to_string(),
+    };
+    let of_all = answer.count.map(|count| format!(" of {}", rows(count, answer.groups)));
+    let of_all = of_all.unwrap_or_default();
     let mut lines = vec![match &answer.snapshot {
         Some(snapshot) => format!(
             "hits: {hit_count}{of_all}, from snapshot {} of {}",
@@ -152,8 +157,10 @@ fn summary(hit_count: u64, answer: &AnswerBody) -> anyhow::Result<String> {
         None => "hits: 0, since the table has no snapshot".to_owned(),
     }];
     for (column, facets) in answer.facets.iter().flatten() {
-        let counts: Vec<_> =
-            facets.iter().map(|facet| format!("{} ({})", facet.value, facet.count)).collect();
+        let counts: Vec<_> = facets
+            .iter()
+            .map(|facet| format!("{} ({})", facet.value, rows(facet.count, facet.groups)))
+            .collect();
         lines.push(format!("{column}: {}", counts.join(", ")));
     }
     for skipped in &answer.skipped {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use chrono::{DateTime, Utc};
 use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId};
 
 use super::vector_file;
@@ -27,12 +28,15 @@ pub struct Query {
     /// Words, "phrases", -exclusions and OR
     #[arg(long, value_name = "QUERY", allow_hyphen_values = true)]
     text: Option<String>,
-    /// The text column [default: the index's first]
-    #[arg(long, value_name = "COL")]
-    text_column: Option<String>,
+    /// The text column, or several [default: the index's first]
+    #[arg(long, value_name = "COL,…", alias = "text-columns")]
+    text_column: Option<Vec<ColumnList>>,
     /// A SQL WHERE expression over filter columns
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     filter: Option<String>,
+    /// What now() stands for in filters, such as 2027-01-04T10:00:00Z
+    #[arg(long, value_name = "TIME")]
+    now: Option<DateTime<Utc>>,
     /// The columns of each hit [default: all but vectors and binary columns]
     #[arg(long, value_name = "COL,…")]
     select: Option<Vec<ColumnList>>,
@@ -60,7 +64,8 @@ pub struct Query {
     /// Count the matching rows
     #[arg(long)]
     count: bool,
-    /// Count the matching rows by each value of these filter columns
+    /// Count the matching rows by each value of these filter columns, or of a function of one such
+    /// as date_trunc('day', captured_at)
     #[arg(long, value_name = "COL,…")]
     facets: Option<Vec<ColumnList>>,
     /// Order by a filter column, such as "captured_at DESC"
@@ -109,8 +114,9 @@ impl Query {
             let needs = exit::usage("--vector-column needs --vector or --like");
             vector.as_mut().context(needs)?.column = Some(column);
         }
-        if let Some(column) = self.text_column {
-            text.as_mut().context(exit::usage("--text-column needs --text"))?.column = Some(column);
+        if let Some(columns) = names(&self.text_column) {
+            let text = text.as_mut().context(exit::usage("--text-column needs --text"))?;
+            (text.column, text.columns) = (None, Some(columns));
         }
         let snapshot = (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
             .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
@@ -119,6 +125,7 @@ impl Query {
             vector,
             text,
             filter: self.filter.or(base.filter),
+            now: self.now.or(base.now),
             select: names(&self.select).or(base.select),
             limit: self.limit.or(base.limit),
             snapshot: snapshot.or(base.snapshot),

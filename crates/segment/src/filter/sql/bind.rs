@@ -3,29 +3,32 @@
 //! Null makes a third outcome, so "false" is not "not true". Asking for one outcome at a time
 //! carries `NOT` down to the comparisons, where it becomes other ranges of keys.
 
+use std::cell::Cell;
+
 use iceberg::spec::Schema;
 use itertools::Itertools;
-use sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, InTarget,
-    UnaryOperator,
-};
+use sqlparser::ast::{BinaryOperator, Expr, Function, InTarget, UnaryOperator};
 
 use super::comparison::Comparison;
+use super::function::{Now, plain_arguments};
 use super::literal::{Kind, Literal};
-use super::operand::{Operand, Subject, is_condition};
+use super::operand::{Operand, Shape, Subject, is_condition};
 use super::{MAX_DEPTH, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::{KeyRange, KeyRanges};
 use crate::filter::{FilterError, Key, excerpt};
 
 const GRAMMAR: &str = "use comparisons of a column with a literal, BETWEEN, IN, IS NULL, \
-                       LIKE 'prefix%', list_contains(column, value), AND, OR and NOT";
+                       LIKE, ILIKE, list_contains(column, value), AND, OR and NOT";
 
-type Bound = Result<Condition, FilterError>;
+pub(super) type Bound = Result<Condition, FilterError>;
 
 pub(super) struct Binder<'a> {
     pub schema: &'a Schema,
     pub indexed: &'a [i32],
+    pub now: &'a Now,
+    /// How many patterns it has compiled.
+    pub patterns: Cell<usize>,
 }
 
 impl Binder<'_> {
@@ -80,23 +83,26 @@ impl Binder<'_> {
                 self.among(&self.scalar(expr)?, list.iter(), outcome != *negated)
             }
             Expr::In { .. } => Err(unsupported(test, "list the values, as in IN (1, 2, 3)")),
-            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
-                self.like(expr, pattern, escape_char.as_deref(), outcome != *negated)
+            Expr::Like { negated, any: false, expr, pattern, escape_char }
+            | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                let ignores_case = matches!(test, Expr::ILike { .. });
+                self.like(expr, pattern, escape_char.as_deref(), ignores_case, outcome != *negated)
             }
-            Expr::ILike { .. } | Expr::SimilarTo { .. } | Expr::RLike { .. } => {
-                Err(unsupported(test, "use LIKE 'prefix%', or a text query to find words"))
+            Expr::SimilarTo { .. } | Expr::RLike { .. } => {
+                Err(unsupported(test, "use LIKE or ILIKE, or a text query to find words"))
             }
             Expr::Function(function) if is_condition(test) => self.contains(function, outcome),
-            Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) => {
-                self.flag(test, outcome)
-            }
+            Expr::Identifier(_)
+            | Expr::CompoundIdentifier(_)
+            | Expr::CompoundFieldAccess { .. }
+            | Expr::Value(_) => self.flag(test, outcome),
             _ => Err(unsupported(test, GRAMMAR)),
         }
     }
 
     fn null(&self, expr: &Expr) -> Bound {
         Ok(match self.operand(expr)? {
-            Operand::Column(column) => Condition::Null(column.field),
+            Operand::Column(column) => column.expression.is_null(),
             Operand::Literal(literal) => Condition::Constant(literal == Literal::Null),
         })
     }
@@ -171,65 +177,19 @@ impl Binder<'_> {
     }
 
     fn contains(&self, function: &Function, outcome: bool) -> Bound {
-        let Some([list, value]) = plain_arguments(function) else {
+        let Some(&[list, value]) = plain_arguments(function).as_deref() else {
             return Err(unsupported(function, "write list_contains(column, value)"));
         };
         if self.literal(value)? == Literal::Null {
             return Err(unsupported(function, "no element equals NULL: look for a value"));
         }
         match self.operand(list)? {
-            Operand::Column(column) if column.list => {
+            Operand::Column(column) if column.shape == Shape::List => {
                 self.among(&Operand::Column(column), [value].into_iter(), outcome)
             }
             _ => Err(unsupported(function, "its first argument is not a list column: use = or IN")),
         }
     }
-
-    fn like(&self, expr: &Expr, pattern: &Expr, escape: Option<&Expr>, outcome: bool) -> Bound {
-        let subject = self.scalar(expr)?;
-        if subject.kind().is_some_and(|kind| kind != Kind::Text) {
-            let part = format!("{expr} LIKE {pattern}");
-            return Err(unsupported(part, "LIKE needs a string column: use = or BETWEEN"));
-        }
-        let escape = match escape.map(|escape| self.literal(escape)).transpose()? {
-            None => None,
-            Some(Literal::Quoted(text)) if text.chars().count() <= 1 => text.chars().next(),
-            Some(_) => {
-                return Err(FilterError("ESCAPE takes one character, as in ESCAPE '\\'".into()));
-            }
-        };
-        let keys = match self.literal(pattern)? {
-            Literal::Null => return Ok(Condition::Constant(false)),
-            Literal::Quoted(text) => like_range(&text, escape),
-            Literal::Typed(..) => Err("put the pattern in single quotes"),
-        };
-        let keys = keys.map_err(|remedy| unsupported(format!("LIKE {pattern}"), remedy))?;
-        let keys = KeyRanges::new([keys]);
-        let (subject, _) = subject.equal_ranges(&[])?;
-        Ok(subject.within(if outcome { keys } else { keys.complement() }))
-    }
-}
-
-/// The strings that match `pattern`, or the remedy.
-fn like_range(pattern: &str, escape: Option<char>) -> Result<KeyRange, &'static str> {
-    let (mut prefix, mut open, mut chars) = (String::new(), false, pattern.chars());
-    while let Some(next) = chars.next() {
-        match next {
-            '%' if escape != Some('%') => open = true,
-            _ if open => return Err("% may only end the pattern: use a text query to find words"),
-            _ if escape == Some(next) => {
-                prefix.push(chars.next().ok_or("the pattern must not end with its escape")?);
-            }
-            '_' => {
-                return Err("_ would match any character: for an underscore itself, \
-                            write LIKE 'a\\_b%' ESCAPE '\\'");
-            }
-            _ => prefix.push(next),
-        }
-    }
-    let start = Key::Bytes(prefix.as_bytes().into());
-    let end = if open { Key::after_prefix(prefix.as_bytes()) } else { Some(start.successor()) };
-    Ok((start, end))
 }
 
 fn closed(range: std::ops::Range<Key>) -> KeyRange {
@@ -259,18 +219,4 @@ fn operands_of<'e>(chain: &'e Expr, operator: &BinaryOperator) -> Vec<&'e Expr> 
         }
     }
     operands
-}
-
-/// The two arguments of a call that has nothing else.
-fn plain_arguments(function: &Function) -> Option<[&Expr; 2]> {
-    let FunctionArguments::List(list) = &function.args else { return None };
-    let plain = function.parameters == FunctionArguments::None
-        && (function.filter.is_none() && function.over.is_none())
-        && (function.null_treatment.is_none() && function.within_group.is_empty())
-        && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
-    use {FunctionArg::Unnamed, FunctionArgExpr::Expr};
-    match &list.args[..] {
-        [Unnamed(Expr(first)), Unnamed(Expr(second))] if plain => Some([first, second]),
-        _ => None,
-    }
 }

@@ -2,20 +2,26 @@
 
 mod bind;
 mod comparison;
+mod function;
+mod like;
 mod literal;
 mod number;
 mod operand;
 mod temporal;
 
-use iceberg::spec::Schema;
+use std::cell::Cell;
+
+use iceberg::spec::{Schema, Type};
+use sqlparser::ast::Expr;
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::predicate::Condition;
-use super::{FilterError, excerpt};
+use super::{Expression, FilterError, excerpt};
 use bind::Binder;
+pub use function::Now;
 
 const MAX_BYTES: usize = 8 << 20;
 /// Spaces, commas and other marks outside strings. They bound the tokens before any is made.
@@ -36,7 +42,38 @@ pub(super) fn condition(
     sql: &str,
     schema: &Schema,
     indexed: &[i32],
+    now: &Now,
 ) -> Result<Condition, FilterError> {
+    let binder = Binder { schema, indexed, now, patterns: Cell::new(0) };
+    parsed(sql, |expr| binder.when(expr, true, 0))
+}
+
+impl Expression {
+    /// Binds the name of one of the `indexed` fields of `schema`, or a function of one such as
+    /// `date_trunc('day', captured_at)`. Also gives the type of its values.
+    pub fn parse(
+        sql: &str,
+        schema: &Schema,
+        indexed: &[i32],
+        now: &Now,
+    ) -> Result<(Self, Type), FilterError> {
+        let binder = Binder { schema, indexed, now, patterns: Cell::new(0) };
+        match super::resolve_column(sql, schema) {
+            Ok(field) => binder.column_of(field)?.counted(),
+            Err(unknown) if !sql.contains(['(', '[', ':', '%']) => Err(unknown),
+            Err(_) => parsed(sql, |expr| match binder.operand(expr)? {
+                operand::Operand::Column(column) => column.counted(),
+                operand::Operand::Literal(_) => Err(unsupported(expr, "name a filter column")),
+            }),
+        }
+    }
+}
+
+/// What `bind` makes of the one expression in `sql`.
+fn parsed<T>(
+    sql: &str,
+    bind: impl FnOnce(&Expr) -> Result<T, FilterError>,
+) -> Result<T, FilterError> {
     let mut tokens = tokenize(sql)?;
     free_column_names(&mut tokens);
     let stack_bytes =
@@ -54,7 +91,7 @@ pub(super) fn condition(
                 span.start
             )));
         }
-        Binder { schema, indexed }.when(&expr, true, 0)
+        bind(&expr)
     })
 }
 
@@ -107,9 +144,13 @@ fn free_column_names(tokens: &mut [TokenWithSpan]) {
         let has_argument = tokens.get(index + 1).is_some_and(|next| {
             matches!(next.token, Token::LParen | Token::Number(..) | Token::SingleQuotedString(_))
         });
+        let is_type = tokens[..index].last().is_some_and(|before| match &before.token {
+            Token::Word(word) => word.keyword == Keyword::AS,
+            mark => *mark == Token::DoubleColon,
+        });
         if let Token::Word(word) = &mut tokens[index].token
             && LIKELY_NAMES.contains(&word.keyword)
-            && !has_argument
+            && !(has_argument || is_type)
         {
             word.keyword = Keyword::NoKeyword;
         }

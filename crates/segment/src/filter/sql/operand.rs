@@ -1,20 +1,26 @@
-//! The sides of a comparison: columns and literals.
+//! The sides of a comparison: columns, functions of them, and literals.
 
 use std::ops::Range;
 
-use iceberg::spec::Type;
+use iceberg::spec::{PrimitiveType, Type};
 use itertools::Itertools;
-use sqlparser::ast::{BinaryOperator, CastKind, Expr, Ident, TypedString, UnaryOperator, Value};
+use sqlparser::ast::{
+    AccessExpr, BinaryOperator, CastKind, DataType, Expr, Ident, Subscript, TypedString,
+    UnaryOperator, Value,
+};
 
 use super::bind::{Binder, bare};
 use super::comparison::Comparison;
+use super::function::{ARITHMETIC, as_date};
 use super::literal::{Kind, Literal};
 use super::unsupported;
 use crate::filter::columns::{check_indexed, name_of, resolve_path, type_of};
+use crate::filter::expression::{Expression, Function};
 use crate::filter::predicate::Condition;
 use crate::filter::ranges::KeyRanges;
 use crate::filter::{FilterError, Key, excerpt};
 
+const MAX_FUNCTIONS: usize = 16;
 /// DuckDB's names for one function.
 const LIST_CONTAINS: [&str; 4] = ["list_contains", "list_has", "array_contains", "array_has"];
 
@@ -23,17 +29,44 @@ pub(super) enum Operand {
     Literal(Literal),
 }
 
+/// A filter column, or a function of one.
 pub(super) struct FilterColumn {
-    pub field: i32,
+    pub expression: Expression,
     name: String,
-    /// That of its elements, if it is a `list`.
+    /// The type of the column, of its list's elements or of its map's values.
+    scalar: PrimitiveType,
+    /// That of the expression's values.
     kind: Kind,
-    pub list: bool,
+    pub shape: Shape,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Shape {
+    Scalar,
+    List,
+    Map { key: Kind },
+}
+
+impl FilterColumn {
+    /// What a facet counts by, and the type that shows its values.
+    pub fn counted(self) -> Result<(Expression, Type), FilterError> {
+        let shown = match self.kind {
+            _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
+            Kind::Date => PrimitiveType::Date,
+            Kind::Timestamp { zoned: false, .. } => PrimitiveType::Timestamp,
+            _ => self.scalar,
+        };
+        Ok((self.expression, shown.into()))
+    }
+
+    fn is_a_map(&self) -> FilterError {
+        FilterError(format!("`{0}` is a map; take one of its values, as in {0}['key']", self.name))
+    }
 }
 
 /// What a comparison tests, once its type is settled.
 pub(super) enum Subject {
-    Scalar(i32),
+    Scalar(Expression),
     List(i32),
     Constant(Option<Key>),
 }
@@ -41,7 +74,7 @@ pub(super) enum Subject {
 impl Subject {
     pub fn within(&self, keys: KeyRanges) -> Condition {
         match self {
-            Self::Scalar(field) => Condition::within(*field, false, keys),
+            Self::Scalar(value) => value.within(keys),
             Self::List(field) => Condition::within(*field, true, keys),
             Self::Constant(key) => {
                 Condition::Constant(key.as_ref().is_some_and(|key| keys.at(key.as_ref()).0))
@@ -63,6 +96,29 @@ impl Operand {
         }
     }
 
+    /// The value of `function` for it, which is of type `kind`. Quoted text counts as a string.
+    pub fn applying(mut self, function: Function, kind: Kind) -> Self {
+        match &mut self {
+            Self::Column(column) => column.expression.functions.push(function),
+            Self::Literal(Literal::Null) => {}
+            Self::Literal(Literal::Typed(_, key)) => *key = function.apply(key.as_ref()),
+            Self::Literal(Literal::Quoted(text)) => {
+                let key = function.apply(Key::Bytes(text.as_bytes()));
+                return Self::Literal(Literal::Typed(kind, key));
+            }
+        }
+        self.with_kind(kind)
+    }
+
+    pub fn with_kind(mut self, new: Kind) -> Self {
+        if let Self::Column(FilterColumn { kind, .. }) | Self::Literal(Literal::Typed(kind, _)) =
+            &mut self
+        {
+            *kind = new;
+        }
+        self
+    }
+
     pub fn is_quoted(&self) -> bool {
         matches!(self, Self::Literal(Literal::Quoted(_)))
     }
@@ -82,8 +138,10 @@ impl Operand {
             literal.typed(common).map_err(unreadable)
         };
         let (subject, kind) = match self {
-            Self::Column(column) if column.list => (Subject::List(column.field), column.kind),
-            Self::Column(column) => (Subject::Scalar(column.field), column.kind),
+            Self::Column(column) if column.shape == Shape::List => {
+                (Subject::List(column.expression.field), column.kind)
+            }
+            Self::Column(column) => (Subject::Scalar(column.expression.clone()), column.kind),
             Self::Literal(literal) => {
                 let (kind, key) = typed(literal)?.unzip();
                 (Subject::Constant(key), kind.unwrap_or(common))
@@ -107,49 +165,137 @@ impl Operand {
 
 impl Binder<'_> {
     pub fn operand(&self, expr: &Expr) -> Result<Operand, FilterError> {
+        self.operand_at(expr, 0)
+    }
+
+    /// An operand that is neither a list nor a map.
+    pub fn scalar(&self, expr: &Expr) -> Result<Operand, FilterError> {
+        self.scalar_at(expr, 0)
+    }
+
+    /// An operand that lies within `depth` functions.
+    pub fn operand_at(&self, expr: &Expr, depth: usize) -> Result<Operand, FilterError> {
+        if depth > MAX_FUNCTIONS {
+            return Err(FilterError(format!("functions nest at most {MAX_FUNCTIONS} levels deep")));
+        }
         match bare(expr) {
-            Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
-            Expr::CompoundIdentifier(path) => self.column(path),
+            Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Operand::Column),
+            Expr::CompoundIdentifier(path) => self.column(path).map(Operand::Column),
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                let remedy = "only a map takes brackets, as in labels['key']";
+                self.entry(root, access_chain, depth)?.ok_or_else(|| unsupported(expr, remedy))
+            }
+            _ if is_condition(expr) => Err(unsupported(
+                bare(expr),
+                "join conditions with AND, OR and NOT; a < b < c is a < b AND b < c",
+            )),
+            Expr::Function(call) => self.call(call, depth),
+            Expr::BinaryOp { left, op, right } => {
+                let value = self.arithmetic((left, op, right), depth)?;
+                value.ok_or_else(|| unsupported(bare(expr), ARITHMETIC))
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr: time,
+                data_type,
+                ..
+            } if !matches!(bare(time), Expr::Value(_)) => {
+                let date = as_date(self.scalar_at(time, depth + 1)?);
+                let remedy = "only a timestamp can be cast, to DATE: compare the column itself";
+                date.filter(|_| *data_type == DataType::Date)
+                    .ok_or_else(|| unsupported(expr, remedy))
+            }
             expr => literal_of(expr).map(Operand::Literal),
         }
     }
 
-    /// An operand that is not a list.
-    pub fn scalar(&self, expr: &Expr) -> Result<Operand, FilterError> {
-        match self.operand(expr)? {
-            Operand::Column(FilterColumn { list: true, name, .. }) => Err(FilterError(format!(
-                "`{name}` is a list; test it with list_contains({}, value) or IS NULL",
-                excerpt(expr)
-            ))),
+    pub fn scalar_at(&self, expr: &Expr, depth: usize) -> Result<Operand, FilterError> {
+        match self.operand_at(expr, depth)? {
+            Operand::Column(FilterColumn { shape: Shape::List, name, .. }) => {
+                Err(FilterError(format!(
+                    "`{name}` is a list; test it with list_contains({}, value) or IS NULL",
+                    excerpt(expr)
+                )))
+            }
+            Operand::Column(map @ FilterColumn { shape: Shape::Map { .. }, .. }) => {
+                Err(map.is_a_map())
+            }
             operand => Ok(operand),
         }
     }
 
     /// An operand that is compared with a column, and so must not be one.
     pub fn literal(&self, expr: &Expr) -> Result<Literal, FilterError> {
-        let Some(path) = path_of(expr) else { return literal_of(bare(expr)) };
-        let name = excerpt(path.join("."));
-        Err(FilterError(match resolve_path(&path, self.schema) {
-            Ok(_) => format!(
-                "`{name}` is a column where a value belongs; compare one column with a literal"
-            ),
-            Err(_) => {
-                format!("there is no column `{name}`; write a string in single quotes: '{name}'")
+        let name = match path_of(expr) {
+            Some(path) if resolve_path(&path, self.schema).is_err() => {
+                let name = excerpt(path.join("."));
+                return Err(FilterError(format!(
+                    "there is no column `{name}`; write a string in single quotes: '{name}'"
+                )));
             }
-        }))
+            Some(path) => excerpt(path.join(".")),
+            None => match self.operand(expr)? {
+                Operand::Literal(literal) => return Ok(literal),
+                Operand::Column(column) => column.name,
+            },
+        };
+        Err(FilterError(format!(
+            "`{name}` is a column where a value belongs; compare one column with a literal"
+        )))
     }
 
-    fn column(&self, path: &[Ident]) -> Result<Operand, FilterError> {
-        let path = path.iter().map(|part| part.value.clone()).collect_vec();
-        let field = resolve_path(&path, self.schema)?;
-        check_indexed(self.schema, field, self.indexed)?;
-        let name = name_of(self.schema, field).to_owned();
-        let (scalar, list) = match type_of(self.schema, field)? {
-            Type::List(list) => (&*list.element_field.field_type, true),
-            scalar => (scalar, false),
+    /// A map's value by key, if `root` and `chain` spell one.
+    fn entry(
+        &self,
+        root: &Expr,
+        chain: &[AccessExpr],
+        depth: usize,
+    ) -> Result<Option<Operand>, FilterError> {
+        let [fields @ .., AccessExpr::Subscript(Subscript::Index { index })] = chain else {
+            return Ok(None);
         };
-        let kind = scalar.as_primitive_type().map_or(Kind::Binary, Kind::of_column);
-        Ok(Operand::Column(FilterColumn { field, name, kind, list }))
+        let names = fields.iter().map(|field| match field {
+            AccessExpr::Dot(name) => path_of(name),
+            AccessExpr::Subscript(_) => None,
+        });
+        let Some(path) = [path_of(root)].into_iter().chain(names).collect::<Option<Vec<_>>>()
+        else {
+            return Ok(None);
+        };
+        let mut map = self.column_of(resolve_path(&path.concat(), self.schema)?)?;
+        let Shape::Map { key: key_kind } = map.shape else { return Ok(None) };
+        let key = match self.operand_at(index, depth + 1)? {
+            Operand::Literal(literal) => literal.typed(key_kind).ok().flatten(),
+            Operand::Column(_) => None,
+        };
+        let Some((_, key)) = key.filter(|(kind, _)| *kind == key_kind) else {
+            let (name, example) = (map.name, key_kind.example());
+            return Err(FilterError(format!("a key of `{name}` is {key_kind}, such as {example}")));
+        };
+        let is_number = !matches!(map.kind, Kind::Text | Kind::Uuid | Kind::Binary);
+        map.expression.functions.push(Function::entry(&key, is_number));
+        Ok(Some(Operand::Column(FilterColumn { shape: Shape::Scalar, ..map })))
+    }
+
+    fn column(&self, path: &[Ident]) -> Result<FilterColumn, FilterError> {
+        let path = path.iter().map(|part| part.value.clone()).collect_vec();
+        self.column_of(resolve_path(&path, self.schema)?)
+    }
+
+    pub fn column_of(&self, field: i32) -> Result<FilterColumn, FilterError> {
+        check_indexed(self.schema, field, self.indexed)?;
+        let primitive =
+            |kind: &Type| kind.as_primitive_type().cloned().unwrap_or(PrimitiveType::Binary);
+        let (scalar, shape) = match type_of(self.schema, field)? {
+            Type::List(list) => (primitive(&list.element_field.field_type), Shape::List),
+            Type::Map(map) => {
+                let key = Kind::of_column(&primitive(&map.key_field.field_type));
+                (primitive(&map.value_field.field_type), Shape::Map { key })
+            }
+            scalar => (primitive(scalar), Shape::Scalar),
+        };
+        let (name, kind) = (name_of(self.schema, field).to_owned(), Kind::of_column(&scalar));
+        Ok(FilterColumn { expression: Expression::column(field), name, scalar, kind, shape })
     }
 }
 
@@ -173,7 +319,7 @@ pub(super) fn is_condition(expr: &Expr) -> bool {
             matches!(op, BinaryOperator::And | BinaryOperator::Or) || Comparison::of(op).is_some()
         }
         Expr::UnaryOp { op, .. } => *op == UnaryOperator::Not,
-        Expr::In { .. } | Expr::Between { .. } | Expr::Like { .. } => true,
+        Expr::In { .. } | Expr::Between { .. } | Expr::Like { .. } | Expr::ILike { .. } => true,
         Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsUnknown(_) | Expr::IsNotUnknown(_) => true,
         Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
         Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => true,
@@ -199,11 +345,6 @@ fn literal_of(expr: &Expr) -> Result<Literal, FilterError> {
             data_type,
             format: None,
         } if let Expr::Value(value) = bare(expr) => (data_type, &value.value),
-        _ if is_condition(expr) => {
-            return Err(refused(
-                "join conditions with AND, OR and NOT; a < b < c is a < b AND b < c",
-            ));
-        }
         _ => {
             return Err(refused(
                 "compare the column itself with a literal, and compute values before the query",

@@ -5,6 +5,7 @@
 use chrono::{DateTime, NaiveDate, Offset, TimeDelta, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
 
+use crate::filter::calendar::midnight;
 use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
 
 /// Beyond every date that Iceberg can hold.
@@ -54,7 +55,7 @@ impl<'a> Written<'a> {
         let month = take_number(&mut text, 1..=2)?;
         take_mark(&mut text, &[separator])?;
         let date = NaiveDate::from_ymd_opt(year, month, take_number(&mut text, 1..=2)?)?;
-        let day = i128::from((date - DateTime::UNIX_EPOCH.date_naive()).num_days()) * NANOS_PER_DAY;
+        let day = midnight(date);
         if text.is_empty() {
             return Some(Self { day, time: 0, zone: text });
         }

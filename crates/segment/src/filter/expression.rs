@@ -1,0 +1,231 @@
+//! A value of each row: a filter column, or a function of one.
+//!
+//! The index holds only a column's own keys. A test of a function that keeps their order becomes a
+//! test of other ranges of keys. Any other function is applied to each distinct key.
+
+use std::hash::{Hash, Hasher};
+
+use lakepin_blocks::to_bytes;
+use serde::{Deserialize, Serialize};
+
+use super::calendar::{Interval, TimeUnit};
+use super::key::{Key, KeyRef};
+use super::predicate::Condition;
+use super::ranges::KeyRanges;
+
+/// A filter column, with the functions that are applied to it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Expression {
+    pub(super) field: i32,
+    /// Innermost first.
+    pub(super) functions: Vec<Function>,
+}
+
+/// A function from a key to a key.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Function {
+    /// The value of a map's entry, whose stored keys start with `prefix`.
+    Entry {
+        prefix: Box<[u8]>,
+        is_number: bool,
+    },
+    Lower,
+    Upper,
+    Remainder(i128),
+    Truncate(TimeUnit),
+    Add(Interval),
+}
+
+impl Expression {
+    /// The column itself.
+    pub fn column(field: i32) -> Self {
+        Self { field, functions: Vec::new() }
+    }
+
+    /// The field id of its column.
+    pub fn field(&self) -> i32 {
+        self.field
+    }
+
+    /// Its value in a row whose column has `key`.
+    pub(super) fn value(&self, key: KeyRef<'_>) -> Key {
+        let Some((first, others)) = self.functions.split_first() else { return key.owned() };
+        others.iter().fold(first.apply(key), |key, function| function.apply(key.as_ref()))
+    }
+
+    pub(super) fn is_of_map(&self) -> bool {
+        matches!(self.functions.first(), Some(Function::Entry { .. }))
+    }
+
+    /// The column's keys that give it a value.
+    pub(super) fn domain(&self) -> KeyRanges {
+        let entry = self.functions.first().filter(|_| self.is_of_map());
+        entry.and_then(|entry| entry.preimage(&KeyRanges::all())).unwrap_or_else(KeyRanges::all)
+    }
+
+    /// The column's keys for which its value is among `values`, if they form ranges.
+    pub(super) fn preimage(&self, values: &KeyRanges) -> Option<KeyRanges> {
+        self.functions
+            .iter()
+            .rev()
+            .try_fold(values.clone(), |keys, function| function.preimage(&keys))
+    }
+
+    pub(super) fn is_null(&self) -> Condition {
+        match self.is_of_map() {
+            true => self.column_within(self.domain()).is(false),
+            false => Condition::Null(self.field),
+        }
+    }
+
+    pub(super) fn within(&self, values: KeyRanges) -> Condition {
+        if self.functions.is_empty() {
+            return self.column_within(values);
+        }
+        match self.preimage(&values) {
+            Some(keys) => self.column_within(keys),
+            None => self.scanned(self.domain(), ValueTest::Within(values)),
+        }
+    }
+
+    /// Its value matches `pattern`, which only values among `possible` do.
+    pub(super) fn matches(&self, possible: &KeyRanges, pattern: Pattern) -> Condition {
+        let keys = self.preimage(possible).unwrap_or_else(|| self.domain());
+        self.scanned(keys, ValueTest::Matches(pattern))
+    }
+
+    fn column_within(&self, keys: KeyRanges) -> Condition {
+        Condition::within(self.field, self.is_of_map(), keys)
+    }
+
+    fn scanned(&self, keys: KeyRanges, test: ValueTest) -> Condition {
+        match self.column_within(keys) {
+            Condition::Within(within) => {
+                Condition::Scanned(within, KeyTest { expression: self.clone(), test })
+            }
+            never => never,
+        }
+    }
+}
+
+impl Function {
+    pub fn entry(key: &Key, is_number: bool) -> Self {
+        Self::Entry { prefix: to_bytes(key).into(), is_number }
+    }
+
+    pub fn apply(&self, key: KeyRef<'_>) -> Key {
+        match (self, key) {
+            (Self::Entry { prefix, is_number }, Key::Bytes(bytes)) => {
+                let value = bytes.get(prefix.len()..).unwrap_or_default();
+                match value.try_into() {
+                    Ok(number) if *is_number => {
+                        Key::Number(i128::from_be_bytes(number) ^ i128::MIN)
+                    }
+                    _ => Key::Bytes(value.into()),
+                }
+            }
+            (Self::Lower, Key::Bytes(text)) => map_letters(text, lower),
+            (Self::Upper, Key::Bytes(text)) => map_letters(text, upper),
+            (Self::Remainder(divisor), Key::Number(number)) => {
+                Key::Number(number.checked_rem(*divisor).unwrap_or(0))
+            }
+            (Self::Truncate(unit), Key::Number(instant)) => Key::Number(unit.floor(instant)),
+            (Self::Add(interval), Key::Number(instant)) => Key::Number(interval.after(instant)),
+            _ => key.owned(),
+        }
+    }
+
+    /// The keys that it maps into `values`, if it keeps the order of keys.
+    fn preimage(&self, values: &KeyRanges) -> Option<KeyRanges> {
+        let of_instants = |first_reaching: &dyn Fn(i128) -> i128| {
+            values.moved(None, |edge| match edge {
+                Key::Number(instant) if *edge != Key::LEAST => {
+                    Key::Number(first_reaching(*instant))
+                }
+                _ => edge.clone(),
+            })
+        };
+        match self {
+            Self::Entry { prefix, .. } => Some(values.moved(Key::after_prefix(prefix), |edge| {
+                let value = if *edge == Key::LEAST { Key::Bytes(&[][..]) } else { edge.as_ref() };
+                entry_key(prefix, value)
+            })),
+            Self::Truncate(unit) => Some(of_instants(&|instant| unit.ceiling(instant))),
+            Self::Add(interval) if interval.months == 0 => {
+                Some(of_instants(&|instant| interval.negated().after(instant)))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// How the index holds a map's entry. Those of one map key are adjacent, in the order of their values.
+pub(super) fn entry_key(prefix: &[u8], value: KeyRef<'_>) -> Key {
+    Key::Bytes(match value {
+        Key::Number(number) => [prefix, &(number ^ i128::MIN).to_be_bytes()].concat().into(),
+        Key::Bytes(bytes) => [prefix, bytes].concat().into(),
+    })
+}
+
+fn map_letters(text: &[u8], map: impl Fn(char) -> char) -> Key {
+    let mut mapped = String::with_capacity(text.len());
+    mapped.extend(String::from_utf8_lossy(text).chars().map(map));
+    Key::Bytes(mapped.into_bytes().into())
+}
+
+/// DuckDB maps each letter to one letter, whatever stands around it.
+pub(super) fn lower(letter: char) -> char {
+    letter.to_lowercase().next().unwrap_or(letter)
+}
+
+fn upper(letter: char) -> char {
+    let later = |by: u32| char::from_u32(u32::from(letter) + by).unwrap_or(letter);
+    match letter {
+        'ß' => 'ẞ',
+        'ᾀ'..='ᾇ' | 'ᾐ'..='ᾗ' | 'ᾠ'..='ᾧ' => later(8),
+        'ᾳ' | 'ῃ' | 'ῳ' => later(9),
+        _ => itertools::Itertools::exactly_one(letter.to_uppercase()).unwrap_or(letter),
+    }
+}
+
+/// A test that each distinct key of a column has to be put to.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct KeyTest {
+    expression: Expression,
+    test: ValueTest,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum ValueTest {
+    Within(KeyRanges),
+    Matches(Pattern),
+}
+
+impl KeyTest {
+    pub fn passes(&self, key: KeyRef<'_>) -> bool {
+        let value = (!self.expression.functions.is_empty()).then(|| self.expression.value(key));
+        match (&self.test, value.as_ref().map_or(key, Key::as_ref)) {
+            (ValueTest::Within(values), value) => values.at(value).0,
+            (ValueTest::Matches(pattern), Key::Bytes(text)) => pattern.0.is_match(text),
+            (ValueTest::Matches(_), Key::Number(_)) => false,
+        }
+    }
+}
+
+/// A pattern of `LIKE` as a regular expression, which takes linear time to match.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Pattern(#[serde(with = "serde_regex")] pub regex::bytes::Regex);
+
+impl PartialEq for Pattern {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.as_str() == other.0.as_str()
+    }
+}
+
+impl Eq for Pattern {}
+
+impl Hash for Pattern {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.as_str().hash(state);
+    }
+}

@@ -1,0 +1,206 @@
+//! Functions and arithmetic, on a column or on literals.
+
+use std::cell::Cell;
+
+use arrow::compute::kernels::cast_utils::{
+    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
+};
+use chrono::{DateTime, Utc};
+use sqlparser::ast::{
+    self, BinaryOperator, DataType, DateTimeField, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Value,
+};
+
+use super::bind::{Binder, bare};
+use super::literal::{Kind, Literal};
+use super::operand::Operand;
+use super::unsupported;
+use crate::filter::calendar::{Interval, TimeUnit};
+use crate::filter::expression::Function;
+use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO};
+use crate::filter::{FilterError, Key};
+
+const FUNCTIONS: &str = "the functions are lower, upper, date_trunc, now, today and list_contains";
+pub(super) const ARITHMETIC: &str =
+    "an integer takes % n, and a date or timestamp takes + or - INTERVAL 7 DAY";
+const TIMESTAMP: Kind = Kind::Timestamp { nanos: false, zoned: false };
+const ZONED: Kind = Kind::Timestamp { nanos: false, zoned: true };
+
+type Bound = Result<Operand, FilterError>;
+
+/// The time that `now()` stands for in all the filters of one query.
+#[derive(Debug)]
+pub struct Now {
+    time: DateTime<Utc>,
+    is_used: Cell<bool>,
+}
+
+impl Now {
+    /// Stands for `time`, to the microsecond.
+    pub fn new(time: DateTime<Utc>) -> Self {
+        Self { time, is_used: Cell::new(false) }
+    }
+
+    /// The time, if a filter has depended on it.
+    pub fn used(&self) -> Option<DateTime<Utc>> {
+        self.is_used.get().then_some(self.time)
+    }
+
+    fn as_operand(&self, kind: Kind) -> Operand {
+        self.is_used.set(true);
+        let instant = i128::from(self.time.timestamp_micros()) * NANOS_PER_MICRO;
+        Operand::Literal(Literal::Typed(kind, Key::Number(instant)))
+    }
+}
+
+impl Binder<'_> {
+    pub fn call(&self, call: &ast::Function, depth: usize) -> Bound {
+        let refused = |remedy| unsupported(call, remedy);
+        let argument = |expr| self.scalar_at(expr, depth + 1);
+        let arguments = plain_arguments(call).ok_or_else(|| refused(FUNCTIONS))?;
+        let not_a_time = || refused("it takes a date or a timestamp");
+        match (call.name.to_string().to_lowercase().as_str(), &arguments[..]) {
+            ("now" | "current_timestamp", []) => Ok(self.now.as_operand(ZONED)),
+            ("today" | "current_date", []) => {
+                as_date(self.now.as_operand(ZONED)).ok_or_else(not_a_time)
+            }
+            ("date", [time]) => as_date(argument(time)?).ok_or_else(not_a_time),
+            (name @ ("lower" | "upper"), [text]) => match argument(text)? {
+                text if text.kind().is_none_or(|kind| kind == Kind::Text) => {
+                    let function = if name == "lower" { Function::Lower } else { Function::Upper };
+                    Ok(text.applying(function, Kind::Text))
+                }
+                _ => Err(refused("it takes a string")),
+            },
+            ("date_trunc", [unit, time]) => {
+                let unit = quoted(unit).and_then(|unit| {
+                    unit.parse().or_else(|_| unit.trim_end_matches(['s', 'S']).parse()).ok()
+                });
+                let unit = unit.ok_or_else(|| {
+                    refused("the units are 'second', 'minute', 'hour', 'day', 'week', 'month', 'quarter' and 'year'")
+                })?;
+                truncated(argument(time)?, unit).ok_or_else(not_a_time)
+            }
+            _ => Err(refused(FUNCTIONS)),
+        }
+    }
+
+    /// `None` if filters lack this operation.
+    pub fn arithmetic(
+        &self,
+        (left, operator, right): (&Expr, &BinaryOperator, &Expr),
+        depth: usize,
+    ) -> Result<Option<Operand>, FilterError> {
+        use BinaryOperator::{Minus, Modulo, Plus};
+        let (subject, amount) = match operator {
+            Plus if interval_text(left).is_some() => (right, left),
+            Plus | Minus | Modulo => (left, right),
+            _ => return Ok(None),
+        };
+        let subject = self.scalar_at(subject, depth + 1)?;
+        let add = |interval: Interval| {
+            Function::Add(if *operator == Minus { interval.negated() } else { interval })
+        };
+        if let Some(text) = interval_text(amount) {
+            let kind = match subject.kind() {
+                _ if *operator == Modulo => return Ok(None),
+                Some(Kind::Date) => TIMESTAMP,
+                Some(kind @ Kind::Timestamp { .. }) => kind,
+                _ => return Ok(None),
+            };
+            let remedy = "write one such as INTERVAL 7 DAY or INTERVAL '1 hour 30 minutes'";
+            let interval = interval(&text).ok_or_else(|| unsupported(amount, remedy))?;
+            return Ok(Some(subject.applying(add(interval), kind)));
+        }
+        let Operand::Literal(Literal::Typed(Kind::Exact { scale: 0 }, Key::Number(number))) =
+            self.operand_at(amount, depth + 1)?
+        else {
+            return Ok(None);
+        };
+        Ok(match (operator, subject.kind()) {
+            (Modulo, _) if number == 0 => {
+                return Err(FilterError(
+                    "the filter takes the remainder of a division by zero".into(),
+                ));
+            }
+            (Modulo, Some(kind @ Kind::Exact { scale })) => {
+                let divisor = number.saturating_mul(10i128.saturating_pow(scale));
+                Some(subject.applying(Function::Remainder(divisor), kind))
+            }
+            (Plus | Minus, Some(Kind::Date)) => {
+                let days = Interval { months: 0, nanos: number.saturating_mul(NANOS_PER_DAY) };
+                Some(subject.applying(add(days), Kind::Date))
+            }
+            _ => None,
+        })
+    }
+}
+
+/// The day of a date or a timestamp.
+pub(super) fn as_date(time: Operand) -> Option<Operand> {
+    Some(truncated(time, TimeUnit::Day)?.with_kind(Kind::Date))
+}
+
+fn truncated(time: Operand, unit: TimeUnit) -> Option<Operand> {
+    let (time, kind) = match time.kind()? {
+        Kind::Timestamp { zoned: true, .. } => (time, ZONED),
+        // DuckDB first rounds these to the nearest microsecond.
+        Kind::Timestamp { nanos: true, .. } => {
+            let half = Interval { months: 0, nanos: NANOS_PER_MICRO / 2 };
+            (time.applying(Function::Add(half), TIMESTAMP), TIMESTAMP)
+        }
+        Kind::Timestamp { .. } | Kind::Date => (time, TIMESTAMP),
+        _ => return None,
+    };
+    Some(time.applying(Function::Truncate(unit), kind))
+}
+
+/// An interval's amounts and units, as in `7 DAY`, if `expr` is one.
+fn interval_text(expr: &Expr) -> Option<String> {
+    match bare(expr) {
+        Expr::Cast { expr, data_type: DataType::Interval { .. }, .. } => {
+            quoted(expr).map(Into::into)
+        }
+        Expr::Interval(ast::Interval { value, leading_field, last_field: None, .. }) => {
+            let amount = quoted(value).map_or_else(|| bare(value).to_string(), Into::into);
+            // Before a unit that stands outside the quotes, DuckDB drops a fraction.
+            Some(match (leading_field, amount.trim().parse::<i32>().map(i64::from)) {
+                (None, _) => amount,
+                (Some(DateTimeField::Quarter), Ok(quarters)) => format!("{} months", 3 * quarters),
+                (Some(unit), Ok(count)) => format!("{count} {unit}"),
+                (Some(_), Err(_)) => String::new(),
+            })
+        }
+        _ => None,
+    }
+}
+
+fn interval(text: &str) -> Option<Interval> {
+    let config = IntervalParseConfig::new(IntervalUnit::Second);
+    let parsed = parse_interval_month_day_nano_config(text, config).ok()?;
+    let nanos = i128::from(parsed.days) * NANOS_PER_DAY + i128::from(parsed.nanoseconds);
+    (!text.trim().is_empty()).then_some(Interval { months: parsed.months, nanos })
+}
+
+fn quoted(expr: &Expr) -> Option<&str> {
+    let Expr::Value(value) = bare(expr) else { return None };
+    if let Value::SingleQuotedString(text) = &value.value { Some(text) } else { None }
+}
+
+/// The arguments of a call that has nothing else.
+pub(super) fn plain_arguments(function: &ast::Function) -> Option<Vec<&Expr>> {
+    let list = match &function.args {
+        FunctionArguments::None => return Some(Vec::new()),
+        FunctionArguments::List(list) => list,
+        FunctionArguments::Subquery(_) => return None,
+    };
+    let plain = function.parameters == FunctionArguments::None
+        && (function.filter.is_none() && function.over.is_none())
+        && (function.null_treatment.is_none() && function.within_group.is_empty())
+        && (list.duplicate_treatment.is_none() && list.clauses.is_empty());
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect::<Option<_>>().filter(|_| plain)
+}

@@ -1,0 +1,125 @@
+//! `LIKE` and `ILIKE`.
+
+use regex::bytes::Regex;
+use sqlparser::ast::Expr;
+
+use super::bind::{Binder, Bound};
+use super::literal::{Kind, Literal};
+use super::operand::Subject;
+use super::unsupported;
+use crate::filter::expression::{Function, Pattern, lower};
+use crate::filter::predicate::{Condition, Join};
+use crate::filter::ranges::KeyRanges;
+use crate::filter::{FilterError, Key};
+
+/// These bound the time and memory that a filter's regular expressions take to compile.
+const MAX_PATTERNS: usize = 200;
+const MAX_PATTERN_CHARS: usize = 1_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Piece {
+    Char(char),
+    AnyChar,
+    AnyText,
+}
+
+impl Binder<'_> {
+    pub fn like(
+        &self,
+        expr: &Expr,
+        pattern: &Expr,
+        escape: Option<&Expr>,
+        ignores_case: bool,
+        outcome: bool,
+    ) -> Bound {
+        let mut operand = self.scalar(expr)?;
+        if operand.kind().is_some_and(|kind| kind != Kind::Text) {
+            let part = format!("{expr} LIKE {pattern}");
+            return Err(unsupported(part, "LIKE needs a string column: use = or BETWEEN"));
+        }
+        let escape = match escape.map(|escape| self.literal(escape)).transpose()? {
+            None => None,
+            Some(Literal::Quoted(text)) if text.chars().count() <= 1 => text.chars().next(),
+            Some(_) => {
+                return Err(FilterError("ESCAPE takes one character, as in ESCAPE '\\'".into()));
+            }
+        };
+        let refused = |remedy| unsupported(format!("LIKE {pattern}"), remedy);
+        let text = match self.literal(pattern)? {
+            Literal::Null => return Ok(Condition::Constant(false)),
+            Literal::Quoted(text) => text,
+            Literal::Typed(Kind::Text, Key::Bytes(text)) => String::from_utf8_lossy(&text).into(),
+            Literal::Typed(..) => return Err(refused("put the pattern in single quotes")),
+        };
+        let mut pieces = pieces(&text, escape)
+            .ok_or_else(|| refused("the pattern must not end with its escape"))?;
+        if ignores_case {
+            operand = operand.applying(Function::Lower, Kind::Text);
+            for piece in &mut pieces {
+                if let Piece::Char(letter) = piece {
+                    *letter = lower(*letter);
+                }
+            }
+        }
+        self.matching(&operand.equal_ranges(&[])?.0, &pieces, outcome)
+    }
+
+    fn matching(&self, subject: &Subject, pieces: &[Piece], outcome: bool) -> Bound {
+        let letter =
+            |piece: &Piece| if let Piece::Char(letter) = piece { Some(*letter) } else { None };
+        let prefix: String = pieces.iter().map_while(letter).collect();
+        let rest = &pieces[prefix.chars().count()..];
+        let start = Key::Bytes(prefix.as_bytes().into());
+        let end = match rest {
+            [] => Some(start.successor()),
+            _ => Key::after_prefix(prefix.as_bytes()),
+        };
+        let possible = KeyRanges::new([(start, end)]);
+        if rest.iter().all(|piece| *piece == Piece::AnyText) {
+            return Ok(subject.within(if outcome { possible } else { possible.complement() }));
+        }
+        let pattern = self.compiled(pieces)?;
+        Ok(match subject {
+            Subject::Scalar(value) if outcome => value.matches(&possible, pattern),
+            Subject::Scalar(value) => {
+                let matches = value.matches(&possible, pattern);
+                Condition::joined(Join::All, [value.is_null().is(false), matches.is(false)])
+            }
+            Subject::Constant(Some(Key::Bytes(text))) => {
+                Condition::Constant(pattern.0.is_match(text) == outcome)
+            }
+            Subject::Constant(_) | Subject::List(_) => Condition::Constant(false),
+        })
+    }
+
+    fn compiled(&self, pieces: &[Piece]) -> Result<Pattern, FilterError> {
+        self.patterns.update(|count| count + 1);
+        if self.patterns.get() > MAX_PATTERNS || pieces.len() > MAX_PATTERN_CHARS {
+            return Err(FilterError(format!(
+                "beside prefixes, a filter may have {MAX_PATTERNS} LIKE patterns of \
+                 {MAX_PATTERN_CHARS} characters each; use a text query to find words"
+            )));
+        }
+        let source = pieces.iter().map(|piece| match piece {
+            Piece::Char(letter) => regex::escape(&letter.to_string()),
+            Piece::AnyChar => ".".to_owned(),
+            Piece::AnyText => "(?-u:.)*".to_owned(),
+        });
+        let regex = Regex::new(&format!("(?s)^{}$", source.collect::<String>()));
+        regex.map(Pattern).map_err(|cause| FilterError(format!("LIKE: {cause}")))
+    }
+}
+
+/// `None` if the pattern ends with its escape.
+fn pieces(pattern: &str, escape: Option<char>) -> Option<Vec<Piece>> {
+    let (mut pieces, mut chars) = (Vec::new(), pattern.chars());
+    while let Some(next) = chars.next() {
+        pieces.push(match next {
+            _ if escape == Some(next) => Piece::Char(chars.next()?),
+            '%' => Piece::AnyText,
+            '_' => Piece::AnyChar,
+            _ => Piece::Char(next),
+        });
+    }
+    Some(pieces)
+}
