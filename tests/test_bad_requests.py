@@ -34,7 +34,7 @@ def refusal(call, *arguments, **options):
         ({"filter": "modle = 'v7'"}, ["`modle`", "`model`"]),
         ({"filter": "video_uri = 'a'"}, ["video_uri", "filter column"]),
         ({"filter": "model = "}, ["filter", "expression"]),
-        ({"filter": "model SIMILAR TO '.7'"}, ["%7", "text query"]),
+        ({"filter": "model SIMILAR TO '.7'"}, ["SIMILAR TO", "text query"]),
         ({"filter": "lower(model) = 'v7'"}, ["lower"]),
         ({"filter": "frame_id = 'seven'"}, ["frame_id", "seven"]),
         ({"filter": "captured_at > TIMESTAMP '2027-13-01'"}, ["2027-13-01"]),
