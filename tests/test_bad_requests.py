@@ -35,7 +35,7 @@ def refusal(call, *arguments, **options):
         ({"filter": "video_uri = 'a'"}, ["video_uri", "filter column"]),
         ({"filter": "model = "}, ["filter", "expression"]),
         ({"filter": "model SIMILAR TO '.7'"}, ["SIMILAR TO", "text query"]),
-        ({"filter": "lower(model) = 'v7'"}, ["lower"]),
+        ({"filter": "length(model) = 2"}, ["length", "lower"]),
         ({"filter": "frame_id = 'seven'"}, ["frame_id", "seven"]),
         ({"filter": "captured_at > TIMESTAMP '2027-13-01'"}, ["2027-13-01"]),
         ({"filter": "(" * 5000 + "reviewed" + ")" * 5000}, ["filter", "deep"]),
