@@ -13,11 +13,13 @@ mod row_map;
 mod rows;
 mod segment;
 pub mod text;
-mod varint;
+pub mod varint;
 pub mod vector;
 
 pub use columns::{Columns, TextColumn, VectorColumn};
+pub use dictionary::{Dictionary, DictionaryWriter};
 pub use mask::Mask;
+pub use packed::Packed;
 pub use row_map::{Address, RowMap, Span};
 pub use rows::{Partition, RowBits, RowSet};
 pub use segment::{BuiltSegment, Segment, SegmentBuilder};

@@ -66,6 +66,11 @@ impl Segment {
         Texts { object: self.id, parts: &self.header.texts }
     }
 
+    /// Its filter parts, each with its field.
+    pub fn filters(&self) -> impl Iterator<Item = (i32, &FilterPart)> {
+        self.header.filters.iter().map(|(field, part)| (*field, part))
+    }
+
     /// The filter part for a field, if it has one.
     pub fn filter(&self, field: i32) -> Option<&FilterPart> {
         part_of(&self.header.filters, field)

@@ -12,6 +12,7 @@ mod evaluate;
 mod expression;
 mod facets;
 mod key;
+mod outline;
 mod part;
 mod predicate;
 mod ranges;
@@ -27,6 +28,7 @@ pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, 
 pub use expression::Expression;
 pub use facets::Count;
 pub use key::Key;
+pub use outline::{Extent, KeySet, Test};
 pub use part::FilterPart;
 pub use predicate::Predicate;
 pub use sql::Now;

@@ -35,14 +35,15 @@ impl Statistics {
     }
 }
 
-/// Scores rows for one query.
-pub(super) struct Bm25 {
+/// Scores one column for one query.
+pub struct Bm25 {
     /// For each scored term.
-    pub idf: Vec<f64>,
+    pub(super) idf: Vec<f64>,
     average_length: f64,
 }
 
 impl Bm25 {
+    /// The scorer for a query that scores this many `terms`.
     pub fn new(statistics: &Statistics, terms: usize) -> Self {
         let idf = |term| {
             let rows_with = statistics.rows_with.get(term).copied().unwrap_or(0) as f64;

@@ -7,6 +7,7 @@ mod analyzer;
 mod bm25;
 mod builder;
 mod lengths;
+mod outline;
 mod part;
 mod postings;
 mod prefix;
@@ -21,8 +22,9 @@ mod tests;
 mod texts;
 
 pub use analyzer::{Analyzer, Words};
-pub use bm25::Statistics;
+pub use bm25::{Bm25, Statistics};
 pub use builder::TextBuilder;
+pub use outline::{Peak, TermOutline, TextOutline};
 pub use part::TextPart;
 pub use query::{
     Condition, MAX_QUERY_BYTES, MAX_QUERY_TOKENS, Phrase, ScoredColumn, Term, TextError, TextQuery,

@@ -29,7 +29,7 @@ pub struct TextPart {
 }
 
 /// A term's entries in the postings. They are adjacent, so one request reads both.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) enum Entry {
     Rows,
     Repeats,
@@ -39,18 +39,17 @@ impl Entry {
     pub fn key(self, term: &str) -> Vec<u8> {
         [term.as_bytes(), &[self as u8]].concat()
     }
-
-    /// The inverse of [`Entry::key`].
-    pub fn parse(key: &[u8]) -> Option<(&[u8], Self)> {
-        let (last, term) = key.split_last()?;
-        Some((term, *[Self::Rows, Self::Repeats].get(usize::from(*last))?))
-    }
 }
 
 impl TextPart {
     /// How many rows it covers, null ones included.
     pub fn rows(&self) -> u32 {
         self.rows
+    }
+
+    /// How many of its rows are not null, and their tokens. Dead rows count too.
+    pub fn totals(&self) -> [u64; 2] {
+        [self.not_null.into(), self.tokens]
     }
 }
 

@@ -31,7 +31,7 @@ impl Prefix<'_> {
         let positions = self.entries(&part.positions, |stem| vec![stem.into()]);
         let (words, mut occurrences) = (self.words()?, Vec::new());
         for (word, (_, positions)) in words.zip(positions?) {
-            let (rows, repeats) = word?;
+            let (_, rows, repeats) = word?;
             occurrences.extend(Positions::decode(&positions, rows, repeats.into())?.occurrences());
         }
         occurrences.sort_unstable();
@@ -51,26 +51,27 @@ impl Prefix<'_> {
             counts[row as usize] = counts[row as usize].saturating_add(count);
         };
         for word in words {
-            let (rows, repeats) = word?;
+            let (_, rows, repeats) = word?;
             rows.iter().for_each(|row| add(row, 1));
             repeats.iter().for_each(|(row, count)| add(row, count - 1));
         }
         Ok(counts)
     }
 
-    /// The rows and repeats of one word after another.
-    fn words(self) -> Result<impl Iterator<Item = Result<(RowSet, Repeats)>>> {
+    /// One word after another, with its rows and repeats.
+    pub fn words(self) -> Result<impl Iterator<Item = Result<(Vec<u8>, RowSet, Repeats)>>> {
         let part = self.reader.part;
         let keys = |stem: &str| vec![Entry::Rows.key(stem), Entry::Repeats.key(stem)];
         let mut entries = self.entries(&part.postings, keys)?.into_iter().peekable();
         Ok(std::iter::from_fn(move || {
             let (key, rows) = entries.next()?;
-            if Entry::parse(&key).is_none_or(|(_, entry)| entry != Entry::Rows) {
+            let Some(word) = key.strip_suffix(&[Entry::Rows as u8]) else {
                 return Some(Err(Error::corrupt("a term has repeats but no rows")));
-            }
+            };
             let repeats = entries.next_if(|(key, _)| key.ends_with(&[Entry::Repeats as u8]));
             let repeats = Repeats::decode(repeats.as_ref().map(|it| &it.1[..]), part.rows);
-            Some(repeats.and_then(|repeats| Ok((RowSet::decode(&rows, part.rows)?, repeats))))
+            let rows = RowSet::decode(&rows, part.rows);
+            Some(rows.and_then(|rows| Ok((word.to_vec(), rows, repeats?))))
         }))
     }
 

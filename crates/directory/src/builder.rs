@@ -1,0 +1,101 @@
+//! Builds a run from segments and from other runs.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use iceberg::spec::Schema;
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
+use lakepin_segment::Segment;
+use lakepin_segment::text::TextOutline;
+
+use crate::column::{ColumnBuilder, ColumnSummary};
+use crate::run::{BodyHeader, Run};
+use crate::terms::TermsBuilder;
+
+/// What a run records of one segment.
+pub struct Summary {
+    segment: ObjectId,
+    texts: Vec<TextOutline>,
+    columns: Vec<(i32, ColumnSummary)>,
+}
+
+impl Summary {
+    /// Reads what it needs of `segment`, in one wave. `schema` types the segment's columns.
+    pub fn of(reads: &Reads, segment: &Segment, schema: &Schema) -> Result<Self> {
+        let texts = segment.texts().outlines(reads);
+        let columns = all(segment.filters().map(|(field, part)| {
+            let kind = schema.field_by_id(field).map(|field| &*field.field_type);
+            Ok((field, ColumnSummary::of(reads, segment, part, kind)?))
+        }));
+        Ok(Self { segment: segment.id(), texts: texts?, columns: columns? })
+    }
+}
+
+/// Builds a run. It numbers segments in the order in which they are added.
+#[derive(Default)]
+pub struct RunBuilder {
+    segments: Vec<ObjectId>,
+    texts: BTreeMap<i32, TermsBuilder>,
+    columns: BTreeMap<i32, ColumnBuilder>,
+}
+
+/// A run that is ready to be stored.
+#[derive(Debug)]
+pub struct BuiltRun {
+    /// The object that [`Run::open`] reads.
+    pub outline: (ObjectRef, Bytes),
+    /// The object that holds its blocks.
+    pub body: (ObjectRef, Bytes),
+    /// The segments that it covers.
+    pub segments: Vec<ObjectId>,
+}
+
+impl RunBuilder {
+    /// Adds one segment.
+    pub fn add_segment(&mut self, summary: Summary) {
+        let number = self.number(summary.segment);
+        for text in summary.texts {
+            self.texts.entry(text.field).or_default().add_segment(number, text);
+        }
+        for (field, column) in summary.columns {
+            self.columns.entry(field).or_default().add_segment(number, column);
+        }
+    }
+
+    /// Adds the segments of `run` that are `wanted`. Its whole body must be at hand in `reads`.
+    pub fn add_run(
+        &mut self,
+        reads: &Reads,
+        run: &Run,
+        wanted: impl Fn(ObjectId) -> bool,
+    ) -> Result<()> {
+        let numbers: Vec<_> =
+            run.segments.iter().map(|&id| wanted(id).then(|| self.number(id))).collect();
+        for (field, terms) in &run.texts {
+            self.texts.entry(*field).or_default().add_run(reads, run.body.id, terms, &numbers)?;
+        }
+        for (field, column) in &run.columns {
+            let builder = self.columns.entry(*field).or_default();
+            builder.add_run(reads, run.body.id, column, &numbers)?;
+        }
+        Ok(())
+    }
+
+    fn number(&mut self, segment: ObjectId) -> u32 {
+        self.segments.push(segment);
+        self.segments.len() as u32 - 1
+    }
+
+    /// Lays out the run as two new objects.
+    pub fn finish(self) -> BuiltRun {
+        let (mut out, count) = (ObjectWriter::default(), self.segments.len() as u32);
+        let texts = self.texts.into_iter().map(|(field, it)| (field, it.finish(count, &mut out)));
+        let texts = texts.collect();
+        let columns =
+            self.columns.into_iter().map(|(field, it)| (field, it.finish(count, &mut out)));
+        let columns = columns.collect();
+        let body = out.finish(&BodyHeader::default());
+        let run = Run { body: body.0, segments: self.segments, texts, columns };
+        BuiltRun { outline: ObjectWriter::default().finish(&run), body, segments: run.segments }
+    }
+}

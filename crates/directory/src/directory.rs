@@ -1,0 +1,190 @@
+//! The runs of one index version, in that version's numbering of its segments.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, Reads, Result, all};
+use lakepin_segment::filter::{Extent, Predicate};
+use lakepin_segment::text::{Bm25, Peak, ScoredColumn, Statistics, Term, TextQuery};
+use lakepin_segment::{RowBits, RowSet};
+
+use crate::terms::Postings;
+use crate::{Effort, Run};
+
+/// Tells which of a version's segments a query needs. A segment is known by its index in the version.
+pub struct Directory {
+    runs: Vec<Mounted>,
+    /// By segment: the index of its run, and its number there.
+    covered_by: Vec<Option<(usize, u32)>>,
+    uncovered: RowSet,
+}
+
+struct Mounted {
+    run: Arc<Run>,
+    /// By the run's number for a segment: its index in the version, if the version still has it.
+    indexes: Vec<Option<u32>>,
+}
+
+/// One of BM25's statistics, as far as the runs know it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Count {
+    /// The rows that hold the term, or without a term those that are not null.
+    pub rows: u64,
+    /// Without a term, those rows' tokens.
+    pub tokens: u64,
+    /// The segments that are left out of both, and that must be asked.
+    pub missing: RowSet,
+}
+
+impl Directory {
+    /// The directory of a version that has these `segments`. Any of its `runs` may be left out.
+    pub fn new(
+        segments: impl IntoIterator<Item = ObjectId>,
+        runs: impl IntoIterator<Item = Arc<Run>>,
+    ) -> Self {
+        let mut uncovered: HashMap<ObjectId, u32> = segments.into_iter().zip(0..).collect();
+        let mut covered_by = vec![None; uncovered.len()];
+        let mount = |(run_index, run): (usize, Arc<Run>)| {
+            let indexes = run.segments().iter().map(|id| uncovered.remove(id)).collect_vec();
+            for (number, index) in (0..).zip(&indexes) {
+                index.inspect(|&index| covered_by[index as usize] = Some((run_index, number)));
+            }
+            Mounted { run, indexes }
+        };
+        let runs = runs.into_iter().enumerate().map(mount).collect();
+        Self { runs, covered_by, uncovered: uncovered.into_values().collect() }
+    }
+
+    /// Its runs, each with the version's index of each of the run's segments, if the version has it.
+    pub fn runs(&self) -> impl Iterator<Item = (&Arc<Run>, &[Option<u32>])> {
+        self.runs.iter().map(|mounted| (&mounted.run, &mounted.indexes[..]))
+    }
+
+    /// The segments that no run covers.
+    pub fn uncovered(&self) -> &RowSet {
+        &self.uncovered
+    }
+
+    /// The segments in which a row may pass `filter` and match `text`. Takes one wave at most, and
+    /// none with [`Effort::Bounds`].
+    pub fn may_match(
+        &self,
+        reads: &Reads,
+        filter: Option<&Predicate>,
+        text: Option<&TextQuery>,
+        effort: Effort,
+    ) -> Result<RowSet> {
+        let mut found = self.no_segments();
+        all(self.runs.iter().map(|Mounted { run, indexes }| {
+            let mut numbers = run.may_match(reads, filter, None, Effort::Bounds)?;
+            if effort > Effort::Bounds && !numbers.is_empty() {
+                numbers = run.may_match(reads, filter, text, effort)?;
+            }
+            numbers.iter().filter_map(|it| indexes[it as usize]).for_each(|it| found.insert(it));
+            Ok(())
+        }))?;
+        Ok(found.finish().or(&self.uncovered))
+    }
+
+    /// The bounds of a filter column in a segment, if a run covers it.
+    pub fn extent(&self, field: i32, segment: u32) -> Option<&Extent> {
+        let (run, number) = self.covered_by[segment as usize]?;
+        let column = self.runs[run].run.column(field);
+        Some(column.map_or(&Extent::NULL, |column| &column.segments[number as usize].0))
+    }
+
+    /// How many live rows hold `term` in a text column, or without a term how many have a text. The
+    /// runs cannot tell that for a segment that is `masked`, unless it has no such row at all.
+    /// Takes one wave at most, and none without a term.
+    pub fn count(
+        &self,
+        reads: &Reads,
+        field: i32,
+        term: Option<&Term>,
+        masked: &RowSet,
+    ) -> Result<Count> {
+        let (mut sums, mut missing) = ([0, 0], self.no_segments());
+        all(self.runs.iter().map(|Mounted { run, indexes }| {
+            let Some(terms) = run.terms(field) else { return Ok(()) };
+            // A row may hold several of a prefix's words, so their counts do not add up.
+            let is_prefix = matches!(term, Some(Term::Prefix { .. }));
+            let mut add = |number: u32, [rows, tokens]: [u64; 2]| match indexes[number as usize] {
+                Some(index) if rows > 0 && (is_prefix || masked.contains(index)) => {
+                    missing.insert(index);
+                }
+                Some(_) => sums = [sums[0] + rows, sums[1] + tokens],
+                None => {}
+            };
+            if let Some(Term::Word(word)) = term {
+                let postings = terms.postings(reads, run.body().id, word)?;
+                postings.iter().for_each(|(number, rows, _)| add(number, [rows.into(), 0]));
+            } else {
+                (0..).zip(&terms.totals).for_each(|(number, totals)| add(number, *totals));
+            }
+            Ok(())
+        }))?;
+        Ok(Count { rows: sums[0], tokens: sums[1], missing: missing.finish().or(&self.uncovered) })
+    }
+
+    /// For each of `segments`, a score that none of its rows exceeds. Where one word is scored, it is
+    /// the score of a row, dead or live, to the last bit. Takes one wave at most.
+    pub fn best_scores(
+        &self,
+        reads: &Reads,
+        query: &TextQuery,
+        statistics: &[Statistics],
+        segments: &RowSet,
+    ) -> Result<Vec<f64>> {
+        let unknown = |index| if self.uncovered.contains(index) { f64::INFINITY } else { 0.0 };
+        let mut scores = segments.iter().map(unknown).collect_vec();
+        all(query.columns().iter().zip(statistics).map(|(column, statistics)| {
+            let bm25 = Bm25::new(statistics, column.terms.len());
+            let by_run = all(self.runs.iter().map(|it| postings_of(reads, &it.run, column)))?;
+            let mut peaks = Vec::new();
+            for (score, index) in scores.iter_mut().zip(segments.iter()) {
+                let Some((run, number)) = self.covered_by[index as usize] else { continue };
+                peaks.clear();
+                peaks.extend(by_run[run].iter().map(|postings| match postings {
+                    Some(postings) => postings.peaks(number),
+                    None => &[UNKNOWN_PEAK],
+                }));
+                *score += best_score(&bm25, &peaks);
+            }
+            Ok(())
+        }))?;
+        Ok(scores)
+    }
+
+    fn no_segments(&self) -> RowBits {
+        RowBits::new(self.covered_by.len() as u32)
+    }
+}
+
+/// Covers every row.
+const UNKNOWN_PEAK: Peak = Peak { length: 0, count: u32::MAX };
+
+/// The postings of each of the column's terms. A prefix has none that are known.
+fn postings_of(
+    reads: &Reads,
+    run: &Run,
+    ScoredColumn { field, terms }: &ScoredColumn,
+) -> Result<Vec<Option<Arc<Postings>>>> {
+    let Some(index) = run.terms(*field) else { return Ok(Vec::new()) };
+    all(terms.iter().map(|term| match term {
+        Term::Word(word) => index.postings(reads, run.body().id, word).map(Some),
+        Term::Prefix { .. } => Ok(None),
+    }))
+}
+
+/// A row has one length for all terms. Between the peaks' lengths no count can rise, and scores fall.
+fn best_score(bm25: &Bm25, peaks_by_term: &[&[Peak]]) -> f64 {
+    let score_at = |length: u32| {
+        let most_often = |peaks: &&[Peak]| {
+            peaks.iter().take_while(|peak| peak.length <= length).last().map_or(0, |it| it.count)
+        };
+        bm25.score(peaks_by_term.iter().map(most_often), length)
+    };
+    let lengths = peaks_by_term.iter().flat_map(|peaks| peaks.iter().map(|peak| peak.length));
+    lengths.map(score_at).fold(0.0, f64::max)
+}

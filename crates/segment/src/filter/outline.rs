@@ -1,0 +1,212 @@
+//! What a filter column tells of a whole segment, and what a predicate makes of that.
+//!
+//! An index over groups of rows, such as segments, knows only that *some* row of a group has a value.
+//! That answers no `NOT`. So every `NOT` is pushed down into a [`Test`] that some row must pass.
+
+use lakepin_blocks::{ObjectId, ObjectWriter, Reads, Result, all};
+use serde::{Deserialize, Serialize};
+
+use super::bin::{Entries, Posting};
+use super::key::Key;
+use super::part::FilterPart;
+use super::predicate::{Condition, Join, Predicate};
+use super::ranges::KeyRanges;
+use super::write::PartWriter;
+use crate::RowSet;
+
+/// The bounds of one column in some rows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// Whether a row is null.
+    pub has_nulls: bool,
+    /// Whether a row is not. An empty list is not null, but has no key.
+    pub has_values: bool,
+    /// No key is below the first or above the second. Absent if there is no key.
+    pub keys: Option<(Key, Key)>,
+}
+
+impl Extent {
+    /// That of a column that is null in every row.
+    pub const NULL: Self = Self { has_nulls: true, has_values: false, keys: None };
+}
+
+/// Something that one row may pass.
+#[derive(Clone, Copy)]
+pub enum Test<'a> {
+    /// The field is null.
+    Null(i32),
+    /// It is not.
+    NotNull(i32),
+    /// Its value, or an element of its list, is among the keys.
+    Within(i32, KeySet<'a>),
+    /// It is null, or its value is among the keys. Any list passes.
+    NullOrWithin(i32, KeySet<'a>),
+}
+
+/// A set of keys.
+#[derive(Clone, Copy, Hash)]
+pub struct KeySet<'a>(&'a KeyRanges);
+
+impl<'a> KeySet<'a> {
+    /// Whether it holds any key from `least` to `greatest`, inclusive.
+    #[inline]
+    pub fn overlaps(self, (least, greatest): &(Key, Key)) -> bool {
+        let (inside, change) = self.0.at(least.as_ref());
+        inside || change.is_some_and(|start| start <= greatest)
+    }
+
+    /// The [`Key::stable_hash`] of each of its keys, if it consists of at most `most` single keys.
+    pub fn hashes(self, most: usize) -> Option<Vec<u64>> {
+        let (false, mut next) = self.0.at(Key::LEAST.as_ref()) else { return None };
+        let mut hashes = Vec::new();
+        while let Some(start) = next {
+            let end = self.0.at(start.as_ref()).1.filter(|end| **end == start.successor())?;
+            hashes.push((hashes.len() < most).then(|| start.as_ref().stable_hash())?);
+            next = self.0.at(end.as_ref()).1;
+        }
+        Some(hashes)
+    }
+}
+
+impl Key<&[u8]> {
+    /// A hash that is the same in every release, so that it can be stored.
+    pub fn stable_hash(self) -> u64 {
+        self.digest()
+    }
+
+    /// The same key, with bytes of its own.
+    pub fn into_owned(self) -> Key {
+        self.owned()
+    }
+}
+
+impl Predicate {
+    /// Those of the `groups` of rows in which a row may pass, given those in which a row `may_pass`
+    /// each single test.
+    pub fn may_hold(
+        &self,
+        groups: &RowSet,
+        may_pass: &dyn Fn(Test) -> Result<RowSet>,
+    ) -> Result<RowSet> {
+        self.0.may_be(true, groups, may_pass)
+    }
+}
+
+impl Condition {
+    fn may_be(
+        &self,
+        wanted: bool,
+        groups: &RowSet,
+        may_pass: &dyn Fn(Test) -> Result<RowSet>,
+    ) -> Result<RowSet> {
+        match self {
+            Self::Constant(value) if *value == wanted => Ok(groups.clone()),
+            Self::Constant(_) => Ok(RowSet::empty()),
+            Self::Null(field) if wanted => may_pass(Test::Null(*field)),
+            Self::Null(field) => may_pass(Test::NotNull(*field)),
+            Self::Within(within) | Self::Scanned(within, _) if wanted => {
+                may_pass(Test::Within(within.field, KeySet(&within.keys)))
+            }
+            Self::Within(within) => {
+                let others = within.keys.clone().complement();
+                may_pass(Test::NullOrWithin(within.field, KeySet(&others)))
+            }
+            Self::Scanned(..) => Ok(groups.clone()),
+            Self::Not(condition) => condition.may_be(!wanted, groups, may_pass),
+            Self::Joined(join, operands) => {
+                let sets = all(operands.iter().map(|it| it.may_be(wanted, groups, may_pass)))?;
+                let needs_all = (*join == Join::All) == wanted;
+                Ok(if needs_all { RowSet::intersection(&sets) } else { RowSet::union(&sets) })
+            }
+        }
+    }
+}
+
+impl FilterPart {
+    /// The bounds of its rows, from the header.
+    pub fn extent(&self) -> Extent {
+        let keys = self.bins.first().zip(self.bins.last());
+        Extent {
+            has_nulls: self.null_count > 0,
+            has_values: self.null_count < self.rows,
+            keys: keys.map(|(first, last)| (first.span.start.clone(), last_before(&last.span.end))),
+        }
+    }
+
+    /// How many rows it covers.
+    pub fn rows(&self) -> u32 {
+        self.rows
+    }
+
+    /// How many distinct keys it has.
+    pub fn key_count(&self) -> u32 {
+        self.key_count
+    }
+
+    /// Whether a row may have any number of keys.
+    pub fn is_list(&self) -> bool {
+        self.list
+    }
+
+    /// Visits each key in order, with its ascending rows. Takes one wave, before the first visit.
+    pub fn for_each_key(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        mut visit: impl FnMut(Key<&[u8]>, &[u32]),
+    ) -> Result<()> {
+        let payloads =
+            all(self.bins.iter().map(|bin| self.inlined.bytes(reads, object, bin.block)))?;
+        let mut rows = Vec::new();
+        let mut visit = |key: Key<&[u8]>, posting: Posting| {
+            rows.clear();
+            posting.for_each(self.rows, |row| rows.push(row)).map(|()| visit(key, &rows))
+        };
+        for (bin, payload) in self.bins.iter().zip(&payloads) {
+            if bin.alone {
+                visit(bin.span.start.as_ref(), Posting::Encoded(payload))?;
+                continue;
+            }
+            let entries = Entries::parse(payload, self.rows)?;
+            entries.iter().try_for_each(|(key, posting)| visit(key, posting))?;
+        }
+        Ok(())
+    }
+
+    /// Writes the index of a list column of `rows` rows from its ascending keys, each with its
+    /// ascending rows.
+    pub fn of_postings<'a>(
+        rows: u32,
+        postings: impl IntoIterator<Item = (&'a Key, &'a [u32])>,
+        out: &'a mut ObjectWriter,
+    ) -> Self {
+        let mut writer = PartWriter::new(rows, true, &RowSet::empty(), out);
+        postings.into_iter().for_each(|(key, rows)| writer.push(key.as_ref(), rows));
+        writer.finish(std::iter::empty())
+    }
+
+    /// The rows that have any of `keys`, unless finding them would read more than `most_blocks`.
+    pub fn rows_with(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        keys: KeySet,
+        most_blocks: usize,
+    ) -> Result<Option<RowSet>> {
+        let stretches = self.stretches(keys.0);
+        if stretches.iter().map(|stretch| stretch.bins.len()).sum::<usize>() > most_blocks {
+            return Ok(None);
+        }
+        let name = (object, self.bins.first().map(|bin| bin.block), keys);
+        let rows = reads.memo(name, || self.gather(reads, object, keys.0, &stretches))?;
+        Ok(Some(RowSet::clone(&rows)))
+    }
+}
+
+/// The greatest key below `end`, or `end` itself where no key is the greatest.
+fn last_before(end: &Key) -> Key {
+    match end {
+        Key::Number(number) => Key::Number(number.saturating_sub(1)),
+        Key::Bytes(bytes) => Key::Bytes(bytes.strip_suffix(&[0]).unwrap_or(bytes).into()),
+    }
+}

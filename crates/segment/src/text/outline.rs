@@ -1,0 +1,96 @@
+//! What a text column tells of a whole segment: its terms, and how well each can score.
+
+use lakepin_blocks::{Reads, Result, all};
+
+use super::part::Reader;
+use super::prefix::Prefix;
+use super::{Condition, Phrase, Term, TextQuery, Texts};
+use crate::RowSet;
+
+/// A row's length, and how often it holds a term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Peak {
+    /// The row's number of tokens.
+    pub length: u32,
+    /// How many of them are the term.
+    pub count: u32,
+}
+
+/// One term of one segment, dead rows included.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TermOutline {
+    /// How many rows hold it.
+    pub rows: u32,
+    /// Ascending in length and in count. For each row there is a peak that is no longer and has no
+    /// lower count. Unlike a score, that stays true whatever the table's statistics become.
+    pub peaks: Vec<Peak>,
+}
+
+/// One text column of one segment, dead rows included.
+pub struct TextOutline {
+    /// Its field id.
+    pub field: i32,
+    /// How many of its rows are not null, and their tokens.
+    pub totals: [u64; 2],
+    /// Its terms, in order.
+    pub terms: Vec<(Vec<u8>, TermOutline)>,
+}
+
+impl Texts<'_> {
+    /// The outline of each column. Takes one wave, which reads all postings but no positions.
+    pub fn outlines(self, reads: &Reads) -> Result<Vec<TextOutline>> {
+        all(self.parts.iter().map(|(field, part)| {
+            let reader = Reader { reads, object: self.object, part };
+            let words = Prefix { reader, start: "", stem: None }.words();
+            let (lengths, mut terms) = (reader.lengths()?, Vec::new());
+            for word in words? {
+                let (term, rows, repeats) = word?;
+                let peak = |row, count| Peak { length: lengths.of(row).unwrap_or(0), count };
+                let shortest = rows.iter().map(|row| peak(row, 1)).min_by_key(|peak| peak.length);
+                let mut peaks = Vec::from_iter(shortest);
+                repeats.iter().for_each(|(row, count)| add_peak(&mut peaks, peak(row, count)));
+                terms.push((term, TermOutline { rows: rows.len(), peaks }));
+            }
+            Ok(TextOutline { field: *field, totals: part.totals(), terms })
+        }))
+    }
+}
+
+fn add_peak(peaks: &mut Vec<Peak>, new: Peak) {
+    let covers = |one: Peak, other: Peak| one.length <= other.length && one.count >= other.count;
+    if !peaks.iter().any(|peak| covers(*peak, new)) {
+        peaks.retain(|peak| !covers(new, *peak));
+        peaks.insert(peaks.partition_point(|peak| peak.length < new.length), new);
+    }
+}
+
+impl TextQuery {
+    /// Those of the `groups` of rows in which a row may match, given those in which a row `may_hold`
+    /// a term in a column.
+    pub fn may_match(
+        &self,
+        groups: &RowSet,
+        may_hold: &dyn Fn(i32, &Term) -> Result<RowSet>,
+    ) -> Result<RowSet> {
+        self.condition().may_be_met(groups, may_hold)
+    }
+}
+
+impl Condition {
+    fn may_be_met(
+        &self,
+        groups: &RowSet,
+        may_hold: &dyn Fn(i32, &Term) -> Result<RowSet>,
+    ) -> Result<RowSet> {
+        let each = |parts: &[Self]| all(parts.iter().map(|it| it.may_be_met(groups, may_hold)));
+        let with_all_terms = |Phrase { field, terms }: &Phrase| {
+            Ok(RowSet::intersection(&all(terms.iter().map(|term| may_hold(*field, term)))?))
+        };
+        Ok(match self {
+            Self::Has(phrases) => RowSet::union(&all(phrases.iter().map(with_all_terms))?),
+            Self::Lacks(_) => groups.clone(),
+            Self::All(parts) => RowSet::intersection(&each(parts)?),
+            Self::Any(sides) => RowSet::union(&each(sides)?),
+        })
+    }
+}
