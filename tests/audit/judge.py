@@ -12,7 +12,7 @@ from .table import VECTORS
 
 FRESH_SECONDS, CURSOR_SECONDS, LATE_SECONDS, RECALL_SAMPLE = 60, 70, 2, 30
 STATUS = {"bad_request": 400, "not_found": 404, "snapshot_abandoned": 409, "snapshot_expired": 410}
-STATUS |= {"overloaded": 429, "deadline_exceeded": 504}
+STATUS |= {"overloaded": 429, "node_unavailable": 503, "deadline_exceeded": 504}
 STATUS |= dict.fromkeys(["index_behind", "catalog_unavailable", "store_unavailable"], 503)
 
 

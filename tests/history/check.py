@@ -33,6 +33,7 @@ STATUSES = {
     "index_behind": 503,
     "catalog_unavailable": 503,
     "store_unavailable": 503,
+    "node_unavailable": 503,
     "deadline_exceeded": 504,
 }
 

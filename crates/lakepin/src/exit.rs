@@ -74,9 +74,8 @@ fn of_query(error: &QueryError) -> u8 {
         NotFound | SnapshotAbandoned | SnapshotExpired => NOT_FOUND,
         Unauthorized => UNAUTHORIZED,
         Internal => FAILED,
-        Overloaded | IndexBehind | CatalogUnavailable | StoreUnavailable | DeadlineExceeded => {
-            WORTH_A_RETRY
-        }
+        Overloaded | IndexBehind | CatalogUnavailable | StoreUnavailable | NodeUnavailable
+        | DeadlineExceeded => WORTH_A_RETRY,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Why a step of a query failed, as nodes tell each other.
 
+use arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, QueryError};
@@ -58,9 +59,8 @@ impl Failure {
     pub fn for_client(self, named: bool) -> QueryError {
         match self {
             Self::Query(error) => error,
-            Self::Unanswered(_) | Self::Cold(_) | Self::Behind => {
-                ErrorCode::Overloaded.because(self)
-            }
+            Self::Unanswered(_) | Self::Cold(_) => ErrorCode::NodeUnavailable.because(self),
+            Self::Behind => ErrorCode::IndexBehind.because(self),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
             Self::Vanished(cause) | Self::IndexLost(cause) => {
                 ErrorCode::StoreUnavailable.because(cause)
@@ -106,8 +106,28 @@ impl From<lakepin_version::Error> for Failure {
     }
 }
 
-impl From<arrow::error::ArrowError> for Failure {
-    fn from(error: arrow::error::ArrowError) -> Self {
-        ErrorCode::TooLarge.because(format!("cannot assemble the rows: {error}")).into()
+impl From<ArrowError> for Failure {
+    fn from(error: ArrowError) -> Self {
+        let code = match error {
+            ArrowError::OffsetOverflowError(_) | ArrowError::MemoryError(_) => ErrorCode::TooLarge,
+            _ => ErrorCode::Internal,
+        };
+        code.because(format!("cannot assemble the rows: {error}")).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clients_error_names_the_cause() {
+        for (failure, code) in [
+            (Failure::Unanswered("refused".into()), ErrorCode::NodeUnavailable),
+            (ArrowError::OffsetOverflowError(1 << 31).into(), ErrorCode::TooLarge),
+            (ArrowError::IpcError("cut short".into()).into(), ErrorCode::Internal),
+        ] {
+            assert_eq!(failure.for_client(false).code, code);
+        }
     }
 }

@@ -11,6 +11,7 @@
 
 mod admission;
 pub mod api;
+mod calls;
 mod coordinator;
 mod failure;
 mod follow;
@@ -25,4 +26,6 @@ mod room;
 mod shortlist;
 mod storage_settings;
 
+pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
+pub use coordinator::Arrival;
 pub use node::Node;

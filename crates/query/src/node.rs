@@ -1,39 +1,28 @@
-//! A query node, and the calls between nodes.
+//! A query node, and its answers to other nodes.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lakepin_blocks::to_bytes;
 use lakepin_cluster::{Cluster, Handler, NodeCache, NodeId};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
 use parking_lot::RwLock;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::task::block_in_place;
-use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Admission;
-use crate::api::without_panic;
 use crate::api::{QueryError, TableStatus};
+pub(crate) use crate::calls::reply;
+use crate::calls::{self, Peers};
 use crate::coordinator::RecallSampler;
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::follow::Table;
 use crate::leaf::Sessions;
 use crate::protocol::{Call, Choice};
 use crate::room::Room;
-
-/// A longer reply takes time to send, which says nothing of queues.
-const PROMPT_REPLY_BYTES: usize = 256 << 10;
 
 /// One stateless query node.
 pub struct Node {
@@ -42,12 +31,11 @@ pub struct Node {
     pub(crate) cache: Arc<NodeCache>,
     pub(crate) fetcher: Fetcher,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) peers: Peers,
     pub(crate) sessions: Arc<Sessions>,
     pub(crate) index_room: Room,
     pub(crate) row_room: Room,
     pub(crate) recall: RecallSampler,
-    /// One for each core, for the tasks that are not light.
-    heavy_turns: Semaphore,
     /// The indexed tables, by name.
     pub(crate) tables: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
     /// Whether `tables` has been filled from a listing of the catalog.
@@ -58,8 +46,10 @@ impl Node {
     /// Starts to follow the catalog's indexed tables and to answer peers. It needs a multi-threaded
     /// runtime, and lasts as long as that does.
     pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
+        let admission = Admission::start(cluster.me());
         let node = Arc::new(Self {
-            admission: Admission::start(cluster.me()),
+            peers: Peers { cluster: cluster.clone(), admission: admission.clone() },
+            admission,
             catalog,
             cluster,
             fetcher: Fetcher::new(cache.clone()),
@@ -68,11 +58,10 @@ impl Node {
             index_room: Room::new("uncached index: retry, or give the nodes more cache"),
             row_room: Room::new("rows: retry, or `select` fewer columns"),
             recall: RecallSampler::default(),
-            heavy_turns: Semaphore::new(Handle::current().metrics().num_workers()),
             tables: RwLock::default(),
             listed: AtomicBool::new(false),
         });
-        node.cluster.serve(Arc::new(Peers(node.clone())));
+        node.cluster.serve(Arc::new(Answers(node.clone())));
         tokio::spawn(node.clone().discover_tables());
         tokio::spawn(node.clone().follow_storage_settings());
         node
@@ -96,39 +85,14 @@ impl Node {
         self.listed.load(Relaxed) && self.tables.read().values().all(|table| table.is_ready())
     }
 
-    /// Runs `compute` right here if it is `light`, which saves two thread switches. Otherwise it waits
-    /// its turn, and then runs where it holds up none of the node's other work.
-    pub(crate) async fn compute<T>(&self, light: bool, compute: impl FnOnce() -> T) -> T {
-        if light {
-            return compute();
-        }
-        let _turn = self.heavy_turns.acquire().await;
-        block_in_place(compute)
+    /// Runs `compute` right here if it `is_brief`, and otherwise where it holds up no other work.
+    pub(crate) async fn compute<T>(&self, is_brief: bool, compute: impl FnOnce() -> T) -> T {
+        self.admission.cores.compute(is_brief, compute).await
     }
 
     /// Asks `peer`, which may be this node, for the reply that `call` names.
     pub(crate) async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
-        let is_poll = matches!(call, Call::News { .. } | Call::Served { .. });
-        let (cluster, call, sent_at) =
-            (self.cluster.clone(), to_bytes(call).into(), Instant::now());
-        let call = async move {
-            if is_poll { cluster.poll(peer, call).await } else { cluster.call(peer, call).await }
-        };
-        let is_remote = peer != self.cluster.me();
-        // This node's own part is a task of its own, so that it holds up no call to a peer.
-        let reply = if is_remote {
-            call.await
-        } else {
-            AbortOnDropHandle::new(tokio::spawn(call)).await.map_err(unanswered)?
-        };
-        let reply = reply.map_err(unanswered)?;
-        let (body, work_us) =
-            reply.split_last_chunk().ok_or_else(|| unanswered("a reply is cut short"))?;
-        if is_remote && body.len() <= PROMPT_REPLY_BYTES {
-            let work = Duration::from_micros(u64::from_le_bytes(*work_us));
-            self.admission.note_delay(peer, sent_at.elapsed().saturating_sub(work));
-        }
-        decode(body)?
+        self.peers.call(peer, call).await
     }
 
     async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
@@ -164,32 +128,13 @@ impl Node {
     }
 }
 
-struct Peers(Arc<Node>);
+struct Answers(Arc<Node>);
 
 #[async_trait]
-impl Handler for Peers {
-    async fn handle(&self, call: Bytes) -> Bytes {
-        let began = Instant::now();
-        let answer = async { self.0.answer(decode(&call)?).await };
-        let answer = without_panic(answer).await;
-        let reply = answer.unwrap_or_else(|failure| to_bytes(&Result::<()>::Err(failure)).into());
-        // The caller takes this from its round trip, and is left with the time spent in queues.
-        let mut reply = Vec::from(reply);
-        reply.extend((began.elapsed().as_micros() as u64).to_le_bytes());
-        reply.into()
+impl Handler for Answers {
+    async fn handle(&self, request: Bytes) -> Bytes {
+        let node = self.0.clone();
+        let answer = |call| async move { node.answer(call).await };
+        calls::serve(self.0.admission.clone(), request, answer).await
     }
-}
-
-/// The bytes of a call's success.
-pub(crate) fn reply(value: impl Serialize) -> Bytes {
-    to_bytes(&Result::Ok(value)).into()
-}
-
-fn unanswered(cause: impl Display) -> Failure {
-    Failure::Unanswered(cause.to_string())
-}
-
-fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
-    let foreign = |_| unanswered("a peer runs a release whose calls this one cannot read");
-    lakepin_blocks::from_bytes(message).map_err(foreign)
 }

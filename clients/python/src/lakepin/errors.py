@@ -60,7 +60,7 @@ class DeadlineExceeded(TemporaryError):
 
 
 class Unreachable(TemporaryError):
-    """The node gave no answer, or a proxy answered in its place."""
+    """The node or a peer that it needs gave no answer, or a proxy answered in its place."""
 
 
 _BY_CODE: dict[str, type[Error]] = {
@@ -74,6 +74,7 @@ _BY_CODE: dict[str, type[Error]] = {
     "index_behind": IndexBehind,
     "catalog_unavailable": CatalogUnavailable,
     "store_unavailable": StoreUnavailable,
+    "node_unavailable": Unreachable,
     "deadline_exceeded": DeadlineExceeded,
 }
 _TEMPORARY_STATUSES = {429, 502, 503, 504}

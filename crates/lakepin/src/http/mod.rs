@@ -1,6 +1,7 @@
 //! The HTTP interface of a query node.
 
 mod access;
+mod client;
 mod error;
 mod openapi;
 mod operations;

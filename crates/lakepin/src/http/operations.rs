@@ -24,7 +24,7 @@ pub(super) async fn health() -> Json<Value> {
 ))]
 pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
     let error = if app.stop.is_cancelled() {
-        ErrorCode::Overloaded.because("the node is stopping")
+        ErrorCode::NodeUnavailable.because("the node is stopping")
     } else if !app.node.ready() {
         ErrorCode::IndexBehind.because("not every indexed table is mounted; see /v1/tables")
     } else {

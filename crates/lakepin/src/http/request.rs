@@ -1,35 +1,41 @@
 //! From a body to a search request, in bounded time and memory.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::body::Body;
 use futures::StreamExt;
 use lakepin_query::api::{ErrorCode, QueryError, SearchRequest};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use lakepin_query::{Arrival, ClientId, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 
 const MAX_BODY_BYTES: usize = 8 << 20;
-/// A body that is too large is still read this far, since a client that is cut off while it sends
+/// A body that is refused is still read this far, since a client that is cut off while it sends
 /// sees a reset and not the error.
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
-/// Bodies up to this size need no room, so that large ones cannot crowd them out.
-const SMALL_BODY_BYTES: usize = 64 << 10;
 
-/// The bytes that the large requests in flight may have together.
-static BODY_ROOM: Semaphore = Semaphore::const_new(128 << 20);
+/// The bodies of the large requests in flight. They have a pool of their own, since those that wait
+/// in line must not take the memory that would let the line move.
+static BODY_MEMORY: LazyLock<Memory> = LazyLock::new(|| Memory::new(256 << 20));
 
-/// The request, and its share of the room for requests, to be held until it is answered.
+/// The request, its arrival, and its memory, to be held until it is answered.
 pub(super) async fn read(
     body: Body,
-) -> Result<(SearchRequest, SemaphorePermit<'static>), QueryError> {
-    let (bytes, share) = read_body(body).await?;
-    Ok((parse_request(&bytes)?, share))
+    client: ClientId,
+) -> Result<(SearchRequest, Arrival, Vec<Reservation>), QueryError> {
+    let (bytes, memory) = read_body(body, client).await?;
+    let (arrival, parse) = (Arrival::now(client), || parse_request(&bytes));
+    let request = if memory.is_empty() { parse() } else { tokio::task::block_in_place(parse) };
+    Ok((request?, arrival, memory))
 }
 
-async fn read_body(body: Body) -> Result<(Vec<u8>, SemaphorePermit<'static>), QueryError> {
-    let crowded = |_| ErrorCode::Overloaded.because("too many large requests are in flight");
-    let (mut chunks, mut kept, mut total_bytes) = (body.into_data_stream(), Vec::new(), 0);
-    let mut share = BODY_ROOM.try_acquire_many(0).map_err(crowded)?;
+async fn read_body(
+    body: Body,
+    client: ClientId,
+) -> Result<(Vec<u8>, Vec<Reservation>), QueryError> {
+    let holder = Priority { client, ..Priority::default() };
+    let (mut chunks, mut total_bytes) = (body.into_data_stream(), 0);
+    let mut kept = Ok((Vec::new(), Vec::new()));
     let read = async {
         while total_bytes <= MAX_DISCARDED_BYTES
             && let Some(chunk) = chunks.next().await
@@ -37,31 +43,37 @@ async fn read_body(body: Body) -> Result<(Vec<u8>, SemaphorePermit<'static>), Qu
             let unreadable = |cause| format!("cannot read the body: {cause}");
             let chunk = chunk.map_err(|cause| ErrorCode::BadRequest.because(unreadable(cause)))?;
             total_bytes += chunk.len();
+            let Ok((bytes, memory)) = &mut kept else { continue };
+            bytes.extend_from_slice(&chunk);
             if total_bytes > MAX_BODY_BYTES {
-                continue;
+                kept = Err(too_large());
+            } else if total_bytes > SMALL_REQUEST_BYTES {
+                match BODY_MEMORY.reserve(holder, Use::Request, chunk.len() as u64) {
+                    Ok(more) => memory.push(more),
+                    Err(full) => kept = Err(full),
+                }
             }
-            if total_bytes > SMALL_BODY_BYTES {
-                share.merge(BODY_ROOM.try_acquire_many(chunk.len() as u32).map_err(crowded)?);
-            }
-            kept.extend_from_slice(&chunk);
         }
         Ok(())
     };
     match tokio::time::timeout(BODY_TIME_LIMIT, read).await {
-        _ if total_bytes > MAX_BODY_BYTES => Err(ErrorCode::TooLarge
-            .because(format!("the body is over the limit of {MAX_BODY_BYTES} bytes"))),
-        Ok(outcome) => outcome.map(|()| (kept, share)),
+        _ if total_bytes > MAX_BODY_BYTES => Err(too_large()),
+        Ok(outcome) => outcome.and(kept),
         Err(_) => Err(ErrorCode::BadRequest
             .because(format!("the body took over {BODY_TIME_LIMIT:?} to arrive"))),
     }
 }
 
-/// The body is JSON whatever its `Content-Type`, so that a plain `curl -d` works.
+fn too_large() -> QueryError {
+    ErrorCode::TooLarge.because(format!("the body is over the limit of {MAX_BODY_BYTES} bytes"))
+}
+
 /// Windows tools start a file with one, and JSON's standard lets a reader ignore it.
 pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
     text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
 }
 
+/// The body is JSON whatever its `Content-Type`, so that a plain `curl -d` works.
 fn parse_request(body: &[u8]) -> Result<SearchRequest, QueryError> {
     let body = without_byte_order_mark(body);
     if !body.trim_ascii_start().starts_with(b"{") {
@@ -95,16 +107,20 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn large_requests_share_bounded_room_and_small_ones_need_none() {
-        let padded = |bytes: usize| Body::from(format!("{{{}}}", " ".repeat(bytes - 2)));
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_client_with_many_large_requests_leaves_room_for_small_ones_and_for_others() {
+        let send = |client, bytes: usize| {
+            read(Body::from(format!("{{{}}}", " ".repeat(bytes - 2))), ClientId(client))
+        };
         let mut in_flight = Vec::new();
-        for _ in 0..16 {
-            in_flight.push(read(padded(MAX_BODY_BYTES)).await.unwrap());
+        for _ in 0..24 {
+            in_flight.push(send(1, MAX_BODY_BYTES).await.unwrap());
         }
-        assert_eq!(read(padded(MAX_BODY_BYTES)).await.unwrap_err().status(), 429);
-        assert!(read(padded(SMALL_BODY_BYTES)).await.is_ok());
+        assert_eq!(send(1, MAX_BODY_BYTES).await.unwrap_err().status(), 429);
+        assert!(
+            send(1, SMALL_REQUEST_BYTES).await.is_ok() && send(2, MAX_BODY_BYTES).await.is_ok()
+        );
         in_flight.pop();
-        assert!(read(padded(MAX_BODY_BYTES)).await.is_ok());
+        assert!(send(1, MAX_BODY_BYTES).await.is_ok());
     }
 }

@@ -1,7 +1,7 @@
 //! The routes that search and describe tables.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -14,13 +14,12 @@ use lakepin_query::api::{
 };
 use tracing::{Instrument, Level};
 
+use super::client::Client;
 use super::{App, ErrorBody, request};
 
 pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const QUERY_ID_HEADER: &str = "x-request-id";
 const MAX_QUERY_ID_BYTES: usize = 128;
-/// Larger answers are encoded off the async threads.
-const MAX_INLINE_HITS: usize = 200;
 const SLOW_QUERY: Duration = Duration::from_secs(1);
 
 type TableName = Result<Path<String>, PathRejection>;
@@ -69,6 +68,7 @@ pub(super) async fn describe(
 pub(super) async fn search(
     State(app): State<Arc<App>>,
     table: TableName,
+    Client(client): Client,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
@@ -85,33 +85,33 @@ pub(super) async fn search(
         accepted.filter_map(|types| types.to_str().ok()).any(|types| types.contains(ARROW_STREAM));
 
     let answer = async {
-        let arrival = Instant::now();
-        let (request, _share) = request::read(body).await?;
-        let outcome = app.node.search(&table, request).await;
-        log_outcome(&outcome, arrival.elapsed());
-        Ok::<_, ErrorBody>(encode(outcome?, as_arrow)?)
+        let (request, arrival, _memory) = request::read(body, client).await?;
+        let encode = move |answer| encode(answer, as_arrow);
+        let outcome = app.node.search(&table, request, arrival, encode).await;
+        log_outcome(outcome.as_ref().map(|(hits, _)| *hits), arrival.at.elapsed());
+        Ok::<_, ErrorBody>(outcome?.1)
     };
     let response =
         without_panic(answer).instrument(tracing::span!(Level::WARN, "query", id, table)).await;
     ([(QUERY_ID_HEADER, id)], response).into_response()
 }
 
-fn encode(answer: Answer, as_arrow: bool) -> Result<Response, QueryError> {
-    let is_small = answer.body.hits.len() <= MAX_INLINE_HITS;
-    let write = || if as_arrow { answer.to_arrow() } else { answer.to_json() };
-    let body = if is_small { write() } else { tokio::task::block_in_place(write) }?;
+/// The number of hits, and the response.
+fn encode(answer: Answer, as_arrow: bool) -> Result<(usize, Response), QueryError> {
+    let hits = answer.body.hits.len();
+    let body = if as_arrow { answer.to_arrow() } else { answer.to_json() }?;
     let content_type = if as_arrow { ARROW_STREAM } else { "application/json" };
-    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+    Ok((hits, ([(header::CONTENT_TYPE, content_type)], body).into_response()))
 }
 
 /// Leaves out the request, whose words and values belong to the table's users.
-fn log_outcome(outcome: &Result<Answer, QueryError>, elapsed: Duration) {
+fn log_outcome(outcome: Result<usize, &QueryError>, elapsed: Duration) {
     let elapsed_ms = elapsed.as_millis() as u64;
     match outcome {
-        Ok(answer) if elapsed >= SLOW_QUERY => {
-            tracing::info!(elapsed_ms, hits = answer.body.hits.len(), "slow answer")
+        Ok(hits) if elapsed >= SLOW_QUERY => {
+            tracing::info!(elapsed_ms, hits, "slow answer")
         }
-        Ok(answer) => tracing::debug!(elapsed_ms, hits = answer.body.hits.len(), "answered"),
+        Ok(hits) => tracing::debug!(elapsed_ms, hits, "answered"),
         Err(error) if error.status() >= 500 => {
             tracing::warn!(elapsed_ms, code = <&str>::from(error.code), %error, "failed")
         }

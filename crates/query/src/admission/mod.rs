@@ -1,103 +1,136 @@
-//! Admits the queries that a node can finish, and sheds the rest.
+//! Shares a node among its clients, by what their queries cost.
 //!
-//! Most of a query's time is spent waiting for the store, so the number in flight says little about
-//! load. The signal is time spent in queues: on the way to and from each peer, and for this node, how
-//! late its runtime wakes a sleeping task. A queue that stands means that some node's cores are full.
-//! The bound on queries in flight then shrinks. Otherwise it grows while queries wait for it, so a
-//! burst waits here, where it holds up no other node's queries.
+//! A query gets an [`estimate`] of its CPU time, and from that a [`Priority`] that it keeps on every
+//! node. The [`Gate`] says when it may start. It then runs on the [`cores`] of its lane and reserves
+//! [`memory`] in its client's name. Its [`meter`] tells the gate whether it met a queue, and corrects
+//! the estimate for the next query of its shape.
 
-mod places;
+pub mod cores;
+mod estimate;
+mod memory;
+pub mod meter;
 mod queues;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use lakepin_cluster::NodeId;
+pub use lakepin_serving::admission::{ClientId, Lane, Priority};
+use lakepin_serving::admission::{Gate, QueryId, Refused, Verdict};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::api::{ErrorCode, QueryError};
-use places::{Place, Places};
+use crate::api::{ErrorCode, QueryError, SearchRequest};
+use cores::Cores;
+use estimate::{Estimate, Estimates, Shape, expression_bytes, expressions};
+pub use memory::{Memory, Reservation, SMALL_REQUEST_BYTES, Use};
+use meter::Meter;
 use queues::Queues;
 
-const FEWEST_IN_FLIGHT: usize = 16;
-/// The bound of a quiet node.
-const RESTING_IN_FLIGHT: usize = 64;
-const MOST_IN_FLIGHT: usize = 2048;
-/// While no query waits, the bound sinks to this many times the queries in flight.
-const HEADROOM: usize = 3;
+/// What the queries on a node may hold together.
+const MEMORY_BYTES: u64 = 2 << 30;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
-const ROUND: Duration = Duration::from_millis(50);
-/// A queue stands once it has lasted this many rounds. One pause lasts one.
-const ROUNDS_TO_STAND: u32 = 2;
-/// The bound stays high enough for the best recent rate of answers, if each takes this long.
-const QUERY_TIME: Duration = Duration::from_millis(200);
-/// A query waits this long to be admitted, which lets a burst or a failover pass.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// For that time after a refusal or an overlong line, it waits only this long.
-const PATIENCE_WHILE_SHEDDING: Duration = Duration::from_millis(20);
-/// While a node is congested, a line of this many queries a place would take half that patience.
-const LONGEST_LINE: usize = 2;
+const PROBES_A_ROUND: usize = 5;
 const HEDGE_SPACING: Duration = Duration::from_millis(50);
 
-/// A node's bound on the queries that it coordinates at once.
+/// What a node's queries share.
 pub struct Admission {
-    me: NodeId,
-    places: Places,
-    in_flight: AtomicUsize,
-    finished: AtomicUsize,
-    overrun_at: Mutex<Option<Instant>>,
+    pub cores: Cores,
+    memory: Memory,
+    estimates: Estimates,
+    state: Mutex<State>,
+    has_queries: Notify,
     queues: Mutex<Queues>,
-    busy: Notify,
     hedged_at: Mutex<Option<Instant>>,
 }
 
-/// One admitted query.
-pub struct Ticket<'a> {
-    admission: &'a Admission,
-    _place: Place<'a>,
+struct State {
+    gate: Gate,
+    next_id: QueryId,
+    waiting: HashMap<QueryId, oneshot::Sender<()>>,
+    /// How late this node's async threads last woke a sleeping task.
+    lag: Duration,
+}
+
+/// One query that waits or runs.
+pub struct Ticket {
+    admission: Arc<Admission>,
+    id: QueryId,
+    shape: Shape,
+    meter: Arc<Meter>,
+    is_answered: bool,
 }
 
 impl Admission {
     pub fn start(me: NodeId) -> Arc<Self> {
+        let cores = Cores::new();
+        let (gate, waiting) = (Gate::new(cores.count), HashMap::default());
         let admission = Arc::new(Self {
-            me,
-            places: Places::new(RESTING_IN_FLIGHT),
-            in_flight: AtomicUsize::new(0),
-            finished: AtomicUsize::new(0),
-            overrun_at: Mutex::default(),
+            cores,
+            memory: Memory::new(MEMORY_BYTES),
+            estimates: Estimates::default(),
+            state: Mutex::new(State { gate, next_id: 0, waiting, lag: Duration::ZERO }),
+            has_queries: Notify::new(),
             queues: Mutex::new(Queues::new(me)),
-            busy: Notify::new(),
             hedged_at: Mutex::default(),
         });
-        tokio::spawn(admission.clone().steer());
+        tokio::spawn(admission.clone().probe(me));
         admission
     }
 
-    pub async fn admit(&self, deadline: Instant) -> Result<Ticket<'_>, QueryError> {
-        self.busy.notify_one();
-        let patience = if self.is_shedding() { PATIENCE_WHILE_SHEDDING } else { PATIENCE };
-        let patient_until = Instant::now() + patience;
-        let Ok(_place) = timeout_at(patient_until.min(deadline), self.places.take()).await else {
-            if patient_until <= deadline {
-                *self.overrun_at.lock() = Some(Instant::now());
-            }
-            let cause = "this node has all the queries that it can finish";
-            return Err(ErrorCode::Overloaded.because(cause));
-        };
-        self.in_flight.fetch_add(1, Relaxed);
-        Ok(Ticket { admission: self, _place })
+    /// Waits for a query's turn, but only while it would still have half of its time to run.
+    pub async fn admit(
+        self: &Arc<Self>,
+        client: ClientId,
+        table: &str,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<Ticket, QueryError> {
+        let Estimate { shape, lane, cost } = self.estimates.of(client, table, request);
+        let (priority, (admit, admitted)) = (Priority { client, lane }, oneshot::channel());
+        let id = self.state.lock().arrive(priority, cost, admit).map_err(|Refused| {
+            let cause = "this node is full, and this client already has its share of the line";
+            ErrorCode::Overloaded.because(cause)
+        })?;
+        let meter = Meter::new(priority);
+        let ticket = Ticket { admission: self.clone(), id, shape, meter, is_answered: false };
+        self.has_queries.notify_one();
+        match timeout((deadline - Instant::now()) / 2, admitted).await {
+            Ok(_) => Ok(ticket),
+            Err(_) => Err(ErrorCode::Overloaded
+                .because("this node is full, and the query spent half of its deadline in line")),
+        }
     }
 
-    fn is_shedding(&self) -> bool {
-        self.overrun_at.lock().is_some_and(|at| at.elapsed() < PATIENCE)
+    /// Reserves memory for the query or call that the running task belongs to.
+    pub fn reserve(&self, purpose: Use, bytes: usize) -> Result<Reservation, QueryError> {
+        self.memory.reserve(meter::priority(), purpose, bytes as u64)
     }
 
-    /// Notes the part of a call to `node` that was not spent on its answer. Nodes never shed a query
-    /// that is under way, so their queues count against the coordinator's bound.
+    /// Reserves what it takes to parse a request's filters and words, and to send them to other nodes.
+    pub fn reserve_to_plan(
+        &self,
+        request: &SearchRequest,
+    ) -> Result<Option<Reservation>, QueryError> {
+        /// The parser keeps a token and a node of its tree for each value and each operator.
+        const BYTES_A_TOKEN: usize = 256;
+        let bytes = expression_bytes(request);
+        if bytes <= SMALL_REQUEST_BYTES {
+            return Ok(None);
+        }
+        let tokens =
+            expressions(request).flat_map(str::bytes).filter(|it| !it.is_ascii_alphanumeric());
+        self.reserve(Use::Request, BYTES_A_TOKEN * tokens.count() + 8 * bytes).map(Some)
+    }
+
+    /// Whether many of this node's recent light queries met a queue.
+    pub fn is_busy(&self) -> bool {
+        self.state.lock().gate.is_congested(Lane::Light)
+    }
+
+    /// Notes the part of a call to `node` that was not spent on its answer.
     pub fn note_delay(&self, node: NodeId, delay: Duration) {
         self.queues.lock().note(node, delay);
     }
@@ -115,108 +148,105 @@ impl Admission {
     /// Whether a slow call may be doubled. When all are slow, that would only add to the cause.
     pub fn may_hedge(&self) -> bool {
         let mut hedged_at = self.hedged_at.lock();
-        let is_full = self.places.are_all_taken() || self.is_shedding();
-        let may = !is_full && hedged_at.is_none_or(|at| at.elapsed() > HEDGE_SPACING);
+        let may = !self.is_busy() && hedged_at.is_none_or(|at| at.elapsed() > HEDGE_SPACING);
         if may {
             *hedged_at = Some(Instant::now());
         }
         may
     }
 
-    async fn steer(self: Arc<Self>) {
-        let (mut bound, mut sustained) = (RESTING_IN_FLIGHT, 0);
-        loop {
-            let began = Instant::now();
-            self.finished.store(0, Relaxed);
-            while began.elapsed() < ROUND {
-                let due = Instant::now() + PROBE_EVERY;
-                sleep(PROBE_EVERY).await;
-                self.note_delay(self.me, due.elapsed());
+    /// Calls time the queues of other nodes. This times the node's own, while it has queries.
+    async fn probe(self: Arc<Self>, me: NodeId) {
+        for probe in 1.. {
+            let due = Instant::now() + PROBE_EVERY;
+            sleep(PROBE_EVERY).await;
+            self.note_delay(me, due.elapsed());
+            if probe % PROBES_A_ROUND == 0 {
+                self.queues.lock().end_round();
             }
-            let standing = self.queues.lock().end_round();
-            let finished = self.finished.load(Relaxed) as f64;
-            let latest = (finished * QUERY_TIME.div_duration_f64(began.elapsed())) as usize;
-            // A stall lowers the rate for a moment, which says nothing of what the cores can do.
-            sustained = latest.max(sustained * 31 / 32);
-            let in_flight = self.in_flight.load(Relaxed);
-            let next = next_bound(bound, in_flight, standing, sustained);
-            self.places.resize(std::mem::replace(&mut bound, next), next);
-            if self.places.waiting() > LONGEST_LINE * bound && self.queues.lock().is_any_congested()
-            {
-                *self.overrun_at.lock() = Some(Instant::now());
-            }
-            if bound == RESTING_IN_FLIGHT && in_flight == 0 {
-                self.busy.notified().await;
+            let is_idle = {
+                let mut state = self.state.lock();
+                state.lag = if state.gate.is_idle() { Duration::ZERO } else { due.elapsed() };
+                state.gate.is_idle()
+            };
+            if is_idle {
+                self.has_queries.notified().await;
             }
         }
     }
 }
 
-/// A cut shows only once the queue has drained, so cuts stop at what keeps the cores `sustained`.
-fn next_bound(bound: usize, in_flight: usize, late_rounds: u32, sustained: usize) -> usize {
-    let next = match late_rounds {
-        0 if in_flight >= bound => bound + bound / 4,
-        0 => (bound + bound / 12)
-            .min((bound - bound / 32).max(HEADROOM * in_flight).max(RESTING_IN_FLIGHT)),
-        1..ROUNDS_TO_STAND => bound,
-        _ => (bound.min(in_flight) * 7 / 8).max(sustained.min(bound)),
-    };
-    next.clamp(FEWEST_IN_FLIGHT, MOST_IN_FLIGHT)
+impl State {
+    fn arrive(
+        &mut self,
+        priority: Priority,
+        cost: Duration,
+        admit: oneshot::Sender<()>,
+    ) -> Result<QueryId, Refused> {
+        self.next_id += 1;
+        self.gate.arrive(self.next_id, priority, cost)?;
+        self.waiting.insert(self.next_id, admit);
+        self.admit_all();
+        Ok(self.next_id)
+    }
+
+    fn leave(&mut self, id: QueryId, verdict: Verdict, is_answered: bool) {
+        let verdict = verdict.max(Verdict::of(self.lag, Duration::ZERO));
+        self.waiting.remove(&id);
+        // A query that failed early says nothing of what more the cluster could take.
+        self.gate.leave(id, (is_answered || verdict == Verdict::Late).then_some(verdict));
+        self.admit_all();
+    }
+
+    fn admit_all(&mut self) {
+        while let Some(id) = self.gate.admit() {
+            // If the query has just stopped waiting, its ticket is about to leave.
+            _ = self.waiting.remove(&id).map(|admit| admit.send(()));
+        }
+    }
 }
 
-impl Drop for Ticket<'_> {
+impl Ticket {
+    /// Runs the query. It counts as running until `work` has really stopped, even if its caller gives
+    /// up before that.
+    pub async fn run<T: Send + 'static, E: Send + 'static>(
+        self,
+        work: impl Future<Output = Result<T, E>> + Send + 'static,
+    ) -> Result<T, E> {
+        // The ticket comes back with the outcome, so that it leaves after the last poll is counted.
+        let (outcome, mut ticket) =
+            cores::run(self.meter.clone(), async { (work.await, self) }).await;
+        ticket.is_answered = outcome.is_ok();
+        outcome
+    }
+}
+
+impl Drop for Ticket {
     fn drop(&mut self) {
-        self.admission.in_flight.fetch_sub(1, Relaxed);
-        self.admission.finished.fetch_add(1, Relaxed);
+        let reading = self.meter.read();
+        self.admission.estimates.learn(self.shape, reading.usage(), self.is_answered);
+        self.admission.state.lock().leave(self.id, reading.verdict(), self.is_answered);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::{join_all, try_join_all};
+    use futures::FutureExt;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_burst_waits_and_is_admitted_and_past_the_limit_refusals_are_quick() {
+    async fn a_query_waits_for_a_ticket_to_leave_but_only_for_half_of_its_time() {
         let admission = Admission::start(NodeId(([127, 0, 0, 1], 1).into()));
-        let admit = || admission.admit(Instant::now() + 10 * PATIENCE);
-        let mut tickets = try_join_all((0..MOST_IN_FLIGHT).map(|_| admit())).await.unwrap();
-        for patience in [PATIENCE, PATIENCE_WHILE_SHEDDING] {
-            let asked_at = Instant::now();
-            assert_eq!(admit().await.err().unwrap().code, ErrorCode::Overloaded);
-            assert_eq!(asked_at.elapsed(), patience);
-        }
-        tickets.pop();
-        assert!(admit().await.is_ok());
-    }
+        let (request, time) = (SearchRequest::default(), Duration::from_secs(4));
+        let admit = || admission.admit(ClientId(1), "db.t", &request, Instant::now() + time);
+        let mut running: Vec<_> = std::iter::from_fn(|| admit().now_or_never()?.ok()).collect();
 
-    #[tokio::test(start_paused = true)]
-    async fn behind_a_long_line_for_full_cores_even_the_first_refusal_is_quick() {
-        let [me, peer] = [1, 2].map(|port| NodeId(([127, 0, 0, 1], port).into()));
-        let admission = Admission::start(me);
-        let admit = || admission.admit(Instant::now() + 10 * PATIENCE);
-        let late_comer = async {
-            admission.note_delay(peer, Duration::ZERO);
-            for _ in 0..60 {
-                admission.note_delay(peer, ROUND);
-                sleep(PROBE_EVERY).await;
-            }
-            let asked_at = Instant::now();
-            assert_eq!(admit().await.err().unwrap().code, ErrorCode::Overloaded);
-            assert_eq!(asked_at.elapsed(), PATIENCE_WHILE_SHEDDING);
-        };
-        tokio::join!(join_all((0..10 * RESTING_IN_FLIGHT).map(|_| admit())), late_comer);
-    }
-
-    #[test]
-    fn the_bound_falls_to_what_the_cores_sustain_and_recovers() {
-        let cut = |bound, _| next_bound(bound, 400, ROUNDS_TO_STAND, 120);
-        assert_eq!(next_bound(MOST_IN_FLIGHT, 400, 1, 120), MOST_IN_FLIGHT);
-        assert_eq!((0..100).fold(MOST_IN_FLIGHT, cut), 120);
-        assert_eq!((0..100).fold(120, |bound, _| next_bound(bound, bound, 0, 0)), MOST_IN_FLIGHT);
-        for (from, in_flight, rest) in [(16, 0, 64), (MOST_IN_FLIGHT, 0, 64), (120, 100, 300)] {
-            assert_eq!((0..200).fold(from, |bound, _| next_bound(bound, in_flight, 0, 0)), rest);
-        }
+        let asked_at = Instant::now();
+        assert_eq!(admit().await.err().unwrap().code, ErrorCode::Overloaded);
+        assert_eq!(asked_at.elapsed(), time / 2);
+        let (admitted, _) = tokio::join!(biased; admit(), async { drop(running.pop()) });
+        drop((admitted.unwrap(), running));
+        assert!(admission.state.lock().gate.is_idle());
     }
 }

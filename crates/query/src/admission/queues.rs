@@ -70,10 +70,6 @@ impl Queues {
         self.by_node.get(&node).is_some_and(Queue::is_congested)
     }
 
-    pub fn is_any_congested(&self) -> bool {
-        self.by_node.values().any(Queue::is_congested)
-    }
-
     pub fn hot_nodes(&self) -> Vec<NodeId> {
         let is_hot = |queue: &Queue| queue.hot_at.is_some_and(|at| at.elapsed() < HOT_FOR);
         self.by_node.iter().filter(|(_, queue)| is_hot(queue)).map(|(node, _)| *node).collect()

@@ -34,6 +34,8 @@ pub enum ErrorCode {
     CatalogUnavailable,
     /// A needed file cannot be read. Retry.
     StoreUnavailable,
+    /// No node that could do a part of the query answered. Retry.
+    NodeUnavailable,
     /// The query ran out of time. Retry.
     DeadlineExceeded,
     /// A bug in lakepin. The log of the node that met it says where.
@@ -70,7 +72,8 @@ impl QueryError {
             ErrorCode::Overloaded => 429,
             ErrorCode::IndexBehind
             | ErrorCode::CatalogUnavailable
-            | ErrorCode::StoreUnavailable => 503,
+            | ErrorCode::StoreUnavailable
+            | ErrorCode::NodeUnavailable => 503,
             ErrorCode::DeadlineExceeded => 504,
             ErrorCode::Internal => 500,
         }

@@ -18,42 +18,68 @@ mod rows;
 mod scatter;
 mod trace;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
+use crate::admission::ClientId;
 use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice};
 use crate::failure::Failure;
 use crate::limits;
+use crate::mount::Version;
 use crate::node::Node;
-use cursor::Cursor;
+use cursor::{Cursor, Progress};
 use query::{Query, is_short};
 pub use recall::RecallSampler;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
+/// How much of its time a partial answer keeps back to be encoded and still be on time.
+const ENCODING_RESERVE: Duration = Duration::from_millis(50);
+/// An answer with more hits is not brief to encode.
+const BRIEF_HITS: usize = 200;
+
+/// Who sent a query, and when it had arrived. Its deadline counts from then.
+#[derive(Debug, Clone, Copy)]
+pub struct Arrival {
+    /// Whose share it takes.
+    pub client: ClientId,
+    /// When the node had all of the request.
+    pub at: Instant,
+}
+
+impl Arrival {
+    /// A query of `client` that arrives now.
+    pub fn now(client: ClientId) -> Self {
+        Self { client, at: Instant::now() }
+    }
+}
 
 impl Node {
-    /// Answers one query on the table named `namespace.table`.
-    pub async fn search(
+    /// Answers one query on the table named `namespace.table`. `encode` is part of the query: it runs
+    /// at the query's priority and within its deadline.
+    pub async fn search<T: Send + 'static>(
         self: &Arc<Self>,
         table: &str,
         request: SearchRequest,
-    ) -> Result<Answer, QueryError> {
-        let arrived = Instant::now();
-        let outcome = self.coordinate(table, &request, arrived).await;
+        arrival: Arrival,
+        encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let outcome = self.coordinate(table, Arc::new(request), arrival, encode).await;
         let code: &str = outcome.as_ref().map_or_else(|error| error.code.into(), |_| "ok");
         metrics::counter!("lakepin_queries_total", "outcome" => code).increment(1);
-        metrics::histogram!("lakepin_query_seconds").record(arrived.elapsed());
+        metrics::histogram!("lakepin_query_seconds").record(arrival.at.elapsed());
         outcome
     }
 
-    async fn coordinate(
+    async fn coordinate<T: Send + 'static>(
         self: &Arc<Self>,
         name: &str,
-        request: &SearchRequest,
-        arrived: Instant,
-    ) -> Result<Answer, QueryError> {
+        request: Arc<SearchRequest>,
+        Arrival { client, at: arrived }: Arrival,
+        encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
+    ) -> Result<T, QueryError> {
         let deadline_ms = request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS);
         if !(1..=limits::DEADLINE_MS).contains(&deadline_ms) {
             return Err(plan::bad(
@@ -63,14 +89,13 @@ impl Node {
         }
         let deadline = arrived + Duration::from_millis(deadline_ms);
         let late =
-            |_| ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
-        let decode = |text| Cursor::decode(text, self.cluster.key(), name, request);
+            || ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
+        let decode = |text| Cursor::decode(text, self.cluster.key(), name, &request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some()
             || matches!(request.snapshot, Some(SnapshotChoice::Exact(_) | SnapshotChoice::Ref(_)));
         let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);
-        let progress = cursor.as_ref().map(|cursor| cursor.progress.clone()).unwrap_or_default();
-        let table = timeout_at(deadline, self.table_named(name)).await.map_err(late)??;
+        let table = timeout_at(deadline, self.table_named(name)).await.map_err(|_| late())??;
         let for_client = |failure| match failure {
             // A cursor is bound to its index version, which never comes back.
             Failure::IndexLost(cause) if cursor.is_some() => {
@@ -78,27 +103,57 @@ impl Node {
             }
             failure => failure.for_client(names_snapshot),
         };
+        let reserve = ENCODING_RESERVE.min((deadline - arrived) / 10);
+        let time = arrived..if request.allow_partial { deadline - reserve } else { deadline };
         loop {
             let pinned = match &cursor {
-                Some(cursor) => {
-                    timeout_at(deadline, table.version(self, cursor.root)).await.map_err(late)?
-                }
+                Some(cursor) => timeout_at(deadline, table.version(self, cursor.root))
+                    .await
+                    .map_err(|_| late())?,
                 None => self.pin(&table, request.snapshot.as_ref(), deadline).await,
             };
             let version = pinned.map_err(for_client)?;
-            let _ticket = self.admission.admit(deadline).await?;
-            let plan =
-                || Query::new(self, &version, request, as_written, &progress, arrived..deadline);
-            let query = self.compute(is_short(request), plan).await?;
-            match query.answer().await {
+            let ticket = self.admission.admit(client, name, &request, deadline).await?;
+            let attempt = Attempt {
+                node: self.clone(),
+                version: version.clone(),
+                request: request.clone(),
+                as_written,
+                progress: cursor.as_ref().map(|cursor| cursor.progress.clone()).unwrap_or_default(),
+                time: time.clone(),
+            };
+            let outcome = timeout_at(deadline, ticket.run(attempt.answer(encode.clone()))).await;
+            match outcome.map_err(|_| late())? {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
                 Err(failure) => return Err(for_client(failure)),
-                Ok(answer) => {
-                    self.recall.offer(&version, request, as_written, &answer.body);
-                    return Ok(answer);
-                }
+                Ok(_) if Instant::now() > deadline => return Err(late()),
+                Ok(encoded) => return Ok(encoded),
             }
         }
+    }
+}
+
+/// All that a query needs to run on one version, on whichever thread its lane gives it.
+struct Attempt {
+    node: Arc<Node>,
+    version: Arc<Version>,
+    request: Arc<SearchRequest>,
+    as_written: bool,
+    progress: Progress,
+    time: Range<Instant>,
+}
+
+impl Attempt {
+    async fn answer<T>(
+        self,
+        encode: impl FnOnce(Answer) -> Result<T, QueryError>,
+    ) -> Result<T, Failure> {
+        let Self { node, version, request, as_written, progress, time } = self;
+        let _memory = node.admission.reserve_to_plan(&request)?;
+        let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
+        let answer = node.compute(is_short(&request), plan).await?.answer().await?;
+        node.recall.offer(&version, &request, as_written, &answer.body);
+        Ok(node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?)
     }
 }

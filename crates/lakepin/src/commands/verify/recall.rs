@@ -11,6 +11,7 @@ use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Projection;
 use lakepin_query::api::{Hit, SearchRequest, SnapshotChoice, SnapshotId, VectorSearch};
+use lakepin_query::{Arrival, ClientId};
 use lakepin_query::{Node, limits};
 
 use super::full_scan::{self, HITS, Nearest};
@@ -65,7 +66,10 @@ pub async fn measure(
         let examples = survey::examples(&rows, queries, seed).await?;
         let probes: Arc<[Probe]> = probes::probes(examples, &labels)?.into();
         let searches = stream::iter(probes.iter())
-            .map(|probe| node.search(&table, request(probe, name, snapshot_id)))
+            .map(|probe| {
+                let arrival = Arrival::now(ClientId::default());
+                node.search(&table, request(probe, name, snapshot_id), arrival, Ok)
+            })
             .buffered(PARALLEL_QUERIES);
         let answers: Vec<_> = searches.try_collect().await?;
         let exact = full_scan::nearest(&rows, &probes).await?;

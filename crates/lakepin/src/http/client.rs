@@ -1,0 +1,28 @@
+//! Whom a request counts against when a node shares its capacity.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+
+use axum::extract::{ConnectInfo, FromRequestParts};
+use axum::http::request::Parts;
+use lakepin_query::ClientId;
+
+const CLIENT_HEADER: &str = "x-lakepin-client";
+
+/// The name that a request gives itself, or else the address that it came from.
+pub(super) struct Client(pub ClientId);
+
+impl<S: Sync> FromRequestParts<S> for Client {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let name = request.headers.get(CLIENT_HEADER).filter(|name| !name.is_empty());
+        let address = request.extensions.get::<ConnectInfo<SocketAddr>>();
+        let name = match (name, address) {
+            (Some(name), _) => [b"name ", name.as_bytes()].concat(),
+            (None, Some(address)) => format!("address {}", address.ip().to_canonical()).into(),
+            (None, None) => Vec::new(),
+        };
+        Ok(Self(ClientId::named(&name)))
+    }
+}

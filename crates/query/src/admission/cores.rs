@@ -1,0 +1,123 @@
+//! Where work runs. Light queries share the async threads. Each piece of a heavy or bulk query gets a
+//! thread of its own at a lower priority, so the operating system interrupts it for more urgent work
+//! and gives it every core that is spare.
+
+use std::panic::resume_unwind;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
+use tokio::task::block_in_place;
+use tokio_util::sync::CancellationToken;
+use tracing::Instrument;
+
+use super::Lane;
+use super::meter::{self, Meter};
+
+/// Far more than a lane coordinates, since those threads wait for calls that need one too.
+const MOST_THREADS: usize = 16 * Lane::Heavy.most_running();
+
+/// Beside a light query on one core, these get a quarter and a tenth of it.
+static HEAVY_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("heavy", 5));
+static BULK_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("bulk", 10));
+
+/// A node's cores.
+pub struct Cores {
+    pub count: usize,
+    /// One for each core, for the longer computations of light queries.
+    turns: Semaphore,
+}
+
+impl Cores {
+    pub fn new() -> Self {
+        let count = Handle::current().metrics().num_workers();
+        Self { count, turns: Semaphore::new(count) }
+    }
+
+    /// Runs `compute` right here if it `is_brief`, which saves two thread switches. Otherwise it runs
+    /// where it holds up none of the node's other work.
+    pub async fn compute<T>(&self, is_brief: bool, compute: impl FnOnce() -> T) -> T {
+        if is_brief || meter::priority().lane != Lane::Light {
+            return compute();
+        }
+        let asked_at = Instant::now();
+        let _turn = self.turns.acquire().await;
+        meter::note_queued(asked_at.elapsed());
+        block_in_place(compute)
+    }
+}
+
+/// Runs `work` in the lane of `meter`, and charges it there. If the caller stops waiting, `work` is
+/// dropped the next time that it waits.
+pub async fn run<T: Send + 'static>(
+    meter: Arc<Meter>,
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let Some(threads) = threads_of(meter.priority.lane) else {
+        return meter.measure(None, work).await;
+    };
+    let (runtime, abandoned) = (Handle::current(), CancellationToken::new());
+    let _abandon = abandoned.drop_guard_ref();
+    let work = Box::pin(meter.measure(Some(thread_time), work).in_current_span());
+    let work = abandoned.clone().run_until_cancelled_owned(work);
+    // Sockets, timers and spawned tasks stay with the node's runtime, since other queries share them.
+    match threads.spawn_blocking(move || runtime.block_on(work)).await {
+        Ok(outcome) => outcome.expect("it is abandoned only when this future is dropped"),
+        Err(failure) => resume_unwind(failure.into_panic()),
+    }
+}
+
+/// The runtime whose blocking threads have the lane's priority. None for the light lane.
+pub fn threads_of(lane: Lane) -> Option<&'static Handle> {
+    match lane {
+        Lane::Light => None,
+        Lane::Heavy => Some(HEAVY_THREADS.handle()),
+        Lane::Bulk => Some(BULK_THREADS.handle()),
+    }
+}
+
+fn threads(name: &str, niceness: i32) -> Runtime {
+    // Other systems give a priority only to a whole process.
+    let lower_priority =
+        move || _ = cfg!(target_os = "linux").then(|| rustix::process::nice(niceness));
+    let mut threads = Builder::new_current_thread();
+    threads.thread_name(name).max_blocking_threads(MOST_THREADS).on_thread_start(lower_priority);
+    threads.build().expect("a runtime without drivers needs nothing from the system")
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::super::{ClientId, Priority};
+    use super::*;
+
+    #[tokio::test]
+    async fn heavy_work_keeps_its_priority_and_can_be_given_up_while_it_computes() {
+        let priority = Priority { client: ClientId(7), lane: Lane::Heavy };
+        let ((started, has_started), (resume, may_resume)) =
+            (tokio::sync::oneshot::channel(), mpsc::channel::<()>());
+        let (alive, has_ended) = tokio::sync::oneshot::channel::<()>();
+        let work = run(Meter::new(priority), async move {
+            let _alive = alive;
+            started.send((meter::priority(), rustix::process::getpriority_process(None))).unwrap();
+            may_resume.recv().unwrap();
+            std::future::pending::<()>().await;
+        });
+        let (seen, niceness) = tokio::select! {
+            () = work => unreachable!("it never ends"),
+            started = has_started => started.unwrap(),
+        };
+        assert_eq!(seen, priority);
+        let own_niceness = rustix::process::getpriority_process(None).unwrap();
+        assert!(!cfg!(target_os = "linux") || niceness.unwrap() == (own_niceness + 5).min(19));
+        resume.send(()).unwrap();
+        assert!(has_ended.await.is_err());
+    }
+}

@@ -1,0 +1,125 @@
+//! The memory that a node's queries hold: requests, what they read of the index, and rows.
+//!
+//! One client may hold, in one lane, three times as much as is still free. Alone it can thus use three
+//! quarters, and it can never take the last of the memory from the others. Switches share their
+//! buffers by this rule (Choudhury and Hahne's dynamic thresholds).
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use super::Priority;
+use crate::api::{ErrorCode, QueryError};
+
+/// A request or a call up to this size reserves nothing, so that large ones cannot crowd it out.
+pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
+const HELD_PER_FREE: u64 = 3;
+
+/// What the queries on a node may hold together.
+#[derive(Debug, Clone)]
+pub struct Memory(Arc<Mutex<Ledger>>);
+
+#[derive(Debug)]
+struct Ledger {
+    size: u64,
+    free: u64,
+    held: HashMap<Priority, u64>,
+}
+
+/// Some memory, until it is dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    memory: Memory,
+    holder: Priority,
+    bytes: u64,
+}
+
+/// What memory is for.
+#[derive(Debug, Clone, Copy)]
+pub enum Use {
+    /// A request, as it came or parsed.
+    Request,
+    /// Blocks of the index that came from the store.
+    Index,
+    /// Rows on their way to a client.
+    Rows,
+}
+
+impl Memory {
+    /// A pool of this size.
+    pub fn new(bytes: u64) -> Self {
+        Self(Arc::new(Mutex::new(Ledger { size: bytes, free: bytes, held: HashMap::default() })))
+    }
+
+    /// It never waits, since the query may hold a part already.
+    pub fn reserve(
+        &self,
+        holder: Priority,
+        purpose: Use,
+        bytes: u64,
+    ) -> Result<Reservation, QueryError> {
+        let ledger = &mut *self.0.lock();
+        let held = ledger.held.get(&holder).copied().unwrap_or(0).saturating_add(bytes);
+        let Some(free) = ledger.free.checked_sub(bytes).filter(|free| held <= HELD_PER_FREE * free)
+        else {
+            return Err(purpose.refusal(bytes, ledger.size / (HELD_PER_FREE + 1) * HELD_PER_FREE));
+        };
+        ledger.free = free;
+        ledger.held.insert(holder, held);
+        metrics::gauge!("lakepin_query_memory_bytes").increment(bytes as f64);
+        Ok(Reservation { memory: self.clone(), holder, bytes })
+    }
+}
+
+impl Use {
+    fn refusal(self, bytes: u64, most_bytes: u64) -> QueryError {
+        let remedy = match self {
+            Self::Request if bytes > most_bytes => {
+                return ErrorCode::TooLarge.because(format!(
+                    "the request would take over {} MiB once it is parsed: split it into several",
+                    most_bytes >> 20
+                ));
+            }
+            Self::Request => "large requests: retry, or send fewer at once",
+            Self::Index => "uncached index: retry, or give the nodes more cache",
+            Self::Rows => "rows: retry, or `select` fewer columns",
+        };
+        let mebibytes = bytes.div_ceil(1 << 20);
+        ErrorCode::Overloaded.because(format!("no room for {mebibytes} MiB more of {remedy}"))
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let ledger = &mut *self.memory.0.lock();
+        ledger.free += self.bytes;
+        let held = ledger.held.remove(&self.holder).unwrap_or(0) - self.bytes;
+        ledger.held.extend((held > 0).then_some((self.holder, held)));
+        metrics::gauge!("lakepin_query_memory_bytes").decrement(self.bytes as f64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{ClientId, Lane};
+    use super::*;
+
+    #[test]
+    fn greedy_clients_leave_room_for_the_next_and_give_all_back() {
+        let memory = Memory::new(4000);
+        let fill = |client| {
+            let holder = Priority { client: ClientId(client), lane: Lane::Heavy };
+            std::iter::from_fn(|| memory.reserve(holder, Use::Rows, 10).ok()).collect::<Vec<_>>()
+        };
+        let held = [1, 2, 3].map(fill);
+        assert_eq!(held.each_ref().map(Vec::len), [300, 75, 18]);
+        let error = memory.reserve(Priority::default(), Use::Index, u64::MAX).unwrap_err();
+        assert_eq!(error.status(), 429);
+        let error = memory.reserve(Priority::default(), Use::Request, 3001).unwrap_err();
+        assert_eq!(error.status(), 413);
+        drop(held);
+        assert_eq!(fill(4).len(), 300);
+        assert!(memory.0.lock().held.is_empty());
+    }
+}

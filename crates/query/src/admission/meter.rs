@@ -1,0 +1,103 @@
+//! Counts what a query or a call takes. The meter belongs to the running task, so every call that the
+//! task makes and every byte that it reserves is charged to the right query.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lakepin_serving::admission::{Priority, Verdict};
+use parking_lot::Mutex;
+
+use super::estimate::Usage;
+
+tokio::task_local! {
+    static METER: Arc<Meter>;
+}
+
+/// How long one piece of a query waited for a core, and how long it then ran.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Timing {
+    pub queued: Duration,
+    pub worked: Duration,
+}
+
+/// The account of one query on its coordinator, or of one call on the node that answers it.
+pub struct Meter {
+    pub priority: Priority,
+    reading: Mutex<Reading>,
+}
+
+/// What has been counted so far.
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    /// The task's own time.
+    pub own: Timing,
+    calls: Usage,
+    has_met_queue: bool,
+}
+
+impl Meter {
+    pub fn new(priority: Priority) -> Arc<Self> {
+        Arc::new(Self { priority, reading: Mutex::default() })
+    }
+
+    pub fn read(&self) -> Reading {
+        *self.reading.lock()
+    }
+
+    /// Runs `work` on this account. Its working time is read from `clock`, and whatever else a poll
+    /// takes counts as queued.
+    pub(super) async fn measure<T>(
+        self: Arc<Self>,
+        clock: Option<fn() -> Duration>,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = pin!(METER.scope(self.clone(), work));
+        std::future::poll_fn(|context| {
+            let (began, clock_began) = (Instant::now(), clock.map(|clock| (clock, clock())));
+            let outcome = work.as_mut().poll(context);
+            let elapsed = began.elapsed();
+            let worked = clock_began.map_or(elapsed, |(clock, began)| clock() - began);
+            let own = &mut self.reading.lock().own;
+            own.worked += worked;
+            own.queued += elapsed.saturating_sub(worked);
+            outcome
+        })
+        .await
+    }
+}
+
+impl Reading {
+    pub fn usage(&self) -> Usage {
+        let mut usage = self.calls;
+        usage.add_piece(self.own.worked);
+        usage
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        let own = Verdict::of(self.own.queued, self.own.worked);
+        if self.has_met_queue { Verdict::Late } else { own }
+    }
+}
+
+/// The priority of the running task. A node's own work has the default.
+pub fn priority() -> Priority {
+    METER.try_with(|meter| meter.priority).unwrap_or_default()
+}
+
+/// Charges the running task for a call that it made.
+pub fn charge_call(Timing { queued, worked }: Timing) {
+    update(|reading| {
+        reading.calls.add_piece(worked);
+        reading.has_met_queue |= Verdict::of(queued, worked) == Verdict::Late;
+    });
+}
+
+/// Notes that the running task waited for a core.
+pub(super) fn note_queued(queued: Duration) {
+    update(|reading| reading.own.queued += queued);
+}
+
+fn update(change: impl FnOnce(&mut Reading)) {
+    _ = METER.try_with(|meter| change(&mut meter.reading.lock()));
+}
