@@ -40,7 +40,7 @@ pub enum Error {
 }
 
 /// The result of a call to the catalog or the store.
-pub type Result<T> = std::result::Result<T, Error>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Error {
     /// Whether the same call may succeed later with nothing changed by a user.
@@ -55,6 +55,10 @@ impl Error {
     pub fn of_store(location: &str, error: object_store::Error) -> Self {
         match error {
             object_store::Error::NotFound { .. } => Self::Missing(location.to_owned()),
+            // A failure to get credentials is an error of ours, which the client has passed on.
+            object_store::Error::Generic { source, .. } if source.is::<Self>() => {
+                *source.downcast().expect("the guard has checked the type")
+            }
             error => Self::Store(format!("{location}: {}", with_causes(&error))),
         }
     }

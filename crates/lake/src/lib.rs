@@ -3,11 +3,13 @@
 //! A [`Catalog`] loads and commits to a [`Table`]. A table lists the [`LiveFile`]s of a snapshot and
 //! the rows that are deleted from each. Its [`Storage`] reaches the files.
 
+mod aws;
 mod catalog;
 mod defaults;
 mod error;
 mod metadata;
 mod name;
+mod renewing;
 mod snapshot;
 mod storage;
 mod table;
@@ -19,5 +21,7 @@ pub use snapshot::{
     Bounds, Delete, DeleteFile, DeleteKind, Diff, Entries, Inventory, Item, LiveFile, Manifest,
     Scope,
 };
-pub use storage::{Found, Properties, Revision, Storage, StoredFile, is_within};
+pub use storage::{
+    Found, Properties, Revision, Storage, StoredFile, is_ignored_in_tables, is_within,
+};
 pub use table::Table;

@@ -9,6 +9,9 @@ use serde_json::{Map, Value, json};
 use crate::defaults::has_unwritable_write_default;
 use crate::{Error, Result};
 
+/// All that the crate says of any field that is missing or has the wrong shape.
+const SHAPELESS: &str = "untagged enum";
+
 type Object = Map<String, Value>;
 
 /// Metadata to read from, and never to write back: it may be a simpler form of the file's.
@@ -18,7 +21,13 @@ pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadat
         Ok(_) => "a column's write default is not supported".to_owned(),
         Err(cause) => cause.to_string(),
     };
-    parse_simplified(json).ok_or_else(|| Error::unreadable(location, cause))
+    let simplified = simplified(json);
+    let parsed =
+        simplified.as_ref().and_then(|table| serde_json::from_value(table.clone().into()).ok());
+    parsed.ok_or_else(|| {
+        let flaw = simplified.filter(|_| cause.contains(SHAPELESS)).and_then(|table| flaw(&table));
+        Error::unreadable(location, flaw.unwrap_or(cause))
+    })
 }
 
 /// The branches and tags. The `iceberg` crate cannot list them, and forgets those of version 1.
@@ -36,10 +45,10 @@ pub(crate) fn parse_refs(
 }
 
 /// Leaves out what only writers need, and puts the rest in terms that the crate knows.
-fn parse_simplified(json: &[u8]) -> Option<TableMetadata> {
+fn simplified(json: &[u8]) -> Option<Object> {
     let mut table: Object = serde_json::from_slice(json).ok()?;
     // PyIceberg gives columns initial defaults in version 2 as well, and version 3 holds all of 2.
-    if table.get("format-version")? == 2 {
+    if table.get("format-version").is_some_and(|version| version == 2) {
         table.insert("format-version".into(), 3.into());
         table.insert("next-row-id".into(), 0.into());
     }
@@ -56,7 +65,45 @@ fn parse_simplified(json: &[u8]) -> Option<TableMetadata> {
     table.insert("sort-orders".into(), json!([]));
     table.insert("default-sort-order-id".into(), 0.into());
     table.retain(|key, _| !key.ends_with("statistics"));
-    serde_json::from_value(table.into()).ok()
+    Some(table)
+}
+
+/// Which part of `table` has the wrong shape. The crate does not say, so this tries each part in an
+/// otherwise sound table.
+fn flaw(table: &Object) -> Option<String> {
+    let sound = json!({
+        "format-version": 3, "table-uuid": uuid::Uuid::nil(), "location": "/",
+        "last-sequence-number": 0, "last-updated-ms": 0, "last-column-id": 0, "next-row-id": 0,
+        "current-schema-id": 0, "schemas": [], "default-spec-id": 0, "partition-specs": [],
+        "last-partition-id": 0, "default-sort-order-id": 0, "sort-orders": [],
+    });
+    let is_flawed = |key: &str, part: &Value| {
+        let mut trial = sound.clone();
+        trial[key] = part.clone();
+        serde_json::from_value::<TableMetadata>(trial)
+            .is_err_and(|e| e.to_string().contains(SHAPELESS))
+    };
+    let version = table.get("format-version").unwrap_or(&Value::Null);
+    if !matches!(version.as_u64(), Some(1..=3)) {
+        return Some(format!("its format-version is {version}, and only 1 to 3 are supported"));
+    }
+    let flawed = table.iter().find(|(key, part)| *key != "format-version" && is_flawed(key, part));
+    let Some((key, part)) = flawed else {
+        let missing = sound.as_object()?.keys().find(|key| !table.contains_key(*key))?;
+        return Some(format!("it lacks the field {missing}"));
+    };
+    let mut items = part.as_array().into_iter().flatten().enumerate();
+    let Some((position, item)) = items.find(|(_, item)| is_flawed(key, &json!([item]))) else {
+        return Some(format!("its field {key} is not valid"));
+    };
+    let mut columns = item["fields"].as_array().into_iter().flatten().filter(|_| key == "schemas");
+    let alone = |column| json!([{"type": "struct", "schema-id": 0, "fields": [column]}]);
+    Some(match columns.find(|column| is_flawed(key, &alone(*column))) {
+        Some(column) => {
+            format!("column {} of type {} is not supported", column["name"], column["type"])
+        }
+        None => format!("{key}[{position}] is not valid"),
+    })
 }
 
 fn objects<'a>(parent: &'a mut Object, key: &str) -> impl Iterator<Item = &'a mut Object> {
@@ -172,11 +219,22 @@ mod tests {
     }
 
     #[test]
-    fn a_later_format_or_type_is_refused() {
-        let mut later_type = table(3);
-        later_type["schemas"][0]["fields"][1]["type"] = "tensor".into();
-        for table in [table(4), later_type] {
-            assert!(parse_metadata("t", table.to_string().as_bytes()).is_err());
+    fn metadata_that_is_invalid_or_too_new_is_refused_with_its_flaw() {
+        for (place, value, flaw) in [
+            ("/format-version", json!(4), "format-version is 4"),
+            ("/schemas/0/fields/1/type", json!("tensor"), r#"column "other" of type "tensor""#),
+            ("/last-updated-ms", json!("soon"), "field last-updated-ms is not valid"),
+            ("/snapshots", json!([{"snapshot-id": "seven"}]), "snapshots[0] is not valid"),
+            ("/current-schema-id", json!(7), "schema id 7"),
+            ("/last-column-id", Value::Null, "lacks the field last-column-id"),
+        ] {
+            for version in [2, 3] {
+                let mut table = table(version);
+                *table.pointer_mut(place).unwrap() = value.clone();
+                table.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+                let error = parse_metadata("t", table.to_string().as_bytes()).unwrap_err();
+                assert!(error.to_string().contains(flaw), "{error}");
+            }
         }
     }
 }

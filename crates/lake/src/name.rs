@@ -16,6 +16,17 @@ pub struct TableName {
     pub name: String,
 }
 
+impl TableName {
+    /// This name, and then those that are written the same because the table's own part holds dots.
+    pub(crate) fn readings(&self) -> impl Iterator<Item = Self> {
+        (self.namespace.len().min(1)..=self.namespace.len()).rev().map(|levels| {
+            let (namespace, inner) = self.namespace.split_at(levels);
+            let parts: Vec<_> = inner.iter().chain([&self.name]).map(String::as_str).collect();
+            Self { namespace: namespace.to_vec(), name: parts.join(".") }
+        })
+    }
+}
+
 impl FromStr for TableName {
     type Err = Error;
 

@@ -41,7 +41,7 @@ impl Table {
         check_initial_defaults(&metadata)?;
         let refs = parse_refs(&loaded.location, &loaded.json)?;
         Ok(Self {
-            storage: storages.update(&name, &metadata, &loaded.storage),
+            storage: storages.update(&name, &metadata, &loaded),
             name,
             metadata: Arc::new(metadata),
             refs: Arc::new(refs),

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use clap::builder::FalseyValueParser;
 use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
 
@@ -15,13 +15,12 @@ pub fn parse() -> anyhow::Result<(Command, Settings)> {
     let read = || parse_from(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
     let (mut command, mut settings) = read();
     if let Some(file) = &settings.env_file {
-        dotenvy::from_path_override(file)
-            .map_err(|error| match error {
-                dotenvy::Error::Io(cause) => cause.into(),
-                // The library's message would quote the line, which may hold a secret.
-                _ => anyhow!("a line is not NAME=value"),
-            })
-            .with_context(|| format!("cannot read {}", file.display()))?;
+        let unreadable =
+            |cause| crate::exit::usage(format!("cannot read {}: {cause}", file.display()));
+        for (name, value) in crate::env_file::read(file).map_err(unreadable)? {
+            // SAFETY: no other thread runs yet.
+            unsafe { std::env::set_var(name, value) };
+        }
         (command, settings) = read();
     }
     if let Some(dir) = &settings.working_dir {

@@ -2,6 +2,7 @@
 
 mod cli;
 mod commands;
+mod env_file;
 mod exit;
 mod http;
 mod process;

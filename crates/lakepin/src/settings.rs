@@ -100,6 +100,7 @@ impl Settings {
             ("catalog-property", properties.reduce(|all, one| all + "," + &one)),
             ("warehouse", catalog.warehouse.clone()),
             ("index-location", catalog.index_location.clone()),
+            ("allow-location", Some(catalog.allowed_locations.join(","))),
             ("token", self.token.clone()),
             ("cluster-key", self.cluster_key.clone()),
             ("tls-cert", text(&self.tls_cert)),
@@ -117,6 +118,11 @@ impl Settings {
             .filter_map(|(flag, value)| Some((variable_for(flag), value?)))
             .collect())
     }
+}
+
+/// Whether a variable tells the client of a cloud where to go or who to be.
+pub fn is_cloud_variable(name: &str) -> bool {
+    ["AWS_", "AZURE_", "GOOGLE_", "GCE_", "IDENTITY_"].iter().any(|start| name.starts_with(start))
 }
 
 /// Reads `host:port`. Of several addresses it prefers IPv4.

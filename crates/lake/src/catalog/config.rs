@@ -6,7 +6,8 @@ use crate::Properties;
 #[derive(Clone, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct CatalogConfig {
-    /// The catalog: sqlite:///relative, sqlite:////absolute, postgres://… or http(s)://…
+    /// The catalog: sqlite:///relative, sqlite:////absolute, postgres://…, http(s)://…, glue:// or
+    /// thrift://host:port
     #[arg(
         id = "catalog",
         long,
@@ -42,7 +43,7 @@ pub struct CatalogConfig {
         hide_env_values = true
     )]
     pub credential: Option<String>,
-    /// The warehouse to ask a REST catalog for, or where a SQL catalog puts new tables
+    /// The warehouse to ask a REST catalog for, or where another catalog puts new tables
     #[arg(id = "warehouse", long, env = "LAKEPIN_WAREHOUSE", value_name = "NAME")]
     pub warehouse: Option<String>,
     /// More settings by PyIceberg's names, such as s3.endpoint, oauth2-server-uri, scope or header.NAME
@@ -59,6 +60,11 @@ pub struct CatalogConfig {
     /// If the catalog takes no commits from lakepin, give every process the same
     #[arg(id = "index-location", long, env = "LAKEPIN_INDEX_LOCATION", value_name = "URI")]
     pub index_location: Option<String>,
+    /// Folders that tables may use beside their own, or `none` [default: the bucket that holds a
+    /// table's metadata]
+    #[arg(id = "allow-location", long, env = "LAKEPIN_ALLOW_LOCATION", value_name = "URI,…")]
+    #[arg(value_delimiter = ',')]
+    pub allowed_locations: Vec<String>,
     /// Whether to create a SQL catalog that does not exist, as a writer would.
     #[arg(skip)]
     pub create: bool,

@@ -228,8 +228,9 @@ impl Discovery {
         let loaded = limited(load, Error::Catalog).await?;
         let Metadata { properties, table_uuid, location } = serde_json::from_slice(&loaded.json)
             .map_err(|cause| Error::unreadable(&loaded.location, cause))?;
-        let marker = table_uuid.zip(location).and_then(|(id, at)| catalog.marker_of(id, &at));
-        let storage = loaded.storage.preferring_own_credentials();
+        let location = location.unwrap_or_default();
+        let marker = table_uuid.and_then(|id| catalog.marker_of(id, &location));
+        let storage = catalog.storages.confine(&loaded, &location).preferring_own_credentials();
         self.update(name, |seen| {
             seen.location = Some(loaded.location);
             seen.properties = properties.unwrap_or_default().into_keys().collect();

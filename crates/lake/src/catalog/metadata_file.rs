@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io::Write;
 
 use bytes::Bytes;
-use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadata};
-use iceberg::{TableRequirement, TableUpdate};
+use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadata, TableMetadataBuilder};
+use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use serde::de::DeserializeOwned;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 use super::Loaded;
 use crate::metadata::{parse_metadata, parse_refs};
 use crate::storage::is_encryption;
-use crate::{Error, Result, Storage};
+use crate::{Error, Result, Storage, TableName};
 
 const DEFAULT_LOG_LENGTH: usize = 100;
 
@@ -37,17 +37,40 @@ pub(super) async fn stage(
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),
         Err(cause) => Err(cause.to_string()),
     };
-    let (json, mut obsolete) = next.map_err(Error::Conflict)?;
-    if !property_is(&metadata, "write.metadata.delete-after-commit.enabled", "true") {
-        obsolete.clear();
-    }
-    let name = base.location.rsplit('/').next().unwrap_or_default();
+    let (json, dropped) = next.map_err(Error::Conflict)?;
+    // The table's writers choose its location, its `write.metadata.path` and its log. So we write
+    // and delete only beside the file that the catalog names.
+    let (folder, name) = base.location.rsplit_once('/').unwrap_or((".", &base.location));
     let number = name.split('-').next().and_then(|digits| digits.parse::<u32>().ok());
     let number = number.map_or(0, |number| number.saturating_add(1));
+    let deletes = property_is(&metadata, "write.metadata.delete-after-commit.enabled", "true");
+    let is_obsolete = |file: &String| {
+        let is_beside =
+            |(its, name): (&str, &str)| its == folder && name.contains(".metadata.json");
+        deletes && file.rsplit_once('/').is_some_and(is_beside)
+    };
     Ok(Staged {
-        loaded: store(&base.storage, &metadata, number, json).await?,
-        obsolete: obsolete.into_iter().map(|entry| entry.metadata_file).collect(),
+        loaded: store(&base.storage, &metadata, folder, number, json).await?,
+        obsolete: dropped.into_iter().map(|old| old.metadata_file).filter(is_obsolete).collect(),
     })
+}
+
+/// Stores the first state of a table that we create, where its properties say.
+pub(super) async fn first(
+    storage: &Storage,
+    name: &TableName,
+    creation: TableCreation,
+) -> Result<Loaded> {
+    let invalid = |cause: iceberg::Error| Error::Config(format!("cannot create {name}: {cause}"));
+    let built = TableMetadataBuilder::from_table_creation(creation).and_then(|b| b.build());
+    let table = built.map_err(invalid)?.metadata;
+    let json = serde_json::to_vec(&table).map_err(|cause| invalid(cause.into()))?;
+    let folder = match table.properties().get("write.metadata.path").map_or("metadata", |path| path)
+    {
+        absolute if absolute.contains(":/") || absolute.starts_with('/') => absolute.to_owned(),
+        relative => format!("{}/{relative}", table.location()),
+    };
+    store(storage, &table, folder.trim_end_matches('/'), 0, json).await
 }
 
 fn check(base: &Loaded, metadata: &TableMetadata, requirements: &[TableRequirement]) -> Result<()> {
@@ -63,19 +86,15 @@ fn check(base: &Loaded, metadata: &TableMetadata, requirements: &[TableRequireme
     })
 }
 
-/// Stores `json` as file `number`, where and how `table`'s properties say.
-pub(super) async fn store(
+/// Stores `json` as file `number` in `folder`, packed and encrypted as `table`'s properties say.
+async fn store(
     storage: &Storage,
     table: &TableMetadata,
+    folder: &str,
     number: u32,
     json: Vec<u8>,
 ) -> Result<Loaded> {
-    let folder = match table.properties().get("write.metadata.path").map_or("metadata", |path| path)
-    {
-        absolute if absolute.contains(":/") || absolute.starts_with('/') => absolute.to_owned(),
-        relative => format!("{}/{relative}", table.location()),
-    };
-    let stem = format!("{}/{number:05}-{}", folder.trim_end_matches('/'), uuid::Uuid::new_v4());
+    let stem = format!("{folder}/{number:05}-{}", uuid::Uuid::new_v4());
     let json = Bytes::from(json);
     let (location, stored) = if property_is(table, "write.metadata.compression-codec", "gzip") {
         let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
@@ -87,7 +106,10 @@ pub(super) async fn store(
     // Nobody could read a file under a customer's key that only the file itself holds.
     let is_readable = !property_is(table, "s3.sse.type", "custom");
     let encryption = table.properties().iter().filter(|(key, _)| is_readable && is_encryption(key));
-    storage.with_properties(encryption).put(&location, stored).await?;
+    storage
+        .with_properties(encryption)
+        .put_or(&location, stored, Error::of_store_or_denied)
+        .await?;
     Ok(Loaded { location, json, storage: storage.clone(), etag: None })
 }
 

@@ -1,8 +1,13 @@
 //! Finds, loads and commits to tables, whatever kind of catalog holds them.
 
+mod closed;
 mod config;
 mod discovery;
+mod glue;
+mod hive;
 mod metadata_file;
+mod metastore;
+mod pointer;
 mod rest;
 mod rest_session;
 mod sql;
@@ -19,8 +24,9 @@ use parking_lot::Mutex;
 
 pub use self::config::CatalogConfig;
 use self::discovery::Discovery;
+use self::pointer::PointerCatalog;
 use crate::snapshot::ParsedFiles;
-use crate::storage::TableStorages;
+use crate::storage::{Allowed, TableStorages, indexes_beside};
 use crate::{Error, Result, Storage, Table, TableName};
 
 /// The longest that any call takes. Its single steps have shorter limits.
@@ -107,13 +113,18 @@ impl Catalog {
     pub async fn connect(config: &CatalogConfig) -> Result<Self> {
         let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
         let catalog = match scheme {
-            "sqlite" | "postgres" | "postgresql" => Ok(Self::over(sql::Sql::open(config).await?)),
-            "http" | "https" => Ok(Self::over(rest::Rest::new(config)?)),
-            _ => Err(Error::Config(
-                "a catalog's URI starts with sqlite:///, postgres://, http:// or https://".into(),
-            )),
+            "sqlite" | "postgres" | "postgresql" => {
+                Self::over(PointerCatalog::new(sql::Sql::open(config).await?, config))
+            }
+            "glue" => Self::over(PointerCatalog::new(glue::Glue::new(config)?, config)),
+            "thrift" => Self::over(PointerCatalog::new(hive::Hive::new(config)?, config)),
+            "http" | "https" => Self::over(rest::Rest::new(config)?),
+            _ => {
+                let schemes = "sqlite:///, postgres://, http://, https://, glue:// or thrift://";
+                return Err(Error::Config(format!("a catalog's URI starts with {schemes}")));
+            }
         };
-        catalog?.with_index_location(config.index_location.as_deref())
+        catalog.with_locations(config.index_location.as_deref(), &config.allowed_locations)
     }
 
     /// A catalog of another kind.
@@ -130,20 +141,19 @@ impl Catalog {
 
     /// This catalog, with indexes kept under `folder` and not beside each table.
     pub fn with_index_location(self, folder: Option<&str>) -> Result<Self> {
-        if let Some(folder) = folder.filter(|it| !it.contains(":/") && !it.starts_with('/')) {
-            let remedy = "write s3://bucket/folder or an absolute path";
-            return Err(Error::Config(format!("index location {folder:?} is relative: {remedy}")));
-        }
-        Ok(Self { index_location: folder.map(|it| it.trim_end_matches('/').into()), ..self })
+        self.with_locations(folder, &[])
+    }
+
+    fn with_locations(self, index_location: Option<&str>, allowed: &[String]) -> Result<Self> {
+        let storages = Arc::new(TableStorages::new(Allowed::new(allowed, index_location)?));
+        let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
+        Ok(Self { storages, index_location, ..self })
     }
 
     /// The folder under which the table at `location` gets a new index. By default it is beside the
     /// table and not in it, because engines remove unknown files in a table's folder.
     pub fn index_location_of(&self, location: &str) -> Option<String> {
-        self.index_location.as_deref().map(str::to_owned).or_else(|| {
-            let (parent, _) = location.rsplit_once('/')?;
-            (!parent.ends_with(":/")).then(|| format!("{parent}/_lakepin"))
-        })
+        self.index_location.as_deref().map(str::to_owned).or_else(|| indexes_beside(location))
     }
 
     /// The file by which the index of a table is found if the table's metadata cannot name it.
@@ -180,8 +190,21 @@ impl Catalog {
         Ok(tables)
     }
 
-    /// The table as it is now. If it has not changed, this costs one small catalog request.
+    /// The table as it is now. If it has not changed, this costs one small catalog request. If the
+    /// catalog lacks `a.b.c`, the table `b.c` in `a` stands for it.
     pub async fn load(&self, name: &TableName) -> Result<Table> {
+        let mut readings: Vec<_> = name.readings().collect();
+        readings.sort_by_cached_key(|reading| !self.known.lock().contains_key(reading));
+        for reading in readings {
+            match self.load_exactly(&reading).await {
+                Err(Error::NoSuchTable(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::NoSuchTable(name.clone()))
+    }
+
+    async fn load_exactly(&self, name: &TableName) -> Result<Table> {
         let loaded = limited(self.backend.load(name, self.known(name)), Error::Catalog).await;
         if let Err(Error::NoSuchTable(_)) = loaded {
             self.discovery.forget(name);
@@ -224,7 +247,7 @@ impl Catalog {
             && known.location == loaded.location
             && (known.json.as_ptr() == loaded.json.as_ptr() || known.json == loaded.json)
         {
-            self.storages.update(name, &table.metadata, &loaded.storage);
+            self.storages.update(name, &table.metadata, &loaded);
             *known = loaded;
             return Ok(table.clone());
         }

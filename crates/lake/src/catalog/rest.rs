@@ -14,8 +14,10 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
+use super::closed::ClosedNamespaces;
 use super::rest_session::Session;
 use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
+use crate::storage::settings::overlay;
 use crate::storage::{Grants, Renew, is_credential};
 use crate::{Error, Properties, Result, Storage, TableName};
 
@@ -33,6 +35,7 @@ pub(super) struct Rest {
     storages: Mutex<HashMap<TableName, (Access, Storage)>>,
     /// The tables that came with a token of their own, which their commits must bear.
     have_tokens: Mutex<HashSet<TableName>>,
+    closed: ClosedNamespaces,
 }
 
 /// A table's storage settings, and the prefixes that it has credentials for.
@@ -68,7 +71,6 @@ impl TableReply {
 
     fn grants(&self) -> Grants {
         let scoped = self.storage_credentials.iter().flatten();
-        let scoped = scoped.filter(|credential| credential.prefix.starts_with("s3"));
         let scoped =
             scoped.map(|credential| (credential.prefix.clone(), credential.config.clone()));
         scoped.chain(self.config.clone().map(|config| (String::new(), config))).collect()
@@ -84,8 +86,8 @@ impl TableReply {
 impl Rest {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
         let session = Arc::new(Session::new(config)?);
-        let (storages, have_tokens) = Default::default();
-        Ok(Self { session, plain: Storage::default(), storages, have_tokens })
+        let (storages, have_tokens, closed) = Default::default();
+        Ok(Self { session, plain: Storage::default(), storages, have_tokens, closed })
     }
 
     /// A server that plans scans may hide rows, which a reader of the manifests would show.
@@ -111,7 +113,8 @@ impl Rest {
         let grants = reply.grants();
         let mut settings = self.session.server().await?.properties.clone();
         let given = grants.iter().flat_map(|(_, grant)| grant.clone());
-        settings.extend(given.filter(|(key, _)| !is_credential(key) && key != "expiration-time"));
+        let given = given.filter(|(key, _)| !is_credential(key) && key != "expiration-time");
+        overlay(&mut settings, given.collect());
         let access = (settings, grants.iter().map(|(prefix, _)| prefix.clone()).collect());
         let mut storages = self.storages.lock();
         if let Some((_, storage)) = storages.get(name).filter(|(known, _)| *known == access) {
@@ -137,7 +140,13 @@ impl Rest {
             let reply = self.session.send(request).await?;
             let is_top = segments.len() == 1 && parent.is_none();
             if !is_top && matches!(reply.status.as_u16(), 400 | 403 | 404 | 406) {
-                tracing::debug!(?segments, parent, reply.complaint, "skipping a namespace");
+                if reply.status == StatusCode::FORBIDDEN {
+                    let namespace = parent.or(segments.get(1).copied()).unwrap_or_default();
+                    self.closed.report(
+                        &namespace.replace(DEFAULT_NAMESPACE_SEPARATOR, "."),
+                        &reply.complaint,
+                    );
+                }
                 return Ok(all);
             }
             let page: Page = reply.parse()?;

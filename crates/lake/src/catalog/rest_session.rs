@@ -12,11 +12,16 @@ use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
 use super::CatalogConfig;
+use crate::aws::{Aws, RequestSigner};
 use crate::error::with_causes;
+use crate::storage::settings::{first, flag, overlay};
 use crate::{Error, Properties, Result};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
+const DEFAULT_SCOPE: &str = "catalog";
+/// Polaris refuses the specification's scope. This one gives all the roles of our principal.
+const POLARIS_SCOPE: &str = "PRINCIPAL_ROLE:ALL";
 const MAX_MESSAGE_CHARS: usize = 500;
 /// How long a token that is still valid serves after a failure to renew it.
 const RENEWAL_PAUSE: Duration = Duration::from_secs(30);
@@ -29,6 +34,7 @@ pub(super) struct Session {
     config: CatalogConfig,
     uri: Url,
     http: Client,
+    signer: Option<RequestSigner>,
     token: Mutex<Option<Token>>,
     server: OnceCell<Server>,
     /// No request is sent before this time, which a `Retry-After` gave.
@@ -77,19 +83,13 @@ impl Session {
         let mut headers = headers_in(&config.properties())?;
         let delegation = headers.entry("x-iceberg-access-delegation");
         delegation.or_insert(HeaderValue::from_static("vended-credentials"));
-        let http = Client::builder()
-            .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
-            .default_headers(headers)
-            .connect_timeout(CONNECT_LIMIT)
-            .timeout(REQUEST_LIMIT)
-            .build()
-            .map_err(|cause| Error::Config(with_causes(&cause)))?;
         let lasting = |secret| Token { secret, renew_at: None, expires_at: None };
         let token = config.token.clone().map(lasting);
         Ok(Self {
             config: config.clone(),
             uri: parse_url(&config.uri)?,
-            http,
+            http: http_client(headers)?,
+            signer: signer(&config.properties())?,
             token: Mutex::new(token),
             server: OnceCell::new(),
             resume_at: Instant::now().into(),
@@ -111,8 +111,8 @@ impl Session {
             let Config { defaults: mut properties, overrides } =
                 self.send(request).await?.parse()?;
             let ours = self.config.properties();
-            properties.extend(ours.clone());
-            properties.extend(overrides.clone());
+            overlay(&mut properties, ours.clone());
+            overlay(&mut properties, overrides.clone());
             let uri = overrides.get("uri").map_or(Ok(self.uri.clone()), |uri| parse_url(uri))?;
             // The prefix comes escaped already, and may have several parts.
             let prefix = properties.get("prefix").map_or("", |prefix| prefix.trim_matches('/'));
@@ -179,22 +179,30 @@ impl Session {
         let properties = self.config.properties();
         let property = |name| properties.get(name).map(String::as_str);
         let (id, secret) = credential.split_once(':').unzip();
-        let form = [
-            ("grant_type", Some("client_credentials")),
-            ("client_id", id),
-            ("client_secret", secret.or(Some(credential))),
-            ("scope", property("scope").or(Some("catalog"))),
-            ("audience", property("audience")),
-            ("resource", property("resource")),
-        ];
-        let form: Vec<_> =
-            form.iter().filter_map(|(name, value)| Some((name, (*value)?))).collect();
         let url = match property("oauth2-server-uri") {
             Some(url) => parse_url(url)?,
             None => below(&self.uri, ["v1", "oauth", "tokens"]),
         };
+        let ask = |scope| {
+            let form = [
+                ("grant_type", Some("client_credentials")),
+                ("client_id", id),
+                ("client_secret", secret.or(Some(credential))),
+                ("scope", Some(scope)),
+                ("audience", property("audience")),
+                ("resource", property("resource")),
+            ];
+            let form: Vec<_> =
+                form.iter().filter_map(|(name, value)| Some((name, (*value)?))).collect();
+            self.exchange(self.http.post(url.clone()).form(&form), None)
+        };
         let asked_at = Instant::now();
-        let issued: Issued = self.exchange(self.http.post(url).form(&form), None).await?.parse()?;
+        let mut reply = ask(property("scope").unwrap_or(DEFAULT_SCOPE)).await?;
+        let refusal: serde_json::Value = serde_json::from_slice(&reply.body).unwrap_or_default();
+        if property("scope").is_none() && refusal["error"] == "invalid_scope" {
+            reply = ask(POLARIS_SCOPE).await?;
+        }
+        let issued: Issued = reply.parse()?;
         let life = issued.expires_in.map(|life_s| Duration::from_secs(life_s.into()));
         Ok(Token {
             secret: issued.access_token,
@@ -214,7 +222,11 @@ impl Session {
             request = request.bearer_auth(token);
         }
         self.await_resumption().await?;
-        let response = request.send().await.map_err(failed)?;
+        let mut request = request.build().map_err(failed)?;
+        if let Some(signer) = &self.signer {
+            signer.sign(&mut request).await?;
+        }
+        let response = self.http.execute(request).await.map_err(failed)?;
         let status = response.status();
         if let Some(pause) = retry_after(response.headers()).filter(|_| !status.is_success()) {
             let mut resume_at = self.resume_at.lock();
@@ -251,6 +263,30 @@ impl Session {
     }
 }
 
+/// A client for a catalog's server, which sends `headers` with every request.
+pub(super) fn http_client(headers: HeaderMap) -> Result<Client> {
+    Client::builder()
+        .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
+        .default_headers(headers)
+        .connect_timeout(CONNECT_LIMIT)
+        .timeout(REQUEST_LIMIT)
+        .build()
+        .map_err(|cause| Error::Config(with_causes(&cause)))
+}
+
+/// What signs the requests, if the settings ask for SigV4 by PyIceberg's name or Java's.
+fn signer(settings: &Properties) -> Result<Option<RequestSigner>> {
+    let by_type =
+        settings.get("rest.auth.type").is_some_and(|kind| kind.eq_ignore_ascii_case("sigv4"));
+    if !flag(settings, "rest.sigv4-enabled").unwrap_or(by_type) {
+        return Ok(None);
+    }
+    let aws = Aws::new(settings, "rest")?;
+    let region = first(settings, &["rest.signing-region"]);
+    let region = region.map_or_else(|| aws.named_region("the catalog"), Ok)?;
+    Ok(Some(aws.signer(first(settings, &["rest.signing-name"]).unwrap_or("execute-api"), region)))
+}
+
 /// The header gives either seconds or a date.
 fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     let text = headers.get(RETRY_AFTER)?.to_str().ok()?.trim();
@@ -276,12 +312,13 @@ fn headers_in<'a>(
     Ok(headers)
 }
 
-/// The words of an Iceberg or an OAuth2 error.
+/// The words of an error of Iceberg, OAuth2 or AWS. The later lines of a refused signature would
+/// repeat the request, with its session token.
 fn message_in(body: &[u8]) -> String {
     let error: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
-    let places = ["/error/message", "/error_description", "/error"];
+    let places = ["/error/message", "/error_description", "/error", "/message", "/Message"];
     let words = places.iter().find_map(|place| error.pointer(place)?.as_str());
-    words.unwrap_or("no reason given").to_owned()
+    words.and_then(|words| words.lines().next()).unwrap_or("no reason given").to_owned()
 }
 
 fn parse_url(url: &str) -> Result<Url> {

@@ -4,22 +4,19 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
-use iceberg::spec::TableMetadataBuilder;
-use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
 use sqlx::{Any, AnyPool, Executor, Row};
 
-use super::{Backend, CatalogConfig, Listed, Loaded, metadata_file};
-use crate::{Error, Result, Storage, TableName};
+use super::pointer::Pointers;
+use super::{CatalogConfig, Listed};
+use crate::{Error, Result, TableName};
 
 /// Longer than the 5 s for which SQLite waits for another process's lock.
 const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
 /// How long a start may wait for what is only a hint.
 const HINT_LIMIT: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS: u32 = 4;
-/// How often a commit starts over because another got in between its read and its swap.
-const COMMIT_TRIES: usize = 8;
 /// PostgreSQL's codes for a missing privilege and a read-only session, and SQLite's for a file and
 /// a folder that cannot be written.
 const DENIALS: [&str; 4] = ["42501", "25006", "8", "1544"];
@@ -57,8 +54,6 @@ type Statement = Query<'static, Any, AnyArguments>;
 pub(super) struct Sql {
     pool: AnyPool,
     name: String,
-    warehouse: Option<String>,
-    storage: Storage,
 }
 
 impl Sql {
@@ -72,8 +67,6 @@ impl Sql {
         let catalog = Self {
             pool,
             name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
-            warehouse: config.warehouse.clone(),
-            storage: Storage::default().with_properties(&config.properties()),
         };
         for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
             catalog.change(sqlx::query(statement)).await?;
@@ -145,74 +138,27 @@ impl Sql {
 }
 
 #[async_trait]
-impl Backend for Sql {
+impl Pointers for Sql {
     async fn list(&self) -> Result<Vec<Listed>> {
         self.tables(sqlx::query(SELECT_ALL).bind(self.name.clone())).await
     }
 
-    async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
-        let found = self.tables(self.about(SELECT_ONE, name)).await?.pop();
-        let location = found.and_then(|table| table.location);
-        let location = location.ok_or_else(|| Error::NoSuchTable(name.clone()))?;
-        if let Some(known) = known.filter(|known| known.location == location) {
-            return Ok(known);
-        }
-        let json = self.storage.get_json(&location).await?;
-        Ok(Loaded { location, json, storage: self.storage.clone(), etag: None })
+    async fn get(&self, name: &TableName) -> Result<Option<String>> {
+        Ok(self.tables(self.about(SELECT_ONE, name)).await?.pop().and_then(|table| table.location))
     }
 
-    async fn commit(
-        &self,
-        name: &TableName,
-        known: Option<Loaded>,
-        requirements: &[TableRequirement],
-        updates: &[TableUpdate],
-    ) -> Result<Loaded> {
-        for _ in 0..COMMIT_TRIES {
-            let base = self.load(name, known.clone()).await?;
-            let staged = metadata_file::stage(&base, requirements, updates).await?;
-            let swap = self.about(SWAP, name).bind(staged.loaded.location.clone());
-            let swapped = self.change(swap.bind(base.location)).await;
-            if let Err(Error::Denied(_)) = swapped {
-                self.storage.delete(&staged.loaded.location).await.ok();
-            }
-            let swapped = swapped?;
-            let unused =
-                if swapped { staged.obsolete } else { vec![staged.loaded.location.clone()] };
-            for location in unused {
-                if let Err(error) = self.storage.delete(&location).await {
-                    tracing::warn!(%error, "cannot remove an unused metadata file");
-                }
-            }
-            if swapped {
-                return Ok(staged.loaded);
-            }
-        }
-        Err(Error::Conflict(format!("other commits got in first {COMMIT_TRIES} times")))
+    async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
+        self.change(self.about(SWAP, name).bind(new.to_owned()).bind(old.to_owned())).await
     }
 
-    async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {
+    async fn insert(&self, name: &TableName, _: &str, metadata_file: &str) -> Result<bool> {
         let namespace = name.namespace.join(".");
-        let under =
-            |root: &str| format!("{}/{namespace}/{}", root.trim_end_matches('/'), name.name);
-        creation.location = creation.location.or(self.warehouse.as_deref().map(under));
-        let invalid =
-            |cause: iceberg::Error| Error::Config(format!("cannot create {name}: {cause}"));
-        let built = TableMetadataBuilder::from_table_creation(creation).and_then(|b| b.build());
-        let metadata = built.map_err(invalid)?.metadata;
-        let json = serde_json::to_vec(&metadata).map_err(|cause| invalid(cause.into()))?;
-        let loaded = metadata_file::store(&self.storage, &metadata, 0, json).await?;
         self.change(sqlx::query(INSERT_NAMESPACE).bind(self.name.clone()).bind(namespace)).await?;
-        if !self.change(self.about(INSERT, name).bind(loaded.location.clone())).await? {
-            self.storage.delete(&loaded.location).await?;
-            return Err(Error::TableExists(name.clone()));
-        }
-        Ok(loaded)
+        self.change(self.about(INSERT, name).bind(metadata_file.to_owned())).await
     }
 
-    async fn drop_table(&self, name: &TableName) -> Result<()> {
-        let dropped = self.change(self.about(DELETE, name)).await?;
-        dropped.then_some(()).ok_or_else(|| Error::NoSuchTable(name.clone()))
+    async fn remove(&self, name: &TableName) -> Result<bool> {
+        self.change(self.about(DELETE, name)).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! One set of S3 settings and credentials, with the clients that use it.
+//! One set of settings and credentials, with the clients that use it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,81 +6,141 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
+use super::clouds::{OnMove, Target};
+use super::grant::{Grant, Grants, Renew};
 use super::http::Transport;
-use super::vended::{Grants, Renew, Vended};
-use super::{Properties, s3};
+use super::location::{Bucket, Location, Service};
+use super::scope::{Allowed, Scope};
+use super::{Properties, settings};
 use crate::error::with_causes;
 use crate::{Error, Result};
 
 #[derive(Clone, Default)]
 pub(super) struct Access {
-    properties: Arc<Properties>,
+    settings: Arc<Properties>,
     /// Longest prefix first.
-    vended: Arc<[Vended]>,
+    grants: Arc<[Grant]>,
+    /// None for a storage that is no table's.
+    scope: Option<Arc<Scope>>,
     transport: Arc<Mutex<Option<Transport>>>,
-    clients: Arc<Mutex<Clients>>,
+    clients: Arc<Mutex<HashMap<Bucket, Clients>>>,
 }
 
-/// By bucket, and by the place in `vended` of the credentials that each uses.
-type Clients = HashMap<(String, Option<usize>), Arc<dyn ObjectStore>>;
+/// The clients of one bucket.
+#[derive(Default)]
+struct Clients {
+    by_use: HashMap<Use, Arc<dyn ObjectStore>>,
+    /// The region that S3 has said the bucket is in.
+    region: Option<String>,
+    /// A store that stands in for the bucket.
+    given: Option<Arc<dyn ObjectStore>>,
+}
+
+/// What sets one client of a bucket apart from another.
+#[derive(PartialEq, Eq, Hash)]
+struct Use {
+    /// The position in `grants` of the first that covers the location.
+    grant: Option<usize>,
+    prefers_own_credentials: bool,
+    stem: Option<String>,
+}
 
 impl Access {
-    pub fn with_bucket(bucket: &str, store: Arc<dyn ObjectStore>) -> Self {
-        let access = Self::default();
-        access.clients.lock().insert((bucket.to_owned(), None), store);
-        access
+    pub fn with_bucket(name: &str, store: Arc<dyn ObjectStore>) -> Self {
+        let bucket = Bucket { service: Service::S3, name: name.to_owned(), account: None };
+        let clients = [(bucket, Clients { given: Some(store), ..Clients::default() })];
+        Self { clients: Arc::new(Mutex::new(clients.into())), ..Self::default() }
     }
 
     pub fn with_properties<'a>(
         &self,
         properties: impl IntoIterator<Item = (&'a String, &'a String)>,
     ) -> Self {
-        let mut merged = Properties::clone(&self.properties);
-        let settings = properties.into_iter().filter(|(key, _)| s3::is_setting(key));
-        merged.extend(settings.map(|(key, value)| (key.clone(), value.clone())));
-        if merged == *self.properties {
+        let layer = properties.into_iter().filter(|(key, _)| settings::is_setting(key));
+        let mut merged = Properties::clone(&self.settings);
+        settings::overlay(&mut merged, layer.map(|(k, v)| (k.clone(), v.clone())).collect());
+        if merged == *self.settings {
             return self.clone();
         }
-        Self { properties: Arc::new(merged), clients: Arc::default(), ..self.clone() }
+        Self { settings: Arc::new(merged), clients: Arc::default(), ..self.clone() }
     }
 
     pub fn with_grants(&self, grants: &Grants, renew: &Renew) -> Self {
-        let vend = |(prefix, grant): &(String, _)| Vended::new(prefix, grant, renew.clone());
-        let mut vended: Vec<_> = grants.iter().filter_map(vend).collect();
-        vended.sort_by_key(|vended| std::cmp::Reverse(vended.prefix.len()));
-        Self { vended: vended.into(), clients: Arc::default(), ..self.clone() }
+        let mut grants: Vec<_> =
+            grants.iter().map(|(prefix, grant)| Grant::new(prefix, grant, renew)).collect();
+        grants.sort_by_key(|grant| std::cmp::Reverse(grant.prefix.len()));
+        Self { grants: grants.into(), clients: Arc::default(), ..self.clone() }
     }
 
-    /// Vended keys do not count, since they renew themselves.
+    /// Confines this to the table whose metadata file the catalog names, and the `allowed` folders.
+    pub fn confined(self, metadata_file: &str, allowed: &Allowed) -> Self {
+        let scope = Scope::new(metadata_file, self.prefixes(), allowed);
+        Self { scope: Some(Arc::new(scope)), ..self }
+    }
+
+    fn prefixes(&self) -> impl Iterator<Item = &str> {
+        self.grants.iter().map(|grant| &*grant.prefix)
+    }
+
+    /// Vended credentials do not count, since they renew themselves.
     pub fn has_the_settings_of(&self, other: &Self) -> bool {
-        let prefix = |vended: &Vended| vended.prefix.clone();
-        self.properties == other.properties
-            && self.vended.iter().map(prefix).eq(other.vended.iter().map(prefix))
+        (&self.settings, &self.scope) == (&other.settings, &other.scope)
+            && self.prefixes().eq(other.prefixes())
     }
 
-    /// The client for `location`, which lies in `bucket`.
+    /// Where `spelled` points, if that may be reached.
+    pub fn locate(&self, spelled: &str) -> Result<Location> {
+        let location = Location::parse(spelled)?;
+        self.scope.iter().try_for_each(|scope| scope.check(&location, spelled))?;
+        Ok(location)
+    }
+
+    /// The client for the location `spelled`, which lies in `bucket` under `stem`.
     pub fn client(
         &self,
-        bucket: &str,
-        location: &str,
+        bucket: &Bucket,
+        stem: Option<&str>,
+        spelled: &str,
         prefers_own_credentials: bool,
     ) -> Result<Arc<dyn ObjectStore>> {
-        let gives_way = |grant: usize| {
-            prefers_own_credentials
-                && !self.vended[grant].prefix.contains("://")
-                && s3::has_own_credentials(&self.properties)
-        };
-        let grant = self.vended.iter().position(|vended| vended.covers(location));
-        let grant = grant.filter(|grant| !gives_way(*grant));
-        let key = (bucket.to_owned(), grant);
+        let grant = self.grants.iter().position(|grant| grant.covers(spelled));
+        let prefers_own_credentials = prefers_own_credentials && grant.is_some();
+        let key = Use { grant, prefers_own_credentials, stem: stem.map(str::to_owned) };
         let mut clients = self.clients.lock();
-        if let Some(client) = clients.get(&key) {
+        let known = clients.get(bucket);
+        if let Some(client) =
+            known.and_then(|known| known.given.as_ref().or(known.by_use.get(&key)))
+        {
             return Ok(client.clone());
         }
-        let vended = grant.map(|grant| Arc::new(self.vended[grant].clone()) as _);
-        let client = s3::connect(bucket, &self.properties, vended, self.transport()?)
-            .map_err(|cause| Error::Config(format!("cannot reach bucket {bucket}: {cause}")))?;
-        Ok(clients.entry(key).or_insert(client).clone())
+        let target = Target {
+            bucket,
+            stem,
+            settings: &self.settings,
+            grants: self.grants.iter().filter(|grant| grant.covers(spelled)).collect(),
+            prefers_own_credentials,
+            region: known.and_then(|known| known.region.clone()),
+            on_move: self.on_move(bucket.clone()),
+            transport: self.transport()?,
+        };
+        let client = target
+            .connect()
+            .map_err(|cause| Error::Config(format!("cannot reach {}: {cause}", bucket.name)))?;
+        clients.entry(bucket.clone()).or_default().by_use.insert(key, client.clone());
+        Ok(client)
+    }
+
+    fn on_move(&self, bucket: Bucket) -> OnMove {
+        let clients = Arc::downgrade(&self.clients);
+        Arc::new(move |region| {
+            let Some(clients) = clients.upgrade() else { return };
+            if let Some(known) = clients.lock().get_mut(&bucket)
+                && known.region.as_deref() != Some(region)
+            {
+                tracing::debug!(bucket = bucket.name, region, "the bucket is in another region");
+                *known = Clients { region: Some(region.to_owned()), ..Clients::default() };
+            }
+        })
     }
 
     fn transport(&self) -> Result<Transport> {

@@ -7,7 +7,7 @@ use std::path::Path;
 use bytes::Bytes;
 use object_store::{GetOptions, PutMode, UpdateVersion};
 
-use super::{Location, Storage, blocking, local};
+use super::{Storage, blocking, local};
 use crate::{Error, Result};
 
 /// Tells one content of a file from all others. Contents must never repeat.
@@ -36,7 +36,7 @@ impl Storage {
     /// Reads a whole file, unless its revision is the `known` one.
     pub async fn get_if_changed(&self, location: &str, known: Option<&Revision>) -> Result<Found> {
         let (store, path) = self.resolve(location)?;
-        let is_local = Location::parse(location)?.local().is_some();
+        let is_local = self.locate(location)?.local().is_some();
         let if_none_match = known.filter(|_| !is_local).and_then(|known| known.0.e_tag.clone());
         let read = async {
             let reply = store
@@ -65,7 +65,7 @@ impl Storage {
         bytes: Bytes,
         expected: Option<&Revision>,
     ) -> Result<Option<Revision>> {
-        if let Some(file) = Location::parse(location)?.local() {
+        if let Some(file) = self.locate(location)?.local() {
             let (revision, expected) = (Revision::of_local(&bytes), expected.cloned());
             let write = move || match expected {
                 Some(expected) => replace_local(&file, &bytes, &expected),

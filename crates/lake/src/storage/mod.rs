@@ -1,17 +1,18 @@
-//! Reaches the files that Iceberg locations name, on S3 or the local file system.
+//! Reaches the files that Iceberg locations name, in an object store or on the local file system.
 
 mod access;
 mod by_table;
+mod clouds;
 mod conditional;
 mod direct;
 mod file_io;
+mod grant;
 mod http;
 mod local;
 mod location;
-mod s3;
-mod vended;
+mod scope;
+pub(crate) mod settings;
 
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,10 +28,12 @@ use parking_lot::RwLock;
 use self::access::Access;
 pub(crate) use self::by_table::TableStorages;
 pub use self::conditional::{Found, Revision};
+pub(crate) use self::grant::{Grants, Renew};
 use self::location::Location;
 pub use self::location::is_within;
-pub(crate) use self::s3::{is_credential, is_encryption};
-pub(crate) use self::vended::{Grants, Renew};
+pub(crate) use self::scope::{Allowed, indexes_beside};
+pub use self::settings::{Properties, is_ignored_in_tables};
+pub(crate) use self::settings::{is_credential, is_encryption};
 use crate::{Error, Result};
 
 const PARALLEL_PARTS: usize = 8;
@@ -39,9 +42,6 @@ const MAX_JSON_BYTES: u64 = 1 << 30;
 /// How long a failed read waits to learn whether the file is merely too short.
 const SIZE_CHECK_LIMIT: std::time::Duration = std::time::Duration::from_secs(1);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-
-/// Settings by their Iceberg names, such as `s3.endpoint`.
-pub type Properties = BTreeMap<String, String>;
 
 /// A file that a listing found.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -54,8 +54,8 @@ pub struct StoredFile {
     pub modified_ms: i64,
 }
 
-/// Settings, credentials and open connections. It is cheap to clone. The default has only what the
-/// `AWS_*` variables say.
+/// Settings, credentials and open connections. It is cheap to clone. The default has only what each
+/// cloud's standard variables and files say. A table's storage reaches only where its files may lie.
 #[derive(Clone, Default)]
 pub struct Storage {
     /// A table's is replaced when its catalog shows other settings, for all clones at once.
@@ -67,7 +67,7 @@ impl Storage {
     /// Larger files are uploaded in parts of this size.
     pub const PART_BYTES: usize = 16 << 20;
 
-    /// This storage with those of `properties` that concern S3 on top of its own.
+    /// This storage with those of `properties` that concern a store on top of its own.
     pub fn with_properties<'a>(
         &self,
         properties: impl IntoIterator<Item = (&'a String, &'a String)>,
@@ -96,27 +96,28 @@ impl Storage {
     /// The store that holds `location`, and the key in it. Local writes through that store are not
     /// durable, unlike [`Storage::put`].
     fn resolve(&self, location: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
-        let Location { bucket, path } = Location::parse(location)?;
-        Ok((self.store(bucket, location)?, path))
+        let located = self.locate(location)?;
+        Ok((self.store(&located, location)?, located.path))
     }
 
-    fn store(&self, bucket: Option<&str>, location: &str) -> Result<Arc<dyn ObjectStore>> {
-        match bucket {
-            Some(bucket) => {
-                self.access.read().client(bucket, location, self.prefers_own_credentials)
-            }
-            None => Ok(Arc::new(LocalFileSystem::new())),
-        }
+    fn locate(&self, location: &str) -> Result<Location> {
+        self.access.read().locate(location)
+    }
+
+    fn store(&self, located: &Location, location: &str) -> Result<Arc<dyn ObjectStore>> {
+        let Some(bucket) = &located.bucket else { return Ok(Arc::new(LocalFileSystem::new())) };
+        let stem = located.stem.as_deref();
+        self.access.read().client(bucket, stem, location, self.prefers_own_credentials)
     }
 
     /// A Parquet file of `size` bytes, ready to scan or fetch from.
     pub fn source(&self, location: &Arc<str>, size: u64) -> Result<FileSource> {
-        let Location { bucket, path } = Location::parse(location)?;
-        self.store(bucket, location)?;
-        let (storage, bucket, file) = (self.clone(), bucket.map(str::to_owned), location.clone());
-        let store: FindStore = Arc::new(move || {
-            storage.store(bucket.as_deref(), &file).map_err(|error| error.to_string())
-        });
+        let mut located = self.locate(location)?;
+        self.store(&located, location)?;
+        let (storage, file, path) =
+            (self.clone(), location.clone(), std::mem::take(&mut located.path));
+        let store: FindStore =
+            Arc::new(move || storage.store(&located, &file).map_err(|error| error.to_string()));
         Ok(FileSource { store, path, location: location.clone(), size })
     }
 
@@ -166,7 +167,17 @@ impl Storage {
 
     /// Writes a file durably. It appears whole or not at all.
     pub async fn put(&self, location: &str, bytes: Bytes) -> Result<()> {
-        if let Some(file) = Location::parse(location)?.local() {
+        self.put_or(location, bytes, Error::of_store).await
+    }
+
+    /// Like [`Storage::put`], with the error that `failed` makes of the store's.
+    pub(crate) async fn put_or(
+        &self,
+        location: &str,
+        bytes: Bytes,
+        failed: fn(&str, object_store::Error) -> Error,
+    ) -> Result<()> {
+        if let Some(file) = self.locate(location)?.local() {
             return blocking(location, move || local::write(&file, &bytes, true).map(drop)).await;
         }
         let (store, path) = self.resolve(location)?;
@@ -175,7 +186,7 @@ impl Storage {
         } else {
             put_in_parts(&*store, &path, bytes).await
         };
-        written.map_err(|error| Error::of_store(location, error))
+        written.map_err(|error| failed(location, error))
     }
 
     /// Writes a small file unless one with other contents is there, and says whether it now holds
@@ -196,7 +207,7 @@ impl Storage {
     }
 
     async fn create(&self, location: &str, bytes: Bytes) -> Result<bool> {
-        if let Some(file) = Location::parse(location)?.local() {
+        if let Some(file) = self.locate(location)?.local() {
             return blocking(location, move || local::write(&file, &bytes, false)).await;
         }
         let (store, path) = self.resolve(location)?;
@@ -209,6 +220,9 @@ impl Storage {
 
     /// The files under `folder`, at any depth and in no order.
     pub async fn list(&self, folder: &str) -> Result<Vec<StoredFile>> {
+        if self.locate(folder)?.stem.is_some() {
+            return Err(Error::unreadable(folder, "a folder whose name holds // cannot be listed"));
+        }
         let (store, path) = self.resolve(folder)?;
         let below = |found: object_store::ObjectMeta| StoredFile {
             name: found.location.as_ref()[path.as_ref().len()..].trim_start_matches('/').to_owned(),
@@ -221,8 +235,11 @@ impl Storage {
 
     /// Removes a file, if it exists.
     pub async fn delete(&self, location: &str) -> Result<()> {
-        let (folder, name) = location.rsplit_once('/').unwrap_or((".", location));
-        self.delete_in(folder, [name.to_owned()]).await
+        let (store, path) = self.resolve(location)?;
+        match store.delete(&path).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(Error::of_store(location, error)),
+        }
     }
 
     /// Removes those of the files with these `names` below `folder` that exist.
@@ -246,16 +263,16 @@ impl Storage {
 
     /// Removes `folder` with all that it holds.
     pub async fn delete_folder(&self, folder: &str) -> Result<()> {
-        if let Some(local) = Location::parse(folder)?.local() {
+        if let Some(local) = self.locate(folder)?.local() {
             return blocking(folder, move || local::remove_folder(&local)).await;
         }
         let files = self.list(folder).await?;
         self.delete_in(folder, files.into_iter().map(|file| file.name)).await
     }
 
-    /// Removes a local `folder` if it is empty. On S3 an empty folder does not exist.
+    /// Removes a local `folder` if it is empty. In an object store, an empty folder does not exist.
     pub fn delete_empty_folder(&self, folder: &str) {
-        if let Some(local) = Location::parse(folder).ok().and_then(|folder| folder.local()) {
+        if let Some(local) = self.locate(folder).ok().and_then(|folder| folder.local()) {
             let _stays_if_in_use = std::fs::remove_dir(local);
         }
     }

@@ -47,7 +47,8 @@ async fn increment(catalog: Catalog, name: TableName) {
     }
 }
 
-pub async fn conforms(catalog: &Catalog) {
+/// `inner` is the name of a second table, which has a dot if the catalog nests namespaces.
+pub async fn conforms(catalog: &Catalog, inner: &str) {
     let folder = tempfile::tempdir().unwrap();
     let namespace = format!("n{}", fastrand::u64(..));
     let create = async |name: &TableName| {
@@ -59,7 +60,7 @@ pub async fn conforms(catalog: &Catalog) {
             .await
     };
     let [name, nested] =
-        ["frames", "inner.clips"].map(|name| format!("{namespace}.{name}").parse().unwrap());
+        ["frames", inner].map(|name| format!("{namespace}.{name}").parse().unwrap());
     assert_eq!(catalog.load(&name).await.unwrap_err(), Error::NoSuchTable(name.clone()));
     let table = create(&name).await.unwrap();
     assert_eq!(create(&name).await.unwrap_err(), Error::TableExists(name.clone()));
@@ -101,19 +102,30 @@ pub async fn conforms(catalog: &Catalog) {
 
 #[tokio::test]
 async fn sqlite_conforms() {
-    conforms(&sqlite(&tempfile::tempdir().unwrap()).await).await;
+    conforms(&sqlite(&tempfile::tempdir().unwrap()).await, "inner.clips").await;
 }
 
 #[tokio::test]
 async fn outside_catalogs_conform() {
-    for uri in ["LAKEPIN_TEST_POSTGRES", "LAKEPIN_TEST_REST"].into_iter().flat_map(std::env::var) {
-        conforms(
-            &Catalog::connect(&CatalogConfig { create: true, ..CatalogConfig::new(uri) })
-                .await
-                .unwrap(),
-        )
-        .await;
+    let (nested, flat) = ("inner.clips", "inner_clips");
+    for (kind, inner) in [("POSTGRES", nested), ("REST", nested), ("GLUE", flat), ("HIVE", flat)] {
+        let Ok(uri) = std::env::var(format!("LAKEPIN_TEST_{kind}")) else { continue };
+        let config = CatalogConfig { create: true, ..CatalogConfig::new(uri) };
+        conforms(&Catalog::connect(&config).await.unwrap(), inner).await;
     }
+}
+
+#[tokio::test]
+async fn a_table_whose_own_name_holds_a_dot_is_found_as_it_is_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let name = TableName { namespace: vec!["db".into()], name: "frames.v2".into() };
+    let creation = creation(format!("{}/t", folder.path().display()));
+    sqlite(&folder).await.create_table(&name, creation).await.unwrap();
+    let catalog = sqlite(&folder).await;
+    let table = catalog.load(&"db.frames.v2".parse().unwrap()).await.unwrap();
+    assert_eq!(catalog.commit(&table, Vec::new(), vec![set("a", "b")]).await.unwrap().name, name);
+    let absent: TableName = "db.frames.v3".parse().unwrap();
+    assert_eq!(catalog.load(&absent).await.unwrap_err(), Error::NoSuchTable(absent));
 }
 
 async fn table_in(catalog: &Catalog, folder: &tempfile::TempDir, name: &str) -> Table {

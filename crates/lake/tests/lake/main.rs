@@ -1,15 +1,17 @@
 //! The crate against SQLite, local files and servers in this process.
 //!
-//! These variables add real peers: `LAKEPIN_TEST_POSTGRES` and `LAKEPIN_TEST_REST` (a catalog's URI),
-//! `LAKEPIN_TEST_S3` (an `s3://` folder that the `AWS_*` variables reach) and
-//! `LAKEPIN_TEST_PYTHON` (an interpreter that has PyIceberg).
+//! These variables add real peers: `LAKEPIN_TEST_POSTGRES`, `_REST`, `_GLUE` and `_HIVE` (a catalog's
+//! URI), `LAKEPIN_TEST_S3`, `_GCS` and `_AZURE` (a folder that the cloud's standard variables reach)
+//! and `LAKEPIN_TEST_PYTHON` (an interpreter that has PyIceberg).
 
 mod catalogs;
+mod confinement;
 mod deletes;
 mod inventories;
 mod old_tables;
 mod pyiceberg;
 mod rest;
+mod s3_servers;
 mod storage;
 mod writer;
 

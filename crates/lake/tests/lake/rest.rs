@@ -42,6 +42,7 @@ struct Server {
     loses_commit_replies: bool,
     token_life_s: Option<u32>,
     issues_no_tokens: bool,
+    is_polaris: bool,
     /// What a load gives as `config`. Only a `token` in it may commit.
     table_config: Arguments,
 }
@@ -86,6 +87,9 @@ async fn issue(server: Shared, Form(form): Form<Arguments>) -> Response {
             .into_response();
     }
     let server = server.lock();
+    if server.is_polaris && !form["scope"].starts_with("PRINCIPAL_ROLE:") {
+        return (StatusCode::BAD_REQUEST, Json(json!({"error": "invalid_scope"}))).into_response();
+    }
     if server.issues_no_tokens {
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     }
@@ -256,7 +260,7 @@ async fn with_table() -> (Arc<Mutex<Server>>, Catalog, Table) {
 
 #[tokio::test]
 async fn rest_conforms() {
-    conforms(&Catalog::connect(&start().await.1).await.unwrap()).await;
+    conforms(&Catalog::connect(&start().await.1).await.unwrap(), "inner.clips").await;
 }
 
 #[tokio::test]
@@ -289,6 +293,16 @@ async fn a_token_that_cannot_be_renewed_serves_until_it_expires() {
     assert!(catalog.list_tables().await.unwrap_err().to_string().contains("503"));
     server.lock().issues_no_tokens = false;
     assert_eq!(catalog.list_tables().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn the_default_scope_suits_polaris_too_and_a_given_one_is_kept() {
+    let (server, config) = start().await;
+    server.lock().is_polaris = true;
+    assert_eq!(Catalog::connect(&config).await.unwrap().list_tables().await, Ok(Vec::new()));
+    let config = CatalogConfig { properties: vec![("scope".into(), "mine".into())], ..config };
+    let error = Catalog::connect(&config).await.unwrap().list_tables().await.unwrap_err();
+    assert!(error.to_string().contains("invalid_scope"), "{error}");
 }
 
 #[tokio::test]

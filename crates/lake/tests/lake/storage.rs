@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use lakepin_lake::{Error, Storage};
+use lakepin_lake::{Error, Found, Storage};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -201,6 +201,8 @@ async fn conforms(storage: &Storage, root: &str) {
     }
     storage.put(&file, "replaced".into()).await.unwrap();
     assert_eq!(storage.get_range(&file, 2..5).await.unwrap(), "pla");
+    assert_eq!(storage.get_range(&file, 6..20).await.unwrap(), "ed");
+    assert_eq!(storage.get_range(&file, 8..20).await.unwrap(), "");
     let listed = storage.list(root).await.unwrap();
     assert_eq!(
         listed.iter().map(|file| (&*file.name, file.size)).collect::<Vec<_>>(),
@@ -210,6 +212,16 @@ async fn conforms(storage: &Storage, root: &str) {
         storage.delete(&file).await.unwrap();
         assert_eq!(storage.size(&file).await, Ok(None));
     }
+    let first = storage.replace(&file, "first".into(), None).await.unwrap().unwrap();
+    assert_eq!(storage.replace(&file, "other".into(), None).await, Ok(None));
+    assert_eq!(storage.get_if_changed(&file, Some(&first)).await, Ok(Found::Unchanged));
+    storage.replace(&file, "second".into(), Some(&first)).await.unwrap().unwrap();
+    assert_eq!(storage.replace(&file, "late".into(), Some(&first)).await, Ok(None));
+    let found = storage.get_if_changed(&file, Some(&first)).await.unwrap();
+    let Found::Changed(bytes, second) = found else { panic!("{found:?}") };
+    assert_eq!(bytes, "second");
+    storage.replace(&file, "third".into(), Some(&second)).await.unwrap().unwrap();
+
     let mut large = vec![0; 2 * Storage::PART_BYTES + 5];
     fastrand::Rng::with_seed(1).fill(&mut large);
     storage.put(&file, large.clone().into()).await.unwrap();
@@ -229,8 +241,11 @@ async fn local_files_conform_under_their_literal_names() {
     assert_eq!(std::fs::read(folder.path().join("a b%20#c")).unwrap(), b"x");
 }
 
+/// Each store that a variable names.
 #[tokio::test]
-async fn an_outside_s3_server_conforms() {
-    let Ok(folder) = std::env::var("LAKEPIN_TEST_S3") else { return };
-    conforms(&Storage::default(), &format!("{folder}/{} a+b%20#c", fastrand::u64(..))).await;
+async fn outside_stores_conform() {
+    for kind in ["S3", "GCS", "AZURE"] {
+        let Ok(folder) = std::env::var(format!("LAKEPIN_TEST_{kind}")) else { continue };
+        conforms(&Storage::default(), &format!("{folder}/{} a+b%20#c", fastrand::u64(..))).await;
+    }
 }

@@ -3,7 +3,6 @@
 //! Each child reads a pipe from this process and stops when that closes.
 
 use std::fs::File;
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -13,6 +12,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdin, Command};
+
+use crate::settings::is_cloud_variable;
 
 /// How long children have to drain before they are killed.
 const STOP_LIMIT: Duration = Duration::from_secs(8);
@@ -38,7 +39,7 @@ impl Child {
     pub fn start_apart(args: Vec<String>, log: &Path, dir: &Path) -> anyhow::Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         for (name, _) in std::env::vars_os() {
-            if name.to_str().is_some_and(|n| n.starts_with("AWS_") || n.starts_with("LAKEPIN_")) {
+            if name.to_str().is_some_and(|n| is_cloud_variable(n) || n.starts_with("LAKEPIN_")) {
                 command.env_remove(name);
             }
         }
@@ -108,13 +109,4 @@ pub async fn stop_all(mut children: Vec<Child>) {
 /// Ends the children at once, and waits until they are gone.
 pub async fn kill_all(mut children: Vec<Child>) {
     futures::future::join_all(children.iter_mut().map(|child| child.process.kill())).await;
-}
-
-/// Writes a line of an `--env-file`.
-pub fn write_variable(file: &mut impl Write, name: &str, value: &str) -> io::Result<()> {
-    let escaped: String = value
-        .chars()
-        .flat_map(|c| "\\\"$".contains(c).then_some('\\').into_iter().chain([c]))
-        .collect();
-    writeln!(file, "{name}=\"{}\"", escaped.replace('\n', "\\n"))
 }

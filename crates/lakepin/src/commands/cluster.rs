@@ -10,7 +10,7 @@ use tempfile::NamedTempFile;
 use super::children::{self, Child};
 use super::serve::CacheSizes;
 use super::{DEFAULT_ADDRESS, announce, local_address, url_of};
-use crate::settings::{Settings, parse_address};
+use crate::settings::{Settings, is_cloud_variable, parse_address};
 use crate::{exit, process};
 
 /// Each node is told of this many, so that any one may be down when it restarts.
@@ -150,9 +150,9 @@ fn write_env_file(dir: &Path, settings: &Settings) -> anyhow::Result<NamedTempFi
     let inherited = std::env::vars_os()
         .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
     for (name, value) in
-        inherited.filter(|(name, _)| name.starts_with("AWS_")).chain(settings.variables()?)
+        inherited.filter(|(name, _)| is_cloud_variable(name)).chain(settings.variables()?)
     {
-        children::write_variable(&mut file, &name, &value)?;
+        crate::env_file::write(&mut file, &name, &value)?;
     }
     Ok(file)
 }

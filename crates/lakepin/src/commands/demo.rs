@@ -135,7 +135,7 @@ impl Demo {
         let mut file = std::fs::File::options().append(true).open(self.env_file())?;
         variables
             .iter()
-            .try_for_each(|(name, value)| children::write_variable(&mut file, name, value))
+            .try_for_each(|(name, value)| crate::env_file::write(&mut file, name, value))
     }
 }
 

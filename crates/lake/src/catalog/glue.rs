@@ -1,0 +1,273 @@
+//! The AWS Glue Data Catalog.
+//!
+//! It takes JSON in signed requests. AWS's generated client has 43 MB of source, of which we would
+//! use seven calls.
+
+use async_trait::async_trait;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Client, Url};
+use serde_json::{Value, json};
+
+use super::closed::ClosedNamespaces;
+use super::metastore::{self, database};
+use super::pointer::Pointers;
+use super::rest_session::http_client;
+use super::{CatalogConfig, Listed, Namespaces};
+use crate::aws::{self, Aws, RequestSigner};
+use crate::error::with_causes;
+use crate::{Error, Properties, Result, TableName};
+
+const NOT_FOUND: &str = "EntityNotFoundException";
+const EXISTS: &str = "AlreadyExistsException";
+const MODIFIED: &str = "ConcurrentModificationException";
+const DENIED: &str = "AccessDeniedException";
+/// The fields of a table that an update must repeat, since it replaces them all. It refuses others.
+const TABLE_INPUT: [&str; 13] = [
+    "Name",
+    "Description",
+    "Owner",
+    "LastAccessTime",
+    "LastAnalyzedTime",
+    "Retention",
+    "StorageDescriptor",
+    "PartitionKeys",
+    "ViewOriginalText",
+    "ViewExpandedText",
+    "TableType",
+    "Parameters",
+    "TargetTable",
+];
+
+pub(super) struct Glue {
+    http: Client,
+    url: Url,
+    signer: RequestSigner,
+    /// None for the catalog of the account that we sign in to.
+    catalog_id: Option<String>,
+    skips_archive: bool,
+    closed: ClosedNamespaces,
+}
+
+/// Why a call failed.
+enum Failure {
+    /// Glue did nothing, and says so with the name of an exception and a message.
+    Refused(String, String),
+    /// The call may or may not have taken effect.
+    Unanswered(String),
+    /// The call was not sent.
+    Unsent(Error),
+}
+
+impl Failure {
+    fn is(&self, exception: &str) -> bool {
+        matches!(self, Self::Refused(name, _) if name == exception)
+    }
+
+    /// The error for a call that changes something.
+    fn of_change(self) -> Error {
+        match self {
+            Self::Unanswered(cause) => Error::CommitUnknown(cause),
+            other => other.into(),
+        }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(name, message) if name == DENIED => Self::Denied(message),
+            Failure::Refused(name, message) => Self::Catalog(format!("{name}: {message}")),
+            Failure::Unanswered(cause) => Self::Catalog(cause),
+            Failure::Unsent(error) => error,
+        }
+    }
+}
+
+impl Glue {
+    /// The URI is `glue://`, which may be followed by the id of a catalog.
+    pub fn new(config: &CatalogConfig) -> Result<Self> {
+        let settings = config.properties();
+        let aws = Aws::new(&settings, "glue")?;
+        let region = aws.named_region("Glue")?;
+        let url = settings.get("glue.endpoint").cloned().or_else(|| aws.endpoint("Glue"));
+        let url = url.unwrap_or_else(|| format!("https://glue.{region}.{}", aws::domain(region)));
+        let in_uri = config.uri.split_once("://").map(|(_, id)| id.trim_matches('/').to_owned());
+        Ok(Self {
+            http: http_client(Default::default())?,
+            url: url
+                .parse()
+                .map_err(|cause| Error::Config(format!("bad Glue endpoint: {cause}")))?,
+            signer: aws.signer("glue", region),
+            catalog_id: in_uri.filter(|id| !id.is_empty()).or(settings.get("glue.id").cloned()),
+            skips_archive: crate::storage::settings::flag(&settings, "glue.skip-archive")
+                .unwrap_or(true),
+            closed: ClosedNamespaces::default(),
+        })
+    }
+
+    /// Sends one request, and never repeats it.
+    async fn call(&self, action: &str, mut input: Value) -> Result<Value, Failure> {
+        let unanswered = |cause: reqwest::Error| Failure::Unanswered(with_causes(&cause));
+        if let Some(id) = &self.catalog_id {
+            input["CatalogId"] = json!(id);
+        }
+        let mut request = (self.http.post(self.url.clone()))
+            .header(CONTENT_TYPE, "application/x-amz-json-1.1")
+            .header("x-amz-target", format!("AWSGlue.{action}"))
+            .body(input.to_string())
+            .build()
+            .map_err(unanswered)?;
+        self.signer.sign(&mut request).await.map_err(Failure::Unsent)?;
+        let reply = self.http.execute(request).await.map_err(unanswered)?;
+        let status = reply.status();
+        let body = reply.bytes().await.map_err(unanswered)?;
+        let output: Value = serde_json::from_slice(&body).unwrap_or_default();
+        if status.is_success() {
+            return Ok(output);
+        }
+        let name = output["__type"].as_str().and_then(|name| name.rsplit('#').next());
+        let message = output["Message"].as_str().or(output["message"].as_str());
+        // The later lines of a refused signature repeat the request, with its session token.
+        let message = message.and_then(|text| text.lines().next()).unwrap_or("no reason given");
+        Err(match name {
+            Some(name) if status.is_client_error() && !name.contains("Timeout") => {
+                Failure::Refused(name.to_owned(), message.to_owned())
+            }
+            _ => Failure::Unanswered(format!("{status}: {message}")),
+        })
+    }
+
+    /// The items in `field` of every page.
+    async fn all(
+        &self,
+        action: &str,
+        mut input: Value,
+        field: &str,
+    ) -> Result<Vec<Value>, Failure> {
+        let mut items = Vec::new();
+        loop {
+            let mut page = self.call(action, input.clone()).await?;
+            items.append(page[field].as_array_mut().unwrap_or(&mut Vec::new()));
+            match page["NextToken"].as_str() {
+                Some(token) if !token.is_empty() => input["NextToken"] = json!(token),
+                _ => return Ok(items),
+            }
+        }
+    }
+
+    async fn databases(&self) -> Result<Vec<String>> {
+        let databases = self.all("GetDatabases", json!({}), "DatabaseList").await?;
+        Ok(databases.iter().filter_map(|found| Some(found["Name"].as_str()?.to_owned())).collect())
+    }
+
+    /// A database that is gone or closed to us holds nothing.
+    async fn tables(&self, database: String) -> Result<Vec<Listed>> {
+        let tables =
+            match self.all("GetTables", json!({"DatabaseName": database}), "TableList").await {
+                Err(failure) if failure.is(NOT_FOUND) => Vec::new(),
+                Err(Failure::Refused(name, message)) if name == DENIED => {
+                    self.closed.report(&database, &message);
+                    Vec::new()
+                }
+                tables => tables?,
+            };
+        let listed = |table: &Value| {
+            metastore::listed(&database, table["Name"].as_str()?, &parameters(table))
+        };
+        Ok(tables.iter().filter_map(listed).collect())
+    }
+
+    /// Null if there is none.
+    async fn table(&self, name: &TableName) -> Result<Value> {
+        let input = json!({"DatabaseName": database(name)?, "Name": name.name});
+        match self.call("GetTable", input).await {
+            Err(failure) if failure.is(NOT_FOUND) => Ok(Value::Null),
+            output => match output?.get_mut("Table") {
+                Some(table) => Ok(table.take()),
+                None => Err(Error::Catalog("the reply to GetTable holds no table".into())),
+            },
+        }
+    }
+
+    /// Makes a change, and returns false if Glue refuses it with the `expected` exception.
+    async fn change(&self, action: &str, input: Value, expected: &str) -> Result<bool> {
+        match self.call(action, input).await {
+            Ok(_) => Ok(true),
+            Err(failure) if failure.is(expected) => Ok(false),
+            Err(failure) => Err(failure.of_change()),
+        }
+    }
+}
+
+fn parameters(table: &Value) -> Properties {
+    let all = table["Parameters"].as_object().into_iter().flatten();
+    all.filter_map(|(key, value)| Some((key.clone(), value.as_str()?.to_owned()))).collect()
+}
+
+#[async_trait]
+impl Pointers for Glue {
+    async fn list(&self) -> Result<Vec<Listed>> {
+        metastore::list_all(self.databases().await?, |database| self.tables(database)).await
+    }
+
+    async fn get(&self, name: &TableName) -> Result<Option<String>> {
+        if database(name).is_err() {
+            return Ok(None);
+        }
+        Ok(metastore::pointer(&parameters(&self.table(name).await?)))
+    }
+
+    async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
+        let table = self.table(name).await?;
+        let Some(parameters) = metastore::swapped(parameters(&table), old, new) else {
+            return Ok(false);
+        };
+        // Without a version the update would be unconditional, and could undo a writer's commit.
+        let version = table["VersionId"].as_str();
+        let version = version.ok_or_else(|| Error::Denied(format!("{name} has no version id")))?;
+        let kept = TABLE_INPUT.iter().filter_map(|field| Some((*field, table.get(field)?.clone())));
+        let mut changed: Value = kept.collect();
+        changed["Parameters"] = json!(parameters);
+        let input = json!({
+            "DatabaseName": database(name)?,
+            "TableInput": changed,
+            "VersionId": version,
+            "SkipArchive": self.skips_archive,
+        });
+        self.change("UpdateTable", input, MODIFIED).await
+    }
+
+    async fn insert(&self, name: &TableName, folder: &str, metadata_file: &str) -> Result<bool> {
+        let database = database(name)?;
+        self.change("CreateDatabase", json!({"DatabaseInput": {"Name": database}}), EXISTS).await?;
+        let table = json!({
+            "Name": name.name,
+            "TableType": "EXTERNAL_TABLE",
+            "StorageDescriptor": {"Location": folder},
+            "Parameters": metastore::first_parameters(metadata_file),
+        });
+        self.change("CreateTable", json!({"DatabaseName": database, "TableInput": table}), EXISTS)
+            .await
+    }
+
+    async fn remove(&self, name: &TableName) -> Result<bool> {
+        let input = json!({"DatabaseName": database(name)?, "Name": name.name});
+        self.change("DeleteTable", input, NOT_FOUND).await
+    }
+
+    fn namespaces(&self) -> Option<&dyn Namespaces> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Namespaces for Glue {
+    async fn namespaces_in(&self, parent: &[String]) -> Result<Vec<Vec<String>>> {
+        let databases = if parent.is_empty() { self.databases().await? } else { Vec::new() };
+        Ok(databases.into_iter().map(|database| vec![database]).collect())
+    }
+
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>> {
+        Ok(self.tables(namespace.join(".")).await?.into_iter().map(|table| table.name).collect())
+    }
+}

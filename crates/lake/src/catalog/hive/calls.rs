@@ -1,0 +1,189 @@
+//! The calls that we make to a Hive metastore, which versions 2.3 to 4 all have. The numbers of
+//! fields and exceptions are those of `hive_metastore.thrift`.
+
+use std::time::{Duration, Instant};
+
+use thrift::protocol::TType;
+
+use super::thrift::{Connection, Reply, Value};
+use crate::catalog::Listed;
+use crate::catalog::metastore::{self, POINTER};
+use crate::{Error, Properties, Result};
+
+const TABLE_NAME: i16 = 1;
+const TABLE_PARAMETERS: i16 = 9;
+const TABLES_PER_REQUEST: usize = 100;
+
+const LOCK_LIMIT: Duration = Duration::from_secs(10);
+const LOCK_POLL: Duration = Duration::from_millis(50);
+const LOCK_EXCLUSIVE: Value = Value::I32(3);
+const LOCK_ON_TABLE: Value = Value::I32(2);
+const LOCK_WITHOUT_TRANSACTION: Value = Value::I32(6);
+const LOCK_ACQUIRED: Value = Value::I32(1);
+const LOCK_WAITING: Value = Value::I32(2);
+
+/// How the metastore words a refusal of `expected_parameter_value`, and a lack of rights.
+const MODIFIED: &str = "The table has been modified";
+const DENIALS: [&str; 3] = ["Permission denied", "AccessControlException", "not authorized"];
+
+/// The error for a call that got no reply.
+pub fn unanswered(cause: thrift::Error) -> String {
+    match cause {
+        thrift::Error::Transport(cause) => format!("the metastore: {}", cause.message),
+        thrift::Error::Protocol(cause) => {
+            format!("the reply is not plain Thrift: {}", cause.message)
+        }
+        thrift::Error::Application(cause) => cause.message,
+        cause => cause.to_string(),
+    }
+}
+
+fn refused(message: String) -> Error {
+    let is_denial = DENIALS.iter().any(|words| message.contains(words));
+    if is_denial { Error::Denied(message) } else { Error::Catalog(message) }
+}
+
+fn parameters(table: &Value) -> Properties {
+    table.field(TABLE_PARAMETERS).map(Value::properties).unwrap_or_default()
+}
+
+impl Connection {
+    /// The result of a call, or none if it throws the `expected` exception.
+    fn ask(&mut self, method: &str, arguments: Vec<Value>, expected: i16) -> Result<Option<Value>> {
+        match self.call(method, arguments).map_err(|cause| Error::Catalog(unanswered(cause)))? {
+            Reply::Result(result) => Ok(Some(result)),
+            Reply::Exception(number, _) if number == expected => Ok(None),
+            Reply::Exception(_, message) => Err(refused(message)),
+        }
+    }
+
+    fn demand(&mut self, method: &str, arguments: Vec<Value>) -> Result<Value> {
+        Ok(self.ask(method, arguments, 0)?.expect("no exception has the number 0"))
+    }
+
+    pub fn databases(&mut self) -> Result<Vec<String>> {
+        let names = self.demand("get_all_databases", Vec::new())?;
+        Ok(names.items().iter().filter_map(Value::text).map(str::to_owned).collect())
+    }
+
+    pub fn tables(&mut self, database: &str) -> Result<Vec<Listed>> {
+        const UNKNOWN_DATABASE: i16 = 3;
+        let mut listed = Vec::new();
+        let names = self.demand("get_all_tables", vec![database.into()])?;
+        for names in names.items().chunks(TABLES_PER_REQUEST) {
+            let names = Value::list(TType::String, names.iter().cloned());
+            let request = Value::fields([(1, database.into()), (2, names)]);
+            let found =
+                self.ask("get_table_objects_by_name_req", vec![request], UNKNOWN_DATABASE)?;
+            let tables = found.iter().filter_map(|found| found.field(1)).flat_map(Value::items);
+            listed.extend(tables.filter_map(|table| {
+                metastore::listed(database, table.field(TABLE_NAME)?.text()?, &parameters(table))
+            }));
+        }
+        Ok(listed)
+    }
+
+    fn table(&mut self, database: &str, name: &str) -> Result<Option<Value>> {
+        const NO_SUCH_OBJECT: i16 = 2;
+        let request = Value::fields([(1, database.into()), (2, name.into())]);
+        let found = self.ask("get_table_req", vec![request], NO_SUCH_OBJECT)?;
+        Ok(found.and_then(|found| found.field(1).cloned()))
+    }
+
+    pub fn pointer(&mut self, database: &str, name: &str) -> Result<Option<String>> {
+        Ok(self.table(database, name)?.and_then(|table| metastore::pointer(&parameters(&table))))
+    }
+
+    /// Atomic under the table's lock, and without it on a metastore that checks expected parameters.
+    pub fn swap(&mut self, database: &str, name: &str, old: &str, new: &str) -> Result<bool> {
+        let Some(table) = self.table(database, name)? else { return Ok(false) };
+        let Some(parameters) = metastore::swapped(parameters(&table), old, new) else {
+            return Ok(false);
+        };
+        let context = [
+            ("DO_NOT_UPDATE_STATS", "true"),
+            ("expected_parameter_key", POINTER),
+            ("expected_parameter_value", old),
+        ];
+        let context = Properties::from(context.map(|(key, value)| (key.into(), value.into())));
+        let arguments = vec![
+            database.into(),
+            name.into(),
+            table.with_field(TABLE_PARAMETERS, parameters.into()),
+            Value::fields([(1, context.into())]),
+        ];
+        match self.call("alter_table_with_environment_context", arguments) {
+            Ok(Reply::Result(_)) => Ok(true),
+            // The metastore repeats a change after a fault of its database, and the repeat then
+            // finds our own pointer.
+            Ok(Reply::Exception(_, message)) if message.contains(MODIFIED) => {
+                let unknown = |error: Error| Error::CommitUnknown(error.to_string());
+                Ok(self.pointer(database, name).map_err(unknown)?.as_deref() == Some(new))
+            }
+            Ok(Reply::Exception(_, message)) => Err(match refused(message) {
+                Error::Catalog(message) => Error::CommitUnknown(message),
+                denied => denied,
+            }),
+            Err(cause) => Err(Error::CommitUnknown(unanswered(cause))),
+        }
+    }
+
+    /// Asks for the lock that Iceberg's writers take for a commit. Returns the id to unlock with,
+    /// which is needed also if the lock is not granted.
+    pub fn request_lock(&mut self, database: &str, name: &str) -> Result<Value> {
+        let component = Value::fields([
+            (1, LOCK_EXCLUSIVE),
+            (2, LOCK_ON_TABLE),
+            (3, database.into()),
+            (4, name.into()),
+            (6, LOCK_WITHOUT_TRANSACTION),
+        ]);
+        let components = Value::list(TType::Struct, [component]);
+        let request =
+            Value::fields([(1, components), (3, "lakepin".into()), (4, "lakepin".into())]);
+        self.demand("lock", vec![request])
+    }
+
+    /// Waits until the `lock` that was asked for is ours.
+    pub fn await_lock(&mut self, lock: &Value) -> Result<()> {
+        let (mut state, started) = (lock.field(2).cloned(), Instant::now());
+        while state == Some(LOCK_WAITING) && started.elapsed() < LOCK_LIMIT {
+            std::thread::sleep(LOCK_POLL);
+            state = self.demand("check_lock", vec![lock_id(lock)])?.field(2).cloned();
+        }
+        let busy = || Error::Conflict("another writer holds the table's lock".into());
+        (state == Some(LOCK_ACQUIRED)).then_some(()).ok_or_else(busy)
+    }
+
+    pub fn unlock(&mut self, lock: &Value) -> Result<()> {
+        const NO_SUCH_LOCK: i16 = 1;
+        self.ask("unlock", vec![lock_id(lock)], NO_SUCH_LOCK).map(drop)
+    }
+
+    pub fn create(&mut self, database: &str, name: &str, folder: &str, file: &str) -> Result<bool> {
+        const ALREADY_EXISTS: i16 = 1;
+        self.ask("create_database", vec![Value::fields([(1, database.into())])], ALREADY_EXISTS)?;
+        let format = (2, "org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe".into());
+        let no_columns = Value::list(TType::Struct, []);
+        let storage = [(1, no_columns), (2, folder.into()), (7, Value::fields([format]))];
+        let table = Value::fields([
+            (TABLE_NAME, name.into()),
+            (2, database.into()),
+            (7, Value::fields(storage)),
+            (TABLE_PARAMETERS, metastore::first_parameters(file).into()),
+            (12, "EXTERNAL_TABLE".into()),
+        ]);
+        Ok(self.ask("create_table", vec![table], ALREADY_EXISTS)?.is_some())
+    }
+
+    pub fn drop_table(&mut self, database: &str, name: &str) -> Result<bool> {
+        const NO_SUCH_OBJECT: i16 = 1;
+        let arguments = vec![database.into(), name.into(), Value::Bool(false)];
+        Ok(self.ask("drop_table", arguments, NO_SUCH_OBJECT)?.is_some())
+    }
+}
+
+/// The request that names the lock of a `LockResponse`.
+fn lock_id(lock: &Value) -> Value {
+    Value::fields(lock.field(1).map(|id| (1, id.clone())))
+}

@@ -1,0 +1,177 @@
+//! The Hive metastore, over Thrift.
+
+mod calls;
+mod thrift;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+
+use self::thrift::Connection;
+use super::closed::ClosedNamespaces;
+use super::metastore::{self, database};
+use super::pointer::Pointers;
+use super::{CatalogConfig, Listed, Namespaces};
+use crate::storage::settings::flag;
+use crate::{Error, Result, TableName};
+
+const DEFAULT_PORT: u16 = 9083;
+const MAX_IDLE_CONNECTIONS: usize = 4;
+
+pub(super) struct Hive {
+    pool: Arc<Pool>,
+    takes_locks: bool,
+    closed: ClosedNamespaces,
+}
+
+struct Pool {
+    /// Each is `host:port`.
+    servers: Vec<String>,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Pool {
+    fn connect(&self) -> Result<Connection> {
+        Connection::open(&self.servers).map_err(|cause| Error::Catalog(calls::unanswered(cause)))
+    }
+
+    /// Reads on an idle connection. If that fails, as after a restart of the metastore, a new one
+    /// takes its place.
+    fn read<T>(&self, read: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+        let on = |mut connection| {
+            let result = read(&mut connection)?;
+            let mut idle = self.idle.lock();
+            if idle.len() < MAX_IDLE_CONNECTIONS {
+                idle.push(connection);
+            }
+            Ok(result)
+        };
+        let idle = self.idle.lock().pop();
+        idle.and_then(|connection| on(connection).ok()).map_or_else(|| on(self.connect()?), Ok)
+    }
+
+    /// Runs `change` while we hold the table's lock.
+    fn locked<T>(
+        &self,
+        database: &str,
+        name: &str,
+        change: impl FnOnce(&mut Connection) -> Result<T>,
+    ) -> Result<T> {
+        let mut connection = self.connect()?;
+        let lock = connection.request_lock(database, name)?;
+        let outcome = connection.await_lock(&lock).and_then(|()| change(&mut connection));
+        let unlocked = match outcome {
+            Ok(_) => connection.unlock(&lock),
+            Err(_) => self.connect().and_then(|mut sound| sound.unlock(&lock)),
+        };
+        if let Err(error) = unlocked {
+            tracing::warn!(%error, "cannot unlock {database}.{name}, so writers wait until that lapses");
+        }
+        outcome
+    }
+}
+
+impl Hive {
+    /// The URI is `thrift://host:port`, or several of those with commas between them.
+    pub fn new(config: &CatalogConfig) -> Result<Self> {
+        let server = |uri: &str| {
+            let uri: reqwest::Url = uri.trim().parse().ok()?;
+            Some(format!("{}:{}", uri.host_str()?, uri.port().unwrap_or(DEFAULT_PORT)))
+        };
+        let servers = config.uri.split(',').map(server).collect::<Option<_>>();
+        let servers = servers.ok_or_else(|| Error::Config("write thrift://host:port".into()))?;
+        let settings = config.properties();
+        if flag(&settings, "hive.kerberos-authentication") == Some(true) {
+            return Err(Error::Config("a metastore that needs Kerberos is not supported".into()));
+        }
+        Ok(Self {
+            pool: Arc::new(Pool { servers, idle: Mutex::default() }),
+            takes_locks: flag(&settings, "engine.hive.lock-enabled").unwrap_or(true),
+            closed: ClosedNamespaces::default(),
+        })
+    }
+
+    /// The work runs to its end even if the caller gives up, so no lock is left behind.
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Pool) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let pool = self.pool.clone();
+        let done = tokio::task::spawn_blocking(move || work(&pool)).await;
+        done.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))
+    }
+
+    async fn databases(&self) -> Result<Vec<String>> {
+        self.blocking(|pool| pool.read(Connection::databases)).await
+    }
+
+    /// A database that is closed to us holds nothing.
+    async fn tables(&self, database: String) -> Result<Vec<Listed>> {
+        let listed = database.clone();
+        match self.blocking(move |pool| pool.read(|hive| hive.tables(&listed))).await {
+            Err(Error::Denied(cause)) => {
+                self.closed.report(&database, &cause);
+                Ok(Vec::new())
+            }
+            tables => tables,
+        }
+    }
+}
+
+fn parts(name: &TableName) -> Result<(String, String)> {
+    Ok((database(name)?.to_lowercase(), name.name.to_lowercase()))
+}
+
+#[async_trait]
+impl Pointers for Hive {
+    async fn list(&self) -> Result<Vec<Listed>> {
+        metastore::list_all(self.databases().await?, |database| self.tables(database)).await
+    }
+
+    async fn get(&self, name: &TableName) -> Result<Option<String>> {
+        let Ok((database, name)) = parts(name) else { return Ok(None) };
+        self.blocking(move |pool| pool.read(|hive| hive.pointer(&database, &name))).await
+    }
+
+    async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
+        let ((database, name), old, new) = (parts(name)?, old.to_owned(), new.to_owned());
+        let takes_locks = self.takes_locks;
+        self.blocking(move |pool| {
+            let swap = |hive: &mut Connection| hive.swap(&database, &name, &old, &new);
+            if takes_locks {
+                pool.locked(&database, &name, swap)
+            } else {
+                swap(&mut pool.connect()?)
+            }
+        })
+        .await
+    }
+
+    async fn insert(&self, name: &TableName, folder: &str, metadata_file: &str) -> Result<bool> {
+        let ((database, name), folder) = (parts(name)?, folder.to_owned());
+        let file = metadata_file.to_owned();
+        self.blocking(move |pool| pool.connect()?.create(&database, &name, &folder, &file)).await
+    }
+
+    async fn remove(&self, name: &TableName) -> Result<bool> {
+        let (database, name) = parts(name)?;
+        self.blocking(move |pool| pool.connect()?.drop_table(&database, &name)).await
+    }
+
+    fn namespaces(&self) -> Option<&dyn Namespaces> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Namespaces for Hive {
+    async fn namespaces_in(&self, parent: &[String]) -> Result<Vec<Vec<String>>> {
+        let databases = if parent.is_empty() { self.databases().await? } else { Vec::new() };
+        Ok(databases.into_iter().map(|database| vec![database]).collect())
+    }
+
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>> {
+        Ok(self.tables(namespace.join(".")).await?.into_iter().map(|table| table.name).collect())
+    }
+}

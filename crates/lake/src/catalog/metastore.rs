@@ -1,0 +1,54 @@
+//! What Glue and the Hive metastore have in common: one level of databases, and tables of any kind,
+//! whose parameters mark those of Iceberg.
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Listed;
+use crate::{Error, Properties, Result, TableName};
+
+const KIND: &str = "table_type";
+pub(super) const POINTER: &str = "metadata_location";
+const PREVIOUS_POINTER: &str = "previous_metadata_location";
+const PARALLEL_LISTINGS: usize = 8;
+
+/// The database that holds the table.
+pub(super) fn database(name: &TableName) -> Result<&str> {
+    match &name.namespace[..] {
+        [database] => Ok(database),
+        _ => Err(Error::Config(format!("this catalog names a table database.table, not {name}"))),
+    }
+}
+
+/// The metadata file of the table with these parameters, unless it is a view or of another format.
+pub(super) fn pointer(parameters: &Properties) -> Option<String> {
+    parameters.get(KIND).filter(|kind| kind.eq_ignore_ascii_case("iceberg"))?;
+    parameters.get(POINTER).cloned()
+}
+
+/// The table in a listing, if it is one of Iceberg's.
+pub(super) fn listed(database: &str, name: &str, parameters: &Properties) -> Option<Listed> {
+    let name = TableName { namespace: vec![database.to_owned()], name: name.to_owned() };
+    Some(Listed { name, location: Some(pointer(parameters)?) })
+}
+
+/// The parameters of a new table.
+pub(super) fn first_parameters(metadata_file: &str) -> Properties {
+    let parameters = [("EXTERNAL", "TRUE"), (KIND, "ICEBERG"), (POINTER, metadata_file)];
+    parameters.into_iter().map(|(key, value)| (key.to_owned(), value.to_owned())).collect()
+}
+
+/// The parameters that point at `new`, provided that these point at `old`.
+pub(super) fn swapped(mut parameters: Properties, old: &str, new: &str) -> Option<Properties> {
+    pointer(&parameters).filter(|found| found == old)?;
+    parameters.insert(POINTER.to_owned(), new.to_owned());
+    parameters.insert(PREVIOUS_POINTER.to_owned(), old.to_owned());
+    Some(parameters)
+}
+
+/// The tables of all `databases`.
+pub(super) async fn list_all<F: Future<Output = Result<Vec<Listed>>>>(
+    databases: Vec<String>,
+    tables_in: impl Fn(String) -> F,
+) -> Result<Vec<Listed>> {
+    stream::iter(databases).map(tables_in).buffer_unordered(PARALLEL_LISTINGS).try_concat().await
+}

@@ -1,0 +1,130 @@
+//! Credentials that are renewed before they expire, without holding up the requests that use them.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use object_store::CredentialProvider;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Error, Result};
+
+/// The longest that credentials are taken to last, since a stated expiry rests on our wall clock.
+pub(crate) const LONGEST_LIFE: Duration = Duration::from_secs(600);
+const SHORTEST_RENEWAL: Duration = Duration::from_secs(1);
+
+/// A value, and when it expires if its source says.
+pub(crate) struct Lease<T> {
+    pub value: T,
+    pub expires_at: Option<SystemTime>,
+}
+
+impl<T> Lease<T> {
+    /// Takes the expiry as catalogs write it, in milliseconds since 1970.
+    pub fn until_ms(value: T, expiry_ms: Option<&str>) -> Self {
+        let since_1970 = expiry_ms.and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
+        Self { value, expires_at: since_1970.and_then(|since| UNIX_EPOCH.checked_add(since)) }
+    }
+}
+
+/// A value that is fetched again halfway through its life. Only a caller that finds none, or an
+/// expired one, waits for that. If a renewal fails, the old value stays.
+pub(crate) struct Renewing<T>(Arc<Shared<T>>);
+
+struct Shared<T> {
+    state: Mutex<State<T>>,
+    renewing: Arc<tokio::sync::Mutex<()>>,
+    fetch: Box<dyn Fn() -> BoxFuture<'static, Result<Lease<T>>> + Send + Sync>,
+}
+
+struct State<T> {
+    value: Result<Arc<T>>,
+    renew_at: Instant,
+    expires_at: Option<Instant>,
+}
+
+impl<T> State<T> {
+    fn of(lease: Lease<T>) -> Self {
+        let life =
+            lease.expires_at.map(|end| end.duration_since(SystemTime::now()).unwrap_or_default());
+        let renew_in = (life.unwrap_or(LONGEST_LIFE).min(LONGEST_LIFE) / 2).max(SHORTEST_RENEWAL);
+        Self {
+            value: Ok(Arc::new(lease.value)),
+            renew_at: Instant::now() + renew_in,
+            expires_at: life.and_then(|life| Instant::now().checked_add(life)),
+        }
+    }
+
+    fn empty() -> Self {
+        let (now, none) = (Instant::now(), Error::Store("there are no credentials yet".into()));
+        Self { value: Err(none), renew_at: now, expires_at: Some(now) }
+    }
+}
+
+impl<T: Send + Sync + 'static> Renewing<T> {
+    /// Starts from `first`, or else fetches on the first use.
+    pub fn new<F>(first: Option<Lease<T>>, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<Lease<T>>> + Send + 'static,
+    {
+        Self(Arc::new(Shared {
+            state: Mutex::new(first.map_or_else(State::empty, State::of)),
+            renewing: Arc::default(),
+            fetch: Box::new(move || fetch().boxed()),
+        }))
+    }
+
+    /// The value, which is the same allocation until it is renewed.
+    pub async fn get(&self) -> Result<Arc<T>> {
+        let now = Instant::now();
+        let (due, expired) = {
+            let state = self.0.state.lock();
+            (now >= state.renew_at, state.expires_at.is_some_and(|at| now >= at))
+        };
+        // A task of its own renews, so that a caller who gives up does not undo the work.
+        if due && let Ok(alone) = self.0.renewing.clone().try_lock_owned() {
+            tokio::spawn(self.0.clone().renew_if_due().map(|()| drop(alone)));
+        }
+        if due && expired {
+            drop(self.0.renewing.lock().await);
+        }
+        self.0.state.lock().value.clone()
+    }
+}
+
+impl<T> Shared<T> {
+    async fn renew_if_due(self: Arc<Self>) {
+        if Instant::now() < self.state.lock().renew_at {
+            return;
+        }
+        let fetched = (self.fetch)().await;
+        let mut state = self.state.lock();
+        state.renew_at = Instant::now() + SHORTEST_RENEWAL;
+        match fetched {
+            Ok(lease) => *state = State::of(lease),
+            Err(error) if state.value.is_ok() => tracing::warn!(%error, "cannot renew credentials"),
+            Err(error) => state.value = Err(error),
+        }
+    }
+}
+
+#[async_trait]
+impl<T: Send + Sync + 'static> CredentialProvider for Renewing<T> {
+    type Credential = T;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<T>> {
+        let failed =
+            |cause| object_store::Error::Generic { store: "sign-in", source: Box::new(cause) };
+        self.get().await.map_err(failed)
+    }
+}
+
+impl<T> fmt::Debug for Renewing<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Renewing").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,196 @@
+//! Nothing that a table's writer controls decides where we connect, or as whom.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{HeaderMap, Method, Uri};
+use bytes::Bytes;
+use iceberg::TableUpdate;
+use lakepin_lake::{Catalog, CatalogConfig, Error, Table};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use crate::catalogs::set;
+use crate::writer::creation;
+use crate::{s3_settings, serve};
+
+type Requests = Arc<Mutex<Vec<String>>>;
+
+/// An S3 server that notes each request as its method, its path and its keys.
+async fn store() -> (String, Requests) {
+    let note =
+        async |seen: State<Requests>, method: Method, uri: Uri, head: HeaderMap, body: Bytes| {
+            let text = |name| head.get(name).map_or("", |value| value.to_str().unwrap());
+            let key = text("authorization").split(['=', '/']).nth(1).unwrap_or("anonymous");
+            let deleted = str::from_utf8(&body).unwrap().split("<Key>").nth(1).unwrap_or_default();
+            let path = format!("{}{deleted}", uri.path());
+            seen.lock().push(format!("{method} {path} as {key}:{}", text("x-amz-security-token")));
+            ([("etag", "1")], "<DeleteResult><Deleted><Key/></Deleted></DeleteResult>")
+        };
+    let requests = Requests::default();
+    (serve(Router::new().fallback(note).with_state(requests.clone())).await, requests)
+}
+
+struct Lake {
+    catalog: Catalog,
+    table: Table,
+    requests: Requests,
+    folder: TempDir,
+}
+
+/// A table at `s3://lake/db/t`, whose writer has then set `properties`.
+async fn lake(config: CatalogConfig, properties: &[(&str, &str)]) -> Lake {
+    let ((url, requests), folder) = (store().await, tempfile::tempdir().unwrap());
+    let config = CatalogConfig {
+        uri: format!("sqlite:///{}/catalog.db", folder.path().display()),
+        properties: s3_settings(&url, "ours").into_iter().collect(),
+        create: true,
+        ..config
+    };
+    let catalog = Catalog::connect(&config).await.unwrap();
+    let (name, creation) = ("db.t".parse().unwrap(), creation("s3://lake/db/t".into()));
+    let table = catalog.create_table(&name, creation).await.unwrap();
+    let updates = properties.iter().map(|(key, value)| set(key, value)).collect();
+    let table = catalog.commit(&table, Vec::new(), updates).await.unwrap();
+    requests.lock().clear();
+    Lake { catalog, table, requests, folder }
+}
+
+impl Lake {
+    /// Whether each way to reach a file reaches `location`. They must agree.
+    async fn reaches(&self, location: &str) -> bool {
+        let storage = self.table.storage_for(location);
+        let outcomes = [
+            storage.put(location, "bytes".into()).await,
+            storage.put_if_absent(location, "bytes".into()).await.map(drop),
+            storage.replace(location, "bytes".into(), None).await.map(drop),
+            storage.get(location).await.map(drop),
+            storage.get_range(location, 0..1).await.map(drop),
+            storage.get_if_changed(location, None).await.map(drop),
+            storage.size(location).await.map(drop),
+            storage.source(&location.into(), 5).map(drop),
+            storage.delete(location).await,
+            storage.list(location).await.map(drop),
+            storage.delete_folder(location).await,
+        ];
+        let refused = outcomes.map(|outcome| {
+            matches!(outcome, Err(Error::Unreadable(why)) if why.contains("--allow-location"))
+        });
+        assert!(refused.iter().all(|one| *one == refused[0]), "{location}: {refused:?}");
+        !refused[0]
+    }
+}
+
+#[tokio::test]
+async fn a_tables_properties_choose_no_server_and_no_role() {
+    let (other, astray) = store().await;
+    let region = format!("x@{}/", other.trim_start_matches("http://"));
+    let properties = [
+        ("s3.endpoint", &*other),
+        ("s3.proxy-uri", &other),
+        ("s3.signer.uri", &other),
+        ("s3.region", &region),
+        ("client.region", &region),
+        ("s3.force-virtual-addressing", "true"),
+        ("s3.role-arn", "arn:aws:iam::123456789012:role/admin"),
+        ("client.profile-name", "admin"),
+    ];
+    let lake = lake(CatalogConfig::default(), &properties).await;
+    lake.table.storage.get("s3://lake/db/t/a").await.unwrap();
+    assert_eq!(lake.requests.lock()[0], "GET /lake/db/t/a as ours:hush-session");
+    assert_eq!(*astray.lock(), [""; 0]);
+}
+
+#[tokio::test]
+async fn credentials_come_whole_from_one_source() {
+    let keys = |start: &str| ["access-key-id", "secret-access-key"].map(|k| format!("{start}.{k}"));
+    let ([id, secret], [client_id, client_secret]) = (keys("s3"), keys("client"));
+    for (properties, used) in [
+        (vec![(&*id, "its"), (&secret, "hush")], Ok("its:")),
+        (vec![(&id, "its"), (&secret, "hush"), ("s3.session-token", "t")], Ok("its:t")),
+        (vec![(&id, "its"), (&secret, "hush"), ("client.session-token", "t")], Ok("its:")),
+        (vec![(&client_id, "its"), (&client_secret, "hush")], Ok("its:")),
+        (vec![("s3.session-token", "stray")], Ok("ours:hush-session")),
+        (vec![(&id, "its")], Err("must be set together")),
+        (vec![(&id, "its\r\nhost: x"), (&secret, "hush")], Err("control character")),
+    ] {
+        let lake = lake(CatalogConfig::default(), &properties).await;
+        match (lake.table.storage.get("s3://lake/db/t/a").await, used) {
+            (Ok(_), Ok(used)) => {
+                assert_eq!(lake.requests.lock()[0], format!("GET /lake/db/t/a as {used}"))
+            }
+            (Err(error), Err(cause)) => assert!(error.to_string().contains(cause), "{error}"),
+            other => panic!("{properties:?}: {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn by_default_a_table_reaches_only_its_own_bucket() {
+    let lake = lake(CatalogConfig::default(), &[]).await;
+    let moved = TableUpdate::SetLocation { location: "s3://other/t".into() };
+    let table = lake.catalog.commit(&lake.table, Vec::new(), vec![moved]).await.unwrap();
+    let lake = Lake { table, ..lake };
+    let secret = lake.folder.path().join("secret");
+    std::fs::write(&secret, "hush").unwrap();
+    lake.requests.lock().clear();
+    let secret = secret.to_str().unwrap();
+    for location in [secret, &format!("file://{secret}"), "s3://other/t/a", "s3://lake2/db/t/a"] {
+        assert!(!lake.reaches(location).await, "{location}");
+    }
+    assert_eq!(*lake.requests.lock(), [""; 0]);
+    assert_eq!(std::fs::read(secret).unwrap(), b"hush");
+    assert!(lake.reaches("s3a://lake/imports/a").await);
+}
+
+#[tokio::test]
+async fn the_operator_widens_or_narrows_that() {
+    let places = ["lake/db/t/a", "lake/db/_lakepin/a", "lake/db/t2/a", "more/a/b", "more/ab"];
+    for (allowed, index_location, reached) in [
+        (vec!["none"], None, [true, true, false, false, false]),
+        (vec!["s3://more/a/"], None, [true, true, false, true, false]),
+        (vec!["s3://lake", "s3://more"], None, [true; 5]),
+        (vec![], Some("s3://more/a"), [true, true, true, true, false]),
+    ] {
+        let config = CatalogConfig {
+            allowed_locations: allowed.iter().map(|folder| (*folder).to_owned()).collect(),
+            index_location: index_location.map(str::to_owned),
+            ..CatalogConfig::default()
+        };
+        let lake = lake(config, &[]).await;
+        for (place, reached) in places.into_iter().zip(reached) {
+            assert_eq!(
+                lake.reaches(&format!("s3://{place}")).await,
+                reached,
+                "{allowed:?} {place}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_commit_writes_and_deletes_only_beside_the_catalogs_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = |name: &str| format!("{}/{name}", folder.path().display());
+    let catalog = crate::writer::sqlite(&folder).await;
+    let table = catalog.create_table(&"db.t".parse().unwrap(), creation(place("t"))).await.unwrap();
+    let victims = [place("other.metadata.json"), place("t/metadata/manifest.avro")];
+    victims.iter().for_each(|victim| std::fs::write(victim, "").unwrap());
+    let mut json: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&*table.metadata_location).unwrap()).unwrap();
+    let entry = |file| serde_json::json!({"metadata-file": file, "timestamp-ms": 1});
+    json["metadata-log"] = victims.iter().map(entry).collect();
+    json["location"] = place("moved").into();
+    json["properties"] = serde_json::json!({
+        "write.metadata.path": place("elsewhere"),
+        "write.metadata.previous-versions-max": "1",
+        "write.metadata.delete-after-commit.enabled": "true",
+    });
+    std::fs::write(&*table.metadata_location, json.to_string()).unwrap();
+
+    let catalog = crate::writer::sqlite(&folder).await;
+    let table = catalog.commit(&table, Vec::new(), vec![set("a", "b")]).await.unwrap();
+    assert!(table.metadata_location.starts_with(&place("t/metadata/00001-")));
+    assert!(victims.iter().all(|victim| std::fs::exists(victim).unwrap()));
+}
