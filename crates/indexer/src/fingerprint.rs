@@ -118,6 +118,7 @@ fn hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
         DataType::LargeBinary => bytes(seed, |row| array.as_binary::<i64>().value(row)),
         DataType::FixedSizeBinary(_) => bytes(seed, |row| array.as_fixed_size_binary().value(row)),
         DataType::List(_) => list_hasher(array, seed)?,
+        DataType::Map(..) => map_hasher(array, seed)?,
         other => return Err(Error::Refused(format!("a column of type {other} cannot be indexed"))),
     })
 }
@@ -133,6 +134,19 @@ fn list_hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
             let hashes: Vec<[u8; 16]> = hashes.map(u128::to_le_bytes).collect();
             xxh3_128_with_seed(hashes.as_flattened(), seed)
         })
+    }))
+}
+
+fn map_hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
+    let map = array.as_map();
+    let (hash_key, hash_value) = (hasher(map.keys(), seed)?, hasher(map.values(), seed)?);
+    Ok(Box::new(move |row| {
+        let entries =
+            (map.offsets()[row] as usize..map.offsets()[row + 1] as usize).flat_map(|at| {
+                [hash_key(at), if map.values().is_valid(at) { hash_value(at) } else { 0 }]
+            });
+        let hashes: Vec<[u8; 16]> = entries.map(u128::to_le_bytes).collect();
+        xxh3_128_with_seed(hashes.as_flattened(), seed)
     }))
 }
 
