@@ -41,8 +41,8 @@ STARTUP_S = 600
 _http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def call(url: str, method: str = "GET", body: Json | None = None) -> bytes:
-    data = json.dumps(body).encode() if body else None
+def call(url: str, method: str = "GET", body: object = None) -> bytes:
+    data = None if body is None else json.dumps(body).encode()
     request = urllib.request.Request(url, data, {"content-type": "application/json"}, method=method)
     with _http.open(request, timeout=30) as response:
         return bytes(response.read())

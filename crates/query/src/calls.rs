@@ -30,7 +30,6 @@ const TRAILER_BYTES: usize = 3 * size_of::<u32>();
 #[derive(Clone)]
 pub struct Peers {
     pub cluster: Arc<Cluster>,
-    pub admission: Arc<Admission>,
 }
 
 impl Peers {
@@ -59,11 +58,7 @@ impl Peers {
         let [held, mut queued, worked] =
             std::array::from_fn(|_| Duration::from_micros(trailer.get_u32_le().into()));
         if request_bytes + body.len() <= PROMPT_MESSAGE_BYTES {
-            let in_transit = sent_at.elapsed().saturating_sub(held);
-            queued += in_transit;
-            if peer != self.cluster.me() {
-                self.admission.note_delay(peer, in_transit);
-            }
+            queued += sent_at.elapsed().saturating_sub(held);
         }
         let timing = Timing { queued, worked };
         meter::charge_call(timing);

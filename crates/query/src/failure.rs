@@ -21,35 +21,18 @@ pub enum Failure {
     /// The node did not take the call: it is down, starting, or of another release.
     #[error("{0}")]
     Unanswered(String),
-    /// The node declined a call, since it has no copy of these of its segments.
-    #[error("no node that could take the call has a copy of its segments")]
+    /// The node declined a call, since it lacks the items at these offsets in it. With none named,
+    /// it has been away and has yet to mount their version.
+    #[error("no node that could take the call has a copy of what it needs")]
     Cold(Vec<u32>),
-    /// The node declined a call, since it has been away and has yet to mount the version.
-    #[error("a node has yet to catch up with its peers")]
-    Behind,
+    /// The node declined a call, since it cannot read the store while other nodes can.
+    #[error("the node cannot read the table's store")]
+    NoStore,
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
 impl Failure {
-    /// Whether the cause may lie with the node that was asked, so that any other could succeed.
-    pub fn is_local(&self) -> bool {
-        use ErrorCode::{CatalogUnavailable, NotFound, StoreUnavailable};
-        matches!(
-            self,
-            Self::Unanswered(_)
-                | Self::Query(QueryError {
-                    code: CatalogUnavailable | NotFound | StoreUnavailable,
-                    ..
-                })
-        )
-    }
-
-    /// Whether the node had no room for the work, so that only a warmer one could succeed.
-    pub fn is_overload(&self) -> bool {
-        matches!(self, Self::Query(QueryError { code: ErrorCode::Overloaded, .. }))
-    }
-
     /// Whether the cause lies with some data, and not with the request.
     pub fn is_skippable(&self) -> bool {
         !matches!(self, Self::Query(error) if matches!(error.status(), 400 | 413))
@@ -60,7 +43,7 @@ impl Failure {
         match self {
             Self::Query(error) => error,
             Self::Unanswered(_) | Self::Cold(_) => ErrorCode::NodeUnavailable.because(self),
-            Self::Behind => ErrorCode::IndexBehind.because(self),
+            Self::NoStore => ErrorCode::StoreUnavailable.because(self),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
             Self::Vanished(cause) | Self::IndexLost(cause) => {
                 ErrorCode::StoreUnavailable.because(cause)

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::api::SearchRequest;
 use crate::protocol::{
-    Call, Choice, GroupChoice, Matching, Order, Place, SortKey, Step, Task, VersionName, Window,
+    Call, GroupChoice, Matching, Order, Place, SortKey, Step, Task, VersionName, Window,
 };
 
 const FILTER: &str = "NOT (id IN (1, 2) OR model LIKE 'v%') AND id IS NOT NULL";
@@ -152,7 +152,7 @@ fn calls_of_peers() {
         version: VersionName { table: "db.t".into(), root: ObjectWriter::default().finish(&()).0 },
         segments: vec![0, 3],
         step: Arc::new(Step { session: 1, matching, task, grouped: None, light: true }),
-        choice: Choice::First,
+        may_decline: true,
     };
     fuzz(&to_bytes(&call), |bytes| from_bytes::<Call>(bytes).is_ok());
 }

@@ -22,9 +22,11 @@ pub mod limits;
 mod mount;
 mod node;
 mod protocol;
+mod residency;
 mod room;
 mod shortlist;
 mod storage_settings;
+mod watchers;
 
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 pub use coordinator::Arrival;

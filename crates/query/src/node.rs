@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use lakepin_cluster::{Cluster, Handler, NodeCache, NodeId};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
-use parking_lot::RwLock;
+use lakepin_serving::routing::Router;
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
 use crate::admission::Admission;
@@ -21,7 +23,9 @@ use crate::coordinator::RecallSampler;
 use crate::failure::Result;
 use crate::follow::Table;
 use crate::leaf::Sessions;
-use crate::protocol::{Call, Choice};
+use crate::mount::Kind;
+use crate::protocol::Call;
+use crate::residency::Residency;
 use crate::room::Room;
 
 /// One stateless query node.
@@ -32,6 +36,8 @@ pub struct Node {
     pub(crate) fetcher: Fetcher,
     pub(crate) admission: Arc<Admission>,
     pub(crate) peers: Peers,
+    pub(crate) router: Mutex<Router>,
+    pub(crate) residency: Residency,
     pub(crate) sessions: Arc<Sessions>,
     pub(crate) index_room: Room,
     pub(crate) row_room: Room,
@@ -46,13 +52,15 @@ impl Node {
     /// Starts to follow the catalog's indexed tables and to answer peers. It needs a multi-threaded
     /// runtime, and lasts as long as that does.
     pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
-        let admission = Admission::start(cluster.me());
+        let fetcher = Fetcher::new(cache.clone());
         let node = Arc::new(Self {
-            peers: Peers { cluster: cluster.clone(), admission: admission.clone() },
-            admission,
+            admission: Admission::start(),
+            peers: Peers { cluster: cluster.clone() },
+            router: Mutex::new(Router::new(cluster.me(), Instant::now())),
+            residency: Residency::start(cluster.clone(), cache.clone(), fetcher.clone()),
             catalog,
             cluster,
-            fetcher: Fetcher::new(cache.clone()),
+            fetcher,
             cache,
             sessions: Sessions::start(),
             index_room: Room::new("uncached index: retry, or give the nodes more cache"),
@@ -80,7 +88,7 @@ impl Node {
         Ok(self.table_named(name).await?.status(self))
     }
 
-    /// Whether every indexed table is mounted.
+    /// Whether every indexed table is mounted, and this node has not lost the store of any.
     pub fn ready(&self) -> bool {
         self.listed.load(Relaxed) && self.tables.read().values().all(|table| table.is_ready())
     }
@@ -111,18 +119,26 @@ impl Node {
             Call::Relay { table, object } => {
                 Ok(reply(self.table_named(&table).await?.objects().whole(object).await?))
             }
-            Call::Prepare { version, segments } => {
-                self.version_named(&version, Choice::Last).await?.warm(self, &segments).await;
+            Call::ReadsStore { table } => {
+                Ok(reply(self.table_named(&table).await?.can_read_store().await))
+            }
+            Call::Prepare { version, generation } => {
+                let (table, version) = self.version_named(&version, false).await?;
+                table.share.expect(generation, version);
+                table.share.prepared(generation).await;
                 Ok(reply(()))
             }
-            Call::Search { version, segments, step, choice } => {
-                let version = self.version_named(&version, choice).await?;
-                version.take_call(self, &segments, choice)?;
-                self.search_segments(&version, segments, &step).await
+            Call::Search { version, segments, step, may_decline } => {
+                let (table, version) = self.version_named(&version, may_decline).await?;
+                table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?;
+                let search = self.search_segments(&version, segments, &step);
+                version.objects.store_health.observe(search).await
             }
-            Call::Rows { version, columns, files, most_bytes, choice } => {
-                let version = self.version_named(&version, choice).await?;
-                self.fetch_rows(&version, &columns, &files, most_bytes).await
+            Call::Rows { version, columns, files, most_bytes, may_decline } => {
+                let (table, version) = self.version_named(&version, may_decline).await?;
+                table.share.take_files(&version, &files, may_decline)?;
+                let fetch = self.fetch_rows(&version, &columns, &files, most_bytes);
+                version.objects.store_health.observe(fetch).await
             }
         }
     }

@@ -1,4 +1,5 @@
-//! What nodes ask of each other. Each [`Call`] names the type of its reply.
+//! What nodes ask of each other. Each [`Call`] names the type of its reply. One that `may_decline` is
+//! declined by a node that is cold for it, since the caller has other nodes to ask.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -27,26 +28,20 @@ pub enum Call {
     Served { table: Arc<str>, generation: u64 },
     /// The bytes of a small object that every node needs.
     Relay { table: Arc<str>, object: ObjectRef },
-    /// Nothing, once the node has mounted its share of the version and copied these of its segments.
-    Prepare { version: VersionName, segments: Vec<u32> },
+    /// Whether the node can read the table's store.
+    ReadsStore { table: Arc<str> },
+    /// Nothing, once the node holds its share of what the version adds.
+    Prepare { version: VersionName, generation: u64 },
     /// A [`Reply`] with the outcome of `step` on some of the version's segments.
-    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, choice: Choice },
+    Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, may_decline: bool },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
     Rows {
         version: VersionName,
         columns: Selection,
         files: Vec<FileRows>,
         most_bytes: usize,
-        choice: Choice,
+        may_decline: bool,
     },
-}
-
-/// Which of the caller's choices a node is. Any but the last may decline a call for which it is cold.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Choice {
-    First,
-    Later,
-    Last,
 }
 
 /// Names an index version. A node reads its root only from that table's own index folder.

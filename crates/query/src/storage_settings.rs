@@ -23,7 +23,7 @@ impl Node {
             let nodes = self.cluster.members().nodes().len() as f64;
             sleep(PAUSE_PER_NODE.mul_f64(2.0 * nodes * fastrand::f64())).await;
             let names: Vec<_> = self.tables.read().keys().cloned().collect();
-            let unwatched = names.iter().filter(|name| !self.watchers(name).is_empty());
+            let unwatched = names.iter().filter(|name| !self.peers.watchers(name).is_empty());
             for name in unwatched.filter_map(|name| name.parse::<TableName>().ok()) {
                 metrics::counter!("lakepin_catalog_reads_total").increment(1);
                 if let Err(error) = self.catalog.load(&name).await {

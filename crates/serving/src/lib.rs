@@ -4,7 +4,9 @@
 //! - [`admission`] says which queries run, which wait and which are refused.
 //! - [`placement`] says which nodes own each part of an index.
 //! - [`routing`] says which of them to ask, and when to ask another.
+//! - [`residency`] says what a node holds in memory and on its disk.
 
 pub mod admission;
 pub mod placement;
+pub mod residency;
 pub mod routing;

@@ -1,6 +1,7 @@
 //! Which parts of which objects lie where in the cache file, and which to evict next.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,7 +56,9 @@ pub(super) struct Extents {
     bytes_by_object: foldhash::HashMap<u128, u64>,
     holes: Holes,
     /// The objects that go last, by who asked for that.
-    protected: HashMap<ObjectId, HashSet<ObjectId>>,
+    claims: HashMap<ObjectId, Vec<ObjectId>>,
+    /// How many claims name each of them.
+    protected: foldhash::HashMap<ObjectId, u32>,
     max_count: usize,
     held_bytes: u64,
     serials: u64,
@@ -70,7 +73,8 @@ impl Extents {
             by_place: BTreeMap::new(),
             bytes_by_object: foldhash::HashMap::default(),
             holes: Holes::default(),
-            protected: HashMap::new(),
+            claims: HashMap::new(),
+            protected: foldhash::HashMap::default(),
             max_count,
             held_bytes: 0,
             serials: 0,
@@ -160,9 +164,17 @@ impl Extents {
         }
     }
 
-    pub fn protect(&mut self, claimant: ObjectId, objects: HashSet<ObjectId>) {
-        self.protected.insert(claimant, objects);
-        self.protected.retain(|_, objects| !objects.is_empty());
+    pub fn protect(&mut self, claimant: ObjectId, objects: Vec<ObjectId>) {
+        objects.iter().for_each(|object| *self.protected.entry(*object).or_default() += 1);
+        for object in self.claims.remove(&claimant).into_iter().flatten() {
+            if let Entry::Occupied(mut claims) = self.protected.entry(object) {
+                *claims.get_mut() -= 1;
+                if *claims.get() == 0 {
+                    claims.remove();
+                }
+            }
+        }
+        self.claims.extend((!objects.is_empty()).then_some((claimant, objects)));
     }
 
     pub fn release(&mut self, place: Range<u64>) {
@@ -210,8 +222,7 @@ impl Extents {
         self.hand = extent.place.end;
         let object = ObjectId(key.0.to_le_bytes());
         match extent.uses.get_mut() {
-            0 if spares_protected && self.protected.values().any(|kept| kept.contains(&object)) => {
-            }
+            0 if spares_protected && self.protected.contains_key(&object) => {}
             0 => self.remove(key),
             uses => *uses -= 1,
         }

@@ -112,10 +112,15 @@ impl NodeCache {
 
     /// Frees all that is kept under the names of `objects`, which no version needs any more.
     pub fn forget_objects(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        let forget = |object: &ObjectId| self.forget_stored(*object, 0..u64::MAX);
+        self.forget_values(objects.into_iter().inspect(forget));
+    }
+
+    /// Frees the memory that is kept under the names of `objects`, and leaves them on the disk.
+    pub fn forget_values(&self, objects: impl IntoIterator<Item = ObjectId>) {
         let objects: HashSet<ObjectId> = objects.into_iter().collect();
         if !objects.is_empty() {
             self.memory.retain(|(object, _), _| !objects.contains(object));
-            objects.into_iter().for_each(|object| self.forget_stored(object, 0..u64::MAX));
         }
     }
 

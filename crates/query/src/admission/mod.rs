@@ -9,13 +9,11 @@ pub mod cores;
 mod estimate;
 mod memory;
 pub mod meter;
-mod queues;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use lakepin_cluster::NodeId;
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
 use lakepin_serving::admission::{Gate, QueryId, Refused, Verdict};
 use parking_lot::Mutex;
@@ -27,13 +25,10 @@ use cores::Cores;
 use estimate::{Estimate, Estimates, Shape, expression_bytes, expressions};
 pub use memory::{Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::Meter;
-use queues::Queues;
 
 /// What the queries on a node may hold together.
 const MEMORY_BYTES: u64 = 2 << 30;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
-const PROBES_A_ROUND: usize = 5;
-const HEDGE_SPACING: Duration = Duration::from_millis(50);
 
 /// What a node's queries share.
 pub struct Admission {
@@ -42,8 +37,6 @@ pub struct Admission {
     estimates: Estimates,
     state: Mutex<State>,
     has_queries: Notify,
-    queues: Mutex<Queues>,
-    hedged_at: Mutex<Option<Instant>>,
 }
 
 struct State {
@@ -64,7 +57,7 @@ pub struct Ticket {
 }
 
 impl Admission {
-    pub fn start(me: NodeId) -> Arc<Self> {
+    pub fn start() -> Arc<Self> {
         let cores = Cores::new();
         let (gate, waiting) = (Gate::new(cores.count), HashMap::default());
         let admission = Arc::new(Self {
@@ -73,10 +66,8 @@ impl Admission {
             estimates: Estimates::default(),
             state: Mutex::new(State { gate, next_id: 0, waiting, lag: Duration::ZERO }),
             has_queries: Notify::new(),
-            queues: Mutex::new(Queues::new(me)),
-            hedged_at: Mutex::default(),
         });
-        tokio::spawn(admission.clone().probe(me));
+        tokio::spawn(admission.clone().probe());
         admission
     }
 
@@ -130,40 +121,11 @@ impl Admission {
         self.state.lock().gate.is_congested(Lane::Light)
     }
 
-    /// Notes the part of a call to `node` that was not spent on its answer.
-    pub fn note_delay(&self, node: NodeId, delay: Duration) {
-        self.queues.lock().note(node, delay);
-    }
-
-    /// Whether `node` is known to be working through a queue, which would explain its silence.
-    pub fn is_congested(&self, node: NodeId) -> bool {
-        self.queues.lock().is_congested(node)
-    }
-
-    /// The nodes that were congested lately, while others were not.
-    pub fn hot_nodes(&self) -> Vec<NodeId> {
-        self.queues.lock().hot_nodes()
-    }
-
-    /// Whether a slow call may be doubled. When all are slow, that would only add to the cause.
-    pub fn may_hedge(&self) -> bool {
-        let mut hedged_at = self.hedged_at.lock();
-        let may = !self.is_busy() && hedged_at.is_none_or(|at| at.elapsed() > HEDGE_SPACING);
-        if may {
-            *hedged_at = Some(Instant::now());
-        }
-        may
-    }
-
     /// Calls time the queues of other nodes. This times the node's own, while it has queries.
-    async fn probe(self: Arc<Self>, me: NodeId) {
-        for probe in 1.. {
+    async fn probe(self: Arc<Self>) {
+        loop {
             let due = Instant::now() + PROBE_EVERY;
             sleep(PROBE_EVERY).await;
-            self.note_delay(me, due.elapsed());
-            if probe % PROBES_A_ROUND == 0 {
-                self.queues.lock().end_round();
-            }
             let is_idle = {
                 let mut state = self.state.lock();
                 state.lag = if state.gate.is_idle() { Duration::ZERO } else { due.elapsed() };
@@ -237,7 +199,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_query_waits_for_a_ticket_to_leave_but_only_for_half_of_its_time() {
-        let admission = Admission::start(NodeId(([127, 0, 0, 1], 1).into()));
+        let admission = Admission::start();
         let (request, time) = (SearchRequest::default(), Duration::from_secs(4));
         let admit = || admission.admit(ClientId(1), "db.t", &request, Instant::now() + time);
         let mut running: Vec<_> = std::iter::from_fn(|| admit().now_or_never()?.ok()).collect();

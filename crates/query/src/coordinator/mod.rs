@@ -13,7 +13,6 @@ mod pin;
 mod plan;
 mod query;
 mod recall;
-mod relief;
 mod rows;
 mod scatter;
 mod trace;
@@ -107,9 +106,9 @@ impl Node {
         let time = arrived..if request.allow_partial { deadline - reserve } else { deadline };
         loop {
             let pinned = match &cursor {
-                Some(cursor) => timeout_at(deadline, table.version(self, cursor.root))
-                    .await
-                    .map_err(|_| late())?,
+                Some(cursor) => {
+                    timeout_at(deadline, table.version(cursor.root)).await.map_err(|_| late())?
+                }
                 None => self.pin(&table, request.snapshot.as_ref(), deadline).await,
             };
             let version = pinned.map_err(for_client)?;

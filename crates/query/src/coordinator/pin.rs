@@ -37,7 +37,7 @@ impl Node {
         }
         let named = async {
             match table.resolve(self, &wanted).await? {
-                (Resolution::Root(entry), _) => table.version(self, entry.root).await,
+                (Resolution::Root(entry), _) => table.version(entry.root).await,
                 (resolution, _) => Err(refusal(table, &wanted, resolution)),
             }
         };
@@ -75,7 +75,7 @@ impl Node {
             loop {
                 match table.resolve(self, &wanted).await {
                     Ok((Resolution::Root(entry), generation)) => {
-                        let version = table.version(self, entry.root).await?;
+                        let version = table.version(entry.root).await?;
                         version.note_ancestor(id);
                         if fresh(table, generation, deadline).await?.name.root == entry.root {
                             return Ok(version);

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
+use lakepin_serving::routing::Routes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -16,12 +17,12 @@ use tokio::time::Instant;
 
 use super::cursor::{Cursor, Progress};
 use super::plan::{Plan, Ranking};
-use super::scatter::{Outcome, Scatter};
+use super::scatter::{Outcome, Stage, scatter};
 use super::trace::Trace;
 use crate::api::{Answer, AnswerBody, Hit, QueryError, SearchRequest, Skipped};
 use crate::failure::Result;
 use crate::limits;
-use crate::mount::Version;
+use crate::mount::{Kind, Version};
 use crate::node::Node;
 use crate::protocol::{Call, Matching, Step, Task};
 use crate::room::Taken;
@@ -155,42 +156,47 @@ impl<'a> Query<'a> {
             && !matching.filter.as_ref().is_some_and(Predicate::scans_keys);
         let grouped = self.plan.distinct_by;
         let step = Arc::new(Step { session, matching, task, grouped, light });
-        let scatter = Scatter {
-            node: self.node,
-            owners: &self.routes(session),
-            call: &|segments, choice| Call::Search {
-                version: self.version.name.clone(),
-                segments: segments.to_vec(),
-                step: step.clone(),
-                choice,
-            },
+        let stage = Stage {
+            name: step.task.name(),
             light,
-            isolate: partial,
+            partial,
             until: if partial { self.deadline - reserve } else { self.deadline },
+            seed: session,
+        };
+        let call = |segments: &[u32], may_decline| Call::Search {
+            version: self.version.name.clone(),
+            segments: segments.to_vec(),
+            step: step.clone(),
+            may_decline,
         };
         let name =
             |segment: u32| self.version.root.segments[segment as usize].segment.id.to_string();
         let skip = |segment, reason| Skipped { segment: Some(name(segment)), file: None, reason };
-        let found = self.gather(step.task.name(), scatter, skip).await?;
+        let routes = self.version.placement(Kind::Segment);
+        let all = (0..self.version.root.segments.len() as u32).collect_vec();
+        let found = self.gather(stage, &*routes, &all, call, skip).await?;
         Ok(found.into_iter().map(|(_, value)| value).collect())
     }
 
-    /// Runs a round of calls. Where it isolates failures, they are listed by `skip` and the rest
-    /// goes on; otherwise one fails the query.
+    /// Asks the nodes on the `routes` of `items`, and gives each reply with the items that it is for.
+    /// `call` makes the call for one node's items. A partial stage lists the items that fail, as
+    /// `skip` describes them, and goes on. In any other, one that fails ends the query.
     pub async fn gather<T: DeserializeOwned + Send>(
         &self,
-        stage: &'static str,
-        scatter: Scatter<'_>,
+        stage: Stage,
+        routes: impl Routes,
+        items: &[u32],
+        call: impl Fn(&[u32], bool) -> Call,
         skip: impl Fn(u32, String) -> Skipped,
     ) -> Result<Vec<(Vec<u32>, T)>> {
-        let started = Instant::now();
-        let outcomes = scatter.run().await;
-        self.trace.lock().record(stage, started, &outcomes);
+        let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
+        let outcomes = scatter((peers, router), stage, routes, items, call).await;
+        self.trace.lock().record(stage.name, started, &outcomes);
         let mut found = Vec::new();
         for Outcome { items, reply, .. } in outcomes {
             match reply {
                 Ok(reply) => found.push((items, reply.value)),
-                Err(failure) if scatter.isolate && failure.is_skippable() => {
+                Err(failure) if stage.partial && failure.is_skippable() => {
                     self.skipped
                         .lock()
                         .extend(items.into_iter().map(|item| skip(item, failure.to_string())));

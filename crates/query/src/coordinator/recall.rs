@@ -113,7 +113,7 @@ struct Rerun<'a> {
 impl Rerun<'_> {
     async fn measure(&mut self) -> Result<&'static str> {
         let Sample { version, request, scores, .. } = self.sample;
-        if self.node.admission.is_congested(self.node.cluster.me()) {
+        if self.node.admission.is_busy() {
             return Ok("busy");
         }
         let exact = SearchRequest {

@@ -15,11 +15,11 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 
 use super::query::{Page, Query, Rest};
-use super::scatter::Scatter;
+use super::scatter::Stage;
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROW_BYTES, ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
-use crate::mount::file_owners;
+use crate::mount::file_route;
 use crate::protocol::{Call, FileRows, Selection};
 use crate::room::{Room, Taken};
 
@@ -99,26 +99,28 @@ impl Query<'_> {
             file: rows[0].file.clone(),
             positions: rows.iter().map(|row| row.position).collect(),
         };
-        let scatter = Scatter {
-            node: self.node,
-            owners: &files.iter().map(|rows| file_owners(&members, &rows[0].file)).collect_vec(),
-            call: &|files, choice| Call::Rows {
-                choice,
-                version: self.version.name.clone(),
-                columns: columns.clone(),
-                files: files.iter().map(of_file).map(rows_of).collect(),
-                most_bytes,
-            },
+        let routes = files.iter().map(|rows| file_route(&members, &rows[0].file)).collect_vec();
+        let call = |files: &[u32], may_decline| Call::Rows {
+            version: self.version.name.clone(),
+            columns: columns.clone(),
+            files: files.iter().map(of_file).map(rows_of).collect(),
+            most_bytes,
+            may_decline,
+        };
+        let stage = Stage {
+            name: "rows",
             light: addresses.len() <= LIGHT_ROWS,
-            isolate: self.may_skip(),
+            partial: self.may_skip(),
             until: self.deadline,
+            seed: fastrand::u64(..),
         };
         let skip = |file, reason| Skipped {
             segment: None,
             file: Some(of_file(&file)[0].file.to_string()),
             reason,
         };
-        let replies = self.gather("rows", scatter, skip).await?;
+        let all = (0..files.len() as u32).collect_vec();
+        let replies = self.gather(stage, &routes[..], &all, call, skip).await?;
         Ok(replies
             .into_iter()
             .map(|(files, stream)| (files.iter().flat_map(of_file).cloned().collect(), stream))

@@ -1,42 +1,32 @@
-//! Sends each item of a step to its owner, and on along its route when that one is cold, fails or
-//! is slow.
+//! Carries out one stage's [`Round`]: sends the calls that it asks for, and tells it how they ended.
 
-use std::future::pending;
 use std::pin::pin;
-use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
-use itertools::Itertools;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lakepin_cluster::NodeId;
+use lakepin_serving::routing::{CHECK_EVERY, Round, Router, Routes, Verdict, View, Work};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
-use crate::api::ErrorCode;
+use crate::api::{ErrorCode, QueryError};
+use crate::calls::Peers;
 use crate::failure::{Failure, Result};
-use crate::mount::OWNERS;
-use crate::node::Node;
-use crate::protocol::{Call, Choice, Reply};
+use crate::protocol::{Call, Reply};
 
-/// Longer than the waves of a cold step, so that only a stalled owner is doubled.
-const HEDGE_AFTER: Duration = Duration::from_millis(500);
-/// Owners that fall silent may only be busy. Every coordinator that stood in for them would read the
-/// same bytes cold, so in a cluster with more nodes than this, none does.
-const MOST_STAND_INS: usize = 16;
-const RECHECK_EVERY: Duration = Duration::from_millis(100);
-
-/// One round of calls. Items are indexes into `owners`.
-pub struct Scatter<'a> {
-    pub node: &'a Node,
-    /// Each item's owners, and then the nodes that may be warm for it. Any node can stand in.
-    pub owners: &'a [Vec<NodeId>],
-    /// The call for some items, given which choice the node is.
-    pub call: &'a (dyn Fn(&[u32], Choice) -> Call + Sync),
-    /// Whether the work is small enough to do twice when a live owner is slow.
+/// One stage of a query.
+#[derive(Clone, Copy)]
+pub struct Stage {
+    /// What `explain` calls it.
+    pub name: &'static str,
+    /// Whether the work is small enough to do twice when a node that is up is slow.
     pub light: bool,
-    /// Whether to find out which items fail, where a call for several does.
-    pub isolate: bool,
+    /// Whether to find out which items fail, and to go on without them.
+    pub partial: bool,
     pub until: Instant,
+    /// Stages with the same seed tend to go to the same nodes.
+    pub seed: u64,
 }
 
 /// What became of some items.
@@ -46,243 +36,90 @@ pub struct Outcome<T> {
     pub reply: Result<Reply<T>>,
 }
 
-/// What has been tried for some items.
-#[derive(Clone, Default)]
-struct Tried {
-    failed: Vec<NodeId>,
-    cold: Vec<NodeId>,
-    /// Whether a cold node would be no better than one that was tried.
-    needs_warm: bool,
-    /// Whether one of the `failed` is only silent, and may yet answer.
-    is_awaited: bool,
-}
-
-impl Tried {
-    fn is_empty(&self) -> bool {
-        self.failed.is_empty() && self.cold.is_empty()
-    }
-}
-
-type Target = (NodeId, Choice);
-
-impl Scatter<'_> {
-    /// Every item is in exactly one outcome.
-    pub async fn run<T: DeserializeOwned + Send>(&self) -> Vec<Outcome<T>> {
-        self.ask((0..self.owners.len() as u32).collect(), Tried::default()).await
-    }
-
-    fn ask<'s, T: DeserializeOwned + Send + 's>(
-        &'s self,
-        items: Vec<u32>,
-        tried: Tried,
-    ) -> BoxFuture<'s, Vec<Outcome<T>>> {
-        Box::pin(async move {
-            let shares = items.into_iter().into_group_map_by(|item| self.next(*item, &tried));
-            let asked = shares.into_iter().map(async |(target, items)| match target {
-                Some(target) => self.ask_share(target, items, &tried).await,
-                None => {
-                    let (node, reply) = (self.node.cluster.me(), Err(Failure::Cold(Vec::new())));
-                    vec![Outcome { items, node, reply }]
-                }
-            });
-            join_all(asked.collect_vec()).await.into_iter().flatten().collect()
-        })
-    }
-
-    /// Where failures are isolated, the items of a share that is still unanswered at half time are
-    /// also asked one by one, so that one stalled read does not take the others with it.
-    async fn ask_share<T: DeserializeOwned + Send>(
-        &self,
-        target: Target,
-        items: Vec<u32>,
-        tried: &Tried,
-    ) -> Vec<Outcome<T>> {
-        if !self.isolate || items.len() == 1 || !tried.is_empty() {
-            return self.ask_node(target, items, tried).await;
+/// Asks about `items`. `call` makes the call for one node's items, given whether it may decline.
+///
+/// Each item is in exactly one outcome. A stage that is not partial ends at the first item that cannot
+/// be answered, and the items that were still under way then fail with it.
+pub async fn scatter<T: DeserializeOwned>(
+    (peers, router): (&Peers, &Mutex<Router>),
+    stage: Stage,
+    routes: impl Routes,
+    items: &[u32],
+    call: impl Fn(&[u32], bool) -> Call,
+) -> Vec<Outcome<T>> {
+    let began = Instant::now();
+    let half_time = began + (stage.until - began) / 2;
+    let isolate_from = stage.partial.then_some(half_time.into_std());
+    let work = Work { light: stage.light, isolate_from, seed: stage.seed };
+    let mut round = with_view(peers, router, |view| Round::start(routes, items, work, view));
+    let mut under_way = FuturesUnordered::new();
+    let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
+    let mut check = pin!(sleep_until(stage.until.min(began + CHECK_EVERY)));
+    while !round.is_done() {
+        while let Some(next) = round.next_call() {
+            let (id, node, call) = (next.id, next.node, call(next.items, next.may_decline));
+            under_way.push(async move { (id, node, peers.call_timed(node, &call).await) });
+            replies.push(None);
         }
-        let mut apart = Box::pin(async {
-            sleep((self.until - Instant::now()) / 2).await;
-            let asked = items.iter().map(|item| self.ask_node(target, vec![*item], tried));
-            join_all(asked).await.into_iter().flatten().collect()
-        });
         tokio::select! {
             biased;
-            together = self.ask_node(target, items.clone(), tried) => {
-                if is_whole(&together) || Instant::now() < self.until { together } else { apart.await }
+            Some((id, node, (reply, timing))) = under_way.next() => {
+                with_view(peers, router, |view| {
+                    timing.inspect(|timing| view.router.note_delay(node, timing.queued, view.now));
+                    round.end_call(id, verdict(&reply), view);
+                });
+                replies[id] = Some(reply);
             }
-            apart = &mut apart => apart,
-        }
-    }
-
-    async fn ask_node<T: DeserializeOwned + Send>(
-        &self,
-        (node, choice): Target,
-        items: Vec<u32>,
-        tried: &Tried,
-    ) -> Vec<Outcome<T>> {
-        let without = |needs_warm: bool, is_awaited: bool| {
-            let mut next = tried.clone();
-            next.failed.push(node);
-            next.needs_warm |= needs_warm;
-            next.is_awaited |= is_awaited;
-            items.iter().all(|item| self.next(*item, &next).is_some()).then_some(next)
-        };
-        let mut first = pin!(self.attempt(node, items.clone(), choice));
-        let outcome = tokio::select! {
-            biased;
-            outcome = &mut first => outcome,
-            is_down = self.stalled(node) => match without(!is_down, true) {
-                Some(next) => {
-                    let mut backup = self.ask(items.clone(), next);
-                    tokio::select! {
-                        outcome = &mut first => match outcome.reply {
-                            Err(_) if is_down => return backup.await,
-                            _ => outcome,
-                        },
-                        outcomes = &mut backup => {
-                            if is_whole(&outcomes) || (is_down && were_taken(&outcomes)) {
-                                return outcomes;
-                            }
-                            first.await
-                        }
-                    }
-                }
-                None => first.await,
-            },
-        };
-        match &outcome.reply {
-            Err(Failure::Cold(cold)) if choice != Choice::Last => {
-                self.ask_around(node, &items, cold, tried).await
-            }
-            Err(Failure::Behind) if choice != Choice::Last => {
-                self.ask_around(node, &items, &items, tried).await
-            }
-            Err(failure)
-                if failure.is_local()
-                    && let Some(next) = without(false, false) =>
-            {
-                self.ask(items, next).await
-            }
-            Err(failure)
-                if failure.is_overload()
-                    && let Some(next) = without(true, false) =>
-            {
-                let outcomes = self.ask(items, next).await;
-                if is_whole(&outcomes) { outcomes } else { vec![outcome] }
-            }
-            Err(failure)
-                if self.isolate
-                    && failure.is_skippable()
-                    && items.len() > 1
-                    && Instant::now() < self.until =>
-            {
-                join_all(items.iter().map(|item| self.attempt(node, vec![*item], Choice::Last)))
-                    .await
-            }
-            _ => vec![outcome],
-        }
-    }
-
-    /// Asks others about the items for which `node` is `cold`, and it about the rest.
-    fn ask_around<'s, T: DeserializeOwned + Send + 's>(
-        &'s self,
-        node: NodeId,
-        items: &[u32],
-        cold: &[u32],
-        tried: &'s Tried,
-    ) -> BoxFuture<'s, Vec<Outcome<T>>> {
-        let (cold, warm): (Vec<_>, Vec<_>) = items.iter().partition(|item| cold.contains(item));
-        let mut next = tried.clone();
-        next.cold.push(node);
-        let here = async move {
-            if warm.is_empty() {
-                Vec::new()
-            } else {
-                self.ask_share((node, Choice::Last), warm, tried).await
-            }
-        };
-        let both = join_all([here.boxed(), self.ask(cold, next)]);
-        both.map(|outcomes| outcomes.into_iter().flatten().collect()).boxed()
-    }
-
-    async fn attempt<T: DeserializeOwned>(
-        &self,
-        node: NodeId,
-        items: Vec<u32>,
-        choice: Choice,
-    ) -> Outcome<T> {
-        let late = || {
-            ErrorCode::DeadlineExceeded
-                .because(format!("node {node} did not answer within the deadline"))
-        };
-        let reply =
-            timeout_at(self.until, self.node.call(node, &(self.call)(&items, choice))).await;
-        Outcome { items, node, reply: reply.unwrap_or_else(|_| Err(late().into())) }
-    }
-
-    /// Resolves to true when `owner` has gone silent, and to false when it is slow while this node
-    /// can afford a second call.
-    async fn stalled(&self, owner: NodeId) -> bool {
-        let slow = async {
-            sleep(HEDGE_AFTER).await;
-            if !self.light || !self.node.admission.may_hedge() {
-                pending::<()>().await;
-            }
-        };
-        let silent = async {
-            loop {
-                self.node.cluster.suspected(owner).await;
-                if self.is_down(owner) {
+            () = &mut check => {
+                if check.deadline() >= stage.until {
                     break;
                 }
-                sleep(RECHECK_EVERY).await;
+                with_view(peers, router, |view| round.check(view));
+                check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));
             }
+        }
+    }
+    let (ended_early, outcomes) = (round.is_done() && !stage.partial, round.outcomes());
+    let failure_of = |call: usize| replies.get(call)?.as_ref()?.as_ref().err().cloned();
+    let fatal = outcomes.iter().find_map(|it| failure_of(it.call)).filter(|_| ended_early);
+    let outcomes = outcomes.into_iter().map(|outcome| {
+        let reply = match replies.get_mut(outcome.call) {
+            // One failure may be the reason for several outcomes.
+            Some(Some(Err(failure))) => Some(Err(failure.clone())),
+            reply => reply.and_then(Option::take),
         };
-        tokio::select! {
-            () = silent => true,
-            () = slow => false,
+        let unanswered = || Err(fatal.clone().unwrap_or_else(|| late(outcome.node).into()));
+        Outcome {
+            reply: reply.unwrap_or_else(unanswered),
+            items: outcome.items,
+            node: outcome.node,
         }
-    }
+    });
+    outcomes.collect()
+}
 
-    /// The first node of the item's route that may be warm. If none is, one has to read the store.
-    fn next(&self, item: u32, tried: &Tried) -> Option<Target> {
-        let route = &self.owners[item as usize];
-        let is_up = |node: &NodeId| !tried.failed.contains(node) && !self.is_down(*node);
-        let may_be_warm =
-            route.iter().copied().find(|node| !tried.cold.contains(node) && is_up(node));
-        match may_be_warm {
-            Some(node) if route.len() == 1 => Some((node, Choice::Last)),
-            Some(node) if tried.is_empty() => Some((node, Choice::First)),
-            Some(node) => Some((node, Choice::Later)),
-            None if tried.needs_warm => None,
-            None => Some((self.last_resort(route, tried)?, Choice::Last)),
-        }
-    }
+fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut View) -> T) -> T {
+    let is_silent = &|node| peers.cluster.is_suspect(node);
+    act(&mut View { router: &mut router.lock(), is_silent, now: Instant::now().into_std() })
+}
 
-    /// An owner that is up, or else this node. In a large cluster, the owners must have failed first.
-    fn last_resort(&self, route: &[NodeId], tried: &Tried) -> Option<NodeId> {
-        let (cluster, is_untried) =
-            (&self.node.cluster, |node: &NodeId| !tried.failed.contains(node));
-        let mut owners = route.iter().copied().take(OWNERS).filter(is_untried);
-        let me = Some(cluster.me()).filter(is_untried);
-        match owners.clone().find(|owner| !self.is_down(*owner)) {
-            Some(owner) => Some(owner),
-            None if cluster.members().nodes().len() <= MOST_STAND_INS => me,
-            None => owners.next().or(me.filter(|_| !tried.is_awaited)),
-        }
-    }
-
-    /// An owner that is silent because its cores are full would only be replaced by a colder one.
-    fn is_down(&self, owner: NodeId) -> bool {
-        self.node.cluster.is_suspect(owner) && !self.node.admission.is_congested(owner)
+fn verdict<T>(reply: &Result<T>) -> Verdict {
+    use ErrorCode::{CatalogUnavailable, NotFound, Overloaded, StoreUnavailable};
+    match reply {
+        Ok(_) => Verdict::Answered,
+        Err(Failure::Cold(offsets)) => Verdict::Cold(offsets.clone()),
+        Err(Failure::NoStore) => Verdict::NoStore,
+        Err(Failure::Unanswered(_)) => Verdict::Unreachable,
+        Err(Failure::Query(error)) if error.code == Overloaded => Verdict::Full,
+        Err(Failure::Query(QueryError {
+            code: CatalogUnavailable | NotFound | StoreUnavailable,
+            ..
+        })) => Verdict::Unable,
+        Err(failure) if failure.is_skippable() => Verdict::BadData,
+        Err(_) => Verdict::BadRequest,
     }
 }
 
-fn is_whole<T>(outcomes: &[Outcome<T>]) -> bool {
-    outcomes.iter().all(|outcome| outcome.reply.is_ok())
-}
-
-/// Whether some node took the call for each item.
-fn were_taken<T>(outcomes: &[Outcome<T>]) -> bool {
-    !outcomes.iter().any(|outcome| matches!(outcome.reply, Err(Failure::Cold(_))))
+fn late(node: NodeId) -> QueryError {
+    ErrorCode::DeadlineExceeded.because(format!("node {node} did not answer within the deadline"))
 }

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lakepin_lake::TableName;
-use tokio::time::sleep;
+use lakepin_serving::residency::Settling;
+use tokio::time::{sleep, timeout};
 
 use super::Table;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
 use crate::mount::Version;
 use crate::node::Node;
-use crate::protocol::{Call, Choice, VersionName};
+use crate::protocol::{Call, VersionName};
 
 const LIST_EVERY: Duration = Duration::from_secs(2);
 /// What the watchers of the list of tables are chosen by. No table has this name.
@@ -21,7 +22,7 @@ const LISTING: &str = "";
 
 impl Node {
     pub(crate) async fn discover_tables(self: Arc<Self>) {
-        self.members_settled(&mut self.cluster.watch()).await;
+        self.members_settled().await;
         loop {
             match self.list_tables().await {
                 Ok(names) => {
@@ -37,13 +38,25 @@ impl Node {
         }
     }
 
+    /// Waits until the members have been the same for a while. A node that knows only part of a
+    /// starting cluster would take itself for a watcher.
+    async fn members_settled(&self) {
+        let mut members = self.cluster.watch();
+        let settled = async {
+            while timeout(Settling::QUIET, members.changed()).await.is_ok()
+                || !self.cluster.joined()
+            {}
+        };
+        _ = timeout(Settling::LONGEST, settled).await;
+    }
+
     async fn list_tables(&self) -> Result<Vec<Arc<str>>> {
-        for watcher in self.watchers_to_ask(LISTING) {
+        for watcher in self.peers.watchers_to_ask(LISTING) {
             if let Ok(names) = self.call(watcher, &Call::Tables).await {
                 return Ok(names);
             }
         }
-        if self.listed.load(Relaxed) && !self.watchers(LISTING).is_empty() {
+        if self.listed.load(Relaxed) && !self.peers.watchers(LISTING).is_empty() {
             return self.listed_tables();
         }
         let names = lakepin_version::indexed_tables(&self.catalog).await?;
@@ -80,16 +93,18 @@ impl Node {
         Ok(followed.clone())
     }
 
-    /// The version that a peer's call names. Only a last `choice` waits for this node to catch up.
+    /// The table and the version that a peer's call names. If the call `may_decline`, it does not
+    /// wait for this node to catch up.
     pub(crate) async fn version_named(
         self: &Arc<Self>,
         name: &VersionName,
-        choice: Choice,
-    ) -> Result<Arc<Version>> {
+        may_decline: bool,
+    ) -> Result<(Arc<Table>, Arc<Version>)> {
         let table = self.table_named(&name.table).await?;
-        if choice != Choice::Last && table.has_missed(name.root) {
-            return Err(Failure::Behind);
+        if may_decline && table.has_missed(name.root) {
+            return Err(Failure::Cold(Vec::new()));
         }
-        table.version(self, name.root).await
+        let version = table.version(name.root).await?;
+        Ok((table, version))
     }
 }

@@ -9,7 +9,8 @@ use crate::node::Node;
 
 impl Table {
     /// Whether queries will not wait for this node to mount its share. A table that cannot be served
-    /// at all does not count, since that would keep the node from serving the others.
+    /// at all does not count, since that would keep the node from serving the others. One whose store
+    /// only this node has lost does count.
     ///
     /// A node that was cut off is not ready until it has caught up, since its peers have let go of
     /// the segments of its version. One that has lost only the catalog is no worse than the others.
@@ -19,7 +20,8 @@ impl Table {
         let serves = state.served.as_ref().is_some_and(|served| {
             state.cut_off_at.is_none_or(|cut_off_at| served.heard_at > cut_off_at)
         });
-        is_broken || (serves && self.objects().standing.is_ready())
+        let has_store = !self.objects().store_health.is_cut_off();
+        has_store && (is_broken || (serves && self.share.is_warm()))
     }
 
     pub fn status(&self, node: &Node) -> TableStatus {

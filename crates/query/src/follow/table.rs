@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use lakepin_blocks::ObjectRef;
 use lakepin_lake::TableName;
 use parking_lot::Mutex;
@@ -18,11 +18,10 @@ use crate::failure::Result;
 use crate::mount::{Objects, Version};
 use crate::node::Node;
 use crate::protocol::VersionName;
+use crate::residency::Share;
 
 /// A version that is not served stays mounted this long after its last use.
 const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
-/// Other nodes move on to a new version a little later than this one does.
-const UNNEEDED_COPY_KEPT: Duration = Duration::from_secs(5);
 const MOST_VERSIONS: usize = 32;
 /// News older than this blames the catalog for a stale version, and not the indexer.
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
@@ -36,6 +35,7 @@ pub struct Table {
     pub(super) state: watch::Sender<State>,
     pub(super) reader: tokio::sync::Mutex<Reader>,
     objects: Arc<Objects>,
+    pub share: Arc<Share>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
 }
 
@@ -77,7 +77,9 @@ impl Table {
             reader.store.clone(),
             reader.table.storage.clone(),
             node.cache.clone(),
+            node.peers.clone(),
         );
+        let share = node.residency.share_of(objects.clone());
         let state = State {
             news,
             served: None,
@@ -87,7 +89,7 @@ impl Table {
             gone: false,
         };
         let (state, reader) = (watch::Sender::new(state), reader.into());
-        Ok(Arc::new(Self { name, state, reader, objects, versions: Mutex::default() }))
+        Ok(Arc::new(Self { name, state, reader, objects, share, versions: Mutex::default() }))
     }
 
     /// Keeps up with the table until it or its index is dropped.
@@ -97,12 +99,12 @@ impl Table {
         tokio::select! {
             _ = gone => {}
             () = self.watch(&node) => {}
-            () = self.serve_newest(&node) => {}
+            () = self.serve_newest(&node.peers) => {}
+            () = self.watch_store(&node.peers) => {}
             () = self.report_damage() => {}
         }
         tracing::info!(table = %self.name, "the table or its index was dropped");
-        self.objects.protect([]);
-        self.objects.retire(&HashSet::default(), Duration::ZERO);
+        self.share.drop_all();
     }
 
     pub fn objects(&self) -> &Arc<Objects> {
@@ -114,7 +116,7 @@ impl Table {
     }
 
     /// The version with this root, mounted on first use.
-    pub async fn version(&self, node: &Node, root: ObjectRef) -> Result<Arc<Version>> {
+    pub async fn version(&self, root: ObjectRef) -> Result<Arc<Version>> {
         let version = {
             let mut versions = self.versions.lock();
             let new = || Mounting { used_at: Instant::now(), version: Arc::default() };
@@ -123,10 +125,7 @@ impl Table {
             mounting.version.clone()
         };
         let name = || VersionName { table: self.name.clone(), root };
-        version
-            .get_or_try_init(|| Box::pin(Version::open(node, &self.objects, name())))
-            .await
-            .cloned()
+        version.get_or_try_init(|| Box::pin(Version::open(&self.objects, name()))).await.cloned()
     }
 
     /// Whether this node has heard nothing of the table for a while, and has not mounted `root`.
@@ -136,7 +135,7 @@ impl Table {
             && !self.versions.lock().get(&root).is_some_and(|it| it.version.initialized())
     }
 
-    /// Unmounts the versions that nobody has used lately, and frees the segments that only they had.
+    /// Closes the versions that nobody has used lately.
     pub(super) fn retire_versions(&self) {
         let served = self.state.borrow().served.as_ref().map(|served| served.version.name.root);
         let mut versions = self.versions.lock();
@@ -147,11 +146,6 @@ impl Table {
             Some(*root) == served
                 || (used_at.elapsed() < UNUSED_VERSION_KEPT && Some(*used_at) >= oldest_kept)
         });
-        let mounted = versions.values().filter_map(|mounting| mounting.version.get().cloned());
-        let mounted: Vec<_> = mounted.collect();
-        drop(versions);
-        let held = mounted.iter().flat_map(|version| version.object_ids());
-        self.objects.retire(&held.collect(), UNNEEDED_COPY_KEPT);
     }
 
     /// Waits a little for this node to serve another version than `version`.

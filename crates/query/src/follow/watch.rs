@@ -10,9 +10,9 @@ use lakepin_lake::TableName;
 use lakepin_version::{IndexState, IndexStore, Resolution, Wanted};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::Table;
 use super::heads::{Head, Heads, Indexed, Sighting};
 use super::news::{Facts, News, Report};
-use super::{Table, WATCHERS};
 use crate::api::{ErrorCode, SnapshotName};
 use crate::failure::{Failure, Result};
 use crate::node::Node;
@@ -138,7 +138,7 @@ impl Table {
 
     /// Returns false if this node has to read the catalog itself.
     async fn hear_from_watcher(&self, node: &Node) -> bool {
-        for watcher in node.watchers_to_ask(&self.name) {
+        for watcher in node.peers.watchers_to_ask(&self.name) {
             let (sent_at, known) = (Instant::now(), self.state.borrow().news.facts.root);
             let call = Call::News { table: self.name.clone(), known };
             let report = timeout(NEWS_HELD * 2, node.call::<Report>(watcher, &call)).await;
@@ -153,7 +153,7 @@ impl Table {
         }
         // Silent watchers may only be busy, and every node would turn to the catalog at once.
         let can_wait = self.state.borrow().news.read_at.elapsed() < WATCHER_BEHIND
-            && !node.watchers(&self.name).is_empty();
+            && !node.peers.watchers(&self.name).is_empty();
         if can_wait {
             sleep(READ_EVERY).await;
         }
@@ -168,8 +168,7 @@ impl Table {
             return;
         }
         let call = Call::News { table: self.name.clone(), known: None };
-        let watchers = node.cluster.members().ranked(&*self.name, WATCHERS);
-        let others = watchers.into_iter().filter(|watcher| *watcher != node.cluster.me());
+        let others = node.peers.other_watchers(&self.name).into_iter();
         join_all(others.map(async |watcher| {
             let sent_at = Instant::now();
             if let Ok(Ok(report)) = timeout(NEWS_HELD, node.call::<Report>(watcher, &call)).await
@@ -240,7 +239,7 @@ impl Table {
         wanted: &Wanted,
     ) -> Result<(Resolution, u64)> {
         let call = Call::Resolve { table: self.name.clone(), wanted: wanted.clone() };
-        for watcher in node.watchers_to_ask(&self.name) {
+        for watcher in node.peers.watchers_to_ask(&self.name) {
             let sent_at = Instant::now();
             if let Ok((resolution, report)) =
                 node.call::<(Resolution, Report)>(watcher, &call).await

@@ -237,7 +237,6 @@ impl Leaf<'_> {
         let is_light = self.step.light && self.segments.len() <= LIGHT_SEGMENTS;
         let in_turn = || self.node.compute(is_light, || session.timed(&compute));
         let fetch = |wave| async move {
-            self.version.restore(self.node, self.segments.iter().map(|(place, _)| *place as usize));
             match session.admit(&wave) {
                 Ok(()) => objects.fetch_wave(reads, wave, arrived).await,
                 Err(_) if objects.ranges.await_copy(&wave).await => Ok(()),

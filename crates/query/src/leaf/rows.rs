@@ -35,8 +35,8 @@ impl Node {
             Ok(())
         };
         let fetched = try_join_all(files.iter().map(async |rows| {
-            let file = version.file(&rows.file).await?.mapped();
-            self.fetcher.fetch_metered(file, &projection, &rows.positions, &meter).await
+            let file = version.file(&rows.file).await?;
+            self.fetcher.fetch_metered(file.mapped(), &projection, &rows.positions, &meter).await
         }))
         .await?;
         let mut cost = Cost::default();

@@ -1,100 +1,73 @@
 //! A version's data files.
 
-use std::num::NonZeroU64;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use futures::future::{BoxFuture, Shared};
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cluster::{Members, NodeId};
-use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap, Projection};
+use lakepin_pages::{FileFacts, FileSource, MappedFile, PageMap};
 use lakepin_version::{FileEntry, FileList};
-use tokio::sync::OnceCell;
 
 use super::Objects;
-use super::placement::{Derived, OWNERS};
 use crate::failure::Result;
-use crate::node::Node;
 
-/// The nodes that fetch a data file's rows, and cache its narrow columns.
-pub fn file_owners(members: &Members, location: &str) -> Vec<NodeId> {
-    members.ranked(location, OWNERS)
+/// A data file's owners, and the nodes that stand in for them.
+const ROUTE_LENGTH: usize = 4;
+
+/// The name by which a data file is placed and looked up.
+pub fn file_id(location: &str) -> ObjectId {
+    ObjectId::derived(location)
+}
+
+/// A data file's name, and the nodes to ask for its rows. The first two own it.
+pub fn file_route(members: &Members, location: &str) -> (ObjectId, Vec<NodeId>) {
+    let id = file_id(location);
+    (id, members.ranking(id, ROUTE_LENGTH).map(|node| members.nodes()[node]).collect())
 }
 
 /// One of a root's file lists. Versions that share the list share this.
 pub struct Files {
-    by_location: HashMap<Arc<str>, File>,
-    /// Ends when the page maps of the files that this node owns are mounted.
-    pub(super) mounting: Derived<Members, Shared<BoxFuture<'static, ()>>>,
-}
-
-pub struct File {
-    pub entry: FileEntry,
-    open: OnceCell<OpenFile>,
-    narrow_pages: OnceLock<Vec<ObjectId>>,
+    pub id: ObjectId,
+    /// Oldest first, each with its [`file_id`].
+    pub entries: Vec<(ObjectId, FileEntry)>,
+    indexes: HashMap<ObjectId, u32>,
 }
 
 /// A data file whose page map is mounted.
 pub struct OpenFile {
     source: FileSource,
-    map: Arc<PageMap>,
+    map: PageMap,
     facts: FileFacts,
-}
-
-/// The narrow columns of one file, which its owners keep on disk.
-pub struct NarrowColumns<'a> {
-    pub file: MappedFile<'a>,
-    pub pages: &'a [ObjectId],
-    /// What they take, if the disk has them all.
-    pub cached_bytes: Option<u64>,
 }
 
 impl Files {
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Self> {
-        let file = |entry: FileEntry| {
-            (
-                entry.location.clone(),
-                File { entry, open: OnceCell::new(), narrow_pages: OnceLock::new() },
-            )
-        };
-        let by_location = FileList::open(reads, object)?.into_iter().map(file).collect();
-        Ok(Self { by_location, mounting: Derived::default() })
+        let entries = FileList::open(reads, object)?.into_iter();
+        let entries: Vec<_> = entries.map(|entry| (file_id(&entry.location), entry)).collect();
+        let indexes = entries.iter().map(|(id, _)| *id).zip(0..).collect();
+        Ok(Self { id: object.id, entries, indexes })
     }
 
-    pub fn get(&self, location: &str) -> Option<&File> {
-        self.by_location.get(location)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &File> {
-        self.by_location.values()
-    }
-}
-
-impl File {
-    pub async fn open(&self, objects: &Arc<Objects>) -> Result<&OpenFile> {
-        let FileEntry { location, size, page_map, facts, .. } = &self.entry;
-        let open = async || {
-            let source = objects.data_files().source(location, *size)?;
-            Ok(OpenFile {
-                source,
-                map: objects.open(*page_map, PageMap::open).await?,
-                facts: facts.clone(),
-            })
-        };
-        self.open.get_or_try_init(|| Box::pin(open())).await
-    }
-
-    /// The file, if it is mounted, and the names of its cached narrow pages.
-    pub fn narrow(&self, node: &Node, projection: &Projection) -> Option<NarrowColumns<'_>> {
-        let file = self.open.get()?.mapped();
-        let pages = self.narrow_pages.get_or_init(|| node.fetcher.narrow_pages(file, projection));
-        let sizes = pages.iter().map(|page| NonZeroU64::new(node.cache.disk_bytes_of(*page)));
-        let cached_bytes = sizes.map(|bytes| bytes.map(u64::from)).sum();
-        Some(NarrowColumns { file, pages, cached_bytes })
+    pub fn get(&self, file: ObjectId) -> Option<&FileEntry> {
+        Some(&self.entries[*self.indexes.get(&file)? as usize].1)
     }
 }
 
 impl OpenFile {
+    /// The name under which a file is mounted. Its facts may change while its page map stays.
+    pub fn mount_key(entry: &FileEntry) -> ObjectId {
+        ObjectId::derived((entry.page_map, &entry.location, &entry.facts))
+    }
+
+    pub async fn mount(objects: &Arc<Objects>, entry: &FileEntry) -> Result<Arc<Self>> {
+        let open = async || {
+            let source = objects.data_files().source(&entry.location, entry.size)?;
+            let map = objects.parse(entry.page_map, PageMap::open).await?;
+            Ok(Self { source, map, facts: entry.facts.clone() })
+        };
+        objects.mounts.get_or_open(Self::mount_key(entry), open).await
+    }
+
     pub fn mapped(&self) -> MappedFile<'_> {
         MappedFile { source: &self.source, map: &self.map, facts: &self.facts }
     }

@@ -1,39 +1,36 @@
 //! An index version on one node: its root, and all that locates the bytes of the parts in use.
 
-mod disk_plan;
 mod files;
+mod mounts;
 mod objects;
-mod placement;
+mod parts;
 mod ranges;
-mod share;
-mod standing;
+mod store_health;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 use iceberg::spec::{PrimitiveType, Schema, Type};
-use lakepin_blocks::{ObjectId, Reads};
-use lakepin_cluster::Members;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::NodeId;
 use lakepin_pages::Projection;
-use lakepin_segment::filter::Predicate;
-use lakepin_segment::{Mask, RowMap, RowSet, Segment};
-use lakepin_version::{Root, SegmentEntry, is_vector};
+use lakepin_serving::placement::{OWNERS, Placement};
+use lakepin_version::{FileEntry, Root, is_vector};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use strum::{EnumCount, VariantArray};
 
-pub use files::file_owners;
+pub use files::{Files, OpenFile, file_route};
+pub use mounts::Pin;
 pub use objects::Objects;
-pub use placement::{OWNERS, Routes};
+pub use parts::{Kind, MountedSegment, Part};
 
 use crate::api::{ErrorCode, SnapshotName};
 use crate::failure::Result;
-use crate::node::Node;
 use crate::protocol::{Selection, VersionName};
-use files::{Files, OpenFile};
-use placement::{Derived, Placement};
-use share::Preparation;
+use files::file_id;
+use parts::Parts;
 
 const KEPT_PROJECTIONS: usize = 256;
 const KEPT_ANCESTORS: usize = 256;
@@ -44,37 +41,23 @@ pub struct Version {
     pub name: VersionName,
     pub root: Arc<Root>,
     pub objects: Arc<Objects>,
-    segments: Vec<OnceCell<Arc<MountedSegment>>>,
-    file_lists: Vec<Arc<Files>>,
-    placement: Derived<Members, Arc<Placement>>,
-    preparation: Derived<Members, Preparation>,
+    pub file_lists: Vec<Arc<Files>>,
+    parts: [Parts; Kind::COUNT],
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
     old_ancestors: Mutex<VecDeque<i64>>,
 }
 
-/// A segment as one version sees it.
-pub struct MountedSegment {
-    pub segment: Arc<Segment>,
-    pub row_map: Arc<RowMap>,
-    pub mask: Option<Arc<Mask>>,
-}
-
 impl Version {
-    pub async fn open(node: &Node, objects: &Arc<Objects>, name: VersionName) -> Result<Arc<Self>> {
-        let root = objects.open_relayed(node, name.root, Root::open).await?;
-        let file_lists = try_join_all(
-            root.file_lists.iter().map(|list| objects.open_relayed(node, *list, Files::open)),
-        )
-        .await?;
+    pub async fn open(objects: &Arc<Objects>, name: VersionName) -> Result<Arc<Self>> {
+        let root = objects.open_relayed(name.root, Root::open).await?;
+        let lists = root.file_lists.iter().map(|list| objects.open_relayed(*list, Files::open));
         Ok(Arc::new(Self {
             name,
-            segments: vec![OnceCell::new(); root.segments.len() + root.coming.len()],
+            file_lists: try_join_all(lists).await?,
+            parts: std::array::from_fn(|kind| Parts::of(&root, Kind::VARIANTS[kind])),
             root,
             objects: objects.clone(),
-            file_lists,
-            placement: Derived::default(),
-            preparation: Derived::default(),
             projections: Mutex::default(),
             old_ancestors: Mutex::default(),
         }))
@@ -128,46 +111,83 @@ impl Version {
         ancestors.push_front(id);
     }
 
-    /// The segments at these places in the root, with their places.
-    pub async fn segments(&self, places: &[u32]) -> Result<Vec<(u32, Arc<MountedSegment>)>> {
-        let mounted = places
-            .iter()
-            .map(|place| Some((*place, self.segments.get(*place as usize)?.get()?.clone())));
-        match mounted.collect() {
-            Some(segments) => Ok(segments),
-            None => {
-                try_join_all(
-                    places.iter().map(async |place| Ok((*place, self.segment(*place).await?))),
-                )
-                .await
-            }
+    pub fn parts(&self, kind: Kind) -> &[Part] {
+        &self.parts[kind as usize].list
+    }
+
+    pub fn part(&self, kind: Kind, index: u32) -> Result<&Part> {
+        let unknown = || ErrorCode::BadRequest.because(format!("the version has no part {index}"));
+        Ok(self.parts(kind).get(index as usize).ok_or_else(unknown)?)
+    }
+
+    /// The routes to the parts of one kind, on the present members.
+    pub fn placement(&self, kind: Kind) -> Arc<Placement> {
+        let latest =
+            || self.objects.latest_placements.0.lock()[kind.placed_like() as usize].clone();
+        self.parts[kind as usize].placement(&self.objects.peers.cluster.members(), latest)
+    }
+
+    /// Notes the owners of the served version, which will still be warm when others replace them.
+    pub fn remember_owners(&self) {
+        let placements = std::array::from_fn(|kind| Some(self.placement(Kind::VARIANTS[kind])));
+        *self.objects.latest_placements.0.lock() = placements;
+    }
+
+    /// The owners of the parts and the data files that `previous` lacks.
+    pub fn owners_of_additions(&self, previous: &Self) -> HashSet<NodeId> {
+        let mut owners = HashSet::default();
+        for kind in Kind::served() {
+            let old: HashSet<_> = previous.parts(kind).iter().map(Part::mount_key).collect();
+            let placement = self.placement(kind);
+            let new =
+                (0..).zip(self.parts(kind)).filter(|(_, part)| !old.contains(&part.mount_key()));
+            owners.extend(new.flat_map(|(index, _)| placement.owners(index)));
         }
+        // A file that is not new has come from a list that is gone.
+        let moved: HashSet<_> = previous.files_in_other_lists_than(self).collect();
+        let members = self.objects.peers.cluster.members();
+        for file in self.files_in_other_lists_than(previous).filter(|file| !moved.contains(file)) {
+            if owners.len() == members.nodes().len() {
+                break;
+            }
+            owners.extend(members.ranking(file, OWNERS).map(|node| members.nodes()[node]));
+        }
+        owners
     }
 
-    fn entry(&self, place: usize) -> Option<&SegmentEntry> {
-        self.entries().nth(place)
+    fn files_in_other_lists_than(&self, other: &Self) -> impl Iterator<Item = ObjectId> {
+        let shared: HashSet<_> = other.file_lists.iter().map(|list| list.id).collect();
+        let lists = self.file_lists.iter().filter(move |list| !shared.contains(&list.id));
+        lists.flat_map(|list| list.entries.iter().map(|(file, _)| *file))
     }
 
-    async fn segment(&self, place: u32) -> Result<Arc<MountedSegment>> {
-        let unknown =
-            || ErrorCode::BadRequest.because(format!("the version has no segment {place}"));
-        let entry = self.entry(place as usize).ok_or_else(unknown)?;
-        self.segments[place as usize]
-            .get_or_try_init(|| MountedSegment::open(&self.objects, entry))
-            .await
-            .cloned()
+    /// The segments at these indexes in the root, with their indexes.
+    pub async fn segments(&self, indexes: &[u32]) -> Result<Vec<(u32, Arc<MountedSegment>)>> {
+        let mounted = indexes.iter().map(|index| {
+            let key = self.parts(Kind::Segment).get(*index as usize)?.mount_key();
+            Some((*index, self.objects.mounts.get(key)?))
+        });
+        if let Some(segments) = mounted.collect() {
+            return Ok(segments);
+        }
+        try_join_all(indexes.iter().map(async |index| {
+            self.part(Kind::Segment, *index)?;
+            let entry = &self.root.segments[*index as usize];
+            Ok((*index, MountedSegment::mount(&self.objects, entry).await?))
+        }))
+        .await
     }
 
     /// One of the version's data files. No other location can be read.
-    pub async fn file(&self, location: &str) -> Result<&OpenFile> {
+    pub fn file_entry(&self, location: &str) -> Result<&FileEntry> {
+        let (id, lists) = (file_id(location), self.file_lists.iter());
         let unknown =
             || ErrorCode::BadRequest.because(format!("the version has no data file {location}"));
-        self.file_lists
-            .iter()
-            .find_map(|list| list.get(location))
-            .ok_or_else(unknown)?
-            .open(&self.objects)
-            .await
+        Ok(lists.rev().find_map(|list| list.get(id)).ok_or_else(unknown)?)
+    }
+
+    pub async fn file(&self, location: &str) -> Result<Arc<OpenFile>> {
+        OpenFile::mount(&self.objects, self.file_entry(location)?).await
     }
 
     pub fn projection(&self, columns: &Selection) -> Result<Projection> {
@@ -185,40 +205,5 @@ impl Version {
         }
         projections.insert(columns.clone(), projection.clone());
         Ok(projection)
-    }
-}
-
-impl MountedSegment {
-    async fn open(objects: &Arc<Objects>, entry: &SegmentEntry) -> Result<Arc<Self>> {
-        let mask = async {
-            match entry.mask {
-                Some(mask) => objects.open(mask, Mask::open).await.map(Some),
-                None => Ok(None),
-            }
-        };
-        let (segment, row_map, mask) = tokio::try_join!(
-            objects.open(entry.segment, Segment::open),
-            objects.open(entry.row_map, RowMap::open),
-            mask
-        )?;
-        Ok(Arc::new(Self { segment, row_map, mask }))
-    }
-
-    pub fn id(&self) -> ObjectId {
-        self.segment.id()
-    }
-
-    /// The rows, dead ones too, for which `predicate` is true.
-    pub fn filter(&self, reads: &Reads, predicate: &Predicate) -> lakepin_blocks::Result<RowSet> {
-        predicate
-            .evaluate(reads, self.id(), self.segment.rows(), &|field| self.segment.filter(field))
-    }
-
-    /// Those of `rows` that the snapshot has.
-    pub fn live(&self, rows: RowSet) -> RowSet {
-        match &self.mask {
-            Some(mask) => rows.and_not(mask.dead()),
-            None => rows,
-        }
     }
 }

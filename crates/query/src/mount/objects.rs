@@ -12,18 +12,20 @@ use lakepin_blocks::{ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
 use lakepin_segment::vector::Hubs;
+use lakepin_serving::residency::Urgency;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::placement::PastOwners;
+use super::mounts::Mounts;
+use super::parts::LatestPlacements;
 use super::ranges::Ranges;
-use super::standing::Standing;
+use super::store_health::StoreHealth;
 use crate::api::ErrorCode;
+use crate::calls::Peers;
 use crate::failure::{Failure, Result};
-use crate::node::Node;
 use crate::protocol::Call;
 
 /// An object that was relayed is kept this long, for the nodes that ask later.
@@ -38,10 +40,13 @@ pub struct Objects {
     table: Arc<str>,
     data_files: Storage,
     pub ranges: Arc<Ranges>,
-    pub standing: Standing,
+    pub peers: Peers,
+    pub mounts: Arc<Mounts>,
+    pub store_health: StoreHealth,
     /// By the field of their vector column.
     pub hubs: Mutex<HashMap<i32, Hubs>>,
-    pub(super) past_owners: Mutex<PastOwners>,
+    pub(super) latest_placements: LatestPlacements,
+    /// The headers that are held elsewhere, and that others may share.
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
     relayed: Mutex<HashMap<ObjectRef, Relayed>>,
     /// The objects that were found lost or corrupt, and that the indexers have yet to be told of.
@@ -54,14 +59,17 @@ impl Objects {
         store: IndexStore,
         data_files: Storage,
         cache: Arc<NodeCache>,
+        peers: Peers,
     ) -> Arc<Self> {
         Arc::new(Self {
             table,
             data_files,
             ranges: Ranges::new(store, cache),
-            standing: Standing::default(),
+            peers,
+            mounts: Arc::default(),
+            store_health: StoreHealth::default(),
             hubs: Mutex::default(),
-            past_owners: Mutex::default(),
+            latest_placements: LatestPlacements::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),
             damaged: watch::Sender::default(),
@@ -113,37 +121,53 @@ impl Objects {
         object: ObjectRef,
         parse: Parse<T>,
     ) -> Result<Arc<T>> {
-        self.open_with(Reads::new(self.ranges.cache.clone()), object, parse).await
+        self.shared(object, self.parse(object, parse)).await
+    }
+
+    /// An object as `parse` makes it.
+    pub async fn parse<T>(self: &Arc<Self>, object: ObjectRef, parse: Parse<T>) -> Result<T> {
+        self.parse_from(Reads::new(self.ranges.cache.clone()), object, parse).await
     }
 
     /// Opens a small object that every node needs. Only the table's watchers read it from the store.
     pub async fn open_relayed<T: Any + Send + Sync>(
         self: &Arc<Self>,
-        node: &Node,
         object: ObjectRef,
         parse: Parse<T>,
     ) -> Result<Arc<T>> {
-        if let Some(opened) = self.opened(object.id) {
-            return Ok(opened);
+        match self.opened(object.id) {
+            Some(opened) => Ok(opened),
+            None => self.shared(object, Box::pin(self.parse_relayed(object, parse))).await,
         }
-        let call = Call::Relay { table: self.table.clone(), object };
+    }
+
+    async fn parse_relayed<T>(self: &Arc<Self>, object: ObjectRef, parse: Parse<T>) -> Result<T> {
+        let (cluster, call) =
+            (&self.peers.cluster, Call::Relay { table: self.table.clone(), object });
+        let parse = |bytes| self.parse_from(Reads::of_objects([(object.id, bytes)]), object, parse);
+        let watchers = match self.store_health.is_cut_off() {
+            true => self.peers.other_watchers(&self.table),
+            false => self.peers.watchers(&self.table),
+        };
         // If all are silent they may only be busy, and every node would turn to the store at once.
-        let watchers = node.watchers(&self.table);
         for &watcher in &watchers {
             let relayed = tokio::select! {
                 biased;
-                () = node.cluster.suspected(watcher), if watchers.last() != Some(&watcher) => continue,
-                relayed = timeout(RELAY_WAIT, node.call(watcher, &call)) => relayed,
+                () = cluster.suspected(watcher), if watchers.last() != Some(&watcher) => continue,
+                relayed = timeout(RELAY_WAIT, self.peers.call(watcher, &call)) => relayed,
             };
             if let Ok(Ok(bytes)) = relayed
-                && let Ok(opened) =
-                    self.open_with(Reads::of_objects([(object.id, bytes)]), object, parse).await
+                && let Ok(parsed) = parse(bytes).await
             {
-                return Ok(opened);
+                return Ok(parsed);
             }
         }
-        self.open_with(Reads::of_objects([(object.id, self.whole(object).await?)]), object, parse)
-            .await
+        parse(self.whole(object).await?).await
+    }
+
+    /// Copies to the disk what it lacks of an object's blocks.
+    pub async fn copy(&self, object: ObjectRef, urgency: Urgency) -> Result<()> {
+        self.store_health.observe(self.ranges.copy(object, urgency)).await
     }
 
     /// All of a small object.
@@ -153,12 +177,15 @@ impl Objects {
                 .because(format!("{} is too large for a root or a file list", object.id))
                 .into());
         }
+        if self.store_health.is_cut_off() {
+            return Err(Failure::NoStore);
+        }
         let bytes = {
             let mut relayed = self.relayed.lock();
-            relayed.retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
             relayed.entry(object).or_insert_with(|| (Instant::now(), Arc::default())).1.clone()
         };
-        let read = bytes.get_or_try_init(|| self.ranges.read(object.id, 0..object.size())).await;
+        let read = || self.store_health.observe(self.ranges.read(object.id, 0..object.size()));
+        let read = bytes.get_or_try_init(read).await;
         read.inspect_err(|failure| self.note_loss(object.id, failure)).cloned()
     }
 
@@ -167,10 +194,20 @@ impl Objects {
         self.ranges.cache.protect(ObjectId::derived(self.store().location()), objects);
     }
 
-    /// Lets go of the objects that are not `needed`.
-    pub fn retire(&self, needed: &HashSet<ObjectId>, after: Duration) {
-        self.ranges.retire(needed, after);
-        self.opened.lock().retain(|_, opened| opened.strong_count() > 0);
+    /// Unmounts what has been neither pinned nor used since the last call. Returns the objects whose
+    /// headers nobody holds any longer.
+    pub fn unmount_unused(&self) -> Vec<ObjectId> {
+        self.mounts.sweep();
+        metrics::gauge!("lakepin_mounted_headers", "table" => self.table.clone())
+            .set(self.mounts.count() as f64);
+        self.relayed.lock().retain(|_, (since, _)| since.elapsed() < RELAYED_KEPT);
+        let mut opened = self.opened.lock();
+        opened.extract_if(|_, opened| opened.strong_count() == 0).map(|(id, _)| id).collect()
+    }
+
+    /// Whether somebody holds the object's header, or did until lately.
+    pub fn is_open(&self, object: ObjectId) -> bool {
+        self.opened.lock().contains_key(&object)
     }
 
     /// Notes the objects for whose stored bytes a computation over `reads` failed.
@@ -192,21 +229,30 @@ impl Objects {
         self.opened.lock().get(&object)?.upgrade()?.downcast().ok()
     }
 
-    async fn open_with<T: Any + Send + Sync>(
+    /// The object as others hold it, or else as `parse` gives it.
+    async fn shared<T: Any + Send + Sync>(
+        &self,
+        object: ObjectRef,
+        parse: impl Future<Output = Result<T>>,
+    ) -> Result<Arc<T>> {
+        if let Some(opened) = self.opened(object.id) {
+            return Ok(opened);
+        }
+        let parsed = Arc::new(parse.await?);
+        Ok(self.opened(object.id).unwrap_or_else(|| {
+            self.opened.lock().insert(object.id, Arc::downgrade(&parsed) as _);
+            parsed
+        }))
+    }
+
+    async fn parse_from<T>(
         self: &Arc<Self>,
         reads: Reads,
         object: ObjectRef,
         parse: Parse<T>,
-    ) -> Result<Arc<T>> {
-        let open = || {
-            if let Some(opened) = self.opened(object.id) {
-                return Ok(opened);
-            }
-            let opened = Arc::new(parse(&reads, object)?);
-            self.opened.lock().insert(object.id, Arc::downgrade(&opened) as _);
-            Ok(opened)
-        };
-        let opened = reads.run(|| ready(open()), |wave| self.fetch_wave(&reads, wave, drop)).await;
-        opened.inspect_err(|_| self.note_damage(&reads))
+    ) -> Result<T> {
+        let fetch = |wave| self.store_health.observe(self.fetch_wave(&reads, wave, drop));
+        let parsed = reads.run(|| ready(parse(&reads, object)), fetch).await;
+        parsed.inspect_err(|_| self.note_damage(&reads))
     }
 }

@@ -5,19 +5,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use futures::future::{BoxFuture, WeakShared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{Cache, ObjectId, ObjectRef, Wave};
 use lakepin_cluster::NodeCache;
-use lakepin_pages::Hedges;
+use lakepin_serving::residency::Urgency;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::sync::{Semaphore, watch};
 
 use crate::failure::{Failure, Result};
 
@@ -28,23 +26,10 @@ const LEAST_LOAD_KIB: u32 = 32;
 /// reads of one object leave its copy no bandwidth, and so never end.
 const LOADS_BESIDE_COPIES: usize = 128;
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
-
-/// Whether queries are missing an object already.
-#[derive(Clone, Copy)]
-pub enum Need {
-    Later,
-    Now,
-}
-
-impl Need {
-    /// A copy ahead of time leaves the network to queries. One that they miss takes few waves.
-    fn chunks_at_once(self) -> usize {
-        match self {
-            Self::Later => 8,
-            Self::Now => 40,
-        }
-    }
-}
+/// A copy ahead of time leaves the network to queries.
+const CHUNKS_AT_ONCE: usize = 8;
+/// A copy that queries are missing takes few waves.
+const MISSED_CHUNKS_AT_ONCE: usize = 40;
 
 type Loaded = Result<Option<Bytes>>;
 type Load = WeakShared<BoxFuture<'static, Loaded>>;
@@ -55,18 +40,10 @@ pub struct Ranges {
     loads: Mutex<HashMap<(ObjectId, Range<u64>), Load>>,
     loading_kib: Semaphore,
     turns_beside_copies: Semaphore,
-    copies: Mutex<HashMap<ObjectId, Copied>>,
-    /// By [`Need`].
-    copy_turns: [Semaphore; 2],
-    hedges: Hedges,
-}
-
-/// An object that is on the disk, or on its way there.
-#[derive(Default)]
-struct Copied {
-    /// When the last copy ended. The lock is held while one is under way.
-    at: Arc<tokio::sync::Mutex<Option<Instant>>>,
-    unneeded_since: Option<Instant>,
+    /// The copies under way. Each channel closes when its copy ends.
+    copies: Mutex<HashMap<ObjectId, watch::Receiver<()>>>,
+    copy_turns: Semaphore,
+    missed_copy_turns: Semaphore,
 }
 
 /// Takes a load off the list when it ends, or when its last query gives up.
@@ -81,8 +58,8 @@ impl Ranges {
             loading_kib: Semaphore::new(LOADING_KIB as usize),
             turns_beside_copies: Semaphore::new(LOADS_BESIDE_COPIES),
             copies: Mutex::default(),
-            copy_turns: [Need::Later, Need::Now].map(|need| Semaphore::new(need.chunks_at_once())),
-            hedges: Hedges::default(),
+            copy_turns: Semaphore::new(CHUNKS_AT_ONCE),
+            missed_copy_turns: Semaphore::new(MISSED_CHUNKS_AT_ONCE),
         })
     }
 
@@ -100,59 +77,44 @@ impl Ranges {
         load.await
     }
 
-    /// Copies to the disk cache what it lacks of an object's blocks, unless that was done `within`
-    /// the given time.
-    pub async fn copy(&self, object: ObjectRef, within: Duration, need: Need) -> Result<()> {
-        let copy = self.copies.lock().entry(object.id).or_default().at.clone();
-        let mut copied_at = copy.lock().await;
-        if copied_at.is_some_and(|at| at.elapsed() < within) {
-            return Ok(());
+    /// Whether the disk has all of an object's blocks.
+    pub fn has_copy(&self, object: ObjectRef) -> bool {
+        self.cache.disk_bytes_of(object.id) >= object.header.offset
+    }
+
+    /// Copies to the disk cache what it lacks of an object's blocks.
+    pub async fn copy(&self, object: ObjectRef, urgency: Urgency) -> Result<()> {
+        let (_under_way, copy) = watch::channel(());
+        self.copies.lock().insert(object.id, copy.clone());
+        scopeguard::defer! {
+            self.copies.lock().retain(|_, other| !other.same_channel(&copy));
         }
+        let (turns, at_once) = match urgency {
+            Urgency::Missed => (&self.missed_copy_turns, MISSED_CHUNKS_AT_ONCE),
+            Urgency::Awaited | Urgency::Later => (&self.copy_turns, CHUNKS_AT_ONCE),
+        };
         let end = object.header.offset;
         let starts = stream::iter((0..end).step_by(COPY_CHUNK_BYTES as usize));
         let copy_chunk = |start: u64| async move {
             let chunk = start..end.min(start + COPY_CHUNK_BYTES);
             if !self.cache.holds(object.id, chunk.clone()) {
-                let _turn = self.copy_turns[need as usize].acquire().await;
+                let _turn = turns.acquire().await;
                 self.cache.warm(object.id, start, self.read(object.id, chunk).await?).await;
             }
             Result::Ok(())
         };
-        starts.map(Ok).try_for_each_concurrent(need.chunks_at_once(), copy_chunk).await?;
-        *copied_at = Some(Instant::now());
-        Ok(())
-    }
-
-    /// Whether an object is being copied, or was `within` the given time.
-    pub fn has_copied(&self, object: ObjectId, within: Duration) -> bool {
-        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < within);
-        self.copies
-            .lock()
-            .get(&object)
-            .is_some_and(|copy| copy.at.try_lock().map_or(true, |at| is_recent(&at)))
+        starts.map(Ok).try_for_each_concurrent(at_once, copy_chunk).await
     }
 
     /// Waits for the end of a copy of one of the objects of `wave`. False if none is under way.
     pub async fn await_copy(&self, wave: &Wave) -> bool {
         let under_way = {
             let copies = self.copies.lock();
-            let mut locks = wave.iter().filter_map(|(object, _)| Some(&copies.get(object)?.at));
-            locks.find(|at| at.try_lock().is_err()).cloned()
+            wave.iter().find_map(|(object, _)| copies.get(object)).cloned()
         };
-        let Some(copy) = under_way else { return false };
-        drop(copy.lock().await);
+        let Some(mut copy) = under_way else { return false };
+        _ = copy.changed().await;
         true
-    }
-
-    /// Frees the disk of the copied objects that have not been `needed` for `after`.
-    pub fn retire(&self, needed: &HashSet<ObjectId>, after: Duration) {
-        let mut copies = self.copies.lock();
-        let unneeded = copies.extract_if(|id, copy| {
-            copy.unneeded_since.take_if(|_| needed.contains(id));
-            !needed.contains(id)
-                && copy.unneeded_since.get_or_insert_with(Instant::now).elapsed() >= after
-        });
-        self.cache.forget_objects(unneeded.map(|(id, _)| id));
     }
 
     /// One request to the store.
@@ -172,7 +134,8 @@ impl Listed {
         let Self(ranges, (object, range)) = &self;
         let kib =
             ((range.end - range.start) >> 10).clamp(LEAST_LOAD_KIB.into(), LOADING_KIB.into());
-        let _turn_beside_copy = match ranges.has_copied(*object, Duration::ZERO) {
+        let is_being_copied = ranges.copies.lock().contains_key(object);
+        let _turn_beside_copy = match is_being_copied {
             true => Some(ranges.turns_beside_copies.acquire().await),
             false => None,
         };
@@ -180,7 +143,7 @@ impl Listed {
         if ranges.cache.holds(*object, range.clone()) {
             return Ok(None);
         }
-        let bytes = ranges.hedges.read(range.clone(), |range| ranges.read(*object, range)).await?;
+        let bytes = ranges.read(*object, range.clone()).await?;
         ranges.cache.keep_stored(*object, range.start, bytes.clone());
         Ok(Some(bytes))
     }
@@ -213,9 +176,8 @@ mod tests {
         assert!(!ranges.await_copy(&wave).await);
 
         let object = ObjectRef { id, header: Block { offset: 1000, len: 100 } };
-        let earlier_copy = ranges.copies.lock().entry(id).or_default().at.clone();
-        let turn = earlier_copy.lock().await;
-        let mut copy = pin!(ranges.copy(object, Duration::ZERO, Need::Now));
+        let turn = ranges.missed_copy_turns.acquire_many(MISSED_CHUNKS_AT_ONCE as u32).await;
+        let mut copy = pin!(ranges.copy(object, Urgency::Missed));
         assert!(futures::poll!(&mut copy).is_pending());
         assert!(!ranges.await_copy(&vec![(other, 0..10)]).await);
         let mut wait = pin!(ranges.await_copy(&wave));

@@ -26,6 +26,16 @@ pub trait Routes {
     fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId>;
 }
 
+impl<R: Routes + ?Sized> Routes for &R {
+    fn id(&self, item: u32) -> ObjectId {
+        R::id(self, item)
+    }
+
+    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
+        R::nodes(self, item)
+    }
+}
+
 impl Routes for [(ObjectId, Vec<NodeId>)] {
     fn id(&self, item: u32) -> ObjectId {
         self[item as usize].0

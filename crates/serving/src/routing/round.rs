@@ -17,9 +17,6 @@ use super::choice::{COLD, Choice, Chooser, Limits, View};
 pub const CHECK_EVERY: Duration = Duration::from_millis(40);
 /// Longer than the waves of a cold call, so that only a stalled one is doubled.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
-/// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
-/// its margin from this range, so that a node sheds and regains its calls gradually.
-const MARGIN_US: Range<u64> = 10_000..40_000;
 
 /// What kind of work a round asks for.
 #[derive(Clone, Copy)]
@@ -50,7 +47,7 @@ pub struct Call<'a> {
 pub enum Verdict {
     /// The node answered for all the items.
     Answered,
-    /// It declined, since it lacks these of the items, or else their whole version.
+    /// It declined, since it lacks the items at these offsets in the call, or else their version.
     Cold(Vec<u32>),
     /// It declined, since it cannot read the store.
     NoStore,
@@ -78,8 +75,8 @@ pub struct Outcome {
 }
 
 /// The calls of one stage.
-pub struct Round<'a, R: ?Sized> {
-    routes: &'a R,
+pub struct Round<R> {
+    routes: R,
     work: Work,
     attempts: Vec<Attempt>,
     /// The attempts that back up no other come first, and are this many.
@@ -114,9 +111,9 @@ enum Progress {
     Open,
 }
 
-impl<'a, R: Routes + ?Sized> Round<'a, R> {
+impl<R: Routes> Round<R> {
     /// Starts to ask about `items`. The time that this takes follows their number alone.
-    pub fn start(routes: &'a R, items: &[u32], work: Work, view: &mut View) -> Self {
+    pub fn start(routes: R, items: &[u32], work: Work, view: &mut View) -> Self {
         let mut round = Self {
             routes,
             work,
@@ -145,14 +142,22 @@ impl<'a, R: Routes + ?Sized> Round<'a, R> {
         self.open_attempts == 0 || (self.has_failed && self.work.isolate_from.is_none())
     }
 
+    /// Whether every item has been answered.
+    pub fn is_answered(&self) -> bool {
+        self.open_attempts == 0 && !self.has_failed
+    }
+
     /// Takes in how a call ended.
     pub fn end_call(&mut self, call: usize, verdict: Verdict, view: &mut View) {
         let attempt = &mut self.attempts[call];
         let node = attempt.choice.node;
         match &verdict {
-            Verdict::Cold(cold) => (if cold.is_empty() { &attempt.items } else { cold }.iter())
-                .filter(|item| attempt.items.contains(item))
-                .for_each(|item| view.router.note_cold(node, self.routes.id(*item), view.now)),
+            Verdict::Cold(offsets) => {
+                let named = offsets.iter().filter_map(|offset| attempt.items.get(*offset as usize));
+                for item in named.chain(attempt.items.iter().filter(|_| offsets.is_empty())) {
+                    view.router.note_cold(node, self.routes.id(*item), view.now);
+                }
+            }
             Verdict::NoStore | Verdict::Unreachable => view.router.note_absence(node, view.now),
             _ => {}
         }
@@ -267,11 +272,10 @@ impl<'a, R: Routes + ?Sized> Round<'a, R> {
         extra: bool,
         view: &mut View,
     ) -> Option<Vec<(Choice, Vec<u32>)>> {
-        let margin = MARGIN_US.start + self.work.seed % (MARGIN_US.end - MARGIN_US.start);
-        let mut chooser = Chooser::new(view, &limits, Duration::from_micros(margin));
+        let mut chooser = Chooser::new(view, &limits, self.work.seed);
         let mut shares = foldhash::HashMap::<_, Vec<_>>::default();
         for item in items {
-            shares.entry(chooser.choose(self.routes, *item)?).or_default().push(*item);
+            shares.entry(chooser.choose(&self.routes, *item)?).or_default().push(*item);
         }
         let extra_calls = shares.keys().filter(|choice| extra || choice.stands_in).count();
         if extra_calls == 0 || view.router.spend(extra_calls, view.now) {

@@ -73,9 +73,9 @@ fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while(
         rig.asked(LIGHT, answer)
     };
     assert_eq!(asked_after([5, 0, 0, 0], 0), [1]);
-    assert_eq!(asked_after([90, 2, 0, 0], 0), [2]);
+    assert_eq!(asked_after([120, 2, 0, 0], 0), [2]);
     assert_eq!(asked_after([90, 50, 60, 40], 0), [1]);
-    assert_eq!(asked_after([90, 2, 0, 0], 3), [1]);
+    assert_eq!(asked_after([120, 2, 0, 0], 3), [1]);
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn whatever_happens_each_item_has_one_outcome_and_an_answer_is_to_exactly_its_it
                 continue;
             }
             let call = waiting.swap_remove(random.usize(..waiting.len()));
-            let cold = Cold(sent[call].iter().copied().filter(|_| random.bool()).collect());
+            let cold = Cold((0..sent[call].len() as u32).filter(|_| random.bool()).collect());
             let failures = [cold, NoStore, Unreachable, Unable, Full, BadData];
             let verdict = failures.get(random.usize(..16)).cloned().unwrap_or(Answered);
             answered.extend((verdict == Answered).then_some(call));

@@ -1,0 +1,64 @@
+//! Finds out whether this node has lost a table's store while other nodes still have it.
+//!
+//! Such a node declines calls and is not ready. If no node has the store, none would do better, so
+//! all stay ready and answer what they can.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
+
+use super::Table;
+use crate::calls::Peers;
+use crate::protocol::Call;
+
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A probe makes this many reads, spread over one period, and asks this many peers.
+const TRIES: u32 = 3;
+const PROBE_WAIT: Duration = Duration::from_secs(3);
+
+impl Table {
+    pub(super) async fn watch_store(&self, peers: &Peers) {
+        let health = &self.objects().store_health;
+        loop {
+            health.doubted().await;
+            loop {
+                let is_readable = self.can_read_store().await;
+                let is_cut_off = !is_readable && self.can_a_peer_read_store(peers).await;
+                if health.set_cut_off(is_cut_off) {
+                    tracing::warn!(table = %self.name, is_cut_off, "this node's access to the store changed");
+                }
+                sleep(PROBE_EVERY).await;
+                if is_readable {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Reads one byte of the newest root. A store that says that it is missing has answered too.
+    pub async fn can_read_store(&self) -> bool {
+        let Some(root) = self.state.borrow().news.facts.root else { return true };
+        let read = async |attempt| {
+            sleep(PROBE_EVERY * attempt / TRIES).await;
+            match self.objects().store().get(root.id, 0..1).await {
+                Err(error) if !error.is_loss() => Err(error),
+                _ => Ok(()),
+            }
+        };
+        let reads = select_ok((0..TRIES).map(|attempt| read(attempt).boxed()));
+        timeout(PROBE_WAIT, reads).await.is_ok_and(|read| read.is_ok())
+    }
+
+    async fn can_a_peer_read_store(&self, peers: &Peers) -> bool {
+        let (cluster, call) = (&peers.cluster, Call::ReadsStore { table: self.name.clone() });
+        let others = cluster.members().ranked(fastrand::u64(..), 2 * TRIES as usize).into_iter();
+        let others = others.filter(|node| *node != cluster.me() && !cluster.is_suspect(*node));
+        let answers: FuturesUnordered<_> =
+            others.take(TRIES as usize).map(|node| peers.call::<bool>(node, &call)).collect();
+        let any_can = answers.any(|answer| std::future::ready(answer.unwrap_or(false)));
+        timeout(PROBE_WAIT, any_can).await.unwrap_or(false)
+    }
+}

@@ -1,0 +1,125 @@
+//! The parsed headers that a node holds for one table: those that its plan pins, and those that
+//! queries have used lately.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use foldhash::{HashMap, HashSet};
+use lakepin_blocks::ObjectId;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::OnceCell;
+
+use crate::api::ErrorCode;
+use crate::failure::Result;
+
+#[derive(Default)]
+pub struct Mounts {
+    entries: RwLock<HashMap<ObjectId, Arc<Entry>>>,
+    /// The entries that may have no pin. A sweep looks at these alone.
+    loose: Mutex<HashSet<ObjectId>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    value: OnceCell<Arc<dyn Any + Send + Sync>>,
+    pins: AtomicUsize,
+    is_used: AtomicBool,
+}
+
+/// Keeps a header mounted, once it has been, until this is dropped.
+pub struct Pin {
+    mounts: Arc<Mounts>,
+    key: ObjectId,
+    entry: Arc<Entry>,
+}
+
+impl Mounts {
+    /// What is mounted under `key`.
+    pub fn get<T: Any + Send + Sync>(&self, key: ObjectId) -> Option<Arc<T>> {
+        let entries = self.entries.read();
+        let entry = entries.get(&key)?;
+        entry.is_used.store(true, Relaxed);
+        entry.value.get()?.clone().downcast().ok()
+    }
+
+    /// What is mounted under `key`, or else what `open` gives. One caller at a time opens it.
+    pub async fn get_or_open<T: Any + Send + Sync, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        key: ObjectId,
+        open: impl FnOnce() -> F,
+    ) -> Result<Arc<T>> {
+        if let Some(mounted) = self.get(key) {
+            return Ok(mounted);
+        }
+        let pin = self.pin(key);
+        let open = || Box::pin(async { Result::Ok(Arc::new(open().await?) as _) });
+        let mounted = pin.entry.value.get_or_try_init(open).await?.clone().downcast();
+        mounted.map_err(|_| ErrorCode::Internal.because(format!("{key} has two types")).into())
+    }
+
+    pub fn pin(self: &Arc<Self>, key: ObjectId) -> Pin {
+        let mut entries = self.entries.write();
+        let entry = entries.entry(key).or_default().clone();
+        entry.pins.fetch_add(1, Relaxed);
+        Pin { mounts: self.clone(), key, entry }
+    }
+
+    /// Unmounts what has been neither pinned nor used since the last sweep.
+    pub fn sweep(&self) {
+        let loose = std::mem::take(&mut *self.loose.lock());
+        let (mut spared, mut unmounted) = (Vec::new(), Vec::new());
+        for key in loose {
+            let mut entries = self.entries.write();
+            match entries.get(&key).filter(|entry| entry.pins.load(Relaxed) == 0) {
+                Some(entry) if entry.is_used.swap(false, Relaxed) => spared.push(key),
+                Some(_) => unmounted.push(entries.remove(&key)),
+                None => {}
+            }
+        }
+        self.loose.lock().extend(spared);
+    }
+
+    /// How many headers are mounted, or about to be.
+    pub fn count(&self) -> usize {
+        self.entries.read().len()
+    }
+}
+
+impl Pin {
+    pub fn is_mounted(&self) -> bool {
+        self.entry.value.initialized()
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.entry.is_used.store(true, Relaxed);
+        if self.entry.pins.fetch_sub(1, Relaxed) == 1 {
+            self.mounts.loose.lock().insert(self.key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_header_stays_while_it_is_pinned_or_used_and_goes_soon_after() {
+        let (mounts, keys) = (Arc::<Mounts>::default(), [0, 1, 2].map(ObjectId::derived));
+        let pin = mounts.pin(keys[0]);
+        for key in keys {
+            mounts.get_or_open(key, async || Ok(7)).await.unwrap();
+        }
+        for _ in 0..3 {
+            mounts.sweep();
+            assert_eq!(mounts.get(keys[1]), Some(Arc::new(7)));
+        }
+        assert!(pin.is_mounted() && mounts.count() == 2);
+        drop(pin);
+        (0..2).for_each(|_| mounts.sweep());
+        assert_eq!(mounts.count(), 0);
+    }
+}

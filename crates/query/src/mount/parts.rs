@@ -1,0 +1,167 @@
+//! The parts of a version that have owners, and the routes to them.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_cluster::Members;
+use lakepin_segment::filter::Predicate;
+use lakepin_segment::{Mask, RowMap, RowSet, Segment};
+use lakepin_serving::placement::Placement;
+use lakepin_version::{Root, SegmentEntry};
+use parking_lot::Mutex;
+use strum::{EnumCount, VariantArray};
+
+use super::Objects;
+use crate::failure::Result;
+
+/// A list of a version's parts. Each list is spread over the nodes on its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, EnumCount, VariantArray)]
+pub enum Kind {
+    /// The root's segments.
+    Segment,
+    /// The segments as they will be after the merges that the root announces, if it announces any.
+    AfterMerges,
+}
+
+/// Something that its owners mount and copy to their disks.
+#[derive(Clone, Copy)]
+pub enum Part {
+    Segment(SegmentEntry),
+}
+
+/// A segment as one version sees it.
+pub struct MountedSegment {
+    pub segment: Arc<Segment>,
+    pub row_map: Arc<RowMap>,
+    pub mask: Option<Arc<Mask>>,
+}
+
+/// The parts of one kind, and their placement on the members that were last asked about.
+pub(super) struct Parts {
+    pub list: Vec<Part>,
+    placement: Mutex<Option<Arc<Placement>>>,
+}
+
+/// The placements of a table's served version, from which later ones learn the former owners.
+#[derive(Default)]
+pub(super) struct LatestPlacements(pub Mutex<[Option<Arc<Placement>>; Kind::COUNT]>);
+
+impl Kind {
+    /// The kinds that queries ask about.
+    pub fn served() -> impl Iterator<Item = Self> + Clone {
+        Self::VARIANTS.iter().copied().filter(|kind| *kind != Self::AfterMerges)
+    }
+
+    /// The served kind whose parts these mostly are.
+    pub(super) fn placed_like(self) -> Self {
+        if self == Self::AfterMerges { Self::Segment } else { self }
+    }
+}
+
+impl Parts {
+    pub fn of(root: &Root, kind: Kind) -> Self {
+        let list = match kind {
+            Kind::Segment => root.segments.iter().copied().map(Part::Segment).collect(),
+            Kind::AfterMerges if root.coming.is_empty() => Vec::new(),
+            Kind::AfterMerges => {
+                let mut segments = root.segments.clone();
+                root.coming.iter().for_each(|coming| coming.replace_inputs(&mut segments));
+                segments.into_iter().map(Part::Segment).collect()
+            }
+        };
+        Self { list, placement: Mutex::default() }
+    }
+
+    pub fn placement(
+        &self,
+        members: &Arc<Members>,
+        previous: impl FnOnce() -> Option<Arc<Placement>>,
+    ) -> Arc<Placement> {
+        let mut placement = self.placement.lock();
+        placement.take_if(|placement| !Arc::ptr_eq(placement.members(), members));
+        let place = || {
+            let weights = self.list.iter().map(|part| (part.main().id, part.weight()));
+            Arc::new(Placement::new(members, &weights.collect_vec(), previous().as_deref()))
+        };
+        placement.get_or_insert_with(place).clone()
+    }
+}
+
+impl Part {
+    /// The object that names the part and holds most of its bytes.
+    pub fn main(&self) -> ObjectRef {
+        match self {
+            Self::Segment(entry) => entry.segment,
+        }
+    }
+
+    /// The objects that its owners copy.
+    pub fn copied(&self) -> Vec<ObjectRef> {
+        match self {
+            Self::Segment(entry) => vec![entry.row_map, entry.segment],
+        }
+    }
+
+    /// What it is balanced by, among the parts of its kind.
+    pub fn weight(&self) -> u64 {
+        match self {
+            Self::Segment(entry) => entry.rows.into(),
+        }
+    }
+
+    /// The name under which its headers are mounted. It changes whenever one of them does.
+    pub fn mount_key(&self) -> ObjectId {
+        match self {
+            Self::Segment(entry) => {
+                let objects = [entry.segment, entry.row_map].into_iter().chain(entry.mask);
+                let key = objects.fold(0, |key, object| key ^ u128::from_le_bytes(object.id.0));
+                ObjectId(key.to_le_bytes())
+            }
+        }
+    }
+
+    pub async fn mount(&self, objects: &Arc<Objects>) -> Result<()> {
+        match self {
+            Self::Segment(entry) => MountedSegment::mount(objects, entry).await.map(drop),
+        }
+    }
+}
+
+impl MountedSegment {
+    pub(super) async fn mount(objects: &Arc<Objects>, entry: &SegmentEntry) -> Result<Arc<Self>> {
+        let open = async || {
+            let mask = async {
+                match entry.mask {
+                    Some(mask) => objects.open(mask, Mask::open).await.map(Some),
+                    None => Ok(None),
+                }
+            };
+            let (segment, row_map, mask) = tokio::try_join!(
+                objects.open(entry.segment, Segment::open),
+                objects.open(entry.row_map, RowMap::open),
+                mask
+            )?;
+            Ok(Self { segment, row_map, mask })
+        };
+        objects.mounts.get_or_open(Part::Segment(*entry).mount_key(), open).await
+    }
+
+    pub fn id(&self) -> ObjectId {
+        self.segment.id()
+    }
+
+    /// The rows, dead ones too, for which `predicate` is true.
+    pub fn filter(&self, reads: &Reads, predicate: &Predicate) -> lakepin_blocks::Result<RowSet> {
+        predicate
+            .evaluate(reads, self.id(), self.segment.rows(), &|field| self.segment.filter(field))
+    }
+
+    /// Those of `rows` that the snapshot has.
+    pub fn live(&self, rows: RowSet) -> RowSet {
+        match &self.mask {
+            Some(mask) => rows.and_not(mask.dead()),
+            None => rows,
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Keeps a node's share of every table mounted and on its disk.
+//!
+//! Each table's [`Share`] says which versions are wanted and what the node is being asked about. One
+//! task, the reconciler, turns all of them into a plan and works towards it.
+
+mod owned_files;
+mod reconciler;
+mod share;
+mod wants;
+
+use std::sync::Arc;
+
+use lakepin_cluster::{Cluster, NodeCache};
+use lakepin_pages::Fetcher;
+use tokio::sync::{Notify, mpsc};
+
+pub use share::Share;
+
+use crate::mount::Objects;
+use reconciler::Reconciler;
+
+/// The way to a node's reconciler.
+pub struct Residency {
+    new_shares: mpsc::UnboundedSender<Arc<Share>>,
+    replan: Arc<Notify>,
+}
+
+impl Residency {
+    pub fn start(cluster: Arc<Cluster>, cache: Arc<NodeCache>, fetcher: Fetcher) -> Self {
+        let ((new_shares, added), replan) = (mpsc::unbounded_channel(), Arc::<Notify>::default());
+        tokio::spawn(Reconciler::new(cluster, cache, fetcher).run(added, replan.clone()));
+        Self { new_shares, replan }
+    }
+
+    /// The node's share of one more table. The reconciler learns of it when it first wants a version.
+    pub fn share_of(&self, objects: Arc<Objects>) -> Arc<Share> {
+        Arc::new(Share::new(objects, self.new_shares.clone(), self.replan.clone()))
+    }
+}

@@ -1,0 +1,197 @@
+//! The data files of one list that a node owns. They are planned together, so that a plan takes time
+//! for each list and not for each file.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::{Members, NodeId};
+use lakepin_pages::{Fetcher, Projection};
+use lakepin_serving::placement::OWNERS;
+use lakepin_serving::residency::Lane;
+use lakepin_version::FileEntry;
+use parking_lot::Mutex;
+
+use crate::failure::Result;
+use crate::mount::{Files, Objects, OpenFile, Pin};
+
+/// The files of a list for which this node is the first owner, or those for which it is the second.
+pub struct OwnedFiles {
+    /// Differs whenever the files may.
+    pub id: ObjectId,
+    objects: Arc<Objects>,
+    list: Arc<Files>,
+    /// Newest first. A part of them is always the start of this.
+    indexes: Vec<u32>,
+    rows: u64,
+    pub page_map_bytes: u64,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    pins: Vec<Pin>,
+    /// How many of the pins are known to be mounted.
+    mounted: usize,
+    /// The cached pages of each file's narrow columns, for the files that have been copied.
+    pages: Vec<Option<Vec<ObjectId>>>,
+    /// How many of the first files have all been copied.
+    copied: usize,
+    measured: Measured,
+    /// How many files' pages the disk evicts last, or none if that is out of date.
+    protected: Option<usize>,
+}
+
+/// What the narrow columns of some rows take on the disk.
+#[derive(Clone, Copy, Default)]
+pub struct Measured {
+    pub bytes: u64,
+    pub rows: u64,
+}
+
+impl OwnedFiles {
+    /// The files that `me` owns first, and those that it owns second.
+    pub fn of(
+        objects: &Arc<Objects>,
+        list: &Arc<Files>,
+        members: &Members,
+        me: NodeId,
+    ) -> [Arc<Self>; OWNERS] {
+        let mut by_rank = <[Vec<u32>; OWNERS]>::default();
+        let me = members.index_of(me);
+        for (index, (file, _)) in list.entries.iter().enumerate().rev() {
+            if let Some(rank) = me.and_then(|me| members.rank_within(*file, me, OWNERS)) {
+                by_rank[rank].push(index as u32);
+            }
+        }
+        by_rank.map(|indexes| {
+            let entries = indexes.iter().map(|index| &list.entries[*index as usize].1);
+            Arc::new(Self {
+                id: ObjectId::random(),
+                rows: entries.clone().map(|entry| entry.rows).sum(),
+                page_map_bytes: entries.map(page_map_bytes).sum(),
+                objects: objects.clone(),
+                list: list.clone(),
+                indexes,
+                held: Mutex::default(),
+            })
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub fn measured(&self) -> Measured {
+        self.held.lock().measured
+    }
+
+    /// What all their narrow columns take, if those that are not copied take `bytes_per_row`.
+    pub fn column_bytes(&self, bytes_per_row: f64) -> u64 {
+        let Measured { bytes, rows } = self.measured();
+        bytes + (self.rows.saturating_sub(rows) as f64 * bytes_per_row) as u64
+    }
+
+    /// Pins the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
+    pub fn pin_page_maps(&self, bytes: u64) -> usize {
+        let count = self.fitting(bytes, self.page_map_bytes, page_map_bytes);
+        let Held { pins, mounted, .. } = &mut *self.held.lock();
+        pins.truncate(count);
+        let unpinned = self.entries().take(count).skip(pins.len());
+        pins.extend(unpinned.map(|entry| self.objects.mounts.pin(OpenFile::mount_key(entry))));
+        *mounted = count.min(*mounted);
+        *mounted += pins[*mounted..].iter().take_while(|pin| pin.is_mounted()).count();
+        count - *mounted
+    }
+
+    /// Mounts the page maps that are pinned.
+    pub async fn mount_page_maps(self: Arc<Self>) -> Result<()> {
+        let missing = self.held.lock().pins.iter().positions(|pin| !pin.is_mounted()).collect_vec();
+        let mount = |file| OpenFile::mount(&self.objects, self.entry(file)).map(|it| it.map(drop));
+        let mounts = stream::iter(missing).map(mount).buffer_unordered(Lane::Headers.width());
+        mounts.fold(Ok(()), async |all, one| all.and(one)).await
+    }
+
+    /// Keeps on the disk the narrow columns that fit in the `granted` part of the `wanted` bytes.
+    /// Returns the number of files that have room, unless all of them are copied.
+    pub fn protect_columns(&self, granted: u64, wanted: u64) -> Option<usize> {
+        let rows = (self.rows as f64 * granted as f64 / wanted.max(1) as f64) as u64;
+        let rows = if granted == wanted { self.rows } else { rows };
+        let count = self.fitting(rows, self.rows, |entry| entry.rows);
+        let mut held = self.held.lock();
+        let count = count.min(held.pins.len());
+        if held.protected.replace(count) != Some(count) {
+            let pages = held.pages.iter().take(count).flatten().flatten();
+            self.objects.ranges.cache.protect(self.id, pages.copied());
+        }
+        (held.copied < count).then_some(count)
+    }
+
+    /// Copies the narrow columns of the first `count` files to the disk.
+    pub async fn copy_columns(
+        self: Arc<Self>,
+        fetcher: Fetcher,
+        projection: Projection,
+        count: usize,
+    ) -> Result<()> {
+        let missing = {
+            let pages = &mut self.held.lock().pages;
+            pages.resize(pages.len().max(count), None);
+            pages.iter().take(count).positions(Option::is_none).collect_vec()
+        };
+        let copy = |file| self.copy_file(&fetcher, &projection, file);
+        let copies = stream::iter(missing).map(copy).buffer_unordered(Lane::Columns.width());
+        copies.fold(Ok(()), async |all, one| all.and(one)).await
+    }
+
+    async fn copy_file(
+        &self,
+        fetcher: &Fetcher,
+        projection: &Projection,
+        file: usize,
+    ) -> Result<()> {
+        let open = OpenFile::mount(&self.objects, self.entry(file)).await?;
+        fetcher.warm(open.mapped(), projection).await?;
+        let (pages, cache) =
+            (fetcher.narrow_pages(open.mapped(), projection), &self.objects.ranges.cache);
+        let bytes: u64 = pages.iter().map(|page| cache.disk_bytes_of(*page)).sum();
+        let held = &mut *self.held.lock();
+        if held.pages[file].replace(pages).is_none() {
+            held.measured.bytes += bytes;
+            held.measured.rows += self.entry(file).rows;
+        }
+        held.copied += held.pages[held.copied..].iter().take_while(|pages| pages.is_some()).count();
+        held.protected = None;
+        Ok(())
+    }
+
+    fn entry(&self, file: usize) -> &FileEntry {
+        &self.list.entries[self.indexes[file] as usize].1
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &FileEntry> {
+        (0..self.count()).map(|file| self.entry(file))
+    }
+
+    /// How many of the first files fit in `room`, given their `total` size.
+    fn fitting(&self, mut room: u64, total: u64, size: impl Fn(&FileEntry) -> u64) -> usize {
+        if room >= total {
+            return self.count();
+        }
+        let fits =
+            |entry: &&FileEntry| room.checked_sub(size(entry)).map(|left| room = left).is_some();
+        self.entries().take_while(fits).count()
+    }
+}
+
+impl Drop for OwnedFiles {
+    fn drop(&mut self) {
+        self.objects.ranges.cache.protect(self.id, []);
+    }
+}
+
+/// About what a file takes in memory while it is mounted.
+fn page_map_bytes(entry: &FileEntry) -> u64 {
+    1024 + 6 * entry.page_map.size()
+}

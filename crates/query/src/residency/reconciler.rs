@@ -1,0 +1,147 @@
+//! The one task of a node that mounts, copies and unmounts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_cluster::{Cluster, NodeCache};
+use lakepin_pages::Fetcher;
+use lakepin_serving::residency::{Backlog, Budgets, PLAN_EVERY, Settling, Urgency, plan};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep_until};
+
+use super::share::Share;
+use super::wants::{Chore, Holdings, Key};
+use crate::failure::Result;
+
+/// What is neither planned nor used is unmounted after one or two of these.
+const SWEEP_EVERY: Duration = Duration::from_secs(8);
+/// Page maps may take as much as the memory cache beside it, and at least this.
+const LEAST_PAGE_MAP_BYTES: u64 = 256 << 20;
+
+pub struct Reconciler {
+    cluster: Arc<Cluster>,
+    cache: Arc<NodeCache>,
+    fetcher: Fetcher,
+    tables: Vec<Holdings>,
+    backlog: Backlog<Key>,
+    /// What each job of the backlog is to do.
+    chores: HashMap<Key, Chore>,
+    running: HashMap<Key, AbortHandle>,
+    tasks: JoinSet<Result<()>>,
+    /// Whether a failure has been logged since the last sweep.
+    has_warned: bool,
+}
+
+impl Reconciler {
+    pub fn new(cluster: Arc<Cluster>, cache: Arc<NodeCache>, fetcher: Fetcher) -> Self {
+        Self {
+            cluster,
+            cache,
+            fetcher,
+            tables: Vec::new(),
+            backlog: Backlog::default(),
+            chores: HashMap::default(),
+            running: HashMap::default(),
+            tasks: JoinSet::new(),
+            has_warned: false,
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut added: mpsc::UnboundedReceiver<Arc<Share>>,
+        replan: Arc<Notify>,
+    ) {
+        let (mut members, mut settling) = (self.cluster.watch(), Settling::default());
+        let (mut plan_at, mut sweep_at) = (Instant::now(), Instant::now() + SWEEP_EVERY);
+        let joined_by = Instant::now() + Settling::LONGEST;
+        loop {
+            let now = Instant::now();
+            let settles_at = settling.ends_at(now.into_std()).map(Instant::from_std);
+            if now >= plan_at {
+                self.tables.extend(std::iter::from_fn(|| added.try_recv().ok()).map(Holdings::new));
+                self.plan();
+                plan_at = settles_at.unwrap_or(now + PLAN_EVERY);
+            }
+            if now >= sweep_at {
+                self.tables.iter_mut().for_each(Holdings::sweep);
+                (sweep_at, self.has_warned) = (now + SWEEP_EVERY, false);
+            }
+            // A node that knows only part of a starting cluster would take on the others' reads.
+            let is_settled = settles_at.is_none() && (self.cluster.joined() || now > joined_by);
+            self.start_jobs(if is_settled { Urgency::Later } else { Urgency::Awaited });
+            tokio::select! {
+                () = sleep_until(plan_at) => {}
+                () = replan.notified() => plan_at = now,
+                Ok(()) = members.changed() => {
+                    plan_at = Instant::from_std(settling.note_change(Instant::now().into_std()));
+                }
+                Some(ended) = self.tasks.join_next_with_id() => {
+                    self.end_job(ended);
+                    if self.running.is_empty() && self.chores.is_empty() {
+                        plan_at = now;
+                    }
+                }
+            }
+        }
+    }
+
+    fn plan(&mut self) {
+        self.tables.retain(|table| !table.share.versions.lock().is_dropped);
+        let members = self.cluster.members();
+        let wanted = self.tables.iter_mut().map(|table| table.wanted(&members)).collect_vec();
+        let wants = wanted.iter().flat_map(|wanted| &wanted.wants).copied().collect_vec();
+        let page_maps = self.cache.memory_capacity().max(LEAST_PAGE_MAP_BYTES);
+        let grants = plan(&wants, Budgets { disk: self.cache.disk_capacity(), page_maps });
+        let (mut grants, mut missing) = (&grants[..], Vec::new());
+        for (table, wanted) in self.tables.iter_mut().zip(wanted) {
+            let own = grants.split_off(..wanted.wants.len()).expect("each want has a grant");
+            let jobs = table.take_up(wanted, own);
+            if !table.share.objects.store_health.is_cut_off() {
+                missing.extend(jobs);
+            }
+        }
+        let jobs = missing.iter().map(|(job, _)| *job).collect();
+        for cancelled in self.backlog.replace(jobs, Instant::now().into_std()) {
+            self.running.remove(&cancelled).inspect(|task| task.abort());
+        }
+        let is_due = |key: &Key| !self.running.contains_key(key) && !self.backlog.is_resting(key);
+        let chores = missing.into_iter().map(|(job, chore)| (job.key, chore));
+        self.chores = chores.filter(|(key, _)| is_due(key)).collect();
+        self.report();
+    }
+
+    fn start_jobs(&mut self, least: Urgency) {
+        while let Some(job) = self.backlog.start(least) {
+            let chore = self.chores.remove(&job.key).expect("each job has a chore");
+            self.running.insert(job.key, self.tasks.spawn(chore.run(&self.fetcher, job.urgency)));
+        }
+    }
+
+    fn end_job(
+        &mut self,
+        ended: std::result::Result<(tokio::task::Id, Result<()>), tokio::task::JoinError>,
+    ) {
+        let task = ended.as_ref().map_or_else(|error| error.id(), |(task, _)| *task);
+        let Some((key, _)) = self.running.extract_if(|_, running| running.id() == task).next()
+        else {
+            return;
+        };
+        if let Ok((_, Err(error))) = &ended
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
+            tracing::warn!(%error, "cannot warm up");
+        }
+        self.backlog.end(key, matches!(ended, Ok((_, Ok(())))), Instant::now().into_std());
+        self.report();
+    }
+
+    fn report(&mut self) {
+        let has_ended =
+            |key: &Key| !self.running.contains_key(key) && !self.chores.contains_key(key);
+        self.tables.iter_mut().for_each(|table| table.report(has_ended));
+    }
+}

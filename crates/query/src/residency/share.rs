@@ -1,0 +1,178 @@
+//! A node's share of one table: the versions that it is to hold, and which calls it takes.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_serving::residency::ASKED_FOR;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
+
+use crate::failure::{Failure, Result};
+use crate::mount::{Kind, Objects, OpenFile, Version};
+use crate::protocol::FileRows;
+
+pub struct Share {
+    pub(super) objects: Arc<Objects>,
+    pub(super) versions: Mutex<Versions>,
+    /// The parts that this node has taken calls for while it lacked them, or did not own them first.
+    asked: Mutex<HashMap<ObjectId, Asked>>,
+    /// The newest generation that need not wait for this node any longer.
+    pub(super) prepared: watch::Sender<u64>,
+    pub(super) is_warm: AtomicBool,
+    /// Taken when the share is handed to the reconciler.
+    reconciler: Mutex<Option<mpsc::UnboundedSender<Arc<Share>>>>,
+    replan: Arc<Notify>,
+}
+
+/// The versions to hold, each with its generation.
+#[derive(Clone, Default)]
+pub(super) struct Versions {
+    pub served: Option<(u64, Arc<Version>)>,
+    /// A newer one, to which queries are about to move.
+    pub next: Option<(u64, Arc<Version>)>,
+    pub is_dropped: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    at: Instant,
+    /// Whether the call had to read the store.
+    pub was_cold: bool,
+}
+
+impl Share {
+    pub(super) fn new(
+        objects: Arc<Objects>,
+        reconciler: mpsc::UnboundedSender<Arc<Share>>,
+        replan: Arc<Notify>,
+    ) -> Self {
+        Self {
+            objects,
+            versions: Mutex::default(),
+            asked: Mutex::default(),
+            prepared: watch::Sender::new(0),
+            is_warm: AtomicBool::new(false),
+            reconciler: Mutex::new(Some(reconciler)),
+            replan,
+        }
+    }
+
+    /// Whether the node has taken up its first share, or has had time to.
+    pub fn is_warm(&self) -> bool {
+        self.is_warm.load(Relaxed)
+    }
+
+    /// Queries have moved to `version`.
+    pub fn serve(self: &Arc<Self>, generation: u64, version: Arc<Version>) {
+        self.change(|versions| {
+            versions.next.take_if(|(next, _)| *next <= generation);
+            versions.served = Some((generation, version));
+        });
+    }
+
+    /// Queries are about to move to `version`, unless they have moved past it.
+    pub fn expect(self: &Arc<Self>, generation: u64, version: Arc<Version>) {
+        let is_newest = |Versions { served, next, .. }: &Versions| {
+            served.iter().chain(next).all(|(known, _)| *known < generation)
+        };
+        if is_newest(&self.versions.lock()) {
+            self.change(|versions| {
+                if is_newest(versions) {
+                    versions.next = Some((generation, version));
+                }
+            });
+        }
+    }
+
+    /// Waits until this node holds its share of what the version of `generation` adds.
+    pub async fn prepared(&self, generation: u64) {
+        _ = self.prepared.subscribe().wait_for(|prepared| *prepared >= generation).await;
+    }
+
+    /// Lets go of everything, since the table or its index was dropped.
+    pub fn drop_all(self: &Arc<Self>) {
+        self.change(|versions| *versions = Versions { is_dropped: true, ..Versions::default() });
+    }
+
+    /// Takes a call about some parts. If it `may_decline`, it does so where another node may well do
+    /// better: for the parts that the disk lacks, or if this node has lost the store.
+    pub fn take_parts(
+        &self,
+        version: &Version,
+        kind: Kind,
+        indexes: &[u32],
+        may_decline: bool,
+    ) -> Result<()> {
+        let Objects { peers, ranges, .. } = &*self.objects;
+        let is_cold = |index: &u32| {
+            let object = version.part(kind, *index)?.main();
+            Ok((object.id, !ranges.has_copy(object)))
+        };
+        let parts: Vec<_> = indexes.iter().map(is_cold).collect::<Result<_>>()?;
+        if may_decline {
+            self.decline(parts.iter().map(|(_, is_cold)| *is_cold))?;
+        }
+        let (placement, me) = (version.placement(kind), peers.cluster.me());
+        let is_news = |(index, (_, is_cold)): &(&u32, (ObjectId, bool))| {
+            *is_cold || placement.owners(**index).next() != Some(me)
+        };
+        let mut news = indexes.iter().zip(parts).filter(is_news).peekable();
+        if news.peek().is_some() {
+            let (mut asked, at) = (self.asked.lock(), Instant::now());
+            for (_, (id, was_cold)) in news {
+                let earlier = asked.insert(id, Asked { at, was_cold });
+                if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
+                    self.replan.notify_one();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::take_parts`], for rows. A file is cold while its page map is not mounted.
+    pub fn take_files(
+        &self,
+        version: &Version,
+        files: &[FileRows],
+        may_decline: bool,
+    ) -> Result<()> {
+        let is_cold = |rows: &FileRows| {
+            let key = version.file_entry(&rows.file).map(OpenFile::mount_key);
+            key.is_ok_and(|key| self.objects.mounts.get::<OpenFile>(key).is_none())
+        };
+        if may_decline { self.decline(files.iter().map(is_cold)) } else { Ok(()) }
+    }
+
+    fn decline(&self, are_cold: impl Iterator<Item = bool>) -> Result<()> {
+        let cold = are_cold.positions(|is_cold| is_cold).map(|offset| offset as u32).collect_vec();
+        let failure = match self.objects.store_health.is_cut_off() {
+            true => Failure::NoStore,
+            false if cold.is_empty() => return Ok(()),
+            false => Failure::Cold(cold),
+        };
+        metrics::counter!("lakepin_calls_declined_total").increment(1);
+        Err(failure)
+    }
+
+    pub(super) fn lately_asked(&self) -> HashMap<ObjectId, Asked> {
+        let mut asked = self.asked.lock();
+        asked.retain(|_, asked| asked.at.elapsed() < ASKED_FOR);
+        asked.clone()
+    }
+
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut Versions)) {
+        let mut versions = self.versions.lock();
+        if !versions.is_dropped {
+            change(&mut versions);
+        }
+        if let Some(reconciler) = self.reconciler.lock().take() {
+            _ = reconciler.send(self.clone());
+        }
+        self.replan.notify_one();
+    }
+}

@@ -1,0 +1,186 @@
+//! Paces the work towards a plan, and drops the work that a later plan no longer needs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hash;
+use std::time::{Duration, Instant};
+
+use foldhash::{HashMap, HashSet};
+
+/// A job that has failed waits this long before it is tried again.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// A job that has succeeded and is wanted again has been undone by an eviction, and may be again.
+const REST_AFTER_SUCCESS: Duration = Duration::from_secs(5);
+
+/// A kind of work, with its own bound on how much is under way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Mounts headers and page maps. A job's size is the reads that it has under way.
+    Headers,
+    /// Copies parts to the disk. A job's size is its bytes.
+    Copies,
+    /// Copies narrow columns. A job's size is the files that it reads at once.
+    Columns,
+}
+
+impl Lane {
+    /// A job starts while those under way are smaller than this together, and counts for at least
+    /// the second number. Large parts are thus copied one by one, so that each is soon of use.
+    const fn window(self) -> (u64, u64) {
+        match self {
+            Self::Headers => (128, 1),
+            Self::Copies => (64 << 20, 4 << 20),
+            Self::Columns => (8, 1),
+        }
+    }
+
+    /// The most that one job should do at once.
+    pub const fn width(self) -> usize {
+        self.window().0 as usize
+    }
+}
+
+/// Who waits for a job. Each urgency has its own windows, so that none queues behind a lesser one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Queries are reading the store for lack of it.
+    Missed,
+    /// A new version waits for it.
+    Awaited,
+    /// Nobody does.
+    Later,
+}
+
+/// Some work towards a plan.
+#[derive(Debug, Clone, Copy)]
+pub struct Job<K> {
+    /// Names it, in every plan.
+    pub key: K,
+    /// Its kind.
+    pub lane: Lane,
+    /// Who waits for it.
+    pub urgency: Urgency,
+    /// In the unit of its lane.
+    pub size: u64,
+}
+
+/// The jobs that wait, and those under way.
+pub struct Backlog<K> {
+    queues: BTreeMap<(Urgency, Lane), Queue<K>>,
+    running: HashMap<K, Job<K>>,
+    rests_until: HashMap<K, Instant>,
+}
+
+struct Queue<K> {
+    waiting: VecDeque<Job<K>>,
+    under_way: u64,
+}
+
+impl<K> Default for Backlog<K> {
+    fn default() -> Self {
+        Self {
+            queues: BTreeMap::new(),
+            running: HashMap::default(),
+            rests_until: HashMap::default(),
+        }
+    }
+}
+
+impl<K: Copy + Eq + Hash> Backlog<K> {
+    /// Replaces the backlog with `jobs`, which start in their order. Returns the jobs to cancel: those
+    /// that are no longer wanted, and those that start again since queries have come to miss them.
+    pub fn replace(&mut self, jobs: Vec<Job<K>>, now: Instant) -> Vec<K> {
+        self.rests_until.retain(|_, until| now < *until);
+        self.queues.values_mut().for_each(|queue| queue.waiting.clear());
+        let mut continued = HashSet::default();
+        for job in jobs.into_iter().filter(|job| !self.rests_until.contains_key(&job.key)) {
+            let is_missed = |job: &Job<K>| job.urgency == Urgency::Missed;
+            if self.running.get(&job.key).is_some_and(|it| is_missed(it) || !is_missed(&job)) {
+                continued.insert(job.key);
+            } else {
+                let empty = || Queue { waiting: VecDeque::new(), under_way: 0 };
+                let queue = self.queues.entry((job.urgency, job.lane)).or_insert_with(empty);
+                queue.waiting.push_back(job);
+            }
+        }
+        let cancelled: Vec<K> =
+            self.running.keys().copied().filter(|key| !continued.contains(key)).collect();
+        cancelled.iter().for_each(|key| self.stop(key));
+        cancelled
+    }
+
+    /// The next job to start, if one that is at least this urgent has room.
+    pub fn start(&mut self, least: Urgency) -> Option<Job<K>> {
+        let mut queues = self.queues.iter_mut().filter(|((urgency, _), _)| *urgency <= least);
+        let job = queues.find_map(|((_, lane), queue)| {
+            let (window, least_size) = lane.window();
+            let job = queue.waiting.pop_front_if(|_| queue.under_way < window)?;
+            queue.under_way += job.size.max(least_size);
+            Some(Job { size: job.size.max(least_size), ..job })
+        })?;
+        self.running.insert(job.key, job);
+        Some(job)
+    }
+
+    /// Takes in that a job has ended.
+    pub fn end(&mut self, key: K, succeeded: bool, now: Instant) {
+        self.stop(&key);
+        let rest = if succeeded { REST_AFTER_SUCCESS } else { REST_AFTER_FAILURE };
+        self.rests_until.insert(key, now + rest);
+    }
+
+    /// Whether the job has just ended, and so will not be started for now.
+    pub fn is_resting(&self, key: &K) -> bool {
+        self.rests_until.contains_key(key)
+    }
+
+    fn stop(&mut self, key: &K) {
+        if let Some(job) = self.running.remove(key)
+            && let Some(queue) = self.queues.get_mut(&(job.urgency, job.lane))
+        {
+            queue.under_way -= job.size;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn copy(key: u32, urgency: Urgency) -> Job<u32> {
+        Job { key, lane: Lane::Copies, urgency, size: 40 << 20 }
+    }
+
+    fn started(backlog: &mut Backlog<u32>) -> Vec<u32> {
+        std::iter::from_fn(|| Some(backlog.start(Urgency::Later)?.key)).collect()
+    }
+
+    #[test]
+    fn work_is_bounded_and_what_a_new_plan_lacks_is_cancelled() {
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        backlog.replace((0..100).map(|key| copy(key, Urgency::Later)).collect(), now);
+        assert_eq!(started(&mut backlog), [0, 1]);
+        assert_eq!(
+            backlog.replace([1, 7, 8].map(|key| copy(key, Urgency::Later)).into(), now),
+            [0]
+        );
+        assert_eq!(started(&mut backlog), [7]);
+        backlog.end(1, true, now);
+        assert_eq!(started(&mut backlog), [8]);
+    }
+
+    #[test]
+    fn what_queries_miss_waits_for_nothing_else_and_a_failure_is_not_repeated_at_once() {
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        backlog.replace((0..3).map(|key| copy(key, Urgency::Later)).collect(), now);
+        started(&mut backlog);
+        let jobs =
+            vec![copy(0, Urgency::Later), copy(1, Urgency::Missed), copy(2, Urgency::Missed)];
+        assert_eq!(backlog.replace(jobs.clone(), now), [1]);
+        assert_eq!(started(&mut backlog), [1, 2]);
+        backlog.end(2, false, now);
+        for (at, expected) in [(now, vec![]), (now + REST_AFTER_FAILURE, vec![2])] {
+            backlog.replace(jobs.clone(), at);
+            assert_eq!(started(&mut backlog), expected);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Shares out a node's disk and memory, the most needed first.
+
+use crate::placement::OWNERS;
+
+/// How much of the disk parts may fill. Queries stall if they come to need one that is missing.
+const PARTS_PERCENT: u64 = 99;
+/// How much of the disk may be filled ahead of time with anything else. The rest is for what queries
+/// turn out to need.
+const OTHERS_PERCENT: u64 = 96;
+/// How much of the disk narrow columns may take ahead of parts.
+const COLUMNS_FIRST_PERCENT: u64 = 24;
+
+/// What a node is to a part or a data file. An earlier role has the better claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// It is the first owner.
+    Answers,
+    /// It is being asked, since the nodes before it on the route are cold, slow or away.
+    StandsIn,
+    /// It will be the first owner of a merge that is announced.
+    WillAnswer,
+    /// It is the second owner.
+    StandsBy,
+    /// It will be the second owner of a merge that is announced.
+    WillStandBy,
+    /// It has a copy from earlier, which is of use if the owners fail.
+    HasCopy,
+}
+
+/// When a part is served.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Tense {
+    /// In the newest version that the node knows of.
+    Current,
+    /// Only until queries move to that version.
+    Leaving,
+    /// In some later version, probably.
+    Coming,
+}
+
+impl Role {
+    /// The role of the node that stands at `rank` on a part's route, if it has any.
+    pub fn of(rank: usize, tense: Tense, is_asked: bool, has_copy: bool) -> Option<Self> {
+        match (tense, rank) {
+            (Tense::Coming, 0) => Some(Self::WillAnswer),
+            (Tense::Coming, ..OWNERS) => Some(Self::WillStandBy),
+            (_, 0) => Some(Self::Answers),
+            _ if is_asked => Some(Self::StandsIn),
+            (Tense::Current, ..OWNERS) => Some(Self::StandsBy),
+            _ => has_copy.then_some(Self::HasCopy),
+        }
+    }
+}
+
+/// What a want would hold, and where.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Holding {
+    /// A part of the index, on the disk. It is of use only whole.
+    Part,
+    /// The narrow columns of some data files, on the disk.
+    Columns,
+    /// The page maps of some data files, in memory.
+    PageMaps,
+}
+
+/// Something that a node has a use for.
+#[derive(Debug, Clone, Copy)]
+pub struct Want {
+    /// What it is.
+    pub holding: Holding,
+    /// Why the node wants it.
+    pub role: Role,
+    /// The size of all of it.
+    pub bytes: u64,
+    /// Whether the node has some of it already.
+    pub is_held: bool,
+}
+
+/// What a node has room for, in bytes.
+#[derive(Debug, Clone, Copy)]
+pub struct Budgets {
+    /// The disk cache.
+    pub disk: u64,
+    /// The memory for page maps that are mounted ahead of time.
+    pub page_maps: u64,
+}
+
+/// The bytes that each of `wants` gets. Among equals, what is held goes first, so that a plan does not
+/// undo the last one, and then what is listed first.
+pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
+    let mut order: Vec<usize> = (0..wants.len()).collect();
+    order.sort_by_key(|index| claim(&wants[*index]));
+    let (mut grants, mut on_disk, mut in_memory) = (vec![0; wants.len()], 0, 0);
+    for index in order {
+        let Want { holding, role, bytes, .. } = wants[index];
+        let disk = |percent| budgets.disk / 100 * percent;
+        let (taken, limit) = match (holding, role) {
+            (Holding::PageMaps, _) => (&mut in_memory, budgets.page_maps),
+            (Holding::Columns, Role::Answers) => (&mut on_disk, disk(COLUMNS_FIRST_PERCENT)),
+            (Holding::Columns, _) | (_, Role::HasCopy) => (&mut on_disk, disk(OTHERS_PERCENT)),
+            (Holding::Part, _) => (&mut on_disk, disk(PARTS_PERCENT)),
+        };
+        let room = limit.saturating_sub(*taken);
+        grants[index] = if holding == Holding::Part && bytes > room { 0 } else { bytes.min(room) };
+        *taken += grants[index];
+    }
+    grants
+}
+
+/// The narrow columns that a node answers for come before all parts, and the others after them.
+fn claim(want: &Want) -> impl Ord + use<> {
+    let tier = match (want.holding, want.role) {
+        (Holding::Columns, Role::Answers) => 0,
+        (_, Role::HasCopy) => 3,
+        (Holding::Columns, _) => 2,
+        _ => 1,
+    };
+    (tier, want.role, !want.is_held)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGETS: Budgets = Budgets { disk: 1000, page_maps: 50 };
+
+    fn want(holding: Holding, role: Role, bytes: u64) -> Want {
+        Want { holding, role, bytes, is_held: false }
+    }
+
+    #[test]
+    fn the_most_needed_get_room_and_parts_get_all_or_nothing() {
+        let wants = [
+            want(Holding::Part, Role::HasCopy, 10),
+            want(Holding::Columns, Role::StandsBy, 100),
+            want(Holding::Part, Role::StandsBy, 300),
+            want(Holding::Part, Role::StandsBy, 100),
+            want(Holding::Part, Role::StandsIn, 200),
+            want(Holding::Part, Role::Answers, 400),
+            want(Holding::Columns, Role::Answers, 500),
+            want(Holding::PageMaps, Role::StandsBy, 40),
+            want(Holding::PageMaps, Role::Answers, 40),
+        ];
+        assert_eq!(plan(&wants, BUDGETS), [0, 20, 0, 100, 200, 400, 240, 10, 40]);
+    }
+
+    #[test]
+    fn a_plan_stays_within_its_budgets_and_is_the_same_once_it_is_carried_out() {
+        use Role::*;
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            let draw = |_| Want {
+                holding: [Holding::Part, Holding::Columns, Holding::PageMaps][random.usize(..3)],
+                role: [Answers, StandsIn, WillAnswer, StandsBy, HasCopy][random.usize(..5)],
+                bytes: random.u64(1..300),
+                is_held: false,
+            };
+            let mut wants: Vec<_> = (0..15).map(draw).collect();
+            let grants = plan(&wants, BUDGETS);
+            let sum = |in_memory| -> u64 {
+                let is_there = |want: &Want| (want.holding == Holding::PageMaps) == in_memory;
+                wants.iter().zip(&grants).filter(|it| is_there(it.0)).map(|it| it.1).sum()
+            };
+            assert!(sum(false) <= BUDGETS.disk && sum(true) <= BUDGETS.page_maps);
+            wants.iter_mut().zip(&grants).for_each(|(want, grant)| want.is_held = *grant > 0);
+            assert_eq!(plan(&wants, BUDGETS), grants);
+        }
+    }
+}
