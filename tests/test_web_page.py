@@ -1,15 +1,21 @@
 """The web page, in Chromium."""
 
 import base64
+import csv
 import json
+import re
+import shlex
+import signal
 import subprocess
 from datetime import UTC, datetime
 from decimal import Decimal
+from urllib.parse import urlencode
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, Service, frames, program
+from harness import FRAME_INDEX, Service, eventually, frames, program
 from playwright.sync_api import expect, sync_playwright
+from pyiceberg.types import StringType
 
 PIXEL = base64.b64decode("R0lGODlhAQABAIAAAP///wAAACwAAAAAAQABAAACAkQBADs=")
 MARKUP = '<img src=x onerror="alert(1)"><b>Bold</b> cup'
@@ -56,10 +62,38 @@ def values(page, column):
 def expect_hits(page, service, table, limit=24, **request):
     """The page comes to show what the node answers to `request`."""
     answer = service.search(table, limit=limit, count=True, **request)
-    expect(page.locator("#summary b")).to_have_text(f"{answer['count']:,} matching rows")
+    expect(page.locator("#summary")).to_contain_text(f"{answer['count']:,} matching rows")
     expect(values(page, "frame_id")).to_have_text(
         [str(h["row"]["frame_id"]) for h in answer["hits"]]
     )
+
+
+def visit(page, service, table="robots.frames", **query):
+    page.goto(f"{service.urls[0]}/#{urlencode({'table': table} | query, doseq=True)}")
+
+
+def button(page, name):
+    return page.get_by_role("button", name=name, exact=True)
+
+
+def copied(page, name):
+    page.evaluate("navigator.clipboard.writeText('')")
+    button(page, name).click()
+    return eventually(lambda: page.evaluate("navigator.clipboard.readText()"))
+
+
+def shown_ids(page):
+    return [int(text) for text in values(page, "frame_id").all_inner_texts()]
+
+
+def download(page, form, hits=None):
+    button(page, "Download…").click()
+    if hits:
+        page.get_by_label("How many").fill(str(hits))
+    page.get_by_role("dialog").get_by_role("combobox").select_option(form)
+    with page.expect_download() as saved:
+        button(page, "Download").click()
+    return saved.value.path().read_text()
 
 
 def test_from_words_to_similar_frames_and_a_link(page, service, table):
@@ -91,10 +125,13 @@ def test_from_words_to_similar_frames_and_a_link(page, service, table):
     similar = {"text": text, "vector": {"like": like}, "distinct_by": "episode_id", "exact": True}
     expect_hits(page, service, table, **similar)
     page.get_by_text("How it ran").click()
-    expect(page.locator("#explain > div > b").first).to_have_text("example")
+    expect(page.locator("#explain > div > b").first).to_contain_text("Find the examples")
 
-    page.get_by_role("button", name="Copy as curl").click()
-    curl = page.evaluate("navigator.clipboard.readText()")
+    expect(page.locator("#chosen img")).to_have_count(1)
+    expect(page.locator(".score").first).to_contain_text("distance")
+    expect(page.get_by_label("Order").locator("option")).to_have_count(2)
+
+    curl = copied(page, "Copy as curl")
     hits = json.loads(subprocess.run(curl, shell=True, capture_output=True).stdout)["hits"]
     expect(values(page, "frame_id")).to_have_text([str(hit["row"]["frame_id"]) for hit in hits])
 
@@ -103,27 +140,31 @@ def test_from_words_to_similar_frames_and_a_link(page, service, table):
 
     page.get_by_label("Filter", exact=True).fill("modl = 'v7'")
     page.keyboard.press("Enter")
-    expect(page.get_by_role("alert")).to_contain_text("model")
+    expect(page.get_by_role("alert")).to_contain_text(re.compile("^Filter:.*model"))
+    expect(page.get_by_label("Filter", exact=True)).to_have_attribute("aria-invalid", "true")
     expect(page.locator("main")).to_be_hidden()
 
 
-def test_a_pinned_a_picked_and_a_kept_snapshot_stay_as_they_were(page, lake, service):
+def test_a_linked_a_picked_and_a_kept_snapshot_stay_as_they_were(page, lake, service):
     table = lake.create_table("robots.growing", frames(0, 100))
     service.index(table, *FRAME_INDEX)
     first = str(table.current_snapshot().snapshot_id)
     lake.lakepin("keep", "robots.growing", "early")
     page.goto(f"{service.urls[0]}/#table=robots.growing")
-    page.get_by_role("button", name="Pin snapshot").click()
+    link = copied(page, "Copy link")
     table.refresh().append(frames(100, 50))
     service.catch_up(table)
-    page.reload()
+    page.goto("about:blank")
+    page.goto(link)
     expect(page.locator("#summary")).to_contain_text(f"100 matching rows in snapshot {first}")
 
-    for choice, rows in [("", 150), (first, 100), ("", 150)]:
+    button(page, "Search the newest snapshot").click()
+    expect(page.locator("#summary b")).to_have_text("150 matching rows")
+    for choice, rows in [(first, 100), ("", 150)]:
         page.locator("#snapshots").select_option(choice)
         expect(page.locator("#summary b")).to_have_text(f"{rows} matching rows")
     page.locator("#snapshots").select_option("other")
-    page.get_by_label("Tag or snapshot id").fill("early")
+    page.get_by_label("Tag, snapshot id or time").fill("early")
     page.keyboard.press("Enter")
     expect(page.locator("#summary b")).to_have_text("100 matching rows")
 
@@ -141,7 +182,7 @@ def test_text_stays_text_longs_stay_exact_and_a_row_needs_no_key(page, lake, ser
     expect(page.locator(".hit img, .hit b")).to_have_count(0)
     expect(values(page, "episode.id").first).to_have_text(str(ODD_ID))
 
-    page.locator(".hit", has_text="the cup").get_by_role("button").click()
+    page.locator(".hit", has_text="the cup").get_by_text("More like this").click()
     expect(page.get_by_label("Similar to")).to_have_value("[1,0.5]")
     expect(page.locator(".hit p")).to_have_text(["the cup", MARKUP, "a cup"])
     page.locator("#facets .value", has_text=str(ODD_ID - 1)).click()
@@ -175,11 +216,231 @@ def test_every_kind_of_facet_narrows_to_its_count(page, lake, service):
     table = lake.create_table("robots.kinds", pa.table(rows))
     service.index(table, '--filter=arm,tags,"order",price,grip')
     for column in service.status(table)["index"]["filter"]:
-        for place in (0, 1):
+        for index in (0, 1):
             page.goto("about:blank")
             page.goto(f"{service.urls[0]}/#table=robots.kinds&facets={column}")
             expect(page.locator(".hit img")).to_have_count(4)
-            value = page.locator("#facets .value").nth(place)
+            value = page.locator("#facets .value").nth(index)
             count = int(value.locator("small").inner_text())
             value.click()
             expect(page.locator(".hit:visible"), column).to_have_count(count)
+
+
+def test_clicks_and_copies_stay_on_the_snapshot_on_show(page, lake, service):
+    table = lake.create_table("robots.moving", frames(0, 600))
+    service.index(table, *FRAME_INDEX)
+    first = {"exact": str(table.current_snapshot().snapshot_id)}
+    visit(page, service, "robots.moving", filter="force > 0 OR force < -1 -- firm ones")
+    expect(page.locator("#facets .value").first).to_be_visible()
+    table.refresh().append(frames(600, 600))
+    table.delete("frame_id < 20")
+    service.catch_up(table)
+
+    firm = "(force > 0 OR force < -1)"
+    chosen = page.locator("#facets .value", has_text="v7")
+    chosen.click()
+    expect_hits(page, service, table, filter=f"{firm} AND model = 'v7'", snapshot=first)
+    chosen.click()
+    expect_hits(page, service, table, filter=firm, snapshot=first)
+    button(page, "Next page").click()
+    expect_hits(page, service, table, filter=firm, snapshot=first, limit=48)
+
+    curl = subprocess.run(copied(page, "Copy as curl"), shell=True, capture_output=True)
+    assert [hit["row"]["frame_id"] for hit in json.loads(curl.stdout)["hits"]] == shown_ids(page)
+    exec(copied(page, "Copy as Python"), python := {})
+    assert python["hits"]["frame_id"].to_pylist() == shown_ids(page)
+    everything = service.search(table, filter=firm, snapshot=first, limit=1000)["hits"]
+    ids = [hit["row"]["frame_id"] for hit in everything]
+    assert download(page, "only frame_id, one a line").split() == list(map(str, ids))
+
+    button(page, "Keep snapshot…").click()
+    page.get_by_label("Name of the tag").fill("firm-grasps")
+    lake.lakepin(*shlex.split(copied(page, "Copy command"))[1:])
+    assert str(table.refresh().refs()["firm-grasps"].snapshot_id) == first["exact"]
+
+    button(page, "Search").click()
+    expect_hits(page, service, table, filter=firm)
+
+
+def test_a_new_column_does_not_get_in_the_way_of_clicks(page, lake, service):
+    table = lake.create_table("robots.widened", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    with table.refresh().update_schema() as update:
+        update.add_column("operator", StringType())
+    service.catch_up(table)
+    visit(page, service, "robots.widened")
+    page.locator("#facets .value", has_text="v7").click()
+    expect_hits(page, service, table, filter="model = 'v7'")
+    expect(values(page, "operator")).to_have_count(24)
+
+
+def test_a_click_during_a_search_starts_from_what_is_on_show(page, service, table):
+    visit(page, service, text="towel")
+    expect_hits(page, service, table, text={"query": "towel"})
+    held = []
+    page.route(
+        "**/search",
+        lambda call: held.append(call) if "spoon" in call.request.post_data else call.continue_(),
+    )
+    page.get_by_label("Words").fill("spoon")
+    page.keyboard.press("Enter")
+    like = f"frame_id = {shown_ids(page)[2]}"
+    button(page, "More like this").nth(2).click()
+    expect_hits(page, service, table, text={"query": "towel"}, vector={"like": like})
+    expect(page.get_by_label("Words")).to_have_value("towel")
+    assert held
+
+
+def test_marked_hits_become_examples_and_counter_examples(page, service, table):
+    visit(page, service, vector="frame_id = 7")
+    expect_hits(page, service, table, vector={"like": "frame_id = 7"})
+    marked = [f"frame_id = {number}" for number in shown_ids(page)[:3]]
+    for name, hit in [("Like", 0), ("Like", 1), ("Like", 2), ("Unlike", 2)]:
+        button(page, name).nth(hit).click()
+    expect(page.locator("#marks")).to_contain_text("2 marked like, 1 unlike")
+    button(page, "Search with these").click()
+    like = ["frame_id = 7", *marked[:2]]
+    expect_hits(page, service, table, vector={"like": like, "unlike": marked[2]})
+    expect(page.locator("#chosen img")).to_have_count(4)
+    exec(copied(page, "Copy as Python"), python := {})
+    assert python["hits"]["frame_id"].to_pylist() == shown_ids(page)
+
+    lines = [json.loads(line) for line in download(page, "JSON Lines", 1500).splitlines()]
+    ids = [line["row"]["frame_id"] for line in lines]
+    assert ids[:24] == shown_ids(page) and len(set(ids)) == len(ids) == 1500
+    button(page, f"Remove {marked[2]}").click()
+    expect_hits(page, service, table, vector={"like": like})
+
+
+def test_groups_are_counted_and_the_end_is_named(page, service, table):
+    visit(page, service, filter="frame_id < 1500", distinct_by="episode_id")
+    expect(page.locator("#summary")).to_contain_text("30 values of episode_id among 1,500 matching")
+    expect(page.locator("#facets .value").first).to_contain_text(re.compile(r"\d+ in 10$"))
+    expect(page.locator("#progress")).to_have_text("Showing 24 of 30 hits.")
+    button(page, "Next page").click()
+    expect(page.locator("#progress")).to_have_text("That is all 30 hits.")
+
+    page.get_by_label("Words").fill("towel")
+    page.keyboard.press("Enter")
+    expect(page.locator("mark").first).to_be_visible()
+    page.go_back()
+    expect(page.locator("#progress")).to_have_text("That is all 30 hits.")
+    expect(page.locator(".hit")).to_have_count(30)
+
+
+def test_a_distance_limits_the_hits_and_words_may_stand_in_any_column(page, lake, service):
+    rows = {
+        "task": ["lift the cup", "fold a towel", "open the door"],
+        "notes": ["went well", "hit a cup", "went well"],
+        "embedding": pa.array([[1, 0], [1, 0.1], [0, 1]], pa.list_(pa.float32())),
+    }
+    table = lake.create_table("robots.tasks", pa.table(rows))
+    service.index(table, "--vector=embedding", "--text=task,notes")
+    visit(page, service, "robots.tasks", text="cup")
+    expect(page.locator("mark")).to_have_count(1)
+    page.get_by_label("Text column").select_option("all of them")
+    expect(page.locator("mark")).to_have_count(2)
+    page.get_by_label("Similar to").fill("[1, 0]")
+    page.get_by_label("Words").fill("cup -towel")
+    page.keyboard.press("Enter")
+    expect(page.locator("#progress")).to_have_text("That is the only hit.")
+    exec(copied(page, "Copy as Python"), python := {})
+    assert python["hits"]["task"].to_pylist() == ["lift the cup"]
+
+
+def test_every_facet_value_is_in_reach_and_a_facet_fails_alone(page, lake, service):
+    ids = range(110_000)
+    rows = pa.table({"id": ids, "robot": [f"arm-{n % 100:02}" for n in ids]})
+    service.index(lake.create_table("robots.many", rows), "--filter=id,robot")
+    visit(page, service, "robots.many", facets=["id", "robot"])
+    expect(page.locator("#facets")).to_contain_text("more than 100000 values")
+    expect(page.locator("#facets .value")).to_have_count(8)
+    button(page, "and 92 more…").click()
+    expect(page.locator("#facets .value")).to_have_count(58)
+    page.get_by_label("Find a value of robot").fill("97")
+    page.locator("#facets .value", has_text="arm-97").click()
+    expect(page.locator("#summary b")).to_have_text("1,100 matching rows")
+    button(page, "Remove robot = 'arm-97'").click()
+    expect(page.locator("#summary b")).to_have_text("110,000 matching rows")
+
+
+def test_a_video_opens_at_its_time_and_a_csv_file_keeps_text_as_text(page, lake, service):
+    clip = f"{service.urls[0]}/clips/7.mp4"
+    rows = {
+        "id": [ODD_ID, 2, 3, 4, 5],
+        "video": [clip, f"{clip}#t=3", f"{clip}#frame=60", "javascript:alert(1)", "s3://a/b.mp4"],
+        "timestamp": [61.5, 9, None, 1, 1],
+        "fps": [30] * 5,
+        "notes": ["=1+1", 'a "b",\nc', "", None, "-5"],
+    }
+    table = lake.create_table("robots.clips", pa.table(rows))
+    service.index(table, "--filter=id")
+    visit(page, service, "robots.clips")
+    expect(page.locator(".play")).to_have_text(["Play from 1:01", "Play video", "Play from 0:02"])
+    links = [link.get_attribute("href") for link in page.locator(".play").all()]
+    assert links == [f"{clip}#t={seconds}" for seconds in (61.5, 3, 2)]
+    expect(page.locator(".hit a")).to_have_count(6)
+
+    saved = list(csv.DictReader(download(page, "CSV").splitlines(keepends=True)))
+    assert [row["notes"] for row in saved] == ["'=1+1", 'a "b",\nc', "", "", "'-5"]
+    assert saved[0]["id"] == str(ODD_ID)
+
+
+def test_a_node_that_hangs_turns_the_header_red(page, lake, table):
+    with Service(lake, nodes=1, indexers=0) as alone:
+        visit(page, alone)
+        expect(page.locator("#status .good")).to_be_visible()
+        alone.nodes[0].send_signal(signal.SIGSTOP)
+        expect(page.locator("#status .bad")).to_contain_text("has not answered")
+        alone.nodes[0].send_signal(signal.SIGCONT)
+        expect(page.locator("#status .good")).to_be_visible()
+
+
+def test_an_error_is_in_view_wherever_the_page_is_scrolled(page, service, table):
+    visit(page, service)
+    expect(page.locator("#facets .value").first).to_be_visible()
+    page.route("**/search", lambda call: call.abort())
+    button(page, "Next page").click()
+    expect(page.get_by_role("alert")).to_be_in_viewport()
+    page.unroute("**/search")
+    button(page, "Try again").click()
+    expect(page.locator(".hit")).to_have_count(48)
+
+
+@pytest.mark.parametrize("width", [1360, 380])
+def test_the_keyboard_reaches_everything_and_the_focus_is_never_lost(page, service, table, width):
+    def press(target):
+        """Tabs to a control and presses it."""
+        target.wait_for(state="attached")
+        for _ in range(200):
+            if target.evaluate("control => control === document.activeElement"):
+                break
+            page.keyboard.press("Tab")
+        expect(target).to_be_focused()
+        page.keyboard.press("Enter")
+
+    def expect_focus():
+        expect(page.locator("body")).to_have_attribute("aria-busy", "false")
+        expect(page.locator(":focus")).to_be_in_viewport()
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+    page.set_viewport_size({"width": width, "height": 800})
+    visit(page, service, text="towel")
+    text, narrowed = {"query": "towel"}, "model = 'v7'"
+    expect_hits(page, service, table, text=text)
+    assert page.locator("aside").bounding_box()["y"] < page.locator("#hits").bounding_box()["y"]
+    if width < 720:
+        press(page.get_by_text("Narrow by value"))
+    press(page.locator("#facets .value", has_text="v7"))
+    expect_hits(page, service, table, text=text, filter=narrowed)
+    expect_focus()
+    press(button(page, "Next page"))
+    expect(page.locator(".hit").nth(24)).to_be_focused()
+    like = {"like": f"frame_id = {shown_ids(page)[24]}"}
+    press(button(page, "Like").nth(24))
+    press(button(page, "Search with these"))
+    expect_hits(page, service, table, text=text, filter=narrowed, vector=like)
+    expect_focus()
+    press(button(page, f"Remove {narrowed}"))
+    expect_hits(page, service, table, text=text, vector=like)
+    expect_focus()

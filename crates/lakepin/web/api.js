@@ -2,6 +2,9 @@
 
 import { find } from "./dom.js";
 
+export const DEADLINE_MS = 20_000;
+/** How long a node may take beyond that, or for a report, before it counts as hanging. */
+const PATIENCE_MS = 5000;
 const TOKEN = "lakepin-token";
 
 export class Refusal extends Error {
@@ -11,32 +14,46 @@ export class Refusal extends Error {
   }
 }
 
-export const listTables = async () => (await call("v1/tables")).tables;
+export const listTables = async () => (await call("v1/tables", {}, PATIENCE_MS)).tables;
 
-export const search = (table, request, signal) =>
-  call(searchPath(table), { method: "POST", body: JSON.stringify(request), signal });
-
-export function asCurl(table, request) {
-  const quoted = (text) => `'${text.replaceAll("'", "'\\''")}'`;
-  const url = new URL(searchPath(table), location).href;
-  const token = sessionStorage.getItem(TOKEN) ? ' -H "Authorization: Bearer $LAKEPIN_TOKEN"' : "";
-  return `curl ${quoted(url)}${token} -d ${quoted(JSON.stringify(request, null, 2))}`;
+export function search(table, request, signal) {
+  const body = JSON.stringify({ ...request, deadline_ms: DEADLINE_MS });
+  return call(searchUrl(table), { method: "POST", body, signal }, DEADLINE_MS + PATIENCE_MS);
 }
 
-const searchPath = (table) => `v1/tables/${encodeURIComponent(table)}/search`;
+export const searchUrl = (table) =>
+  new URL(`v1/tables/${encodeURIComponent(table)}/search`, location).href;
 
-async function call(path, options) {
+export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
+
+async function call(path, options, timeoutMs) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN);
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
-    const response = await fetch(path, { ...options, headers });
-    const isJson = response.headers.get("Content-Type")?.includes("json");
-    if (!isJson) throw new Error(`the node answered with status ${response.status}`);
-    const body = JSON.parse(await response.text(), keepLongsExact);
-    if (response.ok) return body;
-    if (response.status !== 401) throw new Refusal(body.error);
+    const { status, text } = await exchange(path, { ...options, headers }, timeoutMs);
+    const body = JSON.parse(text, keepLongsExact);
+    if (status === 200) return body;
+    if (status !== 401) throw new Refusal(body.error);
     if (token === sessionStorage.getItem(TOKEN)) await askForToken(token && body.error.message);
   }
+}
+
+/** One request and its JSON answer, or the reason why the node gave none. */
+async function exchange(path, options, timeoutMs) {
+  const unreachable = (message) => new Refusal({ code: "unreachable", message });
+  const timeout = AbortSignal.timeout(timeoutMs);
+  const signal = AbortSignal.any([timeout, options.signal].filter(Boolean));
+  let response, text;
+  try {
+    response = await fetch(path, { ...options, signal });
+    text = await response.text();
+  } catch (error) {
+    if (timeout.aborted) throw unreachable(`the node has not answered for ${timeoutMs / 1000} s`);
+    throw signal.aborted ? error : unreachable("the node cannot be reached");
+  }
+  if (response.headers.get("Content-Type")?.includes("json"))
+    return { status: response.status, text };
+  throw unreachable(`something in front of the node answered with status ${response.status}`);
 }
 
 /** A number holds only 53 bits, so larger integers become `BigInt`s, from their own digits. */

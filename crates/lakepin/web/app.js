@@ -1,191 +1,91 @@
-// The page's flow. Every action changes the address, and each new address runs its query, so that
-// links, Back and Reload all work alike.
+// The page's flow. Every search is an entry in the browser's history, and its address holds the
+// whole query, so that links, Back and Reload all work alike.
 
-import { asCurl, listTables, search } from "./api.js";
-import { bytes, counted, element, find, number, time } from "./dom.js";
-import { showExplain } from "./explain.js";
-import { facetPanels } from "./facets.js";
-import { fromAddress, fromForm, showSnapshots, toAddress, toForm, toRequest } from "./form.js";
-import { cards } from "./hits.js";
-import { exampleOf } from "./similar.js";
+import { fromAddress, tableInAddress, toAddress } from "./address.js";
+import { showChosen } from "./chosen.js";
+import { find, keepingFocus } from "./dom.js";
+import { fromForm, refreshSnapshots, toForm } from "./form.js";
+import { clearProblem, showProblem } from "./problem.js";
+import { Result } from "./result.js";
+import { followTables, showStatus, tableNamed } from "./status.js";
+import { hideResult, noteNewest, showResult } from "./view.js";
 
-const STATUS_PERIOD_MS = 2000;
-const SLOW_LAG_MS = 15_000;
-const COPIED_MS = 1500;
+const REMEMBERED_RESULTS = 20;
 
-const tablePicker = find("[name=table]");
-let tables = [];
-/** The query on show: its table, its request and the last page of its answer. */
-let shown;
+/** The results of the latest history entries, so that Back finds its loaded pages again. */
+const remembered = new Map();
 let running = new AbortController();
+let hasTable = false;
 
-const chosenTable = () => {
-  const name = new URLSearchParams(location.hash.slice(1)).get("table");
-  return name ? tables.find((table) => table.name === name) : tables[0];
-};
+function go(table, query) {
+  const address = toAddress(table, query);
+  history[address === location.hash ? "replaceState" : "pushState"](null, "", address);
+  load().then(() => {
+    for (const part of [find("#summary"), find(":focus")])
+      part?.scrollIntoView({ block: "nearest" });
+  });
+}
 
-/** Runs `action` in place of any other, and shows why if it fails. */
-async function attempt(action) {
+/** Shows the query of the current history entry, in place of any that is still running. */
+async function load() {
   running.abort();
   const { signal } = (running = new AbortController());
+  clearProblem();
+  showStatus();
   document.body.ariaBusy = true;
-  showProblem();
   try {
-    await action(signal);
+    const known = remembered.get(history.state?.entry);
+    const table = known?.table ?? servedTable();
+    const query = known?.query ?? fromAddress(table);
+    keepingFocus(() => (toForm(table, query), showChosen(query, change)));
+    const result = known ?? remember(await Result.of(table, query, signal));
+    keepingFocus(() => showResult(result, { go, replace, untilNextSearch: () => running.signal }));
   } catch (error) {
-    if (!signal.aborted) showProblem(error);
+    if (signal.aborted) return;
+    hideResult();
+    showProblem(error, { retry: load, newest: searchNewest });
   }
-  if (!signal.aborted) document.body.ariaBusy = false;
+  document.body.ariaBusy = false;
 }
 
-function change(parts) {
-  const { table, query } = shown;
-  const address = toAddress(table, { ...query, ...fromForm(), ...parts });
-  if (address === location.hash) attempt(runQuery);
-  else location.hash = address;
+function servedTable() {
+  const table = tableNamed(tableInAddress());
+  hasTable = table?.schema.length > 0;
+  if (hasTable) return table;
+  find("#query").hidden = true;
+  if (table) throw new Error(table.error ?? `${table.name} is still being indexed.`);
+  throw new Error("There is no such indexed table. `lakepin index create` declares one.");
 }
 
-async function runQuery(signal) {
-  const table = chosenTable();
-  showTables();
-  if (!table?.schema.length) {
-    shown = undefined;
-    find("#query").hidden = find("main").hidden = true;
-    if (table) throw new Error(table.error ?? `${table.name} is still being indexed`);
-    throw new Error("There is no such indexed table. `lakepin index create` declares one.");
-  }
-  const query = fromAddress(table);
-  toForm(table, query);
-  shown = { table, query };
-  try {
-    shown.request = toRequest(table, query);
-    showAnswer(await firstPage(shown, signal));
-  } catch (error) {
-    if (!signal.aborted) find("main").hidden = true;
-    throw error;
-  }
+function remember(result) {
+  const entry = Math.random();
+  history.replaceState({ entry }, "");
+  remembered.set(entry, result);
+  if (remembered.size > REMEMBERED_RESULTS) remembered.delete(remembered.keys().next().value);
+  return result;
 }
 
-/** A facet with too many values does not cost the hits. */
-async function firstPage({ table, request }, signal) {
-  try {
-    return await search(table.name, request, signal);
-  } catch (error) {
-    if (error.code !== "too_large" || !request.facets) throw error;
-    showProblem(error);
-    delete request.facets;
-    return search(table.name, request, signal);
-  }
+/** Writes a change that needs no new search, such as an opened facet, into the address. */
+function replace(result) {
+  if (remembered.get(history.state?.entry) !== result) return;
+  history.replaceState(history.state, "", toAddress(result.table, result.query));
 }
 
-function showAnswer(answer) {
-  const { table, query } = shown;
-  const { snapshot } = answer;
-  const source = snapshot
-    ? [" in snapshot ", element("code", {}, snapshot.id), ` of ${time(snapshot.committed_at)}`]
-    : [", since the table has no snapshot"];
-  find("#summary").replaceChildren(
-    element("b", {}, counted(answer.count, "matching row")),
-    ...source,
-  );
-  find("#pin").hidden = !snapshot || Boolean(query.snapshot);
-  find("#facets").replaceChildren(...facetPanels(table, query, answer.facets, change));
-  find("#hits").replaceChildren();
-  showPage(answer);
-  find("main").hidden = false;
+/** Searches what the form holds, with some parts replaced. */
+function change(parts = {}) {
+  const { table, query } = fromForm();
+  go(table, { ...query, facets: fromAddress(table).facets, ...parts });
 }
 
-function showPage(answer) {
-  shown.answer = answer;
-  find("#hits").append(...cards(shown.table, shown.query, answer.hits, showSimilar));
-  find("#more").hidden = !answer.next_cursor;
-  showExplain(answer.explain);
-}
+const searchNewest = () => change({ snapshot: "" });
 
-function showSimilar(hit) {
-  attempt(async (signal) => {
-    const { table, query, request, answer } = shown;
-    const found = {
-      ...request,
-      snapshot: { exact: answer.snapshot.id },
-      limit: find("#hits").children.length,
-    };
-    const vector = await exampleOf(table, query, found, hit);
-    signal.throwIfAborted();
-    change({ vector, order: query.order === "fusion" ? "fusion" : "" });
-    scrollTo(0, 0);
-  });
-}
-
-function showProblem(error) {
-  find("#problem").hidden = !error;
-  find("#problem").replaceChildren(
-    ...(error?.code ? [element("code", {}, error.code)] : []),
-    error?.message ?? "",
-  );
-}
-
-function showTables() {
-  const table = chosenTable();
-  if (document.activeElement !== tablePicker) {
-    tablePicker.replaceChildren(...tables.map(({ name }) => new Option(name, name)));
-    tablePicker.value = table?.name;
-  }
-  if (!table) return showStatus();
-  const { lag_ms, error } = table;
-  const lag =
-    lag_ms === null
-      ? "not served yet"
-      : lag_ms
-        ? `${(lag_ms / 1000).toFixed(1)} s behind`
-        : "up to date";
-  const health = error ? "bad" : lag_ms === null || lag_ms > SLOW_LAG_MS ? "slow" : "good";
-  showStatus(
-    element("li", { className: health }, error ?? lag),
-    element("li", {}, `${number(table.rows)} rows`),
-    element("li", {}, `${counted(table.segments, "segment")}, ${bytes(table.index_bytes)}`),
-    element("li", {}, counted(table.nodes, "node")),
-  );
-}
-
-const showStatus = (...items) => find("#status").replaceChildren(...items);
-
-/** Keeps the status and the snapshots fresh, and runs the first query once its table is served. */
-async function follow() {
-  try {
-    tables = await listTables();
-    showTables();
-    const table = chosenTable();
-    if (!shown) attempt(runQuery);
-    else if (table && !document.activeElement.matches("#snapshots, [name=snapshot]"))
-      showSnapshots(table);
-  } catch (error) {
-    showStatus(element("li", { className: "bad" }, `the node does not answer: ${error.message}`));
-  }
-  setTimeout(follow, STATUS_PERIOD_MS);
-}
-
-/** Browsers give the clipboard only to HTTPS and loopback pages. */
-function copies(button, text) {
-  const label = button.textContent;
-  button.onclick = async () => {
-    if (!navigator.clipboard) return prompt(label, text());
-    await navigator.clipboard.writeText(text());
-    button.textContent = "Copied";
-    setTimeout(() => (button.textContent = label), COPIED_MS);
-  };
-}
-
-addEventListener("hashchange", () => attempt(runQuery));
-tablePicker.onchange = () => (location.hash = new URLSearchParams({ table: tablePicker.value }));
+addEventListener("popstate", load);
+find("[name=table]").onchange = ({ target }) =>
+  (location.hash = new URLSearchParams({ table: target.value }));
 find("#query").onsubmit = (event) => (event.preventDefault(), change());
 find("#query .options").onchange = ({ target }) => target.type !== "text" && change();
-find("#pin").onclick = () => change({ snapshot: shown.answer.snapshot.id });
-find("#more").onclick = () =>
-  attempt(async (signal) => {
-    const { table, request, answer } = shown;
-    showPage(await search(table.name, { ...request, cursor: answer.next_cursor }, signal));
-  });
-copies(find("#copy-link"), () => location.href);
-copies(find("#copy-curl"), () => asCurl(shown.table.name, shown.request));
-follow();
+followTables(() => {
+  const table = tableNamed(tableInAddress());
+  if (!hasTable) load();
+  else if (table) (refreshSnapshots(table), noteNewest());
+});

@@ -8,12 +8,27 @@ export function element(tag, properties = {}, ...children) {
   return made;
 }
 
-/** A bar that covers `share` of its track, from `start` on. */
-export function bar(share, start = 0) {
-  const fill = element("span");
-  fill.style.width = `${100 * share}%`;
-  fill.style.marginLeft = `${100 * start}%`;
-  return element("span", { className: "bar" }, fill);
+/**
+ * Runs `redraw`. If that removes the element that has the focus, its successor with the same `key`
+ * gets it, or else the summary of the result does.
+ */
+export function keepingFocus(redraw) {
+  const before = document.activeElement;
+  redraw();
+  if (before === document.body || before.checkVisibility()) return;
+  const controls = [...document.querySelectorAll("button, input")];
+  const successor = before.key && controls.find(({ key }) => key === before.key);
+  (successor || find("#summary")).focus({ preventScroll: true });
+}
+
+/** A track with some stretches filled in. Each is its start and its length, as shares of the track. */
+export function bar(...stretches) {
+  const fill = ([start, length]) => {
+    const span = element("span");
+    Object.assign(span.style, { left: `${100 * start}%`, width: `${100 * length}%` });
+    return span;
+  };
+  return element("span", { className: "bar" }, stretches.map(fill));
 }
 
 export const number = (value) => value.toLocaleString("en");

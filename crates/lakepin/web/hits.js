@@ -1,47 +1,65 @@
 // A hit as a card: its pictures, its text with the query's words marked, and its other fields.
 
 import { bytes, element } from "./dom.js";
-import { textColumn } from "./form.js";
+import { hasVector, textColumns, vectorColumn } from "./request.js";
 import { typeOf } from "./sql.js";
+import { videoIn, webAddress } from "./video.js";
 import { marked } from "./words.js";
 
 /** How each format's first bytes read in base64. SVG is left out, since it is a document. */
 const PICTURE_FORMATS = { iVBORw0KGgo: "png", "/9j/": "jpeg", R0lGOD: "gif", UklGR: "webp" };
 const SHARP_BELOW_PIXELS = 128;
 const MAX_FIELD_CHARS = 2000;
+/** For each kind of score, its label and its meaning. */
+const SCORES = {
+  cosine: ["distance", "Cosine distance, 1 − cos. Lower is nearer."],
+  l2: ["distance", "Squared Euclidean distance. Lower is nearer."],
+  dot: ["distance", "The negative inner product. Lower is nearer."],
+  fusion: ["fused", "Reciprocal rank fusion of similarity and words. Higher is better."],
+  text: ["BM25", "How well the words match. Higher is better."],
+};
+const NEW_TAB = { target: "_blank", rel: "noopener noreferrer" };
 
-/** `onSimilar` takes the hit whose "More like this" was pressed. */
-export function cards(table, query, hits, onSimilar) {
-  const searched = table.index.text.find(({ column }) => column === textColumn(table, query));
-  return hits.map((hit) => {
-    const [pictures, texts, others] = [[], [], []];
-    for (const [column, value] of Object.entries(hit.row)) {
-      const type = typeOf(table, column) ?? "";
-      const picture = /\bbinary\b/.test(type) && asPicture(column, value?.bytes ?? value);
-      if (picture) {
-        pictures.push(picture);
-      } else if (value && table.index.text.some((text) => text.column === column)) {
-        const parts = column === searched?.column ? marked(value, query.text, searched) : value;
-        texts.push(element("p", { title: column, dir: "auto" }, parts));
-      } else {
-        others.push(field(column, type === "binary" && value ? bytes(atob(value).length) : value));
-      }
+/** `actions.similar` takes the hit to search by. `actions.marked` is called when a mark changes. */
+export function card(result, hit, actions) {
+  const { table, query } = result;
+  const shown = pictures(table, hit.row);
+  const [texts, others] = [[], []];
+  for (const [column, value] of Object.entries(hit.row).filter(([name]) => !shown.has(name))) {
+    const searched = textColumns(table, query).find((text) => text.column === column);
+    if (value && table.index.text.some((text) => text.column === column)) {
+      const parts = searched ? marked(value, query.text, searched) : value;
+      texts.push(element("p", { title: column, dir: "auto" }, parts));
+    } else {
+      const isBytes = typeOf(table, column) === "binary" && value;
+      others.push(field(column, isBytes ? bytes(atob(value).length) : value));
     }
-    const score =
-      hit.score !== null &&
-      element("span", { className: "score", title: `score ${hit.score}` }, hit.score.toFixed(4));
-    const similar =
-      table.index.vector.length > 0 &&
-      element("button", { onclick: () => onSimilar(hit) }, "More like this");
-    return element(
-      "li",
-      { className: "hit" },
-      pictures.length > 0 && element("figure", {}, pictures),
-      texts,
-      element("dl", {}, others),
-      element("footer", { title: `row ${hit.position} of ${hit.file}` }, score, similar),
-    );
-  });
+  }
+  const video = videoIn(table, hit.row);
+  const play =
+    video && element("a", { href: video.address, className: "play", ...NEW_TAB }, video.label);
+  return element(
+    "li",
+    { className: "hit", tabIndex: -1 },
+    shown.size > 0 && element("figure", {}, ...shown.values()),
+    texts,
+    element("dl", {}, others),
+    element(
+      "footer",
+      { title: `row ${hit.position} of ${hit.file}` },
+      hit.score !== null && score(result, hit),
+      play,
+      table.index.vector.length > 0 && buttons(result, hit, actions),
+    ),
+  );
+}
+
+/** The pictures in a row, by column. */
+export function pictures(table, row) {
+  const found = Object.entries(row)
+    .filter(([column]) => /\bbinary\b/.test(typeOf(table, column) ?? ""))
+    .map(([column, value]) => [column, asPicture(column, value?.bytes ?? value)]);
+  return new Map(found.filter(([, picture]) => picture));
 }
 
 /** A value as JSON writes it, but with bare strings, and with `BigInt`s. */
@@ -54,11 +72,45 @@ export function valueText(value) {
     .join(", ")}}`;
 }
 
+function score({ table, query }, hit) {
+  const kind = hasVector(query) ? query.order || vectorColumn(table, query).metric : "text";
+  const [label, meaning] = SCORES[kind];
+  const title = `${meaning} Exactly ${hit.score}.`;
+  return element(
+    "span",
+    { className: "score", title },
+    `${label} ${Number(hit.score).toPrecision(3)}`,
+  );
+}
+
+function buttons({ marks }, hit, actions) {
+  const toggle = (kind, label) => {
+    const onclick = () => {
+      if (marks.get(hit) === kind) marks.delete(hit);
+      else marks.set(hit, kind);
+      show();
+      actions.marked();
+    };
+    return element("button", { className: kind, onclick }, label);
+  };
+  const toggles = [toggle("like", "Like"), toggle("unlike", "Unlike")];
+  const show = () => toggles.forEach((it) => (it.ariaPressed = marks.get(hit) === it.className));
+  show();
+  const similar = element("button", { onclick: () => actions.similar(hit) }, "More like this");
+  return element("div", {}, similar, toggles);
+}
+
 function field(column, value) {
   const whole = valueText(value);
   const text = whole.length > MAX_FIELD_CHARS ? `${whole.slice(0, MAX_FIELD_CHARS)}…` : whole;
-  const shown = element("dd", { title: text, className: value === null ? "null" : "" }, text);
-  return element("div", {}, element("dt", {}, column), shown);
+  const link = webAddress(value) && element("a", { href: value, ...NEW_TAB }, text);
+  const className = value === null ? "null" : /^[a-z][a-z0-9]*:\/\//i.test(text) ? "address" : "";
+  return element(
+    "div",
+    {},
+    element("dt", {}, column),
+    element("dd", { title: text, className }, link || text),
+  );
 }
 
 function asPicture(column, base64) {

@@ -1,39 +1,57 @@
-// "More like this": how to name a hit's vector in a query.
+// Searching by hits: how to name a hit as an example in the next query.
 
-import { search } from "./api.js";
-import { vectorColumn } from "./form.js";
-import { equality, identifier, typeOf } from "./sql.js";
+import { examplesOf, vectorColumn } from "./request.js";
+import { equality, identifier, keyColumns } from "./sql.js";
 
-const KEY_TYPES = ["long", "int", "string", "uuid"];
+/** The parts of a query that make `hit` its only example. */
+export async function withExample(result, hit) {
+  const vector = (await filterFor(result, hit)) ?? (await vectorOf(result, hit));
+  return { vector, like: [], unlike: [], order: orderWithVector(result) };
+}
 
-/**
- * A filter that picks only `hit`, which makes a short link. An Iceberg table need not have a key,
- * and then it is the vector itself. `request` is the one that found the hit.
- */
-export async function exampleOf(table, query, request, hit) {
-  const canBeKey = (column) => column in hit.row && KEY_TYPES.includes(typeOf(table, column));
-  const parts = table.index.filter
-    .filter(canBeKey)
-    .map((column) => equality(table, column, hit.row[column]));
-  const filters = parts.length > 1 ? [...parts, parts.join(" AND ")] : parts;
-  for (const filter of filters) {
-    const { count } = await search(table.name, {
-      filter,
-      snapshot: request.snapshot,
-      count: true,
-      limit: 0,
-    });
+/** The parts of a query that add the marked hits to its examples and counter-examples. */
+export async function withMarks(result) {
+  const { query, marks } = result;
+  const marked = async (kind) => {
+    const hits = [...marks.keys()].filter((hit) => marks.get(hit) === kind);
+    const filters = await Promise.all(hits.map((hit) => filterFor(result, hit)));
+    if (filters.every(Boolean)) return filters;
+    throw new Error(
+      "A marked hit cannot be told apart from other rows by the filter columns on show. " +
+        "Show a key under Columns, or use More like this.",
+    );
+  };
+  const [like, unlike] = [await marked("like"), await marked("unlike")];
+  if (like.length + examplesOf(query).length === 0)
+    throw new Error("Mark at least one hit as like, so that the search has somewhere to start.");
+  return {
+    // Examples take the place of a vector that was given as numbers.
+    vector: examplesOf(query).includes(query.vector) ? query.vector : "",
+    like: [...query.like, ...like],
+    unlike: [...query.unlike, ...unlike],
+    order: orderWithVector(result),
+  };
+}
+
+const orderWithVector = ({ query }) => (query.order === "fusion" ? "fusion" : "");
+
+/** A filter that picks only `hit`. An Iceberg table need not have a key, so there may be none. */
+async function filterFor(result, { row }) {
+  const { table } = result;
+  const parts = keyColumns(table, row).map((column) => equality(table, column, row[column]));
+  for (const filter of parts.length > 1 ? [...parts, parts.join(" AND ")] : parts) {
+    const { count } = await result.ask({ filter, count: true, limit: 0 });
     if (count === 1) return filter;
   }
-  const column = vectorColumn(table, query);
-  const again = {
-    ...request,
-    select: [identifier(table, column)],
-    cursor: undefined,
-    facets: undefined,
-  };
-  const { hits } = await search(table.name, again);
+  return undefined;
+}
+
+async function vectorOf(result, hit) {
+  const { table, query, request } = result;
+  const { column } = vectorColumn(table, query);
+  const again = { ...request, select: [identifier(table, column)], limit: result.hits.length };
+  const { hits } = await result.ask(again);
   const same = hits.find(({ file, position }) => file === hit.file && position === hit.position);
-  if (!same?.row[column]) throw new Error(`that row has no ${column} to search by`);
+  if (!same?.row[column]) throw new Error(`That row has no ${column} to search by.`);
   return JSON.stringify(same.row[column]);
 }

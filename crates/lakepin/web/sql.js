@@ -6,6 +6,8 @@ const KEYWORDS = new Set(
   time timestamp to true user when where`.split(/\s+/),
 );
 
+const KEY_TYPES = ["long", "int", "string", "uuid"];
+
 const isPlain = (name) => /^[a-z_][a-z0-9_]*$/.test(name) && !KEYWORDS.has(name);
 
 const quoted = (name) => (isPlain(name) ? name : `"${name.replaceAll('"', '""')}"`);
@@ -29,7 +31,20 @@ export function equality(table, column, value) {
   return `${name} = ${literal}`;
 }
 
-export function and(filter, condition) {
-  if (!filter) return condition;
-  return `${/\bor\b/i.test(filter) ? `(${filter})` : filter} AND ${condition}`;
+/** The condition that a timestamp falls on the day that starts at `start`, an ISO 8601 time. */
+export function onDay(table, column, start) {
+  return `${identifier(table, column)}::DATE = DATE '${start.slice(0, 10)}'`;
+}
+
+/** A typed filter and some conditions, all of which must hold. The filter may end in a comment. */
+export function allOf(filter, conditions) {
+  if (!filter || conditions.length === 0) return filter || conditions.join(" AND ");
+  const typed = filter.replace(/;$/, "") + (filter.includes("--") ? "\n" : "");
+  return [/\bor\b/i.test(typed) ? `(${typed})` : typed, ...conditions].join(" AND ");
+}
+
+/** The filter columns of a row that may be a key, or a part of one. */
+export function keyColumns(table, row) {
+  const canBeKey = (column) => column in row && KEY_TYPES.includes(typeOf(table, column));
+  return table.index.filter.filter(canBeKey);
 }

@@ -1,0 +1,75 @@
+// A query as the page holds it, and as the fragment of the page's address.
+
+import { hasVector } from "./request.js";
+import { typeOf } from "./sql.js";
+
+/** The parts of a query that the form has a box for. */
+export const FIELDS = [
+  "vector",
+  "vector_column",
+  "max_distance",
+  "text",
+  "text_column",
+  "filter",
+  "distinct_by",
+  "order",
+  "snapshot",
+];
+/** Filters that clicks have added: marked examples, counter-examples and facet values. */
+const CHOICES = ["like", "unlike", "where"];
+/**
+ * What a click holds on to, until the next search from the form: the id of the snapshot on show,
+ * and the time that `now()` stood for.
+ */
+const HELD = ["on", "now"];
+const USUAL_FACETS = 3;
+/** Other binary columns may be large, so they are fetched only when chosen. */
+const PICTURE_NAME = /image|img|thumb|picture|photo|preview|frame|jpe?g|png|webp/i;
+
+const given = () => new URLSearchParams(location.hash.slice(1));
+
+export const tableInAddress = () => given().get("table");
+
+/** The query in the address, with the defaults of `table`. */
+export function fromAddress(table) {
+  const parts = given();
+  const list = (name) => parts.getAll(name).filter(Boolean);
+  const query = {
+    ...Object.fromEntries([...FIELDS, ...HELD].map((name) => [name, parts.get(name) ?? ""])),
+    ...Object.fromEntries(CHOICES.map((name) => [name, list(name)])),
+    exact: parts.has("exact"),
+    select: parts.has("select") ? list("select") : usualColumns(table),
+    facets: parts.has("facets") ? list("facets") : usualFacets(table),
+  };
+  const canFuse = hasVector(query) && query.text;
+  return query.order === "fusion" && !canFuse ? { ...query, order: "" } : query;
+}
+
+export function toAddress(table, query) {
+  const address = new URLSearchParams({ table: table.name });
+  for (const name of [...FIELDS, ...CHOICES, ...HELD])
+    for (const value of [query[name]].flat().filter(Boolean)) address.append(name, value);
+  if (query.exact) address.set("exact", "true");
+  const usual = { select: usualColumns(table), facets: usualFacets(table) };
+  for (const name of Object.keys(usual)) {
+    if (String(query[name]) === String(usual[name])) continue;
+    for (const column of query[name].length ? query[name] : [""]) address.append(name, column);
+  }
+  return `#${address}`;
+}
+
+function usualColumns(table) {
+  const isVector = ({ name, type }) =>
+    /^list<(float|double)>$/.test(type) || table.index.vector.some(({ column }) => column === name);
+  const isShown = (column) =>
+    /\bbinary\b/.test(column.type) ? PICTURE_NAME.test(column.name) : !isVector(column);
+  return table.schema.filter(isShown).map(({ name }) => name);
+}
+
+function usualFacets(table) {
+  const isLabel = (column) =>
+    ["string", "boolean", "list<string>"].includes(typeOf(table, column)) &&
+    !/(^|_)(id|key|uuid|uri|url|path)$/i.test(column) &&
+    !table.index.text.some((text) => text.column === column);
+  return table.index.filter.filter(isLabel).slice(0, USUAL_FACETS);
+}

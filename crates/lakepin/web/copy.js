@@ -1,0 +1,101 @@
+// A result as a link, as Python or as a curl command. Each repeats it on the same snapshot.
+
+import { toAddress } from "./address.js";
+import { DEADLINE_MS, hasToken, searchUrl } from "./api.js";
+import { find } from "./dom.js";
+import { tableNamed } from "./status.js";
+
+/** The Python client's names for the parts of a request that HTTP nests. */
+const PYTHON_NAMES = {
+  vector: { column: "vector_column", values: "vector" },
+  text: { column: "text_column", columns: "text_columns", query: "text" },
+  snapshot: { exact: "snapshot" },
+};
+
+/** The name of a tag that keeps the result's snapshot, if there is one. */
+export function tagOf({ table, request, snapshot }) {
+  const tags = (tableNamed(table.name)?.tags ?? []).filter((it) => it.snapshot.id === snapshot?.id);
+  return (tags.find(({ name }) => name === request.snapshot?.ref) ?? tags[0])?.name;
+}
+
+export function asLink(result) {
+  const tag = tagOf(result);
+  const query = result.changed(tag && { snapshot: tag, on: "" });
+  return new URL(toAddress(result.table, query), location).href;
+}
+
+export function asCurl(result) {
+  const token = hasToken() ? ' -H "Authorization: Bearer $LAKEPIN_TOKEN"' : "";
+  const body = JSON.stringify({ ...pinned(result), deadline_ms: DEADLINE_MS }, null, 2);
+  return `curl ${shellWord(searchUrl(result.table.name))}${token} -d ${shellWord(body)}`;
+}
+
+export function asPython(result) {
+  const { limit, ...request } = pinned(result);
+  const named = Object.entries(request).flatMap(([name, value]) => {
+    const names = PYTHON_NAMES[name];
+    if (!names) return [[name, value]];
+    return Object.entries(value).map(([part, inner]) => [names[part] ?? part, inner]);
+  });
+  const literal = (value) => {
+    if (Array.isArray(value)) return `[${value.map(literal).join(", ")}]`;
+    return value === true ? "True" : JSON.stringify(value);
+  };
+  const node = new URL(".", location).href.replace(/\/$/, "");
+  return [
+    "import lakepin",
+    "",
+    ...(hasToken() ? ["# The client takes its token from LAKEPIN_TOKEN."] : []),
+    `table = lakepin.Client(${literal(node)}).table(${literal(result.table.name)})`,
+    "query = dict(",
+    ...named.map(([name, value]) => `    ${name}=${literal(value)},`),
+    ")",
+    `hits = table.search(**query, limit=${limit}).to_arrow()`,
+    `# table.export("hits.parquet", **query, limit=${Math.max(result.reachable, 1)})`,
+    "",
+  ].join("\n");
+}
+
+/** Copies `text`, and says how long it will work. `what` is a noun for it. */
+export async function copy(result, what, text) {
+  await toClipboard(text);
+  const tag = tagOf(result);
+  const life = tag
+    ? `It names the tag ${tag}, and works as long as that exists.`
+    : "It works until the lake expires this snapshot. Keep the snapshot to make it last.";
+  find("#notice").textContent = `Copied the ${what}. ${result.snapshot ? life : ""}`;
+}
+
+export function offerToKeep({ table, snapshot }) {
+  const dialog = find("#keeping");
+  const [form, output] = [dialog.querySelector("form"), dialog.querySelector("output")];
+  const { tag, copy } = form.elements;
+  tag.value = `kept-${snapshot.committed_at.slice(0, 19).replace(/\D/g, "")}`.replace(
+    /\d{6}$/,
+    "-$&",
+  );
+  tag.oninput = () => {
+    const words = [table.name, tag.value.trim()].map(shellWord).join(" ");
+    output.value = `lakepin keep ${words} --snapshot=${snapshot.id}`;
+  };
+  tag.oninput();
+  form.onsubmit = ({ submitter }) => {
+    if (submitter === copy) toClipboard(output.value);
+  };
+  dialog.showModal();
+}
+
+/** The request for the hits on show, from the snapshot that they came from. */
+function pinned(result) {
+  const { request, snapshot, hits } = result;
+  const tag = tagOf(result);
+  const limit = Math.max(request.limit, hits.length);
+  const choice = tag ? { ref: tag } : { exact: snapshot?.id };
+  return { ...request, limit, ...(snapshot && { snapshot: choice }) };
+}
+
+/** Browsers give the clipboard only to HTTPS and loopback pages. */
+const toClipboard = (text) => navigator.clipboard?.writeText(text) ?? prompt("Copy this", text);
+
+const shellWord = (text) =>
+  /^[\w.:/-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`;

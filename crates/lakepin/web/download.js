@@ -1,0 +1,105 @@
+// Saves a result's hits as a file: those on show, and then the next ones of the same ranking.
+
+import { counted, element, find, number } from "./dom.js";
+import { causeOf } from "./problem.js";
+import { keyColumns } from "./sql.js";
+
+/** The browser holds the whole file in memory. */
+const MAX_HITS = 100_000;
+const PAGE_HITS = 1000;
+
+const dialog = find("#downloading");
+const form = dialog.querySelector("form");
+const status = dialog.querySelector("output");
+
+export function offerDownload(result) {
+  const { table, snapshot, reachable } = result;
+  const formats = formatsFor(result);
+  const { hits, format } = form.elements;
+  hits.max = Math.min(reachable, MAX_HITS);
+  hits.value = hits.max;
+  format.replaceChildren(...formats.map(({ label }) => new Option(label)));
+  dialog.querySelector("p").textContent =
+    `The file starts with the ${counted(result.hits.length, "hit")} on show, and goes on in the ` +
+    `same ranking and snapshot, up to ${number(+hits.max)}.` +
+    (reachable > MAX_HITS ? " For more, use Copy as Python." : "");
+  status.value = "";
+
+  let running = new AbortController();
+  dialog.onclose = () => running.abort();
+  form.onsubmit = async (event) => {
+    if (event.submitter.formMethod === "dialog") return;
+    event.preventDefault();
+    running.abort();
+    const { signal } = (running = new AbortController());
+    const { suffix, header = "", line } = formats[format.selectedIndex];
+    try {
+      const lines = await linesOf(result, hits.valueAsNumber, line, signal);
+      save(`${table.name}-${snapshot.id}${suffix}`, [header, ...lines]);
+      find("#notice").textContent = `Downloaded ${counted(lines.length, "hit")}.`;
+      dialog.close();
+    } catch (error) {
+      if (!signal.aborted) status.value = `Nothing was saved: ${causeOf(error)}`;
+    }
+  };
+  dialog.showModal();
+}
+
+async function linesOf(result, wanted, line, signal) {
+  const lines = result.hits.slice(0, wanted).map(line);
+  let { next_cursor, truncated } = result;
+  while (lines.length < wanted && next_cursor) {
+    status.value = `Fetched ${number(lines.length)} of ${number(wanted)}…`;
+    const page = await result.pageAt(
+      next_cursor,
+      Math.min(PAGE_HITS, wanted - lines.length),
+      signal,
+    );
+    lines.push(...page.hits.map(line));
+    ({ next_cursor, truncated } = page);
+  }
+  if (lines.length < wanted && truncated)
+    throw new Error(`the ranking ends after ${counted(lines.length, "hit")}`);
+  return lines;
+}
+
+/** CSV and JSON Lines have the columns that `lakepin search` writes. */
+function formatsFor({ table, hits: [first] }) {
+  const columns = Object.keys(first.row);
+  const free = (name) => (columns.includes(name) ? free(`_${name}`) : name);
+  const csvLine = (values) => `${values.map(csvCell).join(",")}\n`;
+  const keys = keyColumns(table, first.row).map((column) => ({
+    label: `only ${column}, one a line`,
+    suffix: `-${column}.csv`,
+    line: ({ row }) => csvLine([row[column]]),
+  }));
+  return [
+    {
+      label: "CSV",
+      suffix: ".csv",
+      header: csvLine([...columns, ...["_score", "_file", "_position"].map(free)]),
+      line: ({ row, score, file, position }) =>
+        csvLine([...columns.map((column) => row[column]), score, file, position]),
+    },
+    { label: "JSON Lines", suffix: ".jsonl", line: (hit) => `${toJson(hit)}\n` },
+    ...keys,
+  ];
+}
+
+/** Text that a spreadsheet would run as a formula gains a leading apostrophe. */
+function csvCell(value) {
+  if (value === null) return "";
+  if (!["string", "object"].includes(typeof value)) return String(value);
+  const text = typeof value === "string" ? value : toJson(value);
+  const isFormula = /^[=+\-@\t\r]/.test(text);
+  return `"${isFormula ? "'" : ""}${text.replaceAll('"', '""')}"`;
+}
+
+const toJson = (value) =>
+  JSON.stringify(value, (_key, part) => (typeof part === "bigint" ? JSON.rawJSON(part) : part));
+
+function save(name, parts) {
+  const href = URL.createObjectURL(new Blob(parts));
+  element("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}

@@ -1,0 +1,71 @@
+// Tells the user what went wrong, in the page's own words, and marks the box that caused it.
+
+import { element, find } from "./dom.js";
+
+/** The API starts a message with the part of the request that is wrong. Each has its box. */
+const BOXES = [
+  [/^vector\.max_distance/, "max_distance", "Within distance"],
+  [/^vector\.column/, "vector_column", "Vector column"],
+  [/^vector\.unlike/, null, "A counter-example"],
+  [/^vector/, "vector", "Similar to"],
+  [/^text\.columns?/, "text_column", "Text column"],
+  [/^text/, "text", "Words"],
+  [/^filter/, "filter", "Filter"],
+  [/^distinct_by/, "distinct_by", "One hit per"],
+  [/^(order_by|rank)/, "order", "Order"],
+  [/^snapshot/, "snapshot", "Snapshot"],
+  [/^select/, null, "Columns"],
+  [/^facets/, null, "Facets"],
+];
+/** For each error code, what it means to the user, and what may help. */
+const CODES = {
+  not_found: ["Not found", "newest"],
+  snapshot_abandoned: ["That snapshot was rolled back", "newest"],
+  snapshot_expired: ["That snapshot is gone", "newest"],
+  too_large: ["The answer is too large"],
+  overloaded: ["The service is busy", "retry"],
+  index_behind: ["The index is behind", "retry"],
+  catalog_unavailable: ["The catalog is out of reach", "retry"],
+  store_unavailable: ["The object store is out of reach", "retry"],
+  deadline_exceeded: ["The search took too long", "retry"],
+  unreachable: ["No answer", "retry"],
+};
+const REMEDIES = { retry: "Try again", newest: "Search the newest snapshot" };
+
+const problem = find("#problem");
+
+/** `remedies` has a function for each of the `REMEDIES` that the caller can offer. */
+export function showProblem(error, remedies = {}) {
+  clearProblem();
+  const { heading, cause, box, remedy } = understand(error);
+  const button =
+    remedies[remedy] && element("button", { onclick: remedies[remedy] }, REMEDIES[remedy]);
+  const parts = [heading && element("b", {}, `${heading}:`), element("span", {}, cause), button];
+  problem.replaceChildren(...parts.filter(Boolean));
+  problem.hidden = false;
+  const { activeElement } = document;
+  if (activeElement === document.body || !activeElement.checkVisibility())
+    (button || problem).focus();
+  if (!box?.checkVisibility?.()) return;
+  box.setAttribute("aria-invalid", "true");
+  box.setAttribute("aria-describedby", problem.id);
+  box.focus();
+}
+
+export function clearProblem() {
+  problem.hidden = true;
+  for (const box of document.querySelectorAll("[aria-invalid]"))
+    for (const name of ["aria-invalid", "aria-describedby"]) box.removeAttribute(name);
+}
+
+/** An error's message, without the API's name for the part that is wrong. */
+export const causeOf = (error) => understand(error).cause;
+
+function understand({ code, message }) {
+  const [meaning, remedy] = CODES[code] ?? [];
+  const [, part = "", rest] = message.match(/^([\w.[\]]+): (.*)$/s) ?? [];
+  const [, name, label] = BOXES.find(([pattern]) => pattern.test(part)) ?? [];
+  const boxName = name ?? (remedy === "newest" && "snapshot");
+  const box = boxName && find("#query").elements[boxName];
+  return { heading: label ?? meaning, cause: label ? rest : message, box, remedy };
+}

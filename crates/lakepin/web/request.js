@@ -1,0 +1,91 @@
+// Turns the page's query into a request of the HTTP API.
+
+import { Refusal } from "./api.js";
+import { allOf, identifier } from "./sql.js";
+
+/** The choice of text column that stands for all of them. */
+export const ALL_TEXTS = "*";
+const PAGE_HITS = 24;
+
+/** The indexed vector column that a query searches, with its metric. */
+export const vectorColumn = (table, query) =>
+  table.index.vector.find(({ column }) => column === query.vector_column) ?? table.index.vector[0];
+
+/** The indexed text columns that a query searches. */
+export function textColumns(table, { text_column }) {
+  if (!text_column) return table.index.text.slice(0, 1);
+  return table.index.text.filter(({ column }) => [ALL_TEXTS, column].includes(text_column));
+}
+
+const isValues = (vector) => vector.startsWith("[");
+
+/** The filters that pick a query's examples: the one in the form, then the marked ones. */
+export const examplesOf = ({ vector, like }) =>
+  vector && !isValues(vector) ? [vector, ...like] : like;
+
+export const hasVector = (query) => Boolean(query.vector) || query.like.length > 0;
+
+export function toRequest(table, query) {
+  const { order } = query;
+  if (!hasVector(query) && query.unlike.length > 0)
+    throw mistake("vector: counter-examples need an example to start from");
+  if (!hasVector(query) && query.max_distance)
+    throw mistake("vector.max_distance: a distance needs an example or a vector under Similar to");
+  return present({
+    vector: hasVector(query) && vectorPart(table, query),
+    text: query.text && textPart(table, query),
+    filter: allOf(query.filter, query.where),
+    distinct_by: query.distinct_by && identifier(table, query.distinct_by),
+    [order === "fusion" ? "rank" : "order_by"]: order,
+    snapshot: snapshotChoice(query.snapshot),
+    now: query.now,
+    exact: query.exact,
+    select: query.select.map((column) => identifier(table, column)),
+    limit: PAGE_HITS,
+  });
+}
+
+function vectorPart(table, query) {
+  const filters = (list) => (list.length > 1 ? list : list[0]);
+  return present({
+    column: identifier(table, query.vector_column || (table.index.vector[0]?.column ?? "")),
+    values: isValues(query.vector) && parseValues(query.vector),
+    like: filters(examplesOf(query)),
+    unlike: filters(query.unlike),
+    max_distance: query.max_distance && parseDistance(query.max_distance),
+  });
+}
+
+function textPart(table, { text, text_column }) {
+  const names = table.index.text.map(({ column }) => identifier(table, column));
+  if (text_column === ALL_TEXTS) return { columns: names, query: text };
+  return { column: text_column ? identifier(table, text_column) : names[0], query: text };
+}
+
+/** A time without a zone is in UTC, as all times on the page are. */
+function snapshotChoice(text) {
+  if (/^-?\d{6,}$/.test(text)) return { exact: text };
+  const time = text.match(/^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:[\d.]+)? ?(Z|UTC|[+-]\d\d:\d\d)?$/);
+  if (!time) return text && { ref: text };
+  const [, day, minute, seconds = ":00", zone = "Z"] = time;
+  return { as_of: `${day}T${minute}${seconds}${zone.replace("UTC", "Z")}` };
+}
+
+function parseValues(json) {
+  try {
+    return JSON.parse(json);
+  } catch {
+    throw mistake("vector.values: a vector is a JSON array of numbers, such as [0.1, -0.4]");
+  }
+}
+
+function parseDistance(text) {
+  const distance = Number(text.replace(",", "."));
+  if (Number.isFinite(distance)) return distance;
+  throw mistake("vector.max_distance: give a number, such as 0.2");
+}
+
+const mistake = (message) => new Refusal({ code: "bad_request", message });
+
+const present = (parts) =>
+  Object.fromEntries(Object.entries(parts).filter(([, value]) => value || value === 0));

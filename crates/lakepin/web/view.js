@@ -1,0 +1,127 @@
+// Shows a result, and ties the buttons around it to that result.
+
+import { showChosen, showExamples } from "./chosen.js";
+import { asCurl, asLink, asPython, copy, offerToKeep, tagOf } from "./copy.js";
+import { counted, element, find, number, time } from "./dom.js";
+import { offerDownload } from "./download.js";
+import { showExplain } from "./explain.js";
+import { showFacets } from "./facets.js";
+import { card } from "./hits.js";
+import { clearProblem, showProblem } from "./problem.js";
+import { withExample, withMarks } from "./similar.js";
+import { tableNamed } from "./status.js";
+
+const narrow = matchMedia("(max-width: 720px)");
+let shown;
+
+/**
+ * `page.go(table, query)` starts a new search, and `page.replace(result)` records a change that
+ * needs none. `page.untilNextSearch()` is a signal that the next search aborts.
+ */
+export function showResult(result, page) {
+  shown = result;
+  const change = (parts) => page.go(result.table, result.changed(parts));
+  const newest = () => change({ snapshot: "", on: "", now: "" });
+  /** Waits for `work`, and goes on only if the user has not moved on meanwhile. */
+  const attempt = async (work, then) => {
+    const signal = page.untilNextSearch();
+    clearProblem();
+    try {
+      const outcome = await work();
+      if (!signal.aborted) then(outcome);
+    } catch (error) {
+      if (!signal.aborted) showProblem(error, { retry: () => attempt(work, then), newest });
+    }
+  };
+  const actions = {
+    similar: (hit) => attempt(() => withExample(result, hit), change),
+    marked: () => showMarks(result),
+  };
+  const cards = (hits) => hits.map((hit) => card(result, hit, actions));
+  const showHits = () => find("#hits").replaceChildren(...cards(result.hits));
+  const showMore = () => {
+    if (shown !== result) return;
+    const added = cards(result.hits.slice(find("#hits").children.length));
+    find("#hits").append(...added);
+    showProgress(result);
+    added[0]?.focus({ preventScroll: true });
+  };
+
+  find("#more").onclick = () => attempt(() => result.extend(), showMore);
+  find("#newest").onclick = newest;
+  find("#download").onclick = () => offerDownload(result);
+  find("#keep").onclick = () => offerToKeep(result);
+  find("#copy-link").onclick = () => copy(result, "link", asLink(result));
+  find("#copy-python").onclick = () => copy(result, "code", asPython(result));
+  find("#copy-curl").onclick = () => copy(result, "command", asCurl(result));
+  const [apply, clear] = find("#marks").querySelectorAll("button");
+  apply.onclick = () => attempt(() => withMarks(result), change);
+  clear.onclick = () => {
+    result.marks.clear();
+    showHits();
+    showMarks(result);
+    find("#summary").focus({ preventScroll: true });
+  };
+
+  foldFacets();
+  showSummary(result);
+  showHits();
+  showProgress(result);
+  showMarks(result);
+  showExplain(result.explain);
+  showFacets(result, change, page.replace);
+  showChosen(result.query, change);
+  showExamples(result);
+  noteNewest();
+  find("#notice").replaceChildren();
+  find("main").hidden = false;
+}
+
+export function hideResult() {
+  shown = undefined;
+  find("main").hidden = true;
+}
+
+/** Offers the newest snapshot once that is not the one on show. */
+export function noteNewest() {
+  if (!shown) return;
+  const newest = tableNamed(shown.table.name)?.snapshot;
+  find("#newest").hidden = !(newest?.sequence_number > (shown.snapshot?.sequence_number ?? -1));
+  find("#keep").hidden = !shown.snapshot || Boolean(tagOf(shown));
+}
+
+function showSummary({ query, count, groups, snapshot, hits }) {
+  const rows = counted(count, "matching row");
+  const amount = query.distinct_by
+    ? [element("b", {}, `${counted(groups, "value")} of ${query.distinct_by}`), ` among ${rows}`]
+    : [element("b", {}, rows)];
+  const source = snapshot
+    ? [" in snapshot ", element("code", {}, snapshot.id), ` of ${time(snapshot.committed_at)}`]
+    : [", since the table has no snapshot"];
+  find("#summary").replaceChildren(...amount, ...source);
+  find("#download").hidden = hits.length === 0;
+}
+
+function showProgress({ hits, total, next_cursor, truncated }) {
+  const some = `Showing ${number(hits.length)} of ${counted(total, "hit")}.`;
+  const cut = `${some} The ranking ends here. To reach the others, narrow it or limit the distance.`;
+  const few = ["Nothing matches.", "That is the only hit."][hits.length];
+  const all = few ?? `That is all ${counted(hits.length, "hit")}.`;
+  find("#progress").textContent = next_cursor ? some : truncated ? cut : all;
+  find("#more").hidden = !next_cursor;
+}
+
+function showMarks({ marks }) {
+  const count = (kind) => number([...marks.values()].filter((mark) => mark === kind).length);
+  find("#marks p").textContent = `${count("like")} marked like, ${count("unlike")} unlike`;
+  find("#marks").hidden = marks.size === 0;
+}
+
+/** On a narrow screen the facets lie above the hits, so they are open only while they are in use. */
+function foldFacets() {
+  const menu = find("#facet-menu");
+  menu.open = !narrow.matches || menu.contains(document.activeElement);
+}
+
+find("#skip").onclick = () => (find("#hits > li") ?? find("#summary")).focus();
+narrow.onchange = foldFacets;
