@@ -3,6 +3,7 @@
 //! A [`Catalog`] loads and commits to a [`Table`]. A table lists the [`LiveFile`]s of a snapshot and
 //! the rows that are deleted from each. Its [`Storage`] reaches the files.
 
+mod abridge;
 mod aws;
 mod catalog;
 mod defaults;

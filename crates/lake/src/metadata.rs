@@ -6,16 +6,26 @@ use iceberg::spec::{SnapshotReference, TableMetadata, Transform};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
+use crate::abridge::abridged;
 use crate::defaults::has_unwritable_write_default;
 use crate::{Error, Result};
 
 /// All that the crate says of any field that is missing or has the wrong shape.
 const SHAPELESS: &str = "untagged enum";
 
+/// Branches and tags by name.
+pub(crate) type Refs = BTreeMap<String, SnapshotReference>;
 type Object = Map<String, Value>;
 
-/// Metadata to read from, and never to write back: it may be a simpler form of the file's.
-pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadata> {
+/// A table's metadata and its refs, to read from and never to write back: it may be a simpler form
+/// of the file's.
+pub(crate) fn parse(location: &str, json: &[u8]) -> Result<(TableMetadata, Refs)> {
+    let abridged = abridged(json);
+    let json = abridged.as_deref().unwrap_or(json);
+    Ok((parse_metadata(location, json)?, parse_refs(location, json)?))
+}
+
+fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadata> {
     let cause = match serde_json::from_slice(json) {
         Ok(table) if !has_unwritable_write_default(&table) => return Ok(table),
         Ok(_) => "a column's write default is not supported".to_owned(),
@@ -31,15 +41,12 @@ pub(crate) fn parse_metadata(location: &str, json: &[u8]) -> Result<TableMetadat
 }
 
 /// The branches and tags. The `iceberg` crate cannot list them, and forgets those of version 1.
-pub(crate) fn parse_refs(
-    location: &str,
-    json: &[u8],
-) -> Result<BTreeMap<String, SnapshotReference>> {
+fn parse_refs(location: &str, json: &[u8]) -> Result<Refs> {
     #[derive(Deserialize)]
-    struct Refs {
-        refs: Option<BTreeMap<String, SnapshotReference>>,
+    struct WithRefs {
+        refs: Option<Refs>,
     }
-    let Refs { refs } =
+    let WithRefs { refs } =
         serde_json::from_slice(json).map_err(|cause| Error::unreadable(location, cause))?;
     Ok(refs.unwrap_or_default())
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use iceberg::spec::{NameMapping, SnapshotReference, TableMetadata};
 
 use crate::defaults::check_initial_defaults;
-use crate::metadata::{parse_metadata, parse_refs};
+use crate::metadata::parse;
 use crate::snapshot::ParsedFiles;
 use crate::storage::{TableStorages, is_within};
 use crate::{Error, Loaded, Result, Storage, TableName};
@@ -19,7 +19,7 @@ const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 pub struct Table {
     /// Its name in the catalog.
     pub name: TableName,
-    /// Its metadata. Two loads of an unchanged table share this allocation.
+    /// Its metadata, with little of the snapshots' summaries. Two loads of an unchanged table share this allocation.
     pub metadata: Arc<TableMetadata>,
     /// Its branches and tags by name, which `metadata` cannot list.
     pub refs: Arc<BTreeMap<String, SnapshotReference>>,
@@ -37,9 +37,8 @@ impl Table {
         parsed: Arc<ParsedFiles>,
         storages: &TableStorages,
     ) -> Result<Self> {
-        let metadata = parse_metadata(&loaded.location, &loaded.json)?;
+        let (metadata, refs) = parse(&loaded.location, &loaded.json)?;
         check_initial_defaults(&metadata)?;
-        let refs = parse_refs(&loaded.location, &loaded.json)?;
         Ok(Self {
             storage: storages.update(&name, &metadata, &loaded),
             name,
@@ -69,7 +68,7 @@ impl Table {
 
     /// An earlier state of this table, from a file that its metadata log names.
     pub async fn earlier_metadata(&self, location: &str) -> Result<TableMetadata> {
-        parse_metadata(location, &self.storage.get_json(location).await?)
+        Ok(parse(location, &self.storage.get_json(location).await?)?.0)
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
 use super::Loaded;
-use crate::metadata::{parse_metadata, parse_refs};
+use crate::metadata::{Refs, parse};
 use crate::storage::is_encryption;
 use crate::{Error, Result, Storage, TableName};
 
@@ -30,8 +30,8 @@ pub(super) async fn stage(
     requirements: &[TableRequirement],
     updates: &[TableUpdate],
 ) -> Result<Staged> {
-    let metadata = parse_metadata(&base.location, &base.json)?;
-    check(base, &metadata, requirements)?;
+    let (metadata, refs) = parse(&base.location, &base.json)?;
+    check(&metadata, &refs, requirements)?;
     let next = match annotated(base, &metadata, updates) {
         Ok(Some(next)) => Ok(next),
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),
@@ -73,8 +73,7 @@ pub(super) async fn first(
     store(storage, &table, folder.trim_end_matches('/'), 0, json).await
 }
 
-fn check(base: &Loaded, metadata: &TableMetadata, requirements: &[TableRequirement]) -> Result<()> {
-    let refs = parse_refs(&base.location, &base.json)?;
+fn check(metadata: &TableMetadata, refs: &Refs, requirements: &[TableRequirement]) -> Result<()> {
     requirements.iter().try_for_each(|requirement| match requirement {
         TableRequirement::RefSnapshotIdMatch { r#ref: name, snapshot_id }
             if name != MAIN_BRANCH =>
@@ -178,7 +177,7 @@ fn field<T: DeserializeOwned + Default>(
 }
 
 fn rebuilt(base: &Loaded, updates: &[TableUpdate]) -> iceberg::Result<Next> {
-    // Not `parse_metadata`, whose format version must never be written.
+    // Not `parse`, whose format version must never be written.
     let metadata: TableMetadata = serde_json::from_slice(&base.json)?;
     let builder = metadata.into_builder(Some(base.location.clone()));
     let built = updates.iter().try_fold(builder, |b, update| update.clone().apply(b))?.build()?;
