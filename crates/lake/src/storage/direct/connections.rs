@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 use tower_service::Service;
 
-use crate::storage::http::{CONNECT_LIMIT, IDLE_CONNECTION_LIMIT, READ_SILENCE};
+use crate::storage::http::{CONNECT_LIMIT, IDLE_CONNECTION_LIMIT, READ_SILENCE, is_throttle};
 
 const USUAL_HEAD_BYTES: usize = 1 << 10;
 const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -77,12 +77,9 @@ impl Connections {
         }))
     }
 
-    /// Sends a `request` for `range`. Any reply but exactly that range is an error.
-    pub async fn ask(
-        self: &Arc<Self>,
-        request: String,
-        range: &Range<u64>,
-    ) -> io::Result<Reply<'_>> {
+    /// Sends a `request` for `range`. Any reply but exactly that range is an error, whose kind is
+    /// `ResourceBusy` if the store asks to slow down.
+    pub async fn ask(self: &Arc<Self>, request: &str, range: &Range<u64>) -> io::Result<Reply<'_>> {
         let mut socket = match self.take_idle() {
             Some(socket) => socket,
             None => self.connect().await?,
@@ -167,6 +164,9 @@ impl Head {
             httparse::Status::Partial if received.len() < MAX_HEAD_BYTES => return Ok(None),
             httparse::Status::Partial => return Err(io::Error::other("the head is too long")),
         };
+        if reply.code.is_some_and(is_throttle) {
+            return Err(ErrorKind::ResourceBusy.into());
+        }
         let unusual = || format!("status {} is not just the range", reply.code.unwrap_or_default());
         Self::of(&reply, length, range).map(Some).ok_or_else(|| io::Error::other(unusual()))
     }

@@ -1,14 +1,14 @@
 //! A short path for the one request that queries make by the thousand: a range of an object.
 //!
-//! It handles only a prompt, plain success. A read that ends any other way is made again by
+//! It handles only a plain success. A read that ends any other way is made again by
 //! `object_store`, so retries, redirects and errors are all that library's.
 
 mod connections;
 mod signer;
 
 use std::fmt;
+use std::io::ErrorKind;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -16,14 +16,15 @@ use futures::stream::{self, BoxStream, StreamExt};
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
-    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult,
+    MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result,
 };
 use tokio::time::timeout;
 
 pub(super) use self::connections::Connections;
 pub(super) use self::signer::Signer;
-use super::http::RESEND_READ_AFTER;
+use super::http::{Pace, READ_SILENCE};
 
 /// A range has its memory set aside before the reply comes. A longer one gains nothing here.
 const MAX_BYTES: u64 = 16 << 20;
@@ -32,7 +33,13 @@ const MAX_BYTES: u64 = 16 << 20;
 pub(super) struct Direct {
     pub client: AmazonS3,
     pub signer: Signer,
-    pub connections: Arc<Connections>,
+    pub connections: PacedConnections,
+}
+
+/// The connections to a server, and the pace that they share with the S3 client.
+pub(super) struct PacedConnections {
+    pub pool: Arc<Connections>,
+    pub pace: Arc<Pace>,
 }
 
 impl Direct {
@@ -43,17 +50,12 @@ impl Direct {
         };
         let keys = self.client.credentials().get_credential().await?;
         let Some(request) = self.signer.get(&keys, path, &range) else { return ordinary().await };
-        let mut asking = pin!(self.connections.ask(request, &range));
-        let reply = match timeout(RESEND_READ_AFTER, &mut asking).await {
-            Ok(reply) => reply,
-            Err(_) => tokio::select! {
-                Ok(reply) = asking => Ok(reply),
-                result = ordinary() => return result,
-            },
-        };
-        let read = async { reply?.body().await };
+        let PacedConnections { pool, pace } = &self.connections;
+        let asking = pace.hedged(|| pool.ask(&request, &range));
+        let read = async { timeout(READ_SILENCE, asking).await??.body().await };
         match read.await {
             Ok((bytes, size)) => {
+                pace.note_served();
                 let (location, last_modified) = (path.clone(), Default::default());
                 Ok(GetResult {
                     meta: ObjectMeta { location, last_modified, size, e_tag: None, version: None },
@@ -64,6 +66,10 @@ impl Direct {
             }
             Err(cause) => {
                 tracing::debug!(%path, %cause, "reading a range again");
+                if cause.kind() == ErrorKind::ResourceBusy {
+                    let hopeless = |cause| Error::Generic { store: "S3", source: Box::new(cause) };
+                    pace.back_off().await.map_err(hopeless)?;
+                }
                 ordinary().await
             }
         }

@@ -1,7 +1,8 @@
 //! How requests reach S3: with patience that fits each kind, and without echoed credentials.
 
+mod pace;
+
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,11 +17,10 @@ use object_store::client::{
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::direct::Connections;
+pub(super) use self::pace::Pace;
+use super::direct::{Connections, PacedConnections};
 
 pub(super) const USER_AGENT: &str = concat!("lakepin/", env!("CARGO_PKG_VERSION"));
-/// A read with no reply after this long is sent again, and the first reply wins.
-pub(super) const RESEND_READ_AFTER: Duration = Duration::from_secs(1);
 /// A read fails after this long without a byte, and is then retried from where it stopped.
 pub(super) const READ_SILENCE: Duration = Duration::from_secs(3);
 pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(2);
@@ -39,6 +39,7 @@ pub(super) struct Transport {
     writes: reqwest::Client,
     /// By server.
     direct: Arc<Mutex<HashMap<Uri, Arc<Connections>>>>,
+    pace: Arc<Pace>,
 }
 
 impl Transport {
@@ -55,12 +56,13 @@ impl Transport {
             reads: client().read_timeout(READ_SILENCE).build()?,
             writes: client().timeout(TOTAL_WRITE_LIMIT).build()?,
             direct: Arc::default(),
+            pace: Arc::default(),
         })
     }
 
     /// The connections for ranges from the server of `bucket`, unless it takes more than a socket to
     /// reach: a proxy, or a user's name.
-    pub fn direct(&self, bucket: &Uri) -> Option<Arc<Connections>> {
+    pub fn direct(&self, bucket: &Uri) -> Option<PacedConnections> {
         let (scheme, host) = (bucket.scheme()?, bucket.authority()?);
         if host.as_str().contains('@') || Matcher::from_system().intercept(bucket).is_some() {
             return None;
@@ -70,18 +72,11 @@ impl Transport {
         if !direct.contains_key(&origin) {
             direct.insert(origin.clone(), Connections::new(origin.clone()).ok()?);
         }
-        direct.get(&origin).cloned()
+        Some(PacedConnections { pool: direct.get(&origin)?.clone(), pace: self.pace.clone() })
     }
 
     async fn read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let mut first = pin!(HttpService::call(&self.reads, request.clone()));
-        if let Ok(reply) = timeout(RESEND_READ_AFTER, &mut first).await {
-            return reply;
-        }
-        tokio::select! {
-            Ok(reply) = first => Ok(reply),
-            reply = HttpService::call(&self.reads, request) => reply,
-        }
+        self.pace.hedged(|| HttpService::call(&self.reads, request.clone())).await
     }
 
     async fn write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -110,9 +105,20 @@ impl HttpConnector for Transport {
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let reads_an_object = request.method().is_safe() && request.uri().query().is_none();
+        // Of the safe requests, only listings have parameters, apart from Azure's signed reads.
+        let is_plain = |query: &str| query.contains("sig=") && !query.contains("comp=");
+        let reads_an_object =
+            request.method().is_safe() && request.uri().query().is_none_or(is_plain);
         let reply =
             if reads_an_object { self.read(request).await? } else { self.write(request).await? };
+        if !is_throttle(reply.status().as_u16()) {
+            self.pace.note_served();
+        } else if let Err(hopeless) = self.pace.back_off().await
+            && reads_an_object
+        {
+            // `object_store` does not retry this kind.
+            return Err(HttpError::new(HttpErrorKind::Unknown, hopeless));
+        }
         if !reply.status().is_client_error() {
             return Ok(reply);
         }
@@ -120,6 +126,11 @@ impl HttpService for Transport {
         let start = body.bytes_stream().try_next().await?.unwrap_or_default();
         Ok(HttpResponse::from_parts(head, reason(&String::from_utf8_lossy(&start)).into()))
     }
+}
+
+/// Whether a reply asks the client to slow down. S3 and Azure say so with 503, and GCS with 429.
+pub(super) fn is_throttle(status: u16) -> bool {
+    matches!(status, 429 | 503)
 }
 
 /// The code and message of an S3 error. The rest may repeat the request, session token included.
