@@ -167,10 +167,8 @@ impl Load {
         if self.column.is_wide && bytes <= INLINE_BYTES {
             return self.deliver(stored, &fetcher.shelf, purpose);
         }
-        let _turn = fetcher.limits.decoding_turn().await;
         let shelf = fetcher.shelf.clone();
-        // Should it not finish, the dropped pilots tell those who wait.
-        let _ = tokio::task::spawn_blocking(move || self.deliver(stored, &shelf, purpose)).await;
+        fetcher.limits.decode(move || self.deliver(stored, &shelf, purpose)).await;
     }
 
     fn extents(&self) -> (Option<Extent>, Vec<Extent>) {

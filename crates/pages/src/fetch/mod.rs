@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use lakepin_blocks::{Cache, ObjectId};
+use tokio::runtime::Handle;
 
 use crate::error::{Error, Result};
 use crate::map::Pages;
@@ -30,7 +31,7 @@ pub struct MappedFile<'a> {
     pub facts: &'a FileFacts,
 }
 
-/// What a fetch asked of the store. Hedges, and loads that another fetch started, are not counted.
+/// What a fetch asked of the store. Loads that another fetch started are not counted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Cost {
     /// Requests sent.
@@ -59,7 +60,7 @@ pub struct Fetched {
     pub cost: Cost,
 }
 
-/// Fetches rows through a node's cache. A node has one, and clones share its limits and loads.
+/// Fetches rows through a node's cache. Clones share its limits and loads.
 #[derive(Clone)]
 pub struct Fetcher {
     shelf: Arc<Shelf>,
@@ -73,9 +74,19 @@ impl Fetcher {
     pub fn new(cache: Arc<dyn Cache>) -> Self {
         Self {
             shelf: Arc::new(Shelf::new(cache)),
-            limits: Arc::default(),
+            limits: Arc::new(Limits::new(None)),
             page_loads: Arc::default(),
             chunk_maps: Arc::default(),
+        }
+    }
+
+    /// A fetcher for less urgent work, which decodes on the blocking threads of `decoders`. It has
+    /// limits and loads of its own, so no fetch here waits for one there.
+    pub fn in_background(&self, decoders: Handle) -> Self {
+        Self {
+            limits: Arc::new(Limits::new(Some(decoders))),
+            page_loads: Arc::default(),
+            ..self.clone()
         }
     }
 

@@ -1,4 +1,4 @@
-//! One wave of parallel reads from a file, with near ranges joined and stalled reads hedged.
+//! One wave of parallel reads from a file, with near ranges joined.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,11 +8,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use lakepin_blocks::join;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Cost;
+use crate::FileSource;
 use crate::error::Result;
-use crate::{FileSource, Hedges};
 
 /// What a node's usual waves may hold at once, and as much again its large ones, behind which the
 /// usual ones then never wait.
@@ -29,34 +30,40 @@ pub struct Limits {
     bulk_requests: Semaphore,
     /// One for each core. More would only hold more decoded pages and threads.
     decoding_turns: Semaphore,
-    hedges: Hedges,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            usual_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
-            large_kibibytes: Arc::new(Semaphore::new(IN_FLIGHT_KIB as usize)),
-            bulk_requests: Semaphore::new(BULK_REQUESTS),
-            decoding_turns: Semaphore::new(available_parallelism().map_or(1, usize::from)),
-            hedges: Hedges::default(),
-        }
-    }
+    /// Whose blocking threads decode, if not the current runtime's.
+    decoders: Option<Handle>,
+    most_kibibytes: u32,
 }
 
 impl Limits {
+    /// Work that has `decoders` of its own is not urgent, and may hold half as much.
+    pub fn new(decoders: Option<Handle>) -> Self {
+        let most_kibibytes = if decoders.is_some() { IN_FLIGHT_KIB / 2 } else { IN_FLIGHT_KIB };
+        Self {
+            usual_kibibytes: Arc::new(Semaphore::new(most_kibibytes as usize)),
+            large_kibibytes: Arc::new(Semaphore::new(most_kibibytes as usize)),
+            bulk_requests: Semaphore::new(BULK_REQUESTS),
+            decoding_turns: Semaphore::new(available_parallelism().map_or(1, usize::from)),
+            decoders,
+            most_kibibytes,
+        }
+    }
+
     /// Waits until the node may hold `bytes` more.
     pub async fn reserve(&self, bytes: u64) -> OwnedSemaphorePermit {
-        let kibibytes = bytes.div_ceil(1024).min(IN_FLIGHT_KIB.into()) as u32;
+        let kibibytes = bytes.div_ceil(1024).min(self.most_kibibytes.into()) as u32;
         let lane =
             if bytes <= USUAL_WAVE_BYTES { &self.usual_kibibytes } else { &self.large_kibibytes };
         let permit = lane.clone().acquire_many_owned(kibibytes).await;
         permit.expect("the semaphore is never closed")
     }
 
-    /// Waits until the node may decode another column's pages.
-    pub async fn decoding_turn(&self) -> SemaphorePermit<'_> {
-        self.decoding_turns.acquire().await.expect("the semaphore is never closed")
+    /// Runs `decode` on a blocking thread, once one of the cores is free for it.
+    pub async fn decode(&self, decode: impl FnOnce() + Send + 'static) {
+        let _turn = self.decoding_turns.acquire().await;
+        let decoders = self.decoders.clone().unwrap_or_else(Handle::current);
+        // Should it not finish, what it drops tells those who wait.
+        _ = decoders.spawn_blocking(decode).await;
     }
 }
 
@@ -81,7 +88,7 @@ impl Wave {
             let (source, limits, wanted) = (source.clone(), limits.clone(), range.clone());
             let read = async move {
                 let _turn = if is_bulk { limits.bulk_requests.acquire().await.ok() } else { None };
-                limits.hedges.read(wanted, |range| source.read(range)).await
+                source.read(wanted).await
             };
             (range, read.boxed().shared())
         };

@@ -1,7 +1,6 @@
 //! Corrupt files, failing stores and corrupt caches.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array};
 use fastrand::Rng;
@@ -118,16 +117,6 @@ async fn errors_tell_denied_from_gone_from_misused() {
     let fetched = uncached().fetch(file.mapped(&map), &projection, &[1]).await;
     assert!(matches!(fetched, Err(Error::NotFound { .. })));
     assert!(matches!(file.scan(&projection, None).await, Err(Error::NotFound { .. })));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_stalled_read_is_hedged() {
-    let (file, map, projection, expected) = numbers().await;
-    let stall = Duration::from_secs(3600);
-    file.store.mishaps.lock().push(Mishap::Stall(stall));
-    let start = tokio::time::Instant::now();
-    file.check_fetch(&uncached(), &map, (&projection, &expected), &[1]).await;
-    assert!(start.elapsed() < stall);
 }
 
 #[tokio::test]
