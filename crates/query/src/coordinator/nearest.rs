@@ -19,6 +19,8 @@ use crate::shortlist::keep_contenders;
 const RERANK_BYTES: usize = 32 << 20;
 /// Beyond four candidates a hit and this many, their selected fields cost more than another wave.
 const SPARE_CONTENDERS: usize = 1024;
+/// With more selected columns than this, even a few spare candidates do.
+const MOST_NARROW_COLUMNS: usize = 100;
 
 impl Aim {
     /// The rows whose true vectors are needed to score `candidates`.
@@ -87,7 +89,11 @@ impl Query<'_> {
     ) -> Result<Vec<Candidate>> {
         keep_contenders(&mut candidates, depth, self.request.exact);
         let at_once = RERANK_BYTES.div_ceil(size_of_val(&aim.query.values[..]).max(1));
-        if candidates.len() <= at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth) {
+        let fetched_whole = match self.plan.select.len() {
+            ..=MOST_NARROW_COLUMNS => at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth),
+            _ => depth + depth / 4,
+        };
+        if candidates.len() <= fetched_whole {
             return Ok(candidates);
         }
         let mut best = Vec::new();

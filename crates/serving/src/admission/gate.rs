@@ -27,7 +27,7 @@ const FEWEST_RUNNING: usize = 2;
 /// A line is refused nothing until it is this long, so a few threads that take turns never fail.
 const FEWEST_WAITING: usize = 64;
 /// A line of this length counts as congested, whatever holds it up.
-const MOST_WAITING: usize = 8192;
+const MOST_WAITING: usize = 2048;
 
 /// Names a query. A later query has a higher number.
 pub type QueryId = u64;
