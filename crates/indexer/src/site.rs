@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
-use lakepin_version::{IndexState, IndexStore, Timing};
+use lakepin_version::{Error as VersionError, Follower, Index, IndexState, IndexStore, Timing};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
@@ -21,8 +21,12 @@ use crate::{Error, Result};
 const PLANNER_POLL_PAUSE: Duration = Duration::from_millis(150);
 /// How often the other indexers do, to learn when tasks are likely.
 const WORKER_POLL_PAUSE: Duration = Duration::from_millis(400);
+/// On a catalog with a quota, both pauses are longer once nothing has changed for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(3);
+const IDLE_PLANNER_POLL_PAUSE: Duration = Duration::from_secs(1);
+const IDLE_WORKER_POLL_PAUSE: Duration = Duration::from_secs(5);
 /// An indexer that has not reached the catalog for this long leaves the planning to others.
-const CATALOG_SILENCE: Duration = Duration::from_secs(6);
+const CATALOG_SILENCE: Duration = Duration::from_secs(8);
 /// The pauses before each removal of a dropped index's folder.
 const SWEEP_PAUSES_S: [u64; 9] = [0, 1, 2, 4, 8, 15, 30, 60, 120];
 
@@ -40,7 +44,9 @@ pub struct Site {
     pub store: IndexStore,
     /// The index's tasks and lease.
     pub folder: Folder,
-    /// The table as it was last read.
+    /// The table and the index's state.
+    pub follower: Follower,
+    /// The table as it was last read. It is also sent again for each change of the index's state.
     pub table: watch::Sender<Table>,
     /// The folder as it was last listed.
     pub listing: watch::Sender<Option<Arc<Listing>>>,
@@ -51,8 +57,8 @@ pub struct Site {
     /// Whether this indexer holds the lease.
     pub is_planner: AtomicBool,
     heard_catalog_at: Mutex<Instant>,
-    /// Keeps an older read of the catalog from replacing a newer one.
-    reading_catalog: tokio::sync::Mutex<()>,
+    /// The generation of the state when `table` was last sent, and when that was.
+    announced: Mutex<(u64, Instant)>,
 }
 
 impl Site {
@@ -63,12 +69,11 @@ impl Site {
         machine: &Arc<Machine>,
         timing: Timing,
     ) -> Result<Option<Arc<Self>>> {
-        let table = match catalog.load(name).await {
-            Err(LakeError::NoSuchTable(_)) => return Ok(None),
-            table => table?,
+        let follower = match Follower::open(catalog, name).await.map_err(unless_gone) {
+            Err(Error::Outdated(_)) => return Ok(None),
+            follower => follower?,
         };
-        let Some(state) = IndexState::of(&table)? else { return Ok(None) };
-        let store = IndexStore::new(&table, &state.definition);
+        let Index { table, state, store, .. } = follower.latest();
         Ok(Some(Arc::new(Self {
             me: ObjectId::random(),
             catalog: catalog.clone(),
@@ -82,7 +87,8 @@ impl Site {
             damaged: watch::Sender::default(),
             is_planner: AtomicBool::new(false),
             heard_catalog_at: Mutex::new(Instant::now()),
-            reading_catalog: tokio::sync::Mutex::default(),
+            announced: Mutex::new((state.generation, Instant::now())),
+            follower,
         })))
     }
 
@@ -91,42 +97,60 @@ impl Site {
         self.table.borrow().clone()
     }
 
-    /// The state of this index in `table`.
-    pub fn state_of(&self, table: &Table) -> Result<IndexState> {
-        let state = IndexState::of(table)?;
-        let state = state.filter(|state| state.definition.location == self.store.location());
-        state.ok_or_else(|| Error::Outdated("the index was dropped".into()))
+    /// The latest state of the index. It may be newer than a table that was read earlier.
+    pub fn state(&self) -> IndexState {
+        self.follower.latest().state
     }
 
-    /// Reads the table from the catalog. Fails with [`Error::Outdated`] once the index is gone.
-    pub async fn refresh(&self) -> Result<Table> {
-        let _turn = self.reading_catalog.lock().await;
-        let known = self.table();
-        let table = self.catalog.load(&known.name).await.map_err(|error| match error {
-            LakeError::NoSuchTable(_) => Error::Outdated(error.to_string()),
-            error => error.into(),
-        })?;
+    /// Reads the state and the table. Fails with [`Error::Outdated`] once the index is gone.
+    pub async fn refresh(&self) -> Result<Index> {
+        let index = self.follower.refresh().await.map_err(unless_gone)?;
         *self.heard_catalog_at.lock() = Instant::now();
-        if table.metadata_location != known.metadata_location {
-            self.state_of(&table)?;
-            self.table.send_replace(table.clone());
-        }
-        Ok(table)
+        self.announce();
+        Ok(index)
     }
 
-    /// Keeps the table up to date, and returns once the index is gone.
-    pub async fn follow_catalog(&self) {
-        let mut was_failing = false;
-        loop {
-            let is_planner = self.is_planner.load(Ordering::Relaxed) && !was_failing;
-            sleep(if is_planner { PLANNER_POLL_PAUSE } else { WORKER_POLL_PAUSE }).await;
-            let result = self.refresh().await;
-            match &result {
-                Err(Error::Outdated(_)) => return,
-                Err(error) if !was_failing => tracing::warn!(%error, "cannot read the table"),
-                _ => {}
+    /// Sends the table on, if it or the state has changed.
+    pub fn announce(&self) {
+        self.table.send_if_modified(|known| {
+            let (Index { table, state, .. }, mut announced) =
+                (self.follower.latest(), self.announced.lock());
+            let is_new = table.metadata_location != known.metadata_location
+                || state.generation != announced.0;
+            if is_new {
+                (*known, *announced) = (table, (state.generation, Instant::now()));
             }
-            was_failing = result.is_err();
+            is_new
+        });
+    }
+
+    /// Keeps the table and the state up to date, and returns once the index is gone.
+    pub async fn follow(&self) {
+        let read_table = || async {
+            self.follower.refresh_table().await?;
+            *self.heard_catalog_at.lock() = Instant::now();
+            Ok(true)
+        };
+        let announce = async {
+            let mut changes = self.follower.subscribe();
+            while changes.changed().await.is_ok() {
+                self.announce();
+            }
+        };
+        tokio::select! {
+            () = poll("table", read_table, || self.table_pause()) => {}
+            () = poll("index's state", || self.follower.refresh_state(), || WORKER_POLL_PAUSE) => {}
+            () = announce => {}
+        }
+    }
+
+    fn table_pause(&self) -> Duration {
+        let is_idle = self.catalog.has_quota() && self.announced.lock().1.elapsed() > IDLE_AFTER;
+        match (self.is_planner.load(Ordering::Relaxed), is_idle) {
+            (true, false) => PLANNER_POLL_PAUSE,
+            (true, true) => IDLE_PLANNER_POLL_PAUSE,
+            (false, false) => WORKER_POLL_PAUSE,
+            (false, true) => IDLE_WORKER_POLL_PAUSE,
         }
     }
 
@@ -148,8 +172,12 @@ impl Site {
     }
 
     async fn sweep(&self, table: &Table) -> Result<()> {
-        // Properties that do not parse may be a later release's, whose index lives on.
-        let is_dropped = matches!(self.state_of(table), Err(Error::Outdated(_)));
+        // A state that does not parse may be a later release's, whose index lives on.
+        let is_dropped = match Index::load(&self.catalog, &table.name).await {
+            Ok(index) => index.store.location() != self.store.location(),
+            Err(VersionError::NotIndexed(_)) => true,
+            Err(error) => return Err(error.into()),
+        };
         if table.metadata.uuid() == self.table().metadata.uuid() && is_dropped {
             self.store.delete_all().await?;
         }
@@ -164,11 +192,8 @@ impl Site {
     /// Whether the served version is not yet that of the head, the schema and the latest
     /// definition.
     pub fn is_behind(&self) -> bool {
-        let table = self.table();
-        let Ok(state) = self.state_of(&table) else { return false };
-        let head = (table.metadata.current_snapshot_id(), table.metadata.current_schema_id());
-        let served = state.current.map(|entry| (entry.snapshot_id, entry.schema_id));
-        served != Some(head) || state.pending.is_some()
+        let Index { table, state, .. } = self.follower.latest();
+        !state.is_caught_up(&table) || state.pending.is_some()
     }
 
     /// The latest listing, once there is one.
@@ -220,5 +245,34 @@ impl Site {
             }
             damaged.len() > known
         });
+    }
+}
+
+/// Repeats `read` until the index is gone. A pause ends early if `pause` gets shorter meanwhile.
+async fn poll<F>(what: &str, read: impl Fn() -> F, pause: impl Fn() -> Duration)
+where
+    F: Future<Output = lakepin_version::Result<bool>>,
+{
+    let mut was_failing = false;
+    loop {
+        let ended_at = Instant::now();
+        let least = if was_failing { IDLE_PLANNER_POLL_PAUSE } else { Duration::ZERO };
+        while let Some(left) = pause().max(least).checked_sub(ended_at.elapsed()) {
+            sleep(left.min(PLANNER_POLL_PAUSE)).await;
+        }
+        let result = read().await.map_err(unless_gone);
+        match &result {
+            Err(Error::Outdated(_)) => return,
+            Err(error) if !was_failing => tracing::warn!(%error, "cannot read the {what}"),
+            _ => {}
+        }
+        was_failing = result.is_err();
+    }
+}
+
+fn unless_gone(error: VersionError) -> Error {
+    match error {
+        VersionError::Lake(LakeError::NoSuchTable(_)) => Error::Outdated(error.to_string()),
+        error => error.into(),
     }
 }

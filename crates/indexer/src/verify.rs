@@ -11,7 +11,7 @@ use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{Projection, Scan, ScanOptions};
 use lakepin_segment::Segment;
-use lakepin_version::{FileList, IndexState, IndexStore, Root, SegmentEntry, report_damage};
+use lakepin_version::{FileList, Index, IndexStore, Root, SegmentEntry, report_damage};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::Serialize;
@@ -45,14 +45,12 @@ pub struct Report {
 /// Checks every byte of the served version's objects, that every live row of its snapshot is mapped
 /// exactly once, and that the row at each place has the values that were indexed for it. A damaged
 /// object is also reported to the indexers, which build it again.
-pub async fn verify(table: &Table) -> Result<Report> {
-    let state = IndexState::of(table)?;
-    let state =
-        state.ok_or_else(|| Error::Refused(format!("table {} has no index", table.name)))?;
+pub async fn verify(index: &Index) -> Result<Report> {
+    let Index { table, state, store, .. } = index;
     let current =
         state.current.ok_or_else(|| Error::Refused("no version is published yet".into()))?;
     let report = Mutex::new(Report { snapshot_id: current.snapshot_id, ..Report::default() });
-    let check = Check { table, store: IndexStore::new(table, &state.definition), report };
+    let check = Check { table, store: store.clone(), report };
     if let Some(reads) = check.read([current.root]).await? {
         check.version(&Root::open(&reads, current.root)?).await?;
     }

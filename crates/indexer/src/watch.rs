@@ -21,6 +21,8 @@ use crate::work::{self, Lease};
 use crate::{IndexerConfig, Result};
 
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between the requests with which a catalog that has a quota is searched for new tables.
+const SURVEY_SPACING: Duration = Duration::from_secs(2);
 /// How long a store that does not answer may hold up a shutdown.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -37,7 +39,7 @@ pub async fn run(
     let discover = async {
         loop {
             followed.retain(|_, follower| !follower.is_finished());
-            let tables = indexed_tables(&catalog).await;
+            let tables = indexed_tables(&catalog, SURVEY_SPACING).await;
             let tables = tables.inspect_err(|error| tracing::warn!(%error, "cannot list tables"));
             for name in tables.unwrap_or_default() {
                 followed.entry(name).or_insert_with_key(|name| {
@@ -86,7 +88,7 @@ async fn follow(
     let worker = AbortOnDropHandle::new(tokio::spawn(work::serve(site.clone()).in_current_span()));
     let was_dropped = tokio::select! {
         () = stop.cancelled() => false,
-        () = site.follow_catalog() => true,
+        () = site.follow() => true,
         never = plan_in_turn(&site) => match never {},
     };
     drop(worker);

@@ -2,109 +2,222 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use iceberg::TableUpdate;
-use lakepin_lake::{Catalog, Properties, Table, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, Found, Properties, Table, TableName};
 
-use crate::commit::{Base, Committer};
 use crate::definition::is_folder_of;
-use crate::state::{DEFINITION, PREFIX};
-use crate::{Definition, Error, IndexSpec, IndexState, IndexStore, Result, Timing, tags};
+use crate::index::{encode, file_in, marker_of, parse};
+use crate::properties::{DEFINITION, DROPPING_PREFIX, PREFIX};
+use crate::record::{commit_guarded, erase};
+use crate::tags::{guard_post, may_tag, new_guard, tags};
+use crate::{
+    Definition, Error, Follower, Index, IndexSpec, IndexState, IndexStore, Result, properties,
+};
 
-/// Starts the name of a property that holds the folder of a dropped index, until that is removed.
-pub(crate) const DROPPING_PREFIX: &str = "lakepin.dropping.";
 /// Running indexers and nodes learn of a drop within this time, and use its files until then.
 const DROP_NOTICE: Duration = Duration::from_secs(2);
+/// How often a commit is tried before its caller hears of the failure.
+const MAX_TRIES: u32 = 6;
 
-/// The tables that have an index, sorted by name. It is cheap to call every second or so.
-pub async fn indexed_tables(catalog: &Catalog) -> Result<Vec<TableName>> {
-    Ok(catalog.indexed_tables(DEFINITION, Duration::ZERO).await?)
+/// The tables that have an index, sorted by name. It is cheap to call every second or so. After the
+/// first call, a catalog with a quota gets one request for each `spacing`.
+pub async fn indexed_tables(catalog: &Catalog, spacing: Duration) -> Result<Vec<TableName>> {
+    Ok(catalog.indexed_tables(DEFINITION, spacing).await?)
 }
 
 /// Declares the index of a table, for the indexers to build. Declaring the same one again is fine.
+///
+/// If the catalog takes no commit from us, the table's marker holds the index's state instead.
 pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Result<Definition> {
-    let mut committer = committer(catalog, name);
-    loop {
+    let mut written: Option<IndexState> = None;
+    for tries in 1.. {
         let table = catalog.load(name).await?;
-        let definition = Definition::new(&table, spec)?;
-        if let Some(state) = IndexState::of(&table)? {
+        let wanted = Definition::new(catalog, &table, spec)?;
+        if Index::find(catalog, table.clone()).await?.is_some() {
+            let state = Index::load(catalog, name).await?.state;
             let existing = state.pending.unwrap_or(state.definition);
             let folder = |location: &str| location.rsplitn(3, '/').last().map(str::to_owned);
-            let is_there = spec.location.is_none()
-                || folder(&existing.location) == folder(&definition.location);
-            let is_same = is_there && existing.is_like(&definition);
+            let is_default = folder(&wanted.location).is_some_and(|it| it.ends_with("/_lakepin"));
+            let is_there = is_default || folder(&existing.location) == folder(&wanted.location);
+            let is_same = is_there && existing.is_like(&wanted);
             return is_same.then_some(existing).ok_or_else(|| Error::AlreadyIndexed(name.clone()));
         }
-        // Finds a location that is unsupported or closed to us now, and not first in an indexer.
-        IndexStore::new(&table, &definition).list().await?;
-        let state = IndexState::new(definition.clone());
-        if committer.commit(&table, None, state, true).await?.is_some() {
-            return Ok(definition);
+        // An earlier try may still land, so every try declares the same index.
+        let is_first = written.is_none();
+        let state =
+            &*written.get_or_insert(IndexState { generation: 1, ..IndexState::new(wanted) });
+        let store = IndexStore::new(&table, &state.definition);
+        if is_first {
+            // This also finds a location that is unsupported or closed to us.
+            store.storage().replace(&file_in(store.location()), encode(state), None).await?;
+        }
+        let declared = match name_in_table(catalog, &table, state).await {
+            Err(LakeError::Denied(cause)) => {
+                tracing::debug!(cause, "the catalog takes no commit");
+                store.delete_all().await?;
+                name_in_marker(catalog, &table, state).await
+            }
+            declared => declared.map_err(Error::from),
+        };
+        match declared {
+            Ok(()) => return Ok(state.definition.clone()),
+            Err(Error::Lake(error)) if is_worth_another_try(&error, tries) => {}
+            Err(error) => return Err(error),
         }
     }
+    unreachable!("the tries are counted")
+}
+
+/// Sets the index's properties. Where the table can have tags, a guard goes first, so that of two
+/// commands that overlap only one succeeds.
+async fn name_in_table(
+    catalog: &Catalog,
+    table: &Table,
+    state: &IndexState,
+) -> lakepin_lake::Result<()> {
+    let guard = |table: &Table| guard_post(table).map(|post| new_guard(table, 1, post));
+    let has_guard = |table: &Table| tags(table).iter().any(|tag| tag.is_guard);
+    let mut table = table.clone();
+    if let Some(guard) = guard(&table).filter(|_| may_tag(&table) && !has_guard(&table)) {
+        match catalog.commit(&table, Vec::new(), vec![guard]).await {
+            Err(LakeError::Denied(_)) => {}
+            guarded => table = guarded?,
+        }
+    }
+    if !matches!(properties::recorded(&table), Ok(None)) {
+        return Err(LakeError::Conflict("another index was declared meanwhile".into()));
+    }
+    let mut updates = properties::replacing(&table, properties::of(state));
+    updates.extend(guard(&table).filter(|_| has_guard(&table)));
+    commit_guarded(catalog, &table, updates).await?;
+    // An empty marker only lets running processes find the index sooner.
+    if let Some(marker) = marker_of(catalog, &table) {
+        table.storage_for(&marker).replace(&marker, Bytes::new(), None).await.ok();
+    }
+    Ok(())
+}
+
+async fn name_in_marker(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
+    let marker = marker_of(catalog, table).expect("the index has a location");
+    let storage = table.storage_for(&marker);
+    let taken = || LakeError::Conflict("another index was declared meanwhile".into());
+    let replaced = match storage.get_if_changed(&marker, None).await? {
+        Found::Changed(bytes, _) if parse(&marker, &bytes)?.is_some() => return Err(taken().into()),
+        Found::Changed(_, revision) => Some(revision),
+        _ => None,
+    };
+    storage.replace(&marker, encode(state), replaced.as_ref()).await?.ok_or_else(taken)?;
+    Ok(())
+}
+
+fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {
+    matches!(error, LakeError::Conflict(_) | LakeError::CommitUnknown(_)) && tries < MAX_TRIES
 }
 
 /// Declares the definition that replaces the index's present one, which serves until the new one
-/// is built. `spec` is the whole of it. Asking for the present one calls off a pending change.
-pub async fn alter(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Result<Definition> {
-    if spec.location.is_some() {
-        return Err(Error::Invalid("an index cannot move: drop it and create it again".into()));
-    }
-    let mut committer = committer(catalog, name);
-    loop {
-        let Base { table, state, .. } = committer.load().await?;
-        let altered = state.definition.altered(&table, spec)?;
-        let latest = state.pending.as_ref().unwrap_or(&state.definition);
+/// is built. Asking for the present one calls off a pending change.
+///
+/// `edit` turns the latest definition into the wanted one. It runs again if another change gets in
+/// between, so that none is lost. Returns the definitions before and after.
+pub async fn alter(
+    catalog: &Catalog,
+    name: &TableName,
+    edit: impl Fn(IndexSpec, &Table) -> Result<IndexSpec>,
+) -> Result<(Definition, Definition)> {
+    let mut first = None;
+    let change = |state: &mut IndexState, table: &Table| {
+        let latest = state.pending.as_ref().unwrap_or(&state.definition).clone();
+        // After a write whose reply was lost, the edit is in the state already.
+        if let Some((before, _)) = first.as_ref().filter(|(_, id)| *id == latest.id) {
+            return Ok((Definition::clone(before), latest));
+        }
+        let altered =
+            state.definition.altered(table, &edit(latest.spec(&table.metadata), table)?)?;
         if latest.is_like(&altered) {
-            return Ok(latest.clone());
+            return Ok((latest.clone(), latest));
         }
-        let mut next = state.clone();
         if state.current.is_none() {
-            (next.definition, next.pending) = (altered, None);
+            (state.definition, state.pending) = (altered, None);
         } else {
-            next.pending = Some(altered).filter(|altered| !altered.is_like(&state.definition));
+            state.pending = Some(altered).filter(|altered| !altered.is_like(&state.definition));
         }
-        let definition = next.pending.clone().unwrap_or_else(|| next.definition.clone());
-        if committer.commit(&table, Some(&state), next, true).await?.is_some() {
-            return Ok(definition);
-        }
-    }
+        state.error = state.error.take().filter(|error| state.is_defined(error.definition));
+        let after = state.pending.as_ref().unwrap_or(&state.definition).clone();
+        first = Some((latest.clone(), after.id));
+        Ok((latest, after))
+    };
+    Follower::open(catalog, name).await?.update(change).await
 }
 
 /// Removes the index's properties, tags and files. If it is interrupted, another call finishes it.
 pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<()> {
-    let mut committer = committer(catalog, name);
     let mut table = catalog.load(name).await?;
     if our_keys(&table).next().is_none() && tags(&table).is_empty() {
-        return Err(Error::NotIndexed(name.clone()));
+        return drop_unrecorded(catalog, &table).await;
     }
+    let mut tries = 0;
     while our_keys(&table).any(|key| !key.starts_with(DROPPING_PREFIX)) || !tags(&table).is_empty()
     {
-        if let Some(erased) = committer.erase(&table, folder_to_remove(&table)).await? {
-            table = erased;
-            break;
+        tries += 1;
+        match erase(catalog, &table, folder_to_remove(&table)).await {
+            Ok(erased) if tries < MAX_TRIES => table = erased,
+            Ok(_) => return Err(Error::Invalid("the index's properties keep coming back".into())),
+            Err(error) if is_worth_another_try(&error, tries) => table = catalog.load(name).await?,
+            Err(error) => return Err(error.into()),
         }
-        table = catalog.load(name).await?;
     }
     tokio::time::sleep(DROP_NOTICE).await;
     let removals: Vec<_> =
         our_keys(&table).filter(|key| key.starts_with(DROPPING_PREFIX)).cloned().collect();
     for location in removals.iter().filter_map(|key| table.metadata.properties().get(key)) {
         if is_folder_of(&table, location) {
-            IndexStore::at(table.storage_for(location), location).delete_all().await?;
+            remove_files(&table, location).await?;
         }
     }
     if !removals.is_empty() {
-        catalog
-            .commit(&table, Vec::new(), vec![TableUpdate::RemoveProperties { removals }])
-            .await?;
+        let removal = TableUpdate::RemoveProperties { removals };
+        catalog.commit(&table, Vec::new(), vec![removal]).await?;
     }
     Ok(())
 }
 
-/// A person waits for these commits, and they are too rare to get in the way of writers.
-fn committer(catalog: &Catalog, name: &TableName) -> Committer {
-    let timing = Timing { commit_gap: Duration::ZERO, ..Timing::default() };
-    Committer::new(catalog.clone(), name.clone(), timing)
+/// The marker first gives up the state for the folder's name alone, which a later call can read.
+async fn drop_unrecorded(catalog: &Catalog, table: &Table) -> Result<()> {
+    let not_indexed = || Error::NotIndexed(table.name.clone());
+    let marker = marker_of(catalog, table).ok_or_else(not_indexed)?;
+    let storage = table.storage_for(&marker);
+    let bytes = match storage.get_if_changed(&marker, None).await {
+        Ok(Found::Changed(bytes, _)) => bytes,
+        Err(error) if error.is_transient() => return Err(error.into()),
+        _ => return Err(not_indexed()),
+    };
+    let of_state = parse(&marker, &bytes)?.map(|state| state.definition.location);
+    let folder = of_state.unwrap_or_else(|| String::from_utf8_lossy(&bytes).into_owned());
+    if !is_folder_of(table, &folder) {
+        return Err(not_indexed());
+    }
+    storage.put(&marker, folder.clone().into()).await?;
+    tokio::time::sleep(DROP_NOTICE).await;
+    remove_files(table, &folder).await
+}
+
+/// Removes an index's folder, and the marker beside it unless that holds a later index by now.
+async fn remove_files(table: &Table, folder: &str) -> Result<()> {
+    let store = IndexStore::at(table.storage_for(folder), folder);
+    store.delete_all().await?;
+    let parent = folder.rsplitn(3, '/').last().unwrap_or_default();
+    let marker = format!("{parent}/{}.json", table.metadata.uuid());
+    let storage = table.storage_for(&marker);
+    match storage.get_if_changed(&marker, None).await {
+        Ok(Found::Changed(bytes, _)) if parse(&marker, &bytes)?.is_none() => {
+            storage.delete(&marker).await?;
+            store.delete_empty_parents();
+            Ok(())
+        }
+        Err(error) if error.is_transient() => Err(error.into()),
+        _ => Ok(()),
+    }
 }
 
 fn our_keys(table: &Table) -> impl Iterator<Item = &String> {

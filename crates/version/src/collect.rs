@@ -1,19 +1,23 @@
 //! Removes the objects that no version needs.
 //!
-//! It takes two rounds. The first *condemns* them: a guarded commit names a stored list of them, and
-//! from then on no version that holds one can be published. The second, a hold later, deletes them.
-//! The commit makes this safe. The hold only lets running queries finish.
+//! It takes two rounds. The first *condemns* them: the state names a stored list of them, and from
+//! then on no version that holds one can be published. The second, a hold later, deletes them. The
+//! state's conditional write makes this safe. The hold only lets running queries finish.
 
 use std::collections::HashSet;
 
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
 use tokio::time::Instant;
 
-use crate::commit::Base;
+use crate::census::Census;
 use crate::error::unless_lost;
-use crate::graph::{Graph, Reach};
-use crate::tags::guard_post;
-use crate::{IndexState, IndexStore, Publisher, Result, Versions};
+use crate::graph::read_roots;
+use crate::{Index, IndexState, IndexStore, Publisher, Result, Versions};
+
+/// The folder is listed again after one hold for each so many objects, so listing costs no more in
+/// a large index than in one of this size.
+const LISTED_PER_HOLD: usize = 20_000;
 
 /// What a round of clean-up did and saw.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,69 +26,79 @@ pub struct Collected {
     pub deleted: usize,
     /// How many it condemned, for the next round to delete.
     pub condemned: usize,
-    /// The size of all objects that were left, the condemned included.
-    pub stored_bytes: u64,
     /// Objects that a version needs, but that the store does not have or that do not parse.
     pub lost: Vec<ObjectId>,
 }
 
 /// Cleans up one index for as long as a planner runs. Any number may run at once.
+///
+/// What a version releases is found by counting references. Only what was never published, and what
+/// the store has lost, takes a listing.
 pub struct Collector {
     publisher: Publisher,
-    graph: Graph,
-    /// What the last round listed, and when. Newer objects are spared, since a task may be about to
-    /// hand them in.
-    listed: Option<(HashSet<ObjectId>, Instant)>,
+    census: Census,
+    round_at: Option<Instant>,
+    list_at: Instant,
+    /// What the last round listed and may not be needed. It is spared for one round, since a task
+    /// may be about to hand it in.
+    strays: Vec<ObjectId>,
     /// The list of condemned objects, and when this process first saw it.
     sentence: Option<(ObjectRef, Instant)>,
 }
 
 impl Collector {
-    /// A collector whose commits go through `publisher`.
+    /// A collector whose changes go through `publisher`.
     pub fn new(publisher: Publisher) -> Self {
-        Self { publisher, graph: Graph::default(), listed: None, sentence: None }
+        let (census, round_at, strays, sentence) = Default::default();
+        Self { publisher, census, round_at, list_at: Instant::now(), strays, sentence }
     }
 
     /// Runs a round if one is due, which is once a hold. A planner calls it every few seconds,
-    /// beside its publishing, which it holds up only for its own commit.
+    /// beside its publishing, which it holds up only for its own write.
     ///
     /// `keep` names the unpublished objects that the planner still wants. Leaving one out costs work,
     /// never a wrong version: publishing it then fails with [`crate::Error::Collected`].
     pub async fn collect(&mut self, keep: &HashSet<ObjectId>) -> Result<Option<Collected>> {
-        let hold = self.publisher.timing.hold;
-        if self.listed.as_ref().is_some_and(|(_, at)| at.elapsed() < hold) {
-            return Ok(None);
-        }
-        let base = self.publisher.committer.lock().await.load().await?;
-        let served = base.state.condemned;
-        self.observe(served);
-        if self.listed.is_some() && self.sentence.is_some_and(|(_, since)| since.elapsed() < hold) {
-            return Ok(None);
-        }
-        let Some((listed_before, _)) = self.listed.clone() else {
-            let listed = base.store.list().await?.into_iter().map(|(object, _)| object);
-            self.listed = Some((listed.collect(), Instant::now()));
+        let (hold, follower) = (self.publisher.timing.hold, self.publisher.follower.clone());
+        self.observe(follower.latest().state.condemned);
+        let Some(round_at) = self.round_at else {
+            self.strays = self.list(&follower.latest().store).await?;
+            self.round_at = Some(Instant::now());
             return Ok(None);
         };
-        let doomed = read_condemned(&base.store, served).await?;
+        if round_at.elapsed() < hold || self.sentence.is_some_and(|(_, at)| at.elapsed() < hold) {
+            return Ok(None);
+        }
+        let base = follower.refresh().await?;
+        if base.state.condemned != self.sentence.map(|(list, _)| list) {
+            return Ok(None);
+        }
+        let doomed = read_condemned(&base.store, base.state.condemned).await?;
         base.store.delete(&doomed).await?;
-        let listing = base.store.list().await?;
-        let listed: HashSet<_> = listing.iter().map(|&(object, _)| object).collect();
-        let listed_at = Instant::now();
         // Most of the reading happens here, while the publisher is free.
-        let (_, needed) = self.needed(&base).await?;
-        let unlisted = needed.objects.iter().filter(|object| !listed.contains(object));
-        let mut lost: Vec<_> =
-            unlisted.chain(needed.lost.iter().filter(|o| listed.contains(o))).copied().collect();
-        base.store.log_chunks.lock().retain(|chunk, _| !lost.contains(chunk));
-        let is_candidate =
-            |object: &ObjectId| listed_before.contains(object) && !keep.contains(object);
-        let candidates = listing.iter().map(|&(object, _)| object).filter(is_candidate).collect();
-        let (condemned, still_needed) = self.condemn(&base, candidates).await?;
-        lost.retain(|object| still_needed.contains(object));
-        self.listed = Some((listed, listed_at));
-        let stored_bytes = listing.iter().map(|(_, size)| size).sum();
-        Ok(Some(Collected { deleted: doomed.len(), condemned, stored_bytes, lost }))
+        let state = self.count(&base).await?;
+        let (mut lost, mut strays) = (self.census.lost.clone(), Vec::new());
+        if Instant::now() >= self.list_at {
+            strays = self.list(&base.store).await?;
+            let listed: HashSet<_> = strays.iter().collect();
+            let needed = self.census.objects().chain(state.log.iter().map(|chunk| chunk.id));
+            lost.extend(needed.filter(|object| !listed.contains(object)));
+            base.store.log_chunks.lock().retain(|chunk, _| !lost.contains(chunk));
+            let still_there = |object: &ObjectId| listed.contains(object);
+            self.strays.retain(still_there);
+        }
+        let condemned = self.condemn(&base, keep).await?;
+        strays.retain(|object| !self.census.needs(object));
+        (self.strays, self.round_at) = (strays, Some(Instant::now()));
+        let lost = lost.into_iter().unique().filter(|object| self.census.needs(object)).collect();
+        Ok(Some(Collected { deleted: doomed.len(), condemned, lost }))
+    }
+
+    async fn list(&mut self, store: &IndexStore) -> Result<Vec<ObjectId>> {
+        let listed = store.list().await?;
+        let holds = (listed.len() / LISTED_PER_HOLD) as u32;
+        self.list_at = Instant::now() + self.publisher.timing.hold * holds;
+        Ok(listed.into_iter().map(|(object, _)| object).collect())
     }
 
     fn observe(&mut self, list: Option<ObjectRef>) {
@@ -93,62 +107,66 @@ impl Collector {
         }
     }
 
-    /// The state without any lost chunks of its log, and all that it needs.
-    async fn needed(&mut self, base: &Base) -> Result<(IndexState, Reach)> {
-        let mut state = base.state.clone();
-        let log = Versions::load_what_is_left(&mut state, &base.store).await?;
-        let entries = log.retained(&base.table).into_iter().chain(state.current);
-        let roots: Vec<_> = entries.map(|entry| entry.root).collect();
-        let mut needed = self.graph.reach(&base.store, &roots).await?;
-        needed.extend(state.log.iter().chain(&state.condemned).map(|object| object.id));
-        self.graph.retain(|object| needed.contains(object));
-        Ok((state, needed))
+    /// Counts all that `index` needs, and returns its state without any lost chunks of its log.
+    async fn count(&mut self, index: &Index) -> Result<IndexState> {
+        let mut state = index.state.clone();
+        let log = Versions::load_what_is_left(&mut state, &index.store).await?;
+        let entries = log.retained(&index.table).into_iter().chain(state.current);
+        self.census.count(&index.store, &entries.map(|entry| entry.root).collect_vec()).await?;
+        Ok(state)
     }
 
-    /// Replaces the list of `served`, whose objects are all deleted, with the `candidates` that are
-    /// not needed. Returns their number, and what is needed.
-    async fn condemn(
-        &mut self,
-        served: &Base,
-        candidates: Vec<ObjectId>,
-    ) -> Result<(usize, Reach)> {
+    /// Publishers trust all that the current version names, so that has to be known in full.
+    async fn knows_current(&self, index: &Index) -> Result<bool> {
+        let lost = &self.census.lost;
+        let Some(current) = index.state.current.filter(|_| !lost.is_empty()) else {
+            return Ok(true);
+        };
+        let node = read_roots(&index.store, &[current.root]).await?.pop().flatten();
+        let is_whole = node.is_some_and(|node| node.named().all(|named| !lost.contains(&named)));
+        Ok(is_whole && !lost.contains(&current.root.id))
+    }
+
+    /// Replaces the list of `served`, whose objects are all deleted, with the strays and released
+    /// objects that are not needed. Returns their number.
+    async fn condemn(&mut self, served: &Index, keep: &HashSet<ObjectId>) -> Result<usize> {
         let publisher = self.publisher.clone();
-        let mut committer = publisher.committer.lock().await;
+        let turn = publisher.fence.lock().await;
         let mut lists = Vec::from_iter(served.state.condemned);
-        let (in_force, count, needed) = loop {
-            let base = committer.load().await?;
-            let Base { table, state, store } = &base;
-            let (mut next, needed) = self.needed(&base).await?;
-            let current = state.current.map(|entry| entry.root);
-            // Publishers trust all that the current version names, so that has to be known in full.
-            let is_known = self.graph.reach(store, current.as_slice()).await?.lost.is_empty();
-            let is_our_turn = state.condemned == served.state.condemned
-                && store.location() == served.store.location();
-            let doomed: Vec<_> =
-                candidates.iter().filter(|object| !needed.contains(object)).collect();
-            let has_news = !doomed.is_empty() || state.condemned.is_some() || next != *state;
-            if !(is_known && is_our_turn && has_news && guard_post(table).is_some()) {
-                break (state.condemned, 0, needed);
+        let (in_force, count) = loop {
+            let base = publisher.follower.latest();
+            let mut next = self.count(&base).await?;
+            let named = next.log.iter().chain(&next.condemned).map(|it| it.id).collect_vec();
+            let is_unused = |object: &&ObjectId| {
+                !(self.census.needs(object) || keep.contains(object) || named.contains(object))
+            };
+            let candidates = self.strays.iter().chain(&self.census.released);
+            let doomed = candidates.filter(is_unused).unique().collect_vec();
+            let is_our_turn = next.condemned == served.state.condemned;
+            let has_news = !doomed.is_empty() || next.condemned.is_some() || next != base.state;
+            if !(is_our_turn && has_news && self.knows_current(&base).await?) {
+                break (next.condemned, 0);
             }
             next.condemned = match doomed[..] {
                 [] => None,
-                _ => Some(store.keep(ObjectWriter::default().finish(&doomed)).await?),
+                _ => Some(base.store.keep(ObjectWriter::default().finish(&doomed)).await?),
             };
             let list = next.condemned;
             lists.extend(list);
-            if committer.commit(table, Some(state), next, false).await?.is_some() {
-                break (list, doomed.len(), needed);
+            if publisher.follower.replace(&base, next).await? {
+                break (list, doomed.len());
             }
         };
-        drop(committer);
+        drop(turn);
+        self.census.released.clear();
         self.observe(in_force);
         if in_force != served.state.condemned {
-            // The guard has changed, so nothing that rests on another list can commit. Left for a
+            // The state has changed, so nothing that rests on another list can be written. Left for a
             // later round, the loser's list of each race would keep two collectors racing for ever.
             let void = lists.iter().filter(|&&list| Some(list) != in_force).map(|list| list.id);
-            served.store.delete(&void.collect::<Vec<_>>()).await?;
+            served.store.delete(&void.collect_vec()).await?;
         }
-        Ok((count, needed))
+        Ok(count)
     }
 }
 

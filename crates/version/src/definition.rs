@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Type};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
+use lakepin_lake::{Catalog, Table};
 use lakepin_segment::text::Analyzer;
 use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
@@ -24,9 +24,6 @@ pub struct IndexSpec {
     pub filters: Vec<String>,
     /// The most rows that a segment may have.
     pub max_segment_rows: Option<u32>,
-    /// The folder under which the index gets one of its own. The default is `_lakepin`, beside the
-    /// table's folder. It cannot be altered.
-    pub location: Option<String>,
 }
 
 /// An index as the table records it.
@@ -45,7 +42,7 @@ pub struct Definition {
     since: Since,
 }
 
-/// The table when the index was created.
+/// The table at one moment, such as when the index was created.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Since {
     head: Option<i64>,
@@ -53,24 +50,65 @@ struct Since {
     last_commit_ms: i64,
 }
 
+impl Since {
+    fn of(table: &TableMetadata) -> Self {
+        Self {
+            head: table.current_snapshot_id(),
+            last_sequence_number: table.last_sequence_number(),
+            last_commit_ms: table.snapshots().map(|s| s.timestamp_ms()).max().unwrap_or(0),
+        }
+    }
+
+    fn precedes(&self, snapshot: &Snapshot) -> bool {
+        match snapshot.sequence_number() {
+            0 => self.last_sequence_number == 0 && snapshot.timestamp_ms() > self.last_commit_ms,
+            number => number > self.last_sequence_number,
+        }
+    }
+}
+
+/// A definition that another has replaced.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retired {
+    pub definition: Definition,
+    until: Since,
+}
+
+impl Retired {
+    pub fn new(definition: Definition, table: &Table) -> Self {
+        Self { definition, until: Since::of(&table.metadata) }
+    }
+
+    /// Whether `snapshot` was committed before the definition was replaced.
+    pub fn served(&self, snapshot: &Snapshot) -> bool {
+        self.definition.covers(snapshot) && !self.until.precedes(snapshot)
+    }
+}
+
 impl Definition {
-    pub(crate) fn new(table: &Table, spec: &IndexSpec) -> Result<Self> {
+    pub(crate) fn new(catalog: &Catalog, table: &Table, spec: &IndexSpec) -> Result<Self> {
         let metadata = &table.metadata;
         let id = ObjectId::random();
-        let since = Since {
-            head: metadata.current_snapshot_id(),
-            last_sequence_number: metadata.last_sequence_number(),
-            last_commit_ms: metadata.snapshots().map(|s| s.timestamp_ms()).max().unwrap_or(0),
-        };
         let plain = |c: char| if c.is_ascii_alphanumeric() { c } else { '_' };
         let name: String = table.name.name.chars().map(plain).take(100).collect();
-        let location = format!("{}/{name}-{}/{id}", parent_folder(table, spec)?, metadata.uuid());
-        Self::of(metadata.current_schema(), spec, id, location, since)
+        let parent = catalog.index_location_of(metadata.location()).ok_or_else(|| {
+            let table = metadata.location();
+            Error::Invalid(format!("there is no room beside {table}: give --index-location"))
+        })?;
+        let location = format!("{parent}/{name}-{}/{id}", metadata.uuid());
+        Self::of(metadata.current_schema(), spec, id, location, Since::of(metadata))
     }
 
     pub(crate) fn altered(&self, table: &Table, spec: &IndexSpec) -> Result<Self> {
         let schema = table.metadata.current_schema();
-        Self::of(schema, spec, ObjectId::random(), self.location.clone(), self.since)
+        let mut new =
+            Self::of(schema, spec, ObjectId::random(), self.location.clone(), self.since)?;
+        // Queries that name no column get the first, which therefore stays first.
+        let Columns { vectors, texts, .. } = self.columns_in(&table.metadata, schema);
+        let (vector, text) = (vectors.first().map(|it| it.field), texts.first().map(|it| it.field));
+        new.columns.vectors.sort_by_key(|column| Some(column.field) != vector);
+        new.columns.texts.sort_by_key(|column| Some(column.field) != text);
+        Ok(new)
     }
 
     fn of(
@@ -97,14 +135,7 @@ impl Definition {
 
     /// Whether `snapshot` gets a version: it was the head when the index was created, or came later.
     pub fn covers(&self, snapshot: &Snapshot) -> bool {
-        let is_later = match snapshot.sequence_number() {
-            0 => {
-                self.since.last_sequence_number == 0
-                    && snapshot.timestamp_ms() > self.since.last_commit_ms
-            }
-            number => number > self.since.last_sequence_number,
-        };
-        is_later || self.since.head == Some(snapshot.snapshot_id())
+        self.since.precedes(snapshot) || self.since.head == Some(snapshot.snapshot_id())
     }
 
     /// The request that gives this definition again, in the table's current schema.
@@ -117,7 +148,6 @@ impl Definition {
             texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),
             filters: filters.iter().filter_map(|&field| name(field)).collect(),
             max_segment_rows: self.max_segment_rows,
-            location: None,
         }
     }
 }
@@ -128,25 +158,6 @@ pub(crate) fn is_folder_of(table: &Table, location: &str) -> bool {
     location.rsplit_once('/').is_some_and(|(parent, id)| {
         parent.ends_with(&table.metadata.uuid().to_string()) && id.parse::<ObjectId>().is_ok()
     })
-}
-
-/// Beside the table and not in it, because engines remove unknown files in a table's folder.
-fn parent_folder(table: &Table, spec: &IndexSpec) -> Result<String> {
-    if let Some(folder) = spec.location.as_deref() {
-        let is_relative = !folder.contains(":/") && !folder.starts_with('/');
-        if is_relative {
-            let remedy = "write s3://bucket/folder or an absolute path";
-            return Err(Error::Invalid(format!("index location {folder:?} is relative: {remedy}")));
-        }
-        return Ok(folder.trim_end_matches('/').to_owned());
-    }
-    match table.metadata.location().rsplit_once('/') {
-        Some((parent, _)) if !parent.ends_with(":/") => Ok(format!("{parent}/_lakepin")),
-        _ => Err(Error::Invalid(format!(
-            "there is no room beside {}: give --index-location",
-            table.metadata.location()
-        ))),
-    }
 }
 
 fn typed_name(fields: &[iceberg::spec::NestedFieldRef], id: i32) -> Option<String> {

@@ -8,7 +8,7 @@ use crate::Definition;
 
 impl Definition {
     /// The indexed columns in one of the table's schemas. A column is followed by its field id.
-    /// Once it is dropped, a column that takes its last name takes its place, if its type allows.
+    /// Once it is dropped, a column that takes its name takes its place, if its type allows.
     pub fn columns_in(&self, table: &TableMetadata, schema: &Schema) -> Columns {
         let follow = |field| self.follow(table, schema, field);
         let fits = |columns: Columns| SegmentBuilder::new(&columns, schema).is_ok();
@@ -33,21 +33,36 @@ impl Definition {
         }
     }
 
-    fn follow(&self, table: &TableMetadata, target: &Schema, mut field: i32) -> Option<i32> {
+    /// Iceberg gives an earlier schema's id to an equal one, so the ids do not tell in which order
+    /// the schemas came, nor which name was a column's last. Any name that it has had counts.
+    fn follow(&self, table: &TableMetadata, target: &Schema, field: i32) -> Option<i32> {
         if target.field_by_id(field).is_some() {
             return Some(field);
         }
-        let mut name = self.names.get(&field)?.as_str();
-        let earlier = table.schemas_iter().filter(|schema| schema.schema_id() < target.schema_id());
-        let earlier = earlier.map(|schema| &**schema).sorted_by_key(|schema| schema.schema_id());
-        let since_added =
-            earlier.skip_while(|schema| schema.field_by_id(field).is_none()).collect_vec();
-        for schema in since_added.into_iter().chain([target]) {
-            match schema.name_by_field_id(field) {
-                Some(latest) => name = latest,
-                None => field = schema.field_id_by_name(name).unwrap_or(field),
-            }
+        let schemas = table.schemas_iter().map(|schema| &**schema).chain([target]);
+        let schemas = schemas.sorted_by_key(|schema| schema.schema_id()).collect_vec();
+        let mut line = vec![field];
+        let mut next = 0;
+        while let Some(&field) = line.get(next) {
+            let heirs = heirs(&schemas, field, self.names.get(&field).map(String::as_str));
+            line.extend(heirs.into_iter().filter(|heir| !line.contains(heir)).collect_vec());
+            next += 1;
         }
-        target.field_by_id(field).map(|_| field)
+        line.into_iter().find(|&heir| target.field_by_id(heir).is_some())
     }
+}
+
+/// The columns that took a name of `field` in a schema that lacks it, those with its latest names
+/// first. A column that had the name beside it did not take it from it.
+fn heirs(schemas: &[&Schema], field: i32, declared_as: Option<&str>) -> Vec<i32> {
+    let has_it = |schema: &&Schema| schema.field_by_id(field).is_some();
+    let added_at = schemas.iter().position(has_it).unwrap_or(0);
+    let (with, without): (Vec<_>, Vec<_>) = schemas[added_at..].iter().copied().partition(has_it);
+    let names = with.iter().rev().filter_map(|schema| schema.name_by_field_id(field));
+    let takers = |name| {
+        let had_it = |heir: &i32| with.iter().any(|it| it.field_id_by_name(name) == Some(*heir));
+        let named = without.iter().filter_map(|schema| schema.field_id_by_name(name));
+        named.filter(|heir| !had_it(heir)).collect_vec()
+    };
+    names.chain(declared_as).unique().flat_map(takers).unique().collect()
 }

@@ -13,10 +13,11 @@ use crate::{FileEntry, IndexStore, Result, Root};
 #[derive(Default)]
 pub(crate) struct Graph(HashMap<ObjectId, Node>);
 
+/// What one root or file list names.
 #[derive(Default)]
-struct Node {
+pub(crate) struct Node {
     leaves: Vec<ObjectId>,
-    file_lists: Vec<ObjectRef>,
+    pub file_lists: Vec<ObjectRef>,
 }
 
 /// The objects that some roots need.
@@ -30,16 +31,16 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    pub fn contains(&self, object: &ObjectId) -> bool {
-        self.members.contains(object)
-    }
-
-    pub fn extend(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+    fn extend(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
         self.objects.extend(objects.into_iter().filter(|&object| self.members.insert(object)));
     }
 }
 
 impl Node {
+    pub fn named(&self) -> impl Iterator<Item = ObjectId> {
+        self.leaves.iter().copied().chain(self.file_lists.iter().map(|list| list.id))
+    }
+
     fn of_root(root: &Root) -> Self {
         Self {
             leaves: root.objects().map(|object| object.id).collect(),
@@ -58,20 +59,8 @@ impl Graph {
         self.0.insert(object.id, Node::of_root(root));
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&ObjectId) -> bool) {
-        self.0.retain(|object, _| keep(object));
-    }
-
-    pub async fn reach(&mut self, store: &IndexStore, roots: &[ObjectRef]) -> Result<Reach> {
-        self.read(store, roots, |root| Node::of_root(&root)).await?;
-        let lists = self.lists_of(roots);
-        self.read(store, &lists, Node::of_files).await?;
-        Ok(self.gather(roots.iter().chain(&lists), &HashSet::new()))
-    }
-
     /// What `roots` need and the root `safe` does not name. Only the file lists in which they
     /// differ are read. All else is then forgotten.
-    #[allow(dead_code)]
     pub async fn beyond(
         &mut self,
         store: &IndexStore,
@@ -91,7 +80,7 @@ impl Graph {
         let known = self.gather(safe.iter().chain(replaced), &HashSet::new());
         let reach = self.gather(roots.iter().chain(new_lists), &known.members);
         let kept: HashSet<_> = every_root.iter().chain(&differing).map(|one| one.id).collect();
-        self.retain(|object| kept.contains(object));
+        self.0.retain(|object, _| kept.contains(object));
         Ok(reach)
     }
 
@@ -123,13 +112,31 @@ impl Graph {
         objects: &[ObjectRef],
         node_of: fn(T) -> Node,
     ) -> Result<()> {
-        let read = |&object: &ObjectRef| async move {
-            let header = unless_lost(store.header(object).await)?;
-            Ok(header.map(|header| (object.id, node_of(header))))
-        };
         let unknown = objects.iter().filter(|object| !self.0.contains_key(&object.id));
-        let reads = unknown.map(read).collect();
-        self.0.extend(in_parallel(reads).await?.into_iter().flatten());
+        let unknown = unknown.copied().collect_vec();
+        let nodes = unknown.iter().zip(read_nodes(store, &unknown, node_of).await?);
+        self.0.extend(nodes.filter_map(|(object, node)| Some((object.id, node?))));
         Ok(())
     }
+}
+
+/// The node of each root, or none where that is lost.
+pub(crate) async fn read_roots(store: &IndexStore, at: &[ObjectRef]) -> Result<Vec<Option<Node>>> {
+    read_nodes(store, at, |root| Node::of_root(&root)).await
+}
+
+/// The node of each file list, or none where that is lost.
+pub(crate) async fn read_lists(store: &IndexStore, at: &[ObjectRef]) -> Result<Vec<Option<Node>>> {
+    read_nodes(store, at, Node::of_files).await
+}
+
+async fn read_nodes<T: serde::de::DeserializeOwned>(
+    store: &IndexStore,
+    objects: &[ObjectRef],
+    node_of: fn(T) -> Node,
+) -> Result<Vec<Option<Node>>> {
+    let read = |&object: &ObjectRef| async move {
+        Ok(unless_lost(store.header(object).await)?.map(node_of))
+    };
+    in_parallel(objects.iter().map(read).collect()).await
 }

@@ -4,8 +4,8 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
 
-use crate::tags::is_our_name;
-use crate::{Error, IndexState, IndexStore, Resolution, Result, Wanted, resolve};
+use crate::tags::{is_our_name, may_tag};
+use crate::{Entry, Error, Follower, Index, IndexState, Resolution, Result, Wanted, resolve};
 
 /// The maximum age of the refs that have none of their own.
 const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
@@ -40,7 +40,8 @@ pub fn kept(table: &Table) -> Vec<Kept> {
 }
 
 /// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
-/// id. A name never moves to another snapshot, and asking twice is fine.
+/// id. A name never moves to another snapshot, and asking twice is fine. From now on the name also
+/// keeps the definition that the snapshot is served with.
 pub async fn keep(
     catalog: &Catalog,
     table: &Table,
@@ -50,7 +51,12 @@ pub async fn keep(
     if name.is_empty() || name == iceberg::spec::MAIN_BRANCH || is_our_name(name) {
         return Err(Error::Invalid(format!("{name:?} cannot name a kept snapshot")));
     }
-    let snapshot_id = servable(table, snapshot_id).await?;
+    let follower = Follower::open(catalog, &table.name).await?;
+    let index = follower.latest();
+    let (table, snapshot_id) = (&index.table, servable(&index, snapshot_id).await?);
+    if !may_tag(table) {
+        return Err(Error::Invalid("in S3 Tables, a tag would stop all expiry".into()));
+    }
     let existing = table.refs.get(name);
     if let Some(taken) = existing.filter(|it| it.is_branch() || it.snapshot_id != snapshot_id) {
         let id = taken.snapshot_id;
@@ -60,8 +66,24 @@ pub async fn keep(
     let reference = SnapshotReference::new(snapshot_id, SnapshotRetention::Tag { max_ref_age_ms });
     if existing != Some(&reference) {
         let update = TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference };
-        catalog.commit(table, vec![unmoved(table, name)], vec![update]).await?;
+        let tagged = catalog.commit(table, vec![unmoved(table, name)], vec![update]).await?;
+        if !tagged.refs.contains_key(name) {
+            return Err(Error::Invalid("the catalog does not keep tags".into()));
+        }
     }
+    // An indexer binds the tags that it sees when an altered definition takes over. Only if that is
+    // about to happen could it miss this one.
+    let is_new = existing.is_none();
+    follower.refresh().await?;
+    let bind = |state: &mut IndexState, table: &Table| {
+        let stale = index.state.bound.get(name).filter(|_| is_new);
+        state.bound.retain(|bound, entry| bound != name || Some(&*entry) != stale);
+        let is_threatened =
+            |entry: &Entry| entry.snapshot_id == Some(snapshot_id) && state.pending.is_some();
+        state.current.filter(is_threatened).into_iter().for_each(|it| state.bind_tags(it, table));
+        Ok(())
+    };
+    follower.update(bind).await?;
     Ok(snapshot_id)
 }
 
@@ -72,18 +94,14 @@ pub async fn release(catalog: &Catalog, table: &Table, tag: &Kept) -> Result<()>
     Ok(())
 }
 
-async fn servable(table: &Table, snapshot_id: Option<i64>) -> Result<i64> {
-    let state = IndexState::of(table)?.ok_or_else(|| Error::NotIndexed(table.name.clone()))?;
-    let id = snapshot_id.or(state.current.and_then(|entry| entry.snapshot_id));
+async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {
+    let id = snapshot_id.or(index.state.current.and_then(|entry| entry.snapshot_id));
     let id = id.ok_or_else(|| Error::NoSuchSnapshot("no snapshot is indexed yet".into()))?;
-    let store = IndexStore::new(table, &state.definition);
-    let cause = match resolve(table, &store, &Wanted::Exact(id)).await? {
-        Resolution::Root(_) | Resolution::NotIndexedYet => return Ok(id),
+    let cause = match resolve(index, &Wanted::Exact(id)).await? {
+        Resolution::Root(_) | Resolution::NotIndexedYet(_) => return Ok(id),
         Resolution::BeforeIndex => "is older than the index, so it cannot be searched",
         Resolution::Expired => "has expired",
-        Resolution::Unknown | Resolution::Abandoned | Resolution::Untraced => {
-            "is not one of the table's"
-        }
+        _ => "is not one of the table's",
     };
     Err(Error::NoSuchSnapshot(format!("snapshot {id} {cause}")))
 }

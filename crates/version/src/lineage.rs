@@ -46,16 +46,11 @@ impl Lineage<'_> {
     }
 
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.
-    pub fn chain(&self, id: Option<i64>) -> Vec<i64> {
+    pub fn line(&self, id: Option<i64>) -> impl Iterator<Item = i64> {
         // Corrupt metadata may hold a cycle.
         let mut seen = HashSet::new();
         let ids = std::iter::successors(id, |&id| self.link(id)?.parent);
-        ids.take_while(|&id| seen.insert(id)).collect()
-    }
-
-    /// The head of `main` and its ancestors.
-    pub fn main(&self) -> Vec<i64> {
-        self.chain(self.table.current_snapshot_id())
+        ids.take_while(move |&id| seen.insert(id))
     }
 }
 

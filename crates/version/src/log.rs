@@ -1,11 +1,12 @@
-//! The versions and ancestry that no longer fit in the table's properties.
+//! The versions and ancestry that no longer fit in the state file.
 //!
 //! The log is a few stored chunks. A new chunk swallows those before it that are not much larger, so
-//! there are logarithmically many, and a commit seldom writes more than what it adds.
+//! there are logarithmically many, and a publication seldom writes more than what it adds.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, ObjectWriter};
 use lakepin_lake::Table;
 
@@ -16,7 +17,7 @@ use crate::{Definition, Entry, IndexState, IndexStore, Result};
 
 const MAX_RECENT_ENTRIES: usize = 8;
 const MAX_RECENT_LINKS: usize = 32;
-/// A chunk's share of ancestry: over two days of commits 2 s apart.
+/// A chunk's share of ancestry: over a day of commits a second apart.
 const MAX_LINKS: usize = 100_000;
 
 /// A chunk's header, which is all of it. Links are oldest first.
@@ -44,10 +45,12 @@ impl Chunk {
     }
 }
 
-/// Every published version of an index, as of one state of the table.
+/// Every published version of an index, as of one state.
 pub struct Versions {
-    /// Oldest first. The last is what the properties hold.
+    /// Oldest first. The last is what the state holds itself.
     chunks: Vec<Arc<Chunk>>,
+    /// The versions that only tags keep.
+    bound: Vec<Entry>,
 }
 
 impl Versions {
@@ -68,17 +71,21 @@ impl Versions {
         Ok(Self::of(state, store, chunks.into_iter().flatten().collect()))
     }
 
-    /// Only what the properties hold.
+    /// Only what the state holds itself.
     pub(crate) fn recent(state: &IndexState) -> Self {
         let recent = (state.recent.values().copied().collect(), state.links.clone());
-        Self { chunks: vec![Chunk::new(recent)] }
+        Self {
+            chunks: vec![Chunk::new(recent)],
+            bound: state.bound.values().copied().unique().collect(),
+        }
     }
 
     fn of(state: &IndexState, store: &IndexStore, mut chunks: Vec<Arc<Chunk>>) -> Self {
         let ids = state.log.iter().map(|chunk| chunk.id);
         *store.log_chunks.lock() = ids.zip(chunks.iter().cloned()).collect();
-        chunks.extend(Self::recent(state).chunks);
-        Self { chunks }
+        let recent = Self::recent(state);
+        chunks.extend(recent.chunks);
+        Self { chunks, ..recent }
     }
 
     /// Adds the ancestry that `table` shows and the log lacks, to this value and to `state`.
@@ -93,9 +100,20 @@ impl Versions {
         self.chunks.iter().rev().find_map(|chunk| chunk.entries.get(&snapshot_id)).copied()
     }
 
-    /// The versions of the snapshots that `table` retains, oldest first.
+    pub(crate) fn holds(&self, entry: &Entry) -> bool {
+        entry.snapshot_id.and_then(|id| self.entry(id)) == Some(*entry)
+            || self.bound.contains(entry)
+    }
+
+    /// The versions of the snapshots that `table` retains, oldest first. Where a tag keeps a version
+    /// of an earlier definition, its snapshot has several.
     pub fn retained(&self, table: &Table) -> Vec<Entry> {
-        oldest_first(table).into_iter().filter_map(|id| self.entry(id)).collect()
+        let bound = self.bound.iter().copied().into_group_map_by(|entry| entry.snapshot_id);
+        let versions_of = |id| {
+            let bound = bound.get(&Some(id)).into_iter().flatten().copied();
+            bound.chain(self.entry(id)).dedup()
+        };
+        oldest_first(table).into_iter().flat_map(versions_of).collect()
     }
 
     /// The snapshots that `table` retains and that should have a version but lack one, oldest first.
@@ -111,7 +129,7 @@ impl Versions {
         self.chunks.iter().find_map(|chunk| chunk.link_of.get(&snapshot_id)).copied()
     }
 
-    /// Moves what `state` holds in properties to the log, if it has grown too much. `state` must have
+    /// Moves what `state` holds itself to the log, if it has grown too much. `state` must have
     /// the log that this value was loaded from.
     pub(crate) async fn spill(
         &self,

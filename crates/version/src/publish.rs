@@ -2,21 +2,29 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Catalog, Table, TableName};
+use lakepin_lake::Table;
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::collect::read_condemned;
-use crate::commit::{Base, Committer};
 use crate::graph::Graph;
 use crate::lineage::Lineage;
+use crate::record::{Recorder, needs_pin};
 use crate::store::in_parallel;
-use crate::{Entry, Error, IndexState, IndexStore, IndexerError, Result, Root, Timing, Versions};
+use crate::{
+    Entry, Error, Follower, Index, IndexState, IndexStore, IndexerError, Result, Root, Timing,
+    Versions,
+};
 
 const MAX_ERROR_CHARS: usize = 1000;
+/// How long a version waits for the pin of the snapshot that it supersedes.
+const PIN_WAIT: Duration = Duration::from_secs(2);
 
-/// The versions that one commit publishes. Each replaces any earlier one of its snapshot.
+/// The versions that are published together. Each replaces any earlier one of its snapshot.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Publication<'a> {
     /// The new current version. It may be of the pending definition, which then takes over.
@@ -27,115 +35,146 @@ pub struct Publication<'a> {
     pub older: &'a [Root],
 }
 
-/// Commits to one table's index for as long as a planner runs. Clones share one queue, so that a
-/// process's commits keep their distance and never conflict with each other.
+/// Changes one index for as long as a planner runs. Clones share one queue, so that a process's
+/// changes never conflict with each other.
 #[derive(Clone)]
 pub struct Publisher {
-    pub(crate) committer: Arc<Mutex<Committer>>,
+    pub(crate) follower: Follower,
     pub(crate) timing: Timing,
-    fence: Arc<Mutex<Fence>>,
+    /// Held during each change of the state.
+    pub(crate) fence: Arc<Mutex<Fence>>,
+    recorder: Arc<Mutex<Recorder>>,
+    /// The superseded snapshots that the recorder has yet to hear of.
+    to_pin: Arc<parking_lot::Mutex<Vec<i64>>>,
+    next_turn: Arc<parking_lot::Mutex<Instant>>,
 }
 
 impl Publisher {
-    /// A publisher for the index of the table `name`.
-    pub fn new(catalog: Catalog, name: TableName, timing: Timing) -> Self {
-        let committer = Arc::new(Mutex::new(Committer::new(catalog, name, timing)));
-        Self { committer, timing, fence: Arc::default() }
+    /// A publisher for the index that `follower` follows. Someone must keep that up to date.
+    pub fn new(follower: Follower, timing: Timing) -> Self {
+        Self {
+            recorder: Arc::new(Mutex::new(Recorder::new(follower.clone(), timing))),
+            follower,
+            timing,
+            fence: Arc::default(),
+            to_pin: Arc::default(),
+            next_turn: Arc::new(Instant::now().into()),
+        }
     }
 
-    /// Halves the gap between commits for a few seconds. A planner that takes over finishes the
-    /// waiting versions one by one, and those that miss its first commit are late already.
-    pub async fn catch_up(&self) {
-        self.committer.lock().await.catch_up();
-    }
-
-    /// Waits until the gap after the last commit has passed.
+    /// Waits until the gap after the last publication has passed.
     pub async fn await_turn(&self) {
-        let next_commit_at = self.committer.lock().await.next_commit_at;
-        tokio::time::sleep_until(next_commit_at).await;
+        let next_turn = *self.next_turn.lock();
+        sleep_until(next_turn).await;
     }
 
-    /// Stores the roots and publishes them in one commit. All that they name must be in `store`
-    /// already, and the caller must have checked their coverage. Returns the table after the commit.
+    /// Stores the roots and publishes them in one write of the state, which it returns. All that they
+    /// name must be stored already, and the caller must have checked their coverage.
     ///
-    /// [`Error::Outdated`] and [`Error::Collected`] call for a new plan. After any error the commit
+    /// [`Error::Outdated`] and [`Error::Collected`] call for a new plan. After any error the write
     /// may still land, so the caller deletes nothing.
-    pub async fn publish(&self, store: &IndexStore, publication: Publication<'_>) -> Result<Table> {
+    pub async fn publish(&self, publication: Publication<'_>) -> Result<IndexState> {
+        *self.next_turn.lock() = Instant::now() + self.timing.commit_gap;
+        let before = self.follower.latest();
         let roots: Vec<_> = publication.older.iter().chain(publication.current).collect();
-        let stored =
-            in_parallel(roots.iter().map(|root| store.keep(root.write())).collect()).await?;
+        let storing = roots.iter().map(|root| before.store.keep(root.write())).collect();
+        let pinning = self.pin_superseded(&before, publication.current);
+        let (stored, ()) = futures::join!(in_parallel(storing), pinning);
+        let stored = stored?;
         let entries: Vec<_> = roots.iter().zip(&stored).map(|(root, &at)| root.entry(at)).collect();
         let (older, current) = entries.split_at(publication.older.len());
         let current = current.first().copied();
-        let mut committer = self.committer.lock().await;
         let mut fence = self.fence.lock().await;
         roots.iter().zip(&stored).for_each(|(root, &at)| fence.graph.learn(at, root));
         loop {
-            let Base { table, state, store } = committer.load().await?;
+            let mut base = self.follower.latest();
+            if current.is_some_and(|entry| entry.definition != base.state.definition.id) {
+                // Every tag that was set under the old definition must be seen.
+                base = self.follower.refresh().await?;
+            }
+            let Index { table, state, store, .. } = &base;
             let mut next = state.clone();
-            let mut log = Versions::load_what_is_left(&mut next, &store).await?;
-            let has_landed = |entry: &Entry| {
-                [state.current, entry.snapshot_id.and_then(|id| log.entry(id))]
-                    .contains(&Some(*entry))
-            };
-            if entries.iter().any(has_landed) {
-                return Ok(table);
+            let mut log = Versions::load_what_is_left(&mut next, store).await?;
+            if entries.iter().any(|entry| state.current == Some(*entry) || log.holds(entry)) {
+                return Ok(base.state);
             }
-            if entries.iter().any(|entry| !state.is_defined(entry.definition)) {
-                return Err(Error::Outdated("the index was altered or made again"));
-            }
-            log.record_ancestry(&mut next, &table).await;
+            log.record_ancestry(&mut next, table).await;
             if let Some(entry) = current {
+                if !state.is_defined(entry.definition) {
+                    return Err(Error::Outdated("the index was altered"));
+                }
                 let lineage = Lineage { table: &table.metadata, log: &log };
-                check_succession(&state, publication.replaces, entry, lineage)?;
-                next.make_current(entry);
-                next.error.take_if(|error| error.definition == entry.definition);
+                check_succession(state, publication.replaces, entry, lineage)?;
+                let is_takeover = entry.definition != state.definition.id;
+                let retained = if is_takeover { log.retained(table) } else { Vec::new() };
+                next.make_current(entry, table, &retained);
+                next.error = next.error.take().filter(|error| {
+                    error.definition != entry.definition && next.is_defined(error.definition)
+                });
             }
-            let added = add_entries(&mut next, &table, older, current);
+            let added = add_entries(&mut next, table, &log, older, current);
             if added.is_empty() {
-                return Ok(table);
+                return Ok(base.state);
             }
-            fence.check(&store, &state, &added).await?;
-            log.spill(&mut next, &table, &store).await?;
-            if let Some(table) = committer.commit(&table, Some(&state), next, false).await? {
-                return Ok(table);
+            fence.check(store, state, &added).await?;
+            log.spill(&mut next, table, store).await?;
+            if self.follower.replace(&base, next.clone()).await? {
+                return Ok(next);
             }
         }
     }
 
-    /// Releases pins that are due, and keeps the guard on the head. A planner calls it every second
-    /// or so. It commits only if there is something to do.
-    pub async fn tend(&self) -> Result<()> {
-        let mut committer = self.committer.lock().await;
-        loop {
-            let Base { table, state, .. } = committer.load().await?;
-            if !committer.tags_need_care(&table)
-                || committer.commit(&table, Some(&state), state.clone(), false).await?.is_some()
-            {
-                return Ok(());
-            }
+    /// If `next` may lack files of the current version's snapshot, that snapshot is pinned first. But
+    /// no version waits long for the catalog, or for a turn among the table's writers.
+    async fn pin_superseded(&self, index: &Index, next: Option<&Root>) {
+        let served = index.state.current.and_then(|entry| entry.snapshot_id);
+        let Some((served, next)) = served.zip(next) else { return };
+        if needs_pin(&index.table.metadata, served, next.snapshot_id()) {
+            self.to_pin.lock().push(served);
+            let publisher = self.clone();
+            let pinning = tokio::spawn(async move {
+                if let Err(error) = publisher.record().await {
+                    tracing::debug!(%error, "cannot pin a snapshot yet");
+                }
+            });
+            timeout(PIN_WAIT, pinning).await.ok();
         }
+    }
+
+    /// Does what has become due: it records the state in the table, moves and releases our tags,
+    /// and writes a state file that is missing. A planner calls it several times a second, and it
+    /// makes no request while nothing is due.
+    pub async fn tend(&self) -> Result<()> {
+        let base = self.follower.latest();
+        let mut next = base.state.clone();
+        next.bound.retain(|name, _| base.state.bound_to(name, &base.table).is_some());
+        if !base.has_whole_file() || next != base.state {
+            let _turn = self.fence.lock().await;
+            self.follower.replace(&base, next).await?;
+        }
+        self.record().await
+    }
+
+    async fn record(&self) -> Result<()> {
+        let mut recorder = self.recorder.lock().await;
+        let superseded = std::mem::take(&mut *self.to_pin.lock());
+        recorder.tend(superseded).await
     }
 
     /// Records why the indexer cannot go on, for status and queries to name, or clears the record.
-    /// It commits only if that changes it. Publishing a current version of the definition clears it.
+    /// It writes only if that changes it. Publishing a current version of the definition clears it.
     pub async fn report_error(&self, mut error: Option<IndexerError>) -> Result<()> {
         if let Some(IndexerError { message, .. }) = &mut error {
             *message = message.chars().take(MAX_ERROR_CHARS).collect();
         }
-        let mut committer = self.committer.lock().await;
-        loop {
-            let Base { table, state, .. } = committer.load().await?;
-            let is_moot = error.as_ref().is_some_and(|error| !state.is_defined(error.definition));
-            if is_moot || state.error == error {
-                return Ok(());
+        let _turn = self.fence.lock().await;
+        let change = |state: &mut IndexState, _: &Table| {
+            if error.as_ref().is_none_or(|error| state.is_defined(error.definition)) {
+                state.error.clone_from(&error);
             }
-            let mut next = state.clone();
-            next.error.clone_from(&error);
-            if committer.commit(&table, Some(&state), next, false).await?.is_some() {
-                return Ok(());
-            }
-        }
+            Ok(())
+        };
+        self.follower.update(change).await
     }
 }
 
@@ -149,49 +188,72 @@ fn check_succession(
     if state.current.map(|entry| entry.root) != replaces {
         return Err(Error::Outdated("another version was published first"));
     }
-    let main = lineage.main();
-    let depth = |entry: Entry| match entry.snapshot_id {
-        Some(id) => main.iter().position(|&ancestor| ancestor == id),
-        None => Some(main.len()),
-    };
-    let Some(next_depth) = depth(next) else {
+    // From the head back to the new snapshot, which is seldom far.
+    let main = lineage.line(lineage.table.current_snapshot_id()).map(Some).chain([None]);
+    let mut later = main.take_while_inclusive(|id| *id != next.snapshot_id).collect_vec();
+    if later.pop() != Some(next.snapshot_id) {
         return Err(Error::Outdated("its snapshot is not on main"));
-    };
+    }
     if next.snapshot_id.is_some_and(|id| lineage.table.snapshot_by_id(id).is_none()) {
         return Err(Error::Outdated("its snapshot expired"));
     }
-    if state.current.and_then(depth).is_some_and(|current_depth| current_depth < next_depth) {
+    if state.current.is_some_and(|current| later.contains(&current.snapshot_id)) {
         return Err(Error::Outdated("the current version is of a later snapshot"));
     }
     Ok(())
 }
 
 /// Records those of the entries that still make sense, and returns their roots.
+///
+/// No tag ever gets a version of another definition than it had: when a snapshot is indexed again
+/// with a new one, its tags are bound to the version that they had.
 fn add_entries(
     state: &mut IndexState,
     table: &Table,
+    log: &Versions,
     older: &[Entry],
     current: Option<Entry>,
 ) -> Vec<ObjectRef> {
     let served = state.current.and_then(|entry| entry.snapshot_id);
-    let is_useful = |id| Some(id) != served && table.metadata.snapshot_by_id(id).is_some();
-    let older = older.iter().copied().filter(|entry| entry.snapshot_id.is_some_and(is_useful));
-    let added: Vec<_> = older.chain(current).collect();
-    state.recent.extend(added.iter().filter_map(|&entry| Some((entry.snapshot_id?, entry))));
-    added.iter().map(|entry| entry.root).collect()
+    let serving = state.definition.id;
+    let mut added = Vec::from_iter(current.map(|entry| entry.root));
+    for &entry in older.iter().chain(&current) {
+        let retained = entry.snapshot_id.filter(|&id| table.metadata.snapshot_by_id(id).is_some());
+        let Some(id) = retained else { continue };
+        // Format 1 kept no retired definitions, so its versions are repaired with the present one.
+        let known = state.retired.iter().map(|old| old.definition.id).collect_vec();
+        let is_forgotten = |id| Some(entry) != current && id != serving && !known.contains(&id);
+        let is_alike = |other: &Entry| {
+            other.snapshot_id == Some(id)
+                && (other.definition == entry.definition || is_forgotten(other.definition))
+        };
+        let mut is_bound = false;
+        for bound in state.bound.values_mut().filter(|bound| is_alike(bound)) {
+            (*bound, is_bound) = (entry, true);
+        }
+        let replaced = log.entry(id).filter(|replaced| !is_alike(replaced));
+        let is_latest = Some(entry) == current
+            || (Some(id) != served && (replaced.is_none() || state.is_defined(entry.definition)));
+        if is_latest {
+            replaced.into_iter().for_each(|replaced| state.bind_tags(replaced, table));
+            state.recent.insert(id, entry);
+        }
+        added.extend((Some(entry) != current && (is_latest || is_bound)).then_some(entry.root));
+    }
+    added
 }
 
 /// Keeps a version from being published with objects that clean-up has taken.
 #[derive(Default)]
-struct Fence {
+pub(crate) struct Fence {
     graph: Graph,
     condemned: (Option<ObjectRef>, HashSet<ObjectId>),
 }
 
 impl Fence {
-    /// Clean-up deletes only what a commit has condemned, and replaces that list only once all of it
+    /// Clean-up deletes only what the state has condemned, and replaces that list only once all of it
     /// is deleted. So an object that is not on `state`'s list, and that exists after `state` was
-    /// read, can go only after another commit, and that would break our guard.
+    /// read, can go only after another change of the state, and our own write would then fail.
     async fn check(
         &mut self,
         store: &IndexStore,
@@ -203,10 +265,8 @@ impl Fence {
             self.condemned = (state.condemned, list.into_iter().collect());
         }
         let current = state.current.map(|entry| entry.root);
-        let safe = self.graph.reach(store, current.as_slice()).await?;
-        let needed = self.graph.reach(store, roots).await?;
-        self.graph.retain(|object| needed.contains(object) || safe.contains(object));
-        let fresh: Vec<_> = needed.objects.iter().filter(|object| !safe.contains(object)).collect();
+        let needed = self.graph.beyond(store, roots, current).await?;
+        let fresh: Vec<_> = needed.objects.iter().collect();
         let found =
             in_parallel(fresh.iter().map(|&&object| store.exists(object)).collect()).await?;
         let (_, condemned) = &self.condemned;

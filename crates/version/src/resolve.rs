@@ -1,11 +1,12 @@
 //! Finds the version that answers a request for a snapshot.
 
-use iceberg::spec::{MAIN_BRANCH, SnapshotReference};
+use iceberg::spec::{MAIN_BRANCH, SnapshotReference, TableMetadata};
+use itertools::Itertools;
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::Lineage;
-use crate::{Entry, Error, IndexState, IndexStore, Result, Versions};
+use crate::{Entry, Index, IndexState, Result, Versions};
 
 /// The snapshot that a query asks for.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,21 +17,29 @@ pub enum Wanted {
     Exact(i64),
     /// The snapshot that this tag or branch points at.
     Ref(String),
+    /// The snapshot that was the head of `main` at this time, in milliseconds since 1970.
+    AsOf(i64),
 }
 
 /// What one state of a table says to a request for a snapshot.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resolution {
     /// This version answers it. For `AtLeast` it is the current one, whose freshness is the
     /// caller's to prove.
     Root(Entry),
     /// No such snapshot or ref is known. A later state of the table may have it.
     Unknown,
-    /// Its version is not published yet, or `main` may still take it up from a branch or from
+    /// The version of this snapshot is not published yet.
+    NotIndexedYet(i64),
+    /// For `AtLeast`: `main` may still take it up, from this branch or else from
     /// write-audit-publish.
-    NotIndexedYet,
-    /// `main` has moved to a line that does not hold it.
+    Aside(Option<String>),
+    /// For `AtLeast`: `main` held it, and has moved to a line that does not.
     Abandoned,
+    /// For `AtLeast`: `main` took up its changes as this other snapshot.
+    CherryPicked(i64),
+    /// For `AtLeast`: nothing shows that `main` ever held it, and no branch leads to it.
+    Stranded,
     /// The table no longer retains it. For `AtLeast`: the history between it and the head expired
     /// unseen, so that nothing shows whether the head descends from it.
     Expired,
@@ -41,27 +50,62 @@ pub enum Resolution {
     BeforeIndex,
 }
 
-/// Resolves `wanted` against `table`. It reads the log only if the properties do not settle it.
-pub async fn resolve(table: &Table, store: &IndexStore, wanted: &Wanted) -> Result<Resolution> {
-    let state = IndexState::of(table)?.ok_or_else(|| Error::NotIndexed(table.name.clone()))?;
+/// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
+pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
+    let Index { table, state, store, .. } = index;
     let answer = |log: &Versions| {
         let lineage = Lineage { table: &table.metadata, log };
         match wanted {
-            Wanted::AtLeast(id) => at_least(table, &state, lineage, *id),
-            Wanted::Exact(id) => exact(&state, lineage, *id),
+            Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
+            Wanted::Exact(id) => exact(state, lineage, *id),
+            Wanted::Ref(name) if let Some(entry) = state.bound_to(name, table) => {
+                Resolution::Root(entry)
+            }
             Wanted::Ref(name) => {
                 let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
                 let id = table.refs.get(name).map(|found| found.snapshot_id).or(implicit);
-                id.map_or(Resolution::Unknown, |id| exact(&state, lineage, id))
+                id.map_or(Resolution::Unknown, |id| exact(state, lineage, id))
             }
+            Wanted::AsOf(at_ms) => match head_at(lineage, *at_ms) {
+                Ok(id) => exact(state, lineage, id),
+                Err(refusal) => refusal,
+            },
         }
     };
-    let recent = Versions::recent(&state);
-    let is_on_main = |id| Lineage { table: &table.metadata, log: &recent }.main().contains(id);
-    match (answer(&recent), wanted) {
+    match (answer(&Versions::recent(state)), wanted) {
         (found @ Resolution::Root(_), _) => Ok(found),
-        (found, Wanted::AtLeast(id)) if is_on_main(id) => Ok(found),
-        _ => Ok(answer(&Versions::load(&state, store).await?)),
+        (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
+        _ => Ok(answer(&Versions::load(state, store).await?)),
+    }
+}
+
+/// The snapshot that was the head of `main` at a time, by the table's own log of heads.
+///
+/// Java's expiry cuts that log before the last entry that it removes. PyIceberg's leaves holes, and
+/// the entry before a hole says nothing of the time in it.
+fn head_at(lineage: Lineage<'_>, at_ms: i64) -> std::result::Result<i64, Resolution> {
+    let heads = lineage.table.history();
+    let found = heads.iter().rposition(|entry| entry.timestamp_ms <= at_ms);
+    let (before, after) = (found.map(|at| &heads[at]), heads.get(found.map_or(0, |at| at + 1)));
+    let next = after.and_then(|entry| lineage.link(entry.snapshot_id));
+    let is_gone = |id| lineage.table.snapshot_by_id(id).is_none();
+    let follows_hole = next.is_some_and(|next| {
+        let left = before.and_then(|entry| lineage.link(entry.snapshot_id));
+        match left.filter(|left| lineage.line(Some(left.id)).any(|id| id == next.id)) {
+            // A rollback, which may have undone a later snapshot than the one that it seems to.
+            Some(left) => {
+                let mut numbers = lineage.table.snapshots().map(|it| it.sequence_number());
+                let had_successor = lineage.table.last_sequence_number() > left.sequence_number;
+                left.id == next.id
+                    || (had_successor && !numbers.any(|it| it == left.sequence_number + 1))
+            }
+            None => next.may_be_orphan() || next.parent.is_some_and(is_gone),
+        }
+    });
+    match before {
+        Some(entry) if entry.timestamp_ms == at_ms || !follows_hole => Ok(entry.snapshot_id),
+        _ if follows_hole => Err(Resolution::Expired),
+        _ => Err(Resolution::Unknown),
     }
 }
 
@@ -75,44 +119,56 @@ fn exact(state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {
     let is_head = lineage.table.current_snapshot_id() == Some(id);
     match lineage.log.entry(id) {
         Some(entry) => Resolution::Root(entry),
-        None if is_head || state.definition.covers(snapshot) => Resolution::NotIndexedYet,
+        None if is_head || state.definition.covers(snapshot) => Resolution::NotIndexedYet(id),
         None => Resolution::BeforeIndex,
     }
 }
 
 fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {
-    let main = lineage.main();
-    if let Some(depth) = main.iter().position(|&ancestor| ancestor == id) {
-        let is_new_enough =
-            |entry: &Entry| entry.snapshot_id.is_some_and(|s| main[..=depth].contains(&s));
+    let main = lineage.line(lineage.table.current_snapshot_id());
+    let main = main.take_while_inclusive(|&ancestor| ancestor != id).collect_vec();
+    if main.last() == Some(&id) {
+        let is_new_enough = |entry: &Entry| entry.snapshot_id.is_some_and(|s| main.contains(&s));
         return state
             .current
             .filter(is_new_enough)
-            .map_or(Resolution::NotIndexedYet, Resolution::Root);
+            .map_or(Resolution::NotIndexedYet(id), Resolution::Root);
     }
     let Some(link) = lineage.link(id) else { return Resolution::Unknown };
     let was_on_main = lineage.log.link(id).is_some()
         || table.metadata.history().iter().any(|entry| entry.snapshot_id == id);
-    let mut branches = table.refs.values().filter(|found| found.is_branch());
+    let mut branches = table.refs.iter().filter(|(_, found)| found.is_branch());
     let snapshot = table.metadata.snapshot_by_id(id);
     let is_staged = snapshot
         .is_some_and(|it| it.summary().additional_properties.contains_key("wap.id"))
         && snapshot.and_then(|it| it.parent_snapshot_id()) == main.first().copied();
-    let is_on_branch =
-        |branch: &SnapshotReference| lineage.chain(Some(branch.snapshot_id)).contains(&id);
-    if !was_on_main && (is_staged || branches.any(is_on_branch)) {
-        return Resolution::NotIndexedYet;
+    let leads_to_it =
+        |branch: &SnapshotReference| lineage.line(Some(branch.snapshot_id)).any(|it| it == id);
+    if let Some(copy) = main.iter().find(|&&copy| is_picked_from(&table.metadata, copy, id)) {
+        return Resolution::CherryPicked(*copy);
     }
+    let branch = branches.find(|(_, branch)| leads_to_it(branch)).map(|(name, _)| name.clone());
+    if !was_on_main && (is_staged || branch.is_some()) {
+        return Resolution::Aside(branch);
+    }
+    let left_behind = if was_on_main { Resolution::Abandoned } else { Resolution::Stranded };
     // It is not on the known part of `main`. Could it be further back, beyond a gap?
     let Some(oldest) = main.iter().rev().find_map(|&ancestor| lineage.link(ancestor)) else {
-        return Resolution::Abandoned;
+        return left_behind;
     };
     let is_ruled_out = (oldest.parent.is_none() && !oldest.may_be_orphan())
         || link.sequence_number > oldest.sequence_number
-        || lineage.chain(Some(id)).last() == main.last();
+        || lineage.line(Some(id)).last() == main.last().copied();
     match lineage.log.link(oldest.id) {
-        _ if is_ruled_out => Resolution::Abandoned,
+        _ if is_ruled_out => left_behind,
         Some(_) => Resolution::Expired,
         None => Resolution::Untraced,
     }
+}
+
+fn is_picked_from(table: &TableMetadata, copy: i64, source: i64) -> bool {
+    let named = |copy| {
+        table.snapshot_by_id(copy)?.summary().additional_properties.get("source-snapshot-id")
+    };
+    named(copy).is_some_and(|named| named.parse() == Ok(source))
 }

@@ -1,23 +1,14 @@
-//! What a table's properties say of its index.
+//! The state of an index: its definitions, and which versions exist.
 
 use std::collections::BTreeMap;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::{Properties, Table};
-use serde::de::DeserializeOwned;
+use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::definition::is_folder_of;
+use crate::definition::Retired;
 use crate::lineage::Link;
-use crate::{Definition, Error, Result};
-
-pub(crate) const PREFIX: &str = "lakepin.";
-pub(crate) const DEFINITION: &str = "lakepin.index";
-const PENDING: &str = "lakepin.pending";
-const HEAD: &str = "lakepin.head";
-const UNGUARDED: &str = "lakepin.empty";
-const ERROR: &str = "lakepin.error";
-const VERSION_PREFIX: &str = "lakepin.version.";
+use crate::{Definition, kept};
 
 /// A published version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,7 +32,7 @@ pub struct IndexerError {
     pub message: String,
 }
 
-/// A table's index, as of one state of the table.
+/// One state of an index.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexState {
     /// The definition that serves.
@@ -50,10 +41,15 @@ pub struct IndexState {
     pub pending: Option<Definition>,
     /// The version for queries that ask for no other. It may lag behind the table.
     pub current: Option<Entry>,
-    /// Counts the commits to this index.
+    /// Rises with each change.
     pub generation: u64,
     /// The indexer's last error, until it publishes again.
     pub error: Option<IndexerError>,
+    /// The earlier definitions that retained snapshots still have, oldest first.
+    pub(crate) retired: Vec<Retired>,
+    /// The versions that tags keep, although their snapshots were indexed again with another
+    /// definition.
+    pub(crate) bound: BTreeMap<String, Entry>,
     /// The latest entries by snapshot. They go before those in `log`.
     pub(crate) recent: BTreeMap<i64, Entry>,
     /// The ancestry that is not in `log` yet.
@@ -62,68 +58,9 @@ pub struct IndexState {
     pub(crate) log: Vec<ObjectRef>,
     /// The list of objects that clean-up may delete at any time.
     pub(crate) condemned: Option<ObjectRef>,
-    /// The generation of the last guarded commit.
-    guarded_generation: u64,
-}
-
-/// The property that only guarded commits write.
-#[derive(Default, Serialize, Deserialize)]
-struct Head {
-    location: String,
-    generation: u64,
-    current: Option<Entry>,
-    links: Vec<Link>,
-    log: Vec<ObjectRef>,
-    condemned: Option<ObjectRef>,
-}
-
-/// The current version of a table that has no snapshot, and so can have no guard tag. The commit
-/// that wrote it may have been stale, so it counts only if no guarded commit has come in between.
-#[derive(Serialize, Deserialize)]
-struct Unguarded {
-    location: String,
-    after_generation: u64,
-    generation: u64,
-    current: Option<Entry>,
 }
 
 impl IndexState {
-    /// The index of `table`, if it has one.
-    pub fn of(table: &Table) -> Result<Option<Self>> {
-        let definition = property::<Definition>(table, DEFINITION)?;
-        let Some(definition) = definition.filter(|found| is_folder_of(table, &found.location))
-        else {
-            return Ok(None);
-        };
-        let location = definition.location.clone();
-        let head = property::<Head>(table, HEAD)?.filter(|head| head.location == location);
-        let head = head.unwrap_or_default();
-        let unguarded = property::<Unguarded>(table, UNGUARDED)?
-            .filter(|late| late.location == location && late.after_generation == head.generation);
-        let (generation, current) = unguarded
-            .map_or((head.generation, head.current), |late| (late.generation, late.current));
-        let mut state = Self {
-            pending: property::<Definition>(table, PENDING)?.filter(|p| p.location == location),
-            generation,
-            error: property(table, ERROR)?,
-            links: head.links,
-            log: head.log,
-            condemned: head.condemned,
-            guarded_generation: head.generation,
-            ..Self::new(definition)
-        };
-        if let Some(current) = current.filter(|entry| state.is_defined(entry.definition)) {
-            state.make_current(current);
-        }
-        state.error = state.error.take().filter(|error| state.is_defined(error.definition));
-        let keys = table.metadata.properties().keys().filter(|_| head.generation > 0);
-        for key in keys.filter(|key| key.starts_with(VERSION_PREFIX)) {
-            let entry = property::<Entry>(table, key)?;
-            state.recent.extend(entry.and_then(|entry| Some((entry.snapshot_id?, entry))));
-        }
-        Ok(Some(state))
-    }
-
     pub(crate) fn new(definition: Definition) -> Self {
         Self {
             definition,
@@ -131,11 +68,12 @@ impl IndexState {
             current: None,
             generation: 0,
             error: None,
+            retired: Vec::new(),
+            bound: BTreeMap::new(),
             recent: BTreeMap::new(),
             links: Vec::new(),
             log: Vec::new(),
             condemned: None,
-            guarded_generation: 0,
         }
     }
 
@@ -150,60 +88,47 @@ impl IndexState {
         self.definition.id == id || self.pending.as_ref().is_some_and(|pending| pending.id == id)
     }
 
+    /// The definition with which to build a version of an older snapshot: that of the `replaced`
+    /// version, or else the one that served when the snapshot was committed.
+    pub fn definition_for(
+        &self,
+        snapshot: &iceberg::spec::Snapshot,
+        replaced: Option<Entry>,
+    ) -> &Definition {
+        let mut retired = self.retired.iter();
+        let found = match replaced {
+            Some(entry) => retired.find(|old| old.definition.id == entry.definition),
+            None => retired.find(|old| old.served(snapshot)),
+        };
+        found.map_or(&self.definition, |old| &old.definition)
+    }
+
     /// A version of the pending definition makes that the one that serves.
-    pub(crate) fn make_current(&mut self, entry: Entry) {
+    pub(crate) fn make_current(&mut self, entry: Entry, table: &Table, retained: &[Entry]) {
         if let Some(pending) = self.pending.take_if(|pending| pending.id == entry.definition) {
-            self.definition = pending;
+            let old = std::mem::replace(&mut self.definition, pending);
+            self.retired.retain(|old| {
+                retained.iter().any(|entry| entry.definition == old.definition.id)
+                    || table.metadata.snapshots().any(|snapshot| old.served(snapshot))
+            });
+            self.retired.push(Retired::new(old, table));
         }
         self.current = Some(entry);
     }
 
-    /// All properties of the index after a guarded commit.
-    pub(crate) fn guarded_properties(&self) -> Properties {
-        let head = Head {
-            location: self.definition.location.clone(),
-            generation: self.generation,
-            current: self.current,
-            links: self.links.clone(),
-            log: self.log.clone(),
-            condemned: self.condemned,
-        };
-        let versions = self.recent.iter().map(|(id, e)| (format!("{VERSION_PREFIX}{id}"), json(e)));
-        let mut properties: Properties = versions.collect();
-        properties.insert(HEAD.to_owned(), json(&head));
-        properties.extend(self.declaration().into_iter().filter_map(|(k, v)| Some((k.into(), v?))));
-        properties.extend(self.error.iter().map(|error| (ERROR.to_owned(), json(error))));
-        properties
+    /// Lets the tags of `entry`'s snapshot keep that version, unless they keep another already.
+    pub(crate) fn bind_tags(&mut self, entry: Entry, table: &Table) {
+        for tag in kept(table).into_iter().filter(|tag| Some(tag.snapshot_id) == entry.snapshot_id)
+        {
+            if self.bound_to(&tag.name, table).is_none() {
+                self.bound.insert(tag.name, entry);
+            }
+        }
     }
 
-    /// The properties that an unguarded commit sets or removes. It touches the definitions only if
-    /// `redefines`, so that a stale indexer cannot bring back an index that was dropped.
-    pub(crate) fn unguarded_edits(&self, redefines: bool) -> Vec<(&'static str, Option<String>)> {
-        let unguarded = Unguarded {
-            location: self.definition.location.clone(),
-            after_generation: self.guarded_generation,
-            generation: self.generation,
-            current: self.current,
-        };
-        let mut edits =
-            vec![(UNGUARDED, Some(json(&unguarded))), (ERROR, self.error.as_ref().map(json))];
-        edits.extend(self.declaration().into_iter().filter(|_| redefines));
-        edits
+    /// The version that the tag `name` keeps, if it is not its snapshot's latest.
+    pub(crate) fn bound_to(&self, name: &str, table: &Table) -> Option<Entry> {
+        let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
+        self.bound.get(name).copied().filter(|entry| entry.snapshot_id == Some(tag.snapshot_id))
     }
-
-    fn declaration(&self) -> [(&'static str, Option<String>); 2] {
-        [(DEFINITION, Some(json(&self.definition))), (PENDING, self.pending.as_ref().map(json))]
-    }
-}
-
-fn property<T: DeserializeOwned>(table: &Table, key: &str) -> Result<Option<T>> {
-    let parsed = table.metadata.properties().get(key).map(|json| serde_json::from_str(json));
-    parsed.transpose().map_err(|cause| {
-        let remedy = "upgrade lakepin, or drop the index and create it again";
-        Error::Invalid(format!("cannot read property {key} of {} ({cause}): {remedy}", table.name))
-    })
-}
-
-fn json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("every key is a string or a number")
 }

@@ -137,6 +137,11 @@ impl IndexStore {
     /// to remove what they wrote after the drop.
     pub async fn delete_all(&self) -> Result<()> {
         self.storage.delete_folder(&self.location).await?;
+        self.delete_empty_parents();
+        Ok(())
+    }
+
+    pub(crate) fn delete_empty_parents(&self) {
         let mut folder = &*self.location;
         while let Some((parent, _)) = folder.rsplit_once('/') {
             let is_ours = folder == &*self.location || parent.ends_with("/_lakepin");
@@ -146,7 +151,6 @@ impl IndexStore {
             self.storage.delete_empty_folder(parent);
             folder = parent;
         }
-        Ok(())
     }
 }
 

@@ -1,4 +1,5 @@
-//! Our tags: the guard that orders our commits, and the pins that keep superseded snapshots.
+//! Our tags: the guard, which keeps the head and orders our commits, and the pins, which keep
+//! superseded snapshots.
 
 use std::collections::HashMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -69,6 +70,12 @@ pub(crate) fn is_our_name(name: &str) -> bool {
     name.starts_with(GUARD_PREFIX) || name.starts_with(PIN_PREFIX)
 }
 
+/// Whether tags do no harm. In S3 Tables, any tag stops the expiry of all snapshots.
+pub fn may_tag(table: &Table) -> bool {
+    let bucket = table.metadata.location().split('/').nth(2).unwrap_or_default();
+    !bucket.ends_with("--table-s3")
+}
+
 /// The snapshot for the guard: the one that the table keeps longest anyway.
 pub(crate) fn guard_post(table: &Table) -> Option<i64> {
     table.metadata.current_snapshot_id().or_else(|| oldest_first(table).pop())
@@ -108,7 +115,7 @@ fn new_tag(table: &Table, ref_name: String, snapshot_id: i64, lease_ms: i64) -> 
     }
 }
 
-fn wall_clock_ms() -> i64 {
+pub(crate) fn wall_clock_ms() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
 }
 

@@ -23,14 +23,12 @@ const HANDOVER_LAG: Duration = Duration::from_secs(5);
 impl Planner {
     /// Builds each pending definition, and hands it to the pipeline.
     pub(super) async fn alter(self: &Arc<Self>, handovers: mpsc::Sender<Handover>) -> Infallible {
-        let pending =
-            |table: &Table| self.site.state_of(table).ok().and_then(|state| state.pending);
+        let pending = || self.site.state().pending;
         let mut tables = self.site.table.subscribe();
         loop {
-            tables.wait_for(|table| pending(table).is_some()).await.ok();
-            let Some(definition) = pending(&self.site.table()) else { continue };
-            let is_settled =
-                |table: &Table| pending(table).is_none_or(|now| now.id != definition.id);
+            tables.wait_for(|_| pending().is_some()).await.ok();
+            let Some(definition) = pending() else { continue };
+            let is_settled = |_: &Table| pending().is_none_or(|now| now.id != definition.id);
             tokio::select! {
                 never = self.build_and_hand_over(&definition, &handovers) => match never {},
                 _ = async { tables.wait_for(is_settled).await.map(drop) } => {}
@@ -55,9 +53,8 @@ impl Planner {
                 Err(error) => {
                     tracing::warn!(%error, "cannot build the altered definition");
                     // An error of the served definition matters more, and there is room for one.
-                    let state = self.site.state_of(&self.site.table());
                     if matches!(error, Error::Refused(_) | Error::Bug(_))
-                        && state.is_ok_and(|state| state.error.is_none())
+                        && self.site.state().error.is_none()
                     {
                         self.record(definition.id, &error).await;
                     }

@@ -9,7 +9,7 @@ use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Entry, Root, Versions};
+use lakepin_version::{Definition, Entry, Index, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +20,7 @@ use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::history::since;
 use crate::plan::shape::Shape;
+use crate::work::File;
 
 /// The least pause between rounds.
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
@@ -31,7 +32,8 @@ const ROUND_TIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 impl Planner {
-    /// Builds missing versions, newest first, each from the cheaper of its neighbours.
+    /// Builds missing versions, each from the cheaper of its neighbours. Those that a query has
+    /// asked for go first, then those that a tag or branch names, then the newest.
     pub(super) async fn backfill(self: &Arc<Self>, output: mpsc::Sender<Older>) -> Infallible {
         let mut failed_at: HashMap<i64, Instant> = HashMap::new();
         let mut checked = HashSet::new();
@@ -39,7 +41,11 @@ impl Planner {
         tables.mark_changed();
         loop {
             sleep(ROUND_PAUSE).await;
-            timeout(IDLE_PAUSE, tables.changed()).await.ok();
+            let mut listings = self.site.listing.subscribe();
+            tokio::select! {
+                _ = timeout(IDLE_PAUSE, tables.changed()) => {}
+                _ = async { listings.wait_for(|it| it.as_ref().is_some_and(|it| !it.wanted.is_empty())).await.map(drop) } => {}
+            }
             failed_at.retain(|_, at| at.elapsed() < RETRY_PAUSE);
             if let Err(error) = self.backfill_round(&mut failed_at, &mut checked, &output).await {
                 tracing::warn!(%error, "cannot look for snapshots that lack a version");
@@ -53,13 +59,12 @@ impl Planner {
         checked: &mut HashSet<ObjectId>,
         output: &mpsc::Sender<Older>,
     ) -> Result<()> {
-        let (table, started) = (self.site.table(), Instant::now());
-        let mut state = self.site.state_of(&table)?;
+        let (Index { table, mut state, .. }, started) =
+            (self.site.follower.latest(), Instant::now());
         let Some(current) = state.current else { return Ok(()) };
         let Some(coming) = since(&table.metadata, current.snapshot_id) else { return Ok(()) };
         let coming = coming.iter().map(|snapshot| snapshot.snapshot_id());
-        let left_alone: HashSet<i64> =
-            coming.chain(current.snapshot_id).chain(failed_at.keys().copied()).collect();
+        let left_alone: HashSet<i64> = coming.chain(failed_at.keys().copied()).collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
         self.note_narrowed(&table, &state.definition, &versions, checked).await?;
         let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
@@ -69,21 +74,37 @@ impl Planner {
                 .into_iter()
                 .partition(|entry| spoiled.contains(&entry.root.id))
         };
-        let wanted = versions.missing(&table, &state.definition).into_iter();
-        let wanted = wanted.chain(spoiled.iter().filter_map(|entry| entry.snapshot_id));
-        let wanted = wanted.filter(|id| !left_alone.contains(id));
-        let wanted = wanted.filter_map(|id| table.metadata.snapshot_by_id(id));
-        let wanted = wanted.sorted_by_key(|snapshot| age_order(snapshot)).rev().collect_vec();
+        let missing = versions.missing(&table, &state.definition).into_iter().map(|id| (id, None));
+        let spoiled = spoiled.into_iter().filter(|entry| *entry != current);
+        let spoiled = spoiled.filter_map(|entry| Some((entry.snapshot_id?, Some(entry))));
+        let wanted = missing.chain(spoiled).filter(|(id, _)| !left_alone.contains(id));
+        let wanted = wanted.filter_map(|(id, old)| Some((table.metadata.snapshot_by_id(id)?, old)));
+        let named: HashSet<i64> = table.refs.values().map(|found| found.snapshot_id).collect();
+        let priority = |one: &SnapshotRef| (named.contains(&one.snapshot_id()), age_order(one));
+        let mut wanted = wanted.sorted_by_key(|(snapshot, _)| priority(snapshot)).collect_vec();
+        for id in self.asked_for() {
+            if !wanted.iter().any(|(snapshot, _)| snapshot.snapshot_id() == id) {
+                self.site.folder.delete(File::Wanted(id)).await?;
+                self.site.look_now.notify_one();
+            }
+        }
 
-        let (mut built, mut last) = (Vec::new(), None);
-        for snapshot in wanted.into_iter().take_while(|_| started.elapsed() < ROUND_TIME) {
+        let (mut built, mut last, mut is_awaited) = (Vec::new(), None, false);
+        while started.elapsed() < ROUND_TIME {
+            let asked_for = self.asked_for();
+            let asked = wanted.iter().rposition(|(one, _)| asked_for.contains(&one.snapshot_id()));
+            // What a query waits for is handed in at once.
+            let next = asked.or(wanted.len().checked_sub(1).filter(|_| !is_awaited));
+            let Some((snapshot, replaced)) = next.map(|at| wanted.remove(at)) else { break };
+            is_awaited |= asked.is_some();
+            let definition = state.definition_for(snapshot, replaced);
             let later = whole.partition_point(|entry| {
                 let other = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
                 other.is_none_or(|other| age_order(other) < age_order(snapshot))
             });
             let later = whole.get(later).copied().unwrap_or(current);
             let neighbours = (last.clone(), later, &versions);
-            match self.backfill_one(&table, &state.definition, snapshot, neighbours).await {
+            match self.backfill_one(&table, definition, snapshot, neighbours).await {
                 Ok(mut base) => {
                     built.push(base.version.seal(std::mem::take(&mut base.batches)));
                     last = Some(base);
@@ -101,6 +122,11 @@ impl Planner {
             tried.await.ok();
         }
         Ok(())
+    }
+
+    /// The snapshots whose versions queries have asked for.
+    fn asked_for(&self) -> Vec<i64> {
+        self.site.listing.borrow().as_ref().map(|it| it.wanted.clone()).unwrap_or_default()
     }
 
     /// Finds the versions that lack a column of their snapshot, because they were built after it was

@@ -56,7 +56,7 @@ impl Planner {
     pub fn new(site: Arc<Site>) -> Arc<Self> {
         Arc::new(Self {
             exchange: Exchange::new(site.clone()),
-            publisher: Publisher::new(site.catalog.clone(), site.table().name, site.timing),
+            publisher: Publisher::new(site.follower.clone(), site.timing),
             site,
             row_map_files: Mutex::default(),
             nearby: Mutex::default(),
@@ -66,9 +66,6 @@ impl Planner {
 
     /// Plans until failures suggest that another indexer should try.
     pub async fn run(self: Arc<Self>) {
-        if self.site.is_behind() {
-            self.publisher.catch_up().await;
-        }
         let (altered, handovers) = mpsc::channel(1);
         let (backfilled, older) = mpsc::channel(1);
         tokio::select! {

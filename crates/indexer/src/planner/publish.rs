@@ -1,8 +1,7 @@
-//! Commits finished versions to the table, as few commits as the gap between them allows.
+//! Publishes finished versions, as many at a time as the gap between publications brings together.
 
 use futures::future::join_all;
 use lakepin_blocks::ObjectRef;
-use lakepin_lake::Table;
 use lakepin_version::{Error as VersionError, IndexState, Publication, Root};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -11,17 +10,17 @@ use super::Planner;
 use super::version::Sealed;
 use crate::Result;
 
-/// Versions of earlier snapshots. They ride on the next commit, so that they take none of its
+/// Versions of earlier snapshots. They ride on the next publication, so that they take none of its
 /// turns.
 pub struct Older {
     /// The versions.
     pub versions: Vec<Sealed>,
-    /// Dropped when the commit has been tried.
+    /// Dropped when the publication has been tried.
     pub _waiting: oneshot::Sender<()>,
 }
 
 impl Planner {
-    /// Publishes the versions as they come, all that are waiting in one commit.
+    /// Publishes the versions as they come, all that are waiting at once.
     pub(super) async fn publish(
         &self,
         state: &IndexState,
@@ -42,7 +41,7 @@ impl Planner {
                 },
                 Some(next) = older.recv() => rider = Some(next),
             }
-            // Waiting here, and not in the commit, lets later versions join it.
+            // Waiting here, and not in the publication, lets later versions join it.
             self.publisher.await_turn().await;
             versions.extend(std::iter::from_fn(|| fresh.try_recv().ok()));
             let mut rider = rider.or_else(|| older.try_recv().ok());
@@ -52,12 +51,12 @@ impl Planner {
             let batches: Vec<_> = versions.iter().flat_map(|one| one.batches.clone()).collect();
 
             if current.is_some() || rider.is_some() {
-                let table = self.commit(versions, current.as_ref(), replaces).await?;
+                let after = self.commit(versions, current.as_ref(), replaces).await?;
                 if current.is_some() {
-                    replaces = self.site.state_of(&table)?.current.map(|entry| entry.root);
+                    replaces = after.current.map(|entry| entry.root);
                     served = current;
                 }
-                self.site.refresh().await?;
+                self.site.announce();
             } else if state.error.as_ref().is_some_and(|e| e.definition == state.definition.id) {
                 self.publisher.report_error(None).await?;
             }
@@ -70,20 +69,20 @@ impl Planner {
         versions: Vec<Sealed>,
         current: Option<&Root>,
         replaces: Option<ObjectRef>,
-    ) -> Result<Table> {
+    ) -> Result<IndexState> {
         let (mut older, started) = (Vec::<Root>::new(), Instant::now());
         for version in versions {
             version.stored.await??;
-            older.retain(|earlier| earlier.snapshot != version.root.snapshot);
+            older.retain(|earlier| !is_alike(earlier, &version.root));
             older.push(version.root);
         }
-        older.retain(|root| current.is_none_or(|current| current.snapshot != root.snapshot));
+        older.retain(|root| current.is_none_or(|current| !is_alike(current, root)));
         let publication = Publication { current, replaces, older: &older };
-        let published = self.publisher.publish(&self.site.store, publication).await;
+        let published = self.publisher.publish(publication).await;
         if let Err(VersionError::Collected(objects)) = &published {
             self.site.note_damage(objects.iter().copied());
         }
-        let table = published?;
+        let state = published?;
         if let Some(root) = current {
             let (snapshot, segments) = (root.snapshot_id(), root.segments.len());
             let (older, took) = (older.len(), started.elapsed());
@@ -91,6 +90,10 @@ impl Planner {
         }
         let versions = older.len() as u64 + u64::from(current.is_some());
         metrics::counter!("lakepin_versions_published_total").increment(versions);
-        Ok(table)
+        Ok(state)
     }
+}
+
+fn is_alike(one: &Root, other: &Root) -> bool {
+    (one.snapshot, one.definition) == (other.snapshot, other.definition)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, IndexerError, Versions};
+use lakepin_version::{Definition, Index, IndexerError, Versions};
 use tokio::sync::{mpsc, oneshot};
 
 use super::base::{Base, Target};
@@ -16,7 +16,7 @@ use crate::machine::Urgency;
 use crate::plan::shape::Shape;
 use crate::{Error, Result};
 
-/// After this many failures of the store or the catalog in a row, they are recorded in the table
+/// After this many failures of the store or the catalog in a row, they are recorded
 /// and the planner steps down.
 const MOST_FAILURES: u32 = 4;
 
@@ -37,7 +37,7 @@ impl Planner {
         mut handovers: mpsc::Receiver<Handover>,
         mut older: mpsc::Receiver<Older>,
     ) {
-        let served = || self.site.state_of(&self.site.table()).ok().and_then(|state| state.current);
+        let served = || self.site.state().current;
         let (mut backoff, mut handover) = (Backoff::default(), None);
         let mut is_first_try = true;
         loop {
@@ -63,10 +63,8 @@ impl Planner {
                 tracing::warn!(%error, "cannot index");
                 metrics::counter!("lakepin_indexer_errors_total").increment(1);
             }
-            if (steps_down || matches!(error, Error::Refused(_) | Error::Bug(_)))
-                && let Ok(state) = self.site.state_of(&self.site.table())
-            {
-                self.record(state.definition.id, &error).await;
+            if steps_down || matches!(error, Error::Refused(_) | Error::Bug(_)) {
+                self.record(self.site.state().definition.id, &error).await;
             }
             if steps_down {
                 return;
@@ -75,11 +73,11 @@ impl Planner {
         }
     }
 
-    /// Records in the table why a definition cannot be built.
+    /// Records why a definition cannot be built.
     pub(super) async fn record(&self, definition: ObjectId, error: &Error) {
         let record = IndexerError { definition, message: error.to_string() };
         if let Err(error) = self.publisher.report_error(Some(record)).await {
-            tracing::warn!(%error, "cannot record an error in the table");
+            tracing::warn!(%error, "cannot record an error");
         }
     }
 
@@ -89,16 +87,14 @@ impl Planner {
         resumes: bool,
         older: &mut mpsc::Receiver<Older>,
     ) -> Result<()> {
-        let table = self.site.refresh().await?;
-        let state = self.site.state_of(&table)?;
+        let Index { table, state, .. } = self.site.refresh().await?;
         let definition = handover.as_ref().map_or(&state.definition, |new| &new.definition);
         let (at_hand, definition) =
             (handover.as_ref().map(|new| new.base.clone()), definition.clone());
         let _in_use = handover.map(|new| new._in_use);
         let id = definition.id;
         let mut tables = self.site.table.subscribe();
-        let is_replaced =
-            |table: &Table| !self.site.state_of(table).is_ok_and(|now| now.is_defined(id));
+        let is_replaced = |_: &Table| !self.site.state().is_defined(id);
         let (output, sealed) = mpsc::unbounded_channel();
         let build = async {
             let shape = Shape::new(&table, &definition, table.metadata.current_schema())?;
@@ -121,7 +117,7 @@ impl Planner {
         shape: &Arc<Shape>,
         at_hand: Option<Base>,
     ) -> Result<Base> {
-        let mut state = self.site.state_of(table)?;
+        let mut state = self.site.state();
         let snapshot = table.metadata.current_snapshot();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store);
         let target = Target::new(table, definition, shape.clone(), snapshot);

@@ -1,11 +1,11 @@
-//! The planner's chores: releasing pins, cleaning up, and finding out what is damaged.
+//! The planner's chores: recording versions and pins in the table, cleaning up, and finding out what is damaged.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_version::{Collector, FileEntry, Root, Versions};
+use lakepin_version::{Collector, FileEntry, Index, Root, Versions};
 use tokio::time::sleep;
 
 use super::Planner;
@@ -20,8 +20,11 @@ impl Planner {
     pub(super) async fn upkeep(&self) -> Infallible {
         let tend = async {
             loop {
-                sleep(PAUSE).await;
-                complain("release pins", self.publisher.tend().await.map_err(Into::into));
+                sleep(self.site.timing.commit_gap.min(PAUSE) / 4).await;
+                complain(
+                    "record the index in the table",
+                    self.publisher.tend().await.map_err(Into::into),
+                );
             }
         };
         let collect = async {
@@ -49,7 +52,7 @@ impl Planner {
     /// Clean-up lists every object anyway, so it is also what notices lost ones.
     async fn collect(&self, collector: &mut Collector) -> Result<()> {
         if let Some(collected) = collector.collect(&self.exchange.unpublished_objects()).await? {
-            tracing::debug!(collected.deleted, collected.stored_bytes, "cleaned up");
+            tracing::debug!(collected.deleted, collected.condemned, "cleaned up");
             self.site.note_damage(collected.lost);
         }
         Ok(())
@@ -64,8 +67,7 @@ impl Planner {
         if suspects.is_empty() {
             return Ok(());
         }
-        let table = self.site.table();
-        let mut state = self.site.state_of(&table)?;
+        let Index { table, mut state, .. } = self.site.follower.latest();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
         let mut search = Search { planner: self, suspects, verdicts: HashMap::new() };
         for entry in state.current.into_iter().chain(versions.retained(&table).into_iter().rev()) {

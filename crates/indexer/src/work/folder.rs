@@ -8,13 +8,14 @@
 //! | `NAME.claim` | a worker, again and again | it is running the task |
 //! | `NAME.done` | a worker | the task's outcome |
 //! | `OBJECT.damaged` | anyone | this index object could not be read |
+//! | `SNAPSHOT.wanted` | a query node | a query needs this skipped snapshot's version |
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, from_bytes, to_bytes};
 use lakepin_lake::{Storage, StoredFile};
-use lakepin_version::{DAMAGE_EXTENSION, IndexStore};
+use lakepin_version::{DAMAGE_EXTENSION, IndexStore, WANTED_EXTENSION};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -50,6 +51,8 @@ pub enum File {
     Done(TaskName),
     /// A report that an index object is lost or corrupt.
     Damage(ObjectId),
+    /// A request for the version of a snapshot.
+    Wanted(i64),
 }
 
 impl File {
@@ -63,6 +66,7 @@ impl File {
             Self::Claim(name) => format!("{name}.claim"),
             Self::Done(name) => format!("{name}.done"),
             Self::Damage(object) => format!("{object}.{DAMAGE_EXTENSION}"),
+            Self::Wanted(snapshot_id) => format!("{snapshot_id}.{WANTED_EXTENSION}"),
         }
     }
 
@@ -79,6 +83,7 @@ impl File {
             [name, "claim"] => Self::Claim(name.parse().ok()?),
             [name, "done"] => Self::Done(name.parse().ok()?),
             [object, DAMAGE_EXTENSION] => Self::Damage(object.parse().ok()?),
+            [snapshot_id, WANTED_EXTENSION] => Self::Wanted(snapshot_id.parse().ok()?),
             _ => return None,
         })
     }
@@ -132,6 +137,8 @@ pub struct Listing {
     pub tasks: BTreeMap<TaskName, TaskState>,
     /// The objects that are reported as damaged.
     pub damaged: Vec<ObjectId>,
+    /// The snapshots whose versions queries have asked for.
+    pub wanted: Vec<i64>,
 }
 
 /// Reads and writes the files of one table.
@@ -149,8 +156,8 @@ impl Folder {
 
     /// Lists the folder, keeping the ages of what the `earlier` listing showed already.
     pub async fn list(&self, earlier: Option<&Listing>) -> Result<Listing> {
-        let (planner, pulse, tasks, damaged) = Default::default();
-        let mut listing = Listing { at: Instant::now(), planner, pulse, tasks, damaged };
+        let (planner, pulse, tasks, damaged, wanted) = Default::default();
+        let mut listing = Listing { at: Instant::now(), planner, pulse, tasks, damaged, wanted };
         for meta in &self.storage.list(&self.location).await? {
             let Some(file) = File::parse(&meta.name) else { continue };
             let name = match file {
@@ -161,6 +168,10 @@ impl Folder {
                 }
                 File::Pulse => {
                     listing.pulse = Some(Beat::of(meta, earlier.and_then(|seen| seen.pulse)));
+                    continue;
+                }
+                File::Wanted(snapshot_id) => {
+                    listing.wanted.push(snapshot_id);
                     continue;
                 }
                 File::Damage(object) => {

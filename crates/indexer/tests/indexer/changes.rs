@@ -156,7 +156,7 @@ async fn a_large_commit_is_split_over_tasks() {
     writer.append(1..100_001).await;
     let index = Index::at_head(&lake.catalog, &writer.name).await;
     assert_eq!(live_rows(&index.root().await), [1, 50_000, 50_000]);
-    assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems, [""; 0]);
+    assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -98,7 +98,7 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
         bytes[1] ^= 1;
         index.store.put(object.id, bytes.into()).await.unwrap();
         report_damage(&index.store, before.segments[2].segment.id).await.unwrap();
-        assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems.len(), 1);
+        assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems.len(), 1);
 
         eventually(kind, async || is_repaired(&writer, object).await).await;
         let after = segment_ids(&writer.checked_head().await);
@@ -219,5 +219,5 @@ async fn a_task_whose_worker_falls_silent_is_taken_again() {
     writer.table().await.storage.put(&claim, Bytes::new()).await.unwrap();
     stalled.release();
     let index = Index::at_head(&lake.catalog, &writer.name).await;
-    assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems, [""; 0]);
+    assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
 }

@@ -48,7 +48,7 @@ async fn replay(lake: &Lake, name: &str) {
             .await;
         let index = Index::at_head(&lake.catalog, &name).await;
         let (root, rows) = (index.root().await, at["rows"].as_array().unwrap());
-        let report = lakepin_indexer::verify(&index.table).await.unwrap();
+        let report = lakepin_indexer::verify(&index.loaded).await.unwrap();
         assert_eq!((report.problems, report.rows), (vec![], rows.len() as u64));
         let is_row =
             |row: &Value| format!("id = {} AND note = '{}'", row[0], row[1].as_str().unwrap());

@@ -109,13 +109,14 @@ pub struct Index {
     pub table: Table,
     pub state: IndexState,
     pub store: IndexStore,
+    pub loaded: lakepin_version::Index,
 }
 
 impl Index {
     pub async fn of(catalog: &Catalog, name: &TableName) -> Self {
-        let table = catalog.load(name).await.unwrap();
-        let state = IndexState::of(&table).unwrap().unwrap();
-        Self { store: IndexStore::new(&table, &state.definition), table, state }
+        let loaded = lakepin_version::Index::load(catalog, name).await.unwrap();
+        let lakepin_version::Index { table, state, store, .. } = loaded.clone();
+        Self { table, state, store, loaded }
     }
 
     /// Waits until the head is served under the current schema and the latest definition.
@@ -206,7 +207,7 @@ impl Writer {
         let index = Index::at_head(&self.catalog, &self.name).await;
         let root = index.root().await;
         index.check(&root, &self.state().live()).await;
-        let report = lakepin_indexer::verify(&index.table).await.unwrap();
+        let report = lakepin_indexer::verify(&index.loaded).await.unwrap();
         assert_eq!((report.problems, report.rows), (vec![], self.state().live().len() as u64));
         root
     }

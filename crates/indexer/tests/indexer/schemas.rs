@@ -15,7 +15,7 @@ fn string(id: i32, name: &str) -> Option<NestedField> {
 
 async fn head(writer: &Writer) -> (Index, Root) {
     let index = Index::at_head(&writer.catalog, &writer.name).await;
-    assert_eq!(lakepin_indexer::verify(&index.table).await.unwrap().problems, [""; 0]);
+    assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
     let root = index.root().await;
     (index, root)
 }
@@ -100,7 +100,11 @@ async fn an_altered_definition_takes_over_while_commits_go_on() {
         texts: vec![("notes".into(), Analyzer { stem: true, ..Analyzer::default() })],
         ..spec()
     };
-    let definition = lakepin_version::alter(&lake.catalog, &writer.name, &stemmed).await.unwrap();
+    let definition =
+        lakepin_version::alter(&lake.catalog, &writer.name, |_, _| Ok(stemmed.clone()))
+            .await
+            .unwrap()
+            .1;
     for commit in 3..6 {
         writer.append(commit * 10..commit * 10 + 10).await;
     }
@@ -111,7 +115,7 @@ async fn an_altered_definition_takes_over_while_commits_go_on() {
 
     // Fewer columns need no new segments.
     let fewer = IndexSpec { vectors: Vec::new(), ..stemmed };
-    lakepin_version::alter(&lake.catalog, &writer.name, &fewer).await.unwrap();
+    lakepin_version::alter(&lake.catalog, &writer.name, |_, _| Ok(fewer.clone())).await.unwrap();
     let smaller = writer.checked_head().await;
     assert_eq!((smaller.columns.vectors.len(), smaller.segments), (0, root.segments));
 }

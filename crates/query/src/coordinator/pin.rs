@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakepin_version::Resolution::{NotIndexedYet, Unknown, Untraced};
+use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, Wanted};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -16,6 +16,8 @@ use crate::node::Node;
 /// How long a node that has just met a table waits for news of a fresh version.
 const STARTING_WAIT: Duration = Duration::from_secs(1);
 const RESOLVE_EVERY: Duration = Duration::from_millis(500);
+/// A question to the catalog that has been open for this long outdates the answer before it.
+const UNANSWERED_AFTER: Duration = Duration::from_secs(1);
 
 impl Node {
     pub(super) async fn pin(
@@ -69,11 +71,14 @@ impl Node {
                 .ok()
                 .and_then(|state| descendant(&state))
         };
-        let mut cause = None;
+        let (mut cause, mut asked_at) = (None, None);
         // A root names only its recent ancestors, and cannot tell of a rollback.
         let resolved = async {
             loop {
-                match table.resolve(self, &wanted).await {
+                asked_at = Some(Instant::now());
+                let resolution = table.resolve(self, &wanted).await;
+                (cause, asked_at) = (None, None);
+                match resolution {
                     Ok((Resolution::Root(entry), generation)) => {
                         let version = table.version(entry.root).await?;
                         version.note_ancestor(id);
@@ -82,7 +87,7 @@ impl Node {
                         }
                         continue;
                     }
-                    Ok((resolution @ (Unknown | NotIndexedYet | Untraced), _)) => {
+                    Ok((resolution @ (Unknown | NotIndexedYet(_) | Aside(_) | Untraced), _)) => {
                         cause = Some(refusal(table, &wanted, resolution));
                     }
                     Ok((resolution, _)) => return Err(refusal(table, &wanted, resolution)),
@@ -100,7 +105,15 @@ impl Node {
         };
         let pinned = timeout_at(deadline, pinned).await;
         pinned.unwrap_or_else(|_| {
-            Err(cause.unwrap_or_else(|| refusal(table, &wanted, NotIndexedYet)))
+            if let Some(silence) = asked_at.map(|at| at.elapsed()).filter(|it| *it > UNANSWERED_AFTER) {
+                let silence = silence.as_secs();
+                let message = format!(
+                    "this node has not served snapshot {id} yet, and has had no answer from the catalog for {silence} s"
+                );
+                return Err(ErrorCode::CatalogUnavailable.because(message).into());
+            }
+            let unserved = || state.borrow().behind(format!("this node does not serve snapshot {id} yet"));
+            Err(cause.unwrap_or_else(|| unserved().into()))
         })
     }
 }
@@ -129,6 +142,7 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
     let name = match wanted {
         Wanted::AtLeast(id) | Wanted::Exact(id) => format!("snapshot {id}"),
         Wanted::Ref(tag) => format!("the snapshot of ref `{tag}`"),
+        Wanted::AsOf(_) => "the snapshot that was the head at that time".to_owned(),
     };
     Failure::from(match (resolution, wanted) {
         (Unknown, Wanted::AtLeast(_)) => behind(format!("the catalog does not have {name} yet")),
@@ -138,9 +152,23 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         (Unknown, Wanted::Ref(tag)) => {
             ErrorCode::NotFound.because(format!("the table has no tag or branch `{tag}`"))
         }
-        (Resolution::Root(_) | NotIndexedYet | Untraced, _) => {
-            behind(format!("{name} is not indexed yet"))
+        (Unknown, Wanted::AsOf(_)) => {
+            ErrorCode::NotFound.because("the table had no snapshot at that time")
         }
+        (Resolution::Root(_) | NotIndexedYet(_), _) => behind(format!("{name} is not indexed yet")),
+        (Untraced, _) => behind(format!(
+            "the history between {name} and the head has expired, and is not recovered yet"
+        )),
+        (Aside(Some(branch)), _) => ErrorCode::IndexBehind.because(format!(
+            "{name} is on branch `{branch}`, and not on main yet: ask for it with `exact` or `ref`"
+        )),
+        (Aside(None), _) => ErrorCode::IndexBehind
+            .because(format!("{name} is staged, and not on main yet: ask for it with `exact`")),
+        (Resolution::CherryPicked(copy), _) => ErrorCode::SnapshotAbandoned.because(format!(
+            "{name} is not on main, where it was cherry-picked as snapshot {copy}: ask for that one"
+        )),
+        (Resolution::Stranded, _) => ErrorCode::SnapshotAbandoned
+            .because(format!("{name} is not on main, and no branch leads to it")),
         (Resolution::Abandoned, _) => {
             ErrorCode::SnapshotAbandoned.because(format!("a rollback abandoned {name}"))
         }

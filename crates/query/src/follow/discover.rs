@@ -17,6 +17,9 @@ use crate::node::Node;
 use crate::protocol::{Call, VersionName};
 
 const LIST_EVERY: Duration = Duration::from_secs(2);
+/// The time between the requests with which a catalog that has a quota is searched for new tables.
+/// A query finds its own table at once.
+const SURVEY_SPACING: Duration = Duration::from_secs(15);
 /// What the watchers of the list of tables are chosen by. No table has this name.
 const LISTING: &str = "";
 
@@ -59,7 +62,7 @@ impl Node {
         if self.listed.load(Relaxed) && !self.peers.watchers(LISTING).is_empty() {
             return self.listed_tables();
         }
-        let names = lakepin_version::indexed_tables(&self.catalog).await?;
+        let names = lakepin_version::indexed_tables(&self.catalog, SURVEY_SPACING).await?;
         Ok(names.iter().map(|name| name.to_string().into()).collect())
     }
 

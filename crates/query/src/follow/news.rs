@@ -36,7 +36,8 @@ pub struct Facts {
 #[derive(Debug, Clone)]
 pub struct News {
     pub facts: Facts,
-    /// The catalog read began no earlier.
+    /// The reads of the table and of the index's state began no earlier. An idle table whose read
+    /// is not due counts as read.
     pub read_at: Instant,
     /// The latest read, on any node, at or after which the newest version's snapshot was the head.
     pub proof: Option<Proof>,

@@ -1,119 +1,51 @@
 //! Keeps a table's news current: from the catalog, or from a node that reads it.
 
+mod reader;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use iceberg::spec::SnapshotRef;
-use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::TableName;
-use lakepin_version::{IndexState, IndexStore, Resolution, Wanted};
+use lakepin_blocks::ObjectRef;
+use lakepin_version::{Resolution, Wanted, request_version};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub use self::reader::Reader;
+use self::reader::failure_of;
 use super::Table;
-use super::heads::{Head, Heads, Indexed, Sighting};
-use super::news::{Facts, News, Report};
-use crate::api::{ErrorCode, SnapshotName};
+use super::news::{News, Report};
+use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::node::Node;
 use crate::protocol::Call;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// Queries that need a new read share one, and reads begin at least this far apart.
-const READ_SPACING: Duration = Duration::from_millis(40);
 /// A watcher holds a call for news this long, unless a new version comes.
 const NEWS_HELD: Duration = Duration::from_secs(1);
 /// A watcher whose news is older has lost the catalog, which this node may still reach.
 const WATCHER_BEHIND: Duration = Duration::from_secs(5);
-const LISTED_SNAPSHOTS: usize = 20;
-
-/// This node's own reads of the table.
-pub struct Reader {
-    pub table: lakepin_lake::Table,
-    pub store: IndexStore,
-    read_at: Instant,
-    heads: Heads,
-}
-
-impl Reader {
-    pub async fn open(node: &Node, name: &TableName) -> Result<(Self, News)> {
-        let read_at = Instant::now();
-        let (table, index) = load(node, name).await?;
-        let store = IndexStore::new(&table, &index.definition);
-        let mut reader = Self { table, store, read_at, heads: Heads::default() };
-        let news = reader.news(index);
-        Ok((reader, news))
-    }
-
-    async fn read(&mut self, node: &Node) -> Result<News> {
-        sleep_until(self.read_at + READ_SPACING).await;
-        let read_at = Instant::now();
-        let (table, index) = load(node, &self.table.name).await?;
-        (self.table, self.read_at) = (table, read_at);
-        Ok(self.news(index))
-    }
-
-    fn news(&mut self, index: IndexState) -> News {
-        let metadata = &self.table.metadata;
-        let head = Head {
-            snapshot_id: metadata.current_snapshot_id(),
-            schema_id: metadata.current_schema_id(),
-        };
-        let last_sequence_number = metadata.last_sequence_number();
-        self.heads.note(Sighting { head, last_sequence_number }, self.read_at);
-        let indexed = index.current.map(|entry| {
-            let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
-            Indexed {
-                head: Head { snapshot_id: entry.snapshot_id, schema_id: entry.schema_id },
-                sequence_number: snapshot.map(|snapshot| snapshot.sequence_number()),
-            }
-        });
-        let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
-        let parent =
-            |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
-        let snapshots = std::iter::successors(metadata.current_snapshot(), parent)
-            .take(LISTED_SNAPSHOTS)
-            .map(|snapshot| {
-                let schema_id = snapshot.schema_id().unwrap_or(head.schema_id);
-                SnapshotName::new(
-                    snapshot.snapshot_id(),
-                    snapshot.sequence_number(),
-                    schema_id,
-                    snapshot.timestamp_ms(),
-                )
-            });
-        let facts = Facts {
-            identity: ObjectId::derived((metadata.uuid(), &index.definition.location)),
-            generation: index.generation,
-            root: index.current.map(|entry| entry.root),
-            indexed,
-            up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
-            snapshots: snapshots.collect(),
-            indexer_error: index.error.map(|error| error.message),
-        };
-        News { facts, read_at: self.read_at, proof }
-    }
-}
-
-async fn load(node: &Node, name: &TableName) -> Result<(lakepin_lake::Table, IndexState)> {
-    metrics::counter!("lakepin_catalog_reads_total").increment(1);
-    let table = node.catalog.load(name).await.map_err(|error| match error {
-        lakepin_lake::Error::NoSuchTable(_) => ErrorCode::NotFound.because(error),
-        _ => ErrorCode::CatalogUnavailable.because(error),
-    })?;
-    let unindexed = || {
-        ErrorCode::NotFound
-            .because(format!("table {name} has no index: declare one with `lakepin index create`"))
-    };
-    let index = IndexState::of(&table)?.ok_or_else(unindexed)?;
-    Ok((table, index))
-}
 
 impl Table {
     pub(super) async fn watch(&self, node: &Node) {
+        // The store is read beside the catalog, so that neither can hold the other up.
+        let state_is_due = Notify::new();
+        let read_state = async {
+            loop {
+                state_is_due.notified().await;
+                if self.read_state(node).await.is_err() {
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        };
+        tokio::join!(self.gather_news(node, &state_is_due), read_state);
+    }
+
+    async fn gather_news(&self, node: &Node, state_is_due: &Notify) {
         loop {
             if !self.hear_from_watcher(node).await {
+                state_is_due.notify_one();
                 // A read that began while this node was cut off may hang long after it is back.
                 let mut members = node.cluster.watch();
                 let changed = async { tokio::join!(sleep(RETRY_AFTER), members.changed()) };
@@ -130,9 +62,13 @@ impl Table {
     }
 
     async fn hear_from_catalog(&self, node: &Node) -> bool {
-        let is_read = self.read_since(node, Instant::now()).await.is_ok();
+        let (is_resting, has_state) = {
+            let reader = self.reader.lock().await;
+            (reader.is_resting(), reader.state_read_at.elapsed() < RETRY_AFTER * 2)
+        };
+        let is_read = is_resting || self.read_since(node, Instant::now()).await.is_ok();
         let pause = if is_read { READ_EVERY } else { RETRY_AFTER };
-        tokio::join!(sleep(pause), self.hear_from_other_watchers(node, is_read));
+        tokio::join!(sleep(pause), self.hear_from_other_watchers(node, is_read && has_state));
         is_read
     }
 
@@ -160,7 +96,7 @@ impl Table {
         can_wait
     }
 
-    /// They may know more than a watcher that has lost the catalog, or that started while the index
+    /// They may know more than a watcher that has lost the catalog or the store, or that started while the index
     /// was behind and so has seen nothing that proves it fresh.
     async fn hear_from_other_watchers(&self, node: &Node, reads_catalog: bool) {
         let lacks_proof = |news: &News| news.facts.root.is_some() && news.proof.is_none();
@@ -180,26 +116,39 @@ impl Table {
         .await;
     }
 
-    /// The table as a read that began after `since` showed it.
-    async fn read_since(&self, node: &Node, since: Instant) -> Result<lakepin_lake::Table> {
+    /// Makes sure that a read of the table has begun after `since`.
+    async fn read_since(&self, node: &Node, since: Instant) -> Result<()> {
         let mut reader = self.reader.lock().await;
-        if reader.read_at < since {
-            let read = reader.read(node).await.and_then(|news| match self.accept(news) {
-                true => Ok(()),
-                false => Err(ErrorCode::NotFound
-                    .because(format!("table {} was just replaced", self.name))
-                    .into()),
-            });
-            let error = read.clone().err().map(|failure| failure.for_client(false));
-            let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
-            if gone {
-                node.tables.write().retain(|_, table| !std::ptr::eq(&**table, self));
-            }
+        if reader.table_read_at >= since {
+            return Ok(());
+        }
+        let read = reader.read_table().await;
+        // The store's trouble is still to be told, if it is what keeps the news old.
+        let has_state = reader.state_read_at.elapsed() < WATCHER_BEHIND;
+        self.take_read(node, read, has_state)
+    }
+
+    async fn read_state(&self, node: &Node) -> Result<()> {
+        let (follower, began) = (self.reader.lock().await.follower.clone(), Instant::now());
+        let read = match follower.refresh_state().await {
+            Ok(has_changed) => Ok(self.reader.lock().await.note_state_read(began, has_changed)),
+            Err(error) => Err(failure_of(error)),
+        };
+        self.take_read(node, read, false)
+    }
+
+    fn take_read(&self, node: &Node, read: Result<News>, clears_error: bool) -> Result<()> {
+        let read = read.map(|news| _ = self.accept(news));
+        let error = read.clone().err().map(|failure| failure.for_client(false));
+        let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
+        if gone {
+            node.tables.write().retain(|_, table| !std::ptr::eq(&**table, self));
+        }
+        if error.is_some() || clears_error {
             self.state
                 .send_modify(|state| (state.read_error, state.gone) = (error, state.gone || gone));
-            read?;
         }
-        Ok(reader.table.clone())
+        read
     }
 
     /// Takes in `news`, unless it is about another table or index of this name.
@@ -256,10 +205,36 @@ impl Table {
 
     pub async fn resolve_here(&self, node: &Node, wanted: &Wanted) -> Result<(Resolution, Report)> {
         let asked_at = Instant::now();
-        let table = self.read_since(node, asked_at).await?;
-        let resolution = lakepin_version::resolve(&table, self.objects().store(), wanted)
-            .await
-            .map_err(Failure::from)?;
-        Ok((resolution, self.state.borrow().news.clone().report(asked_at)))
+        self.read_since(node, asked_at).await?;
+        let follower = self.reader.lock().await.follower.clone();
+        let resolve = async || {
+            lakepin_version::resolve(&follower.latest(), wanted).await.map_err(Failure::from)
+        };
+        // A known version stays right, unless its snapshot is about to get one of another definition.
+        let mut resolution = resolve().await;
+        let is_settled = matches!(resolution, Ok(Resolution::Root(_)))
+            && follower.latest().state.pending.is_none();
+        let is_polled = matches!(wanted, Wanted::AtLeast(_)) && resolution.is_ok();
+        if !is_settled && !is_polled {
+            self.read_state(node).await?;
+            resolution = resolve().await;
+        }
+        if let (Ok(Resolution::NotIndexedYet(id)), false) = (&resolution, is_polled) {
+            self.ask_for_version(*id).await;
+        }
+        Ok((resolution?, self.state.borrow().news.clone().report(asked_at)))
+    }
+
+    async fn ask_for_version(&self, snapshot_id: i64) {
+        let mut reader = self.reader.lock().await;
+        if !reader.is_time_to_ask_for(snapshot_id) {
+            return;
+        }
+        let store = reader.store.clone();
+        tokio::spawn(async move {
+            if let Err(error) = request_version(&store, snapshot_id).await {
+                tracing::warn!(snapshot_id, %error, "cannot ask the indexers for a version");
+            }
+        });
     }
 }

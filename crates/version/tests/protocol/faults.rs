@@ -16,7 +16,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::invariants::Invariants;
-use crate::world::{BUCKET, World, name, now};
+use crate::world::{BUCKET, Manner, World, name, now};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
@@ -28,8 +28,8 @@ pub enum Fault {
 /// A defect that has the effect of one of the protocol's safeguards being left out.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
-    /// Commits do not assert the guard.
-    NoGuard,
+    /// The store ignores the condition of a write.
+    NoCondition,
     /// The publisher does not see that an object is gone.
     NoExistenceCheck,
     /// Superseded snapshots are not tagged.
@@ -81,6 +81,7 @@ pub struct Process {
     fates: Option<Arc<Mutex<Fates>>>,
     invariants: Option<Arc<Mutex<Invariants>>>,
     pub crashed: Arc<Notify>,
+    pub is_indexer: bool,
 }
 
 const LOST: &str = "a message was lost";
@@ -96,7 +97,13 @@ impl Process {
     }
 
     pub fn flawless(world: &World) -> Self {
-        Self { world: world.clone(), fates: None, invariants: None, crashed: Arc::default() }
+        Self {
+            world: world.clone(),
+            fates: None,
+            invariants: None,
+            crashed: Arc::default(),
+            is_indexer: false,
+        }
     }
 
     pub fn catalog(&self) -> Catalog {
@@ -177,10 +184,20 @@ impl Backend for Link {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> lakepin_lake::Result<Loaded> {
-        let (link, mut requirements, mut updates) =
+        let (link, requirements, mut updates) =
             (self.clone(), requirements.to_vec(), updates.to_vec());
-        if self.process.has(Bug::NoGuard) {
-            requirements.clear();
+        let is_tag = |update: &TableUpdate| matches!(update, TableUpdate::SetSnapshotRef { .. });
+        let manner = self.process.world.lake.lock().manner;
+        match manner {
+            Manner::Crowded if self.process.is_indexer => {
+                return Err(Error::Conflict("lost".into()));
+            }
+            Manner::ReadOnly => return Err(Error::Denied("no commits".into())),
+            Manner::RefusesTags if updates.iter().any(is_tag) => {
+                return Err(Error::Denied("no tags".into()));
+            }
+            Manner::DropsTags => updates.retain(|update| !is_tag(update)),
+            _ => {}
         }
         if self.process.has(Bug::NoPins) {
             updates.retain(|update| {
@@ -215,11 +232,19 @@ impl ObjectStore for Process {
         &self,
         path: &Path,
         payload: PutPayload,
-        options: PutOptions,
+        mut options: PutOptions,
     ) -> Result<PutResult> {
+        if self.has(Bug::NoCondition) {
+            options.mode = PutMode::Overwrite;
+        }
         self.store_request("put", || {
-            self.world.lake.lock().written.push(path.clone());
-            now(self.world.bucket.put_opts(path, payload, options))
+            let is_new = !self.world.exists(path);
+            let written = now(self.world.bucket.put_opts(path, payload, options))?;
+            self.world.lake.lock().written.extend(is_new.then(|| path.clone()));
+            if path.extension() == Some("json") {
+                self.check(Invariants::after_commit);
+            }
+            Ok(written)
         })
         .await
     }

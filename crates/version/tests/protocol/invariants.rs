@@ -10,7 +10,7 @@ use object_store::path::Path;
 use tokio::time::Instant;
 
 use crate::faults::Process;
-use crate::world::{World, name, now, path_of};
+use crate::world::{Manner, World, name, now, path_of};
 
 const HOLD: Duration = Duration::from_secs(130);
 
@@ -18,18 +18,20 @@ pub struct Invariants {
     world: World,
     observer: Catalog,
     pub violations: Vec<String>,
-    index: Option<Index>,
+    index: Option<Known>,
     objects_of: HashMap<ObjectId, Vec<Path>>,
 }
 
 /// What is remembered of the index that exists now.
-struct Index {
+struct Known {
     state: IndexState,
-    had_snapshots: bool,
+    /// The snapshot and the definition that each of the users' tags resolves to.
+    tagged: HashMap<String, (Option<i64>, ObjectId)>,
     versioned: Vec<i64>,
     needed: HashSet<Path>,
     needed_until: HashMap<Path, Instant>,
-    /// Snapshots that queries may still read, since when.
+    /// Snapshots that queries may still read and that our tags covered when they were superseded,
+    /// each with the time when it ceased to be the head.
     superseded: Vec<(i64, Instant)>,
 }
 
@@ -71,10 +73,12 @@ impl Invariants {
     }
 
     fn check_state(&mut self) -> Verdict {
-        let table = now(self.observer.load(&name())).unwrap();
         let before = self.index.take();
-        let Some(state) = IndexState::of(&table).unwrap() else { return Ok(()) };
-        let store = IndexStore::new(&table, &state.definition);
+        let loaded = match now(Index::load(&self.observer, &name())) {
+            Err(Error::NotIndexed(_)) => return Ok(()),
+            loaded => loaded.unwrap(),
+        };
+        let Index { table, state, store, .. } = loaded.clone();
         let versions =
             now(Versions::load(&state, &store)).map_err(|_| "a chunk of the log is gone")?;
         let retained = versions.retained(&table);
@@ -82,9 +86,13 @@ impl Invariants {
         for entry in retained.iter().chain(&state.current) {
             needed.extend(self.objects_of(&store, entry.root)?.iter().cloned());
         }
-        let mut index = Index {
+        let version_of = |tag: Kept| match now(resolve(&loaded, &Wanted::Ref(tag.name.clone()))) {
+            Ok(Resolution::Root(entry)) => Some((tag.name, (entry.snapshot_id, entry.definition))),
+            _ => None,
+        };
+        let mut index = Known {
             state,
-            had_snapshots: table.metadata.snapshots().len() > 0,
+            tagged: kept(&table).into_iter().filter_map(version_of).collect(),
             versioned: retained.iter().filter_map(|entry| entry.snapshot_id).collect(),
             needed,
             needed_until: HashMap::new(),
@@ -104,13 +112,13 @@ impl Invariants {
         ids.sort_unstable();
         let sample = ids.get(lake.commits % ids.len().max(1)).copied();
         drop(lake);
-        sample.map_or(Ok(()), |id| self.check_answers(&table, &store, id))
+        sample.map_or(Ok(()), |id| self.check_answers(&loaded, id))
     }
 
-    fn check_succession(&self, before: Index, after: &mut Index, table: &Table) -> Verdict {
+    fn check_succession(&self, before: Known, after: &mut Known, table: &Table) -> Verdict {
         let is_retained = |id: &i64| table.metadata.snapshot_by_id(*id).is_some();
         let (old, new) = (&before.state, &after.state);
-        if before.had_snapshots && old != new {
+        if old != new {
             require(new.generation == old.generation + 1, "a commit overwrote another")?;
         }
         let kept = before
@@ -119,6 +127,10 @@ impl Invariants {
             .filter(|id| is_retained(id))
             .all(|id| after.versioned.contains(id));
         require(kept, "a retained snapshot lost its version")?;
+        let is_unchanged = |(tag, version)| {
+            !table.refs.contains_key(tag) || after.tagged.get(tag) == Some(version)
+        };
+        require(before.tagged.iter().all(is_unchanged), "a kept name changed its definition")?;
         let snapshot_of = |state: &IndexState| state.current.and_then(|entry| entry.snapshot_id);
         let lake = self.world.lake.lock();
         if let Some(served) = snapshot_of(old).filter(|id| lake.main().contains(id)) {
@@ -129,45 +141,52 @@ impl Invariants {
         }
         after.superseded = before.superseded;
         after.superseded.retain(|(_, since)| since.elapsed() < HOLD);
+        let has_files =
+            |id| table.metadata.snapshots().any(|it| lake.has_files_of(it.snapshot_id(), id));
         require(
-            after.superseded.iter().all(|(id, _)| is_retained(id)),
+            after.superseded.iter().all(|&(id, _)| has_files(id)),
             "a snapshot expired under running queries",
         )?;
         if old.current != new.current {
-            after
-                .superseded
-                .extend(snapshot_of(old).filter(is_retained).map(|id| (id, Instant::now())));
+            let is_covered =
+                |id: &i64| tags(table).iter().any(|it| lake.has_files_of(it.snapshot_id, *id));
+            let since = |id| match table.metadata.current_snapshot_id() == Some(id) {
+                true => (id, Instant::now()),
+                false => (id, lake.left_head_at[&id]),
+            };
+            after.superseded.extend(snapshot_of(old).filter(is_covered).map(since));
         }
         after.needed_until = before.needed_until;
         after.needed_until.extend(before.needed.into_iter().map(|path| (path, Instant::now())));
         Ok(())
     }
 
-    fn check_answers(&self, table: &Table, store: &IndexStore, id: i64) -> Verdict {
-        let at_least = now(resolve(table, store, &Wanted::AtLeast(id))).unwrap();
-        let exact = now(resolve(table, store, &Wanted::Exact(id))).unwrap();
+    fn check_answers(&self, index: &Index, id: i64) -> Verdict {
+        let table = &index.table;
+        let at_least = now(resolve(index, &Wanted::AtLeast(id))).unwrap();
+        let exact = now(resolve(index, &Wanted::Exact(id))).unwrap();
         let lake = self.world.lake.lock();
         let is_retained = table.metadata.snapshot_by_id(id).is_some();
         let at_least_is_right = match at_least {
             Resolution::Root(entry) => {
                 lake.main().contains(&id) && lake.ancestry(entry.snapshot_id).contains(&id)
             }
-            Resolution::Abandoned => !lake.main().contains(&id),
-            Resolution::NotIndexedYet => lake.main().contains(&id),
+            Resolution::Abandoned | Resolution::Stranded => !lake.main().contains(&id),
+            Resolution::NotIndexedYet(_) => lake.main().contains(&id),
             Resolution::Unknown => !is_retained,
             Resolution::Expired => true,
             Resolution::Untraced => {
-                let current = IndexState::of(table).unwrap().and_then(|state| state.current);
+                let current = index.state.current;
                 current.and_then(|entry| entry.snapshot_id) != lake.metadata.current_snapshot_id()
             }
-            Resolution::BeforeIndex => false,
+            Resolution::BeforeIndex | Resolution::Aside(_) | Resolution::CherryPicked(_) => false,
         };
         require(at_least_is_right, "at_least got a wrong answer")?;
         let exact_is_right = match exact {
             Resolution::Root(entry) => is_retained && entry.snapshot_id == Some(id),
-            Resolution::NotIndexedYet | Resolution::BeforeIndex => is_retained,
+            Resolution::NotIndexedYet(_) | Resolution::BeforeIndex => is_retained,
             Resolution::Unknown | Resolution::Expired => !is_retained,
-            Resolution::Abandoned | Resolution::Untraced => false,
+            _ => false,
         };
         require(exact_is_right, "exact got a wrong answer")
     }
@@ -191,7 +210,7 @@ impl Invariants {
     /// What must hold once the table has been quiet, and the processes healthy, for long enough.
     pub fn at_rest(&self) -> Verdict {
         let table = now(self.observer.load(&name())).unwrap();
-        let Index { state, needed, .. } = self.index.as_ref().ok_or("the index is gone")?;
+        let Known { state, needed, .. } = self.index.as_ref().ok_or("the index is gone")?;
         let store = IndexStore::new(&table, &state.definition);
         let versions = now(Versions::load(state, &store)).unwrap();
         require(
@@ -205,8 +224,16 @@ impl Invariants {
         let head = table.metadata.current_snapshot_id();
         let only_guard =
             matches!(&tags(&table)[..], [tag] if tag.is_guard && Some(tag.snapshot_id) == head);
-        require(only_guard, "a tag was never released")?;
-        let named = &table.metadata.properties()["lakepin.head"];
+        let manner = self.world.lake.lock().manner;
+        require(only_guard || manner != Manner::Willing, "a tag was never released")?;
+        let root = state.current.map(|entry| entry.root.id.to_string()).unwrap_or_default();
+        let record = table.metadata.properties().get("lakepin.head");
+        require(
+            record.is_some_and(|record| record.contains(&root))
+                || matches!(manner, Manner::Crowded | Manner::ReadOnly),
+            "the table never recorded the current version",
+        )?;
+        let named = serde_json::to_string(state).unwrap();
         let is_used = |&(object, _): &(ObjectId, u64)| {
             needed.contains(&path_of(&store.location_of(object)))
                 || named.contains(&object.to_string())

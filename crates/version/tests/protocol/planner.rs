@@ -12,21 +12,21 @@ const MAX_SEGMENTS: usize = 3;
 
 pub struct Planner {
     pub catalog: Catalog,
+    pub follower: Follower,
     pub publisher: Publisher,
     /// The last finished task that is not known to be published, and the folder that it is in.
     unpublished: Option<(String, SegmentEntry, ObjectRef)>,
 }
 
 impl Planner {
-    pub fn new(catalog: Catalog, timing: Timing) -> Self {
-        let publisher = Publisher::new(catalog.clone(), name(), timing);
-        Self { catalog, publisher, unpublished: None }
+    pub async fn open(catalog: Catalog, timing: Timing) -> Result<Self> {
+        let follower = Follower::open(&catalog, &name()).await?;
+        let publisher = Publisher::new(follower.clone(), timing);
+        Ok(Self { catalog, follower, publisher, unpublished: None })
     }
 
     pub async fn load(&self) -> Result<(Table, IndexState, IndexStore)> {
-        let table = self.catalog.load(&name()).await?;
-        let state = IndexState::of(&table)?.ok_or(Error::NotIndexed(name()))?;
-        let store = IndexStore::new(&table, &state.definition);
+        let Index { table, state, store, .. } = self.follower.refresh().await?;
         Ok((table, state, store))
     }
 
@@ -40,19 +40,16 @@ impl Planner {
         let outcome = if let Some(id) = skipped.filter(|_| !is_behind) {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
             let base = versions.retained(&table).first().copied();
-            let root = Root::new(&table, &state.definition, Some(id))?;
+            let snapshot = table.metadata.snapshot_by_id(id).unwrap();
+            let root = Root::new(&table, state.definition_for(snapshot, None), Some(id))?;
             let older = [self.fill(root, base, &store).await?];
-            self.publisher
-                .publish(&store, Publication { older: &older, ..Publication::default() })
-                .await
+            self.publisher.publish(Publication { older: &older, ..Publication::default() }).await
         } else if is_behind || merge {
             let definition = state.pending.as_ref().unwrap_or(&state.definition);
             let root = Root::new(&table, definition, table.metadata.current_snapshot_id())?;
             let root = self.fill(root, state.current.filter(|_| is_behind), &store).await?;
             let replaces = state.current.map(|entry| entry.root);
-            self.publisher
-                .publish(&store, Publication { current: Some(&root), replaces, older: &[] })
-                .await
+            self.publisher.publish(Publication { current: Some(&root), replaces, older: &[] }).await
         } else {
             return Ok(false);
         };

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use iceberg::TableUpdate;
 use lakepin_lake::Table;
-use lakepin_version::Resolution::{Abandoned, BeforeIndex, Expired, NotIndexedYet, Unknown};
-use lakepin_version::Wanted::{AtLeast, Exact, Ref};
+use lakepin_version::Resolution::{
+    Abandoned, Aside, BeforeIndex, CherryPicked, Expired, NotIndexedYet, Stranded, Unknown,
+};
+use lakepin_version::Wanted::{AsOf, AtLeast, Exact, Ref};
 use lakepin_version::*;
-use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::faults::{Fates, Fault, Process};
 use crate::invariants::Invariants;
 use crate::planner::Planner;
-use crate::world::{World, name, now, path_of, spec};
+use crate::world::{Manner, World, name, now, path_of, spec};
 
 struct Scene {
     world: World,
@@ -26,14 +27,14 @@ struct Scene {
 
 impl Scene {
     fn new(world: &World) -> Self {
-        let planner = Planner::new(Process::flawless(world).catalog(), Timing::default());
+        let planner =
+            now(Planner::open(Process::flawless(world).catalog(), Timing::default())).unwrap();
         Self { world: world.clone(), collector: Collector::new(planner.publisher.clone()), planner }
     }
 
     async fn indexed(world: World) -> Self {
-        let scene = Self::new(&world);
-        create(&scene.planner.catalog, &name(), &spec(&["id"])).await.unwrap();
-        scene
+        create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"])).await.unwrap();
+        Self::new(&world)
     }
 
     fn load(&self) -> (Table, IndexState, IndexStore) {
@@ -48,11 +49,25 @@ impl Scene {
 
     /// The snapshot that is served, or why none is.
     fn ask(&self, wanted: Wanted) -> std::result::Result<i64, Resolution> {
-        let (table, _, store) = self.load();
-        match now(resolve(&table, &store, &wanted)).unwrap() {
-            Resolution::Root(entry) => Ok(entry.snapshot_id.unwrap()),
+        self.entry(wanted).map(|entry| entry.snapshot_id.unwrap())
+    }
+
+    fn entry(&self, wanted: Wanted) -> std::result::Result<Entry, Resolution> {
+        let index = now(Index::load(&self.planner.catalog, &name())).unwrap();
+        match now(resolve(&index, &wanted)).unwrap() {
+            Resolution::Root(entry) => Ok(entry),
             refusal => Err(refusal),
         }
+    }
+
+    async fn alter(&self, filters: &[&str]) -> Definition {
+        alter(&self.planner.catalog, &name(), |_, _| Ok(spec(filters))).await.unwrap().1
+    }
+
+    fn is_recorded(&self) -> bool {
+        let (table, state, _) = self.load();
+        let root = state.current.unwrap().root.id.to_string();
+        table.metadata.properties().get("lakepin.head").is_some_and(|head| head.contains(&root))
     }
 
     /// Tends and collects for so many seconds, and returns what the last round found lost.
@@ -60,6 +75,7 @@ impl Scene {
         let (until, mut lost) = (Instant::now() + Duration::from_secs(seconds), Vec::new());
         while Instant::now() < until {
             sleep(Duration::from_secs(1)).await;
+            self.planner.follower.refresh().await.unwrap();
             self.planner.publisher.tend().await.unwrap();
             let round = self.collector.collect(&HashSet::new()).await.unwrap();
             lost = round.map_or(lost, |round| round.lost);
@@ -100,7 +116,7 @@ async fn an_empty_table_has_a_version_until_its_first_snapshot_has_one() {
     assert_eq!(root, Root::new(&table, &state.definition, None).unwrap());
     let first = scene.world.append();
     assert_eq!(scene.load().1.current, state.current);
-    assert_eq!(scene.ask(AtLeast(first)), Err(NotIndexedYet));
+    assert_eq!(scene.ask(AtLeast(first)), Err(NotIndexedYet(first)));
     scene.planner.step(false).await.unwrap();
     assert_eq!(scene.ask(AtLeast(first)), Ok(first));
     assert!(scene.load().1.generation > state.generation);
@@ -117,7 +133,7 @@ async fn exact_and_ref_serve_every_retained_snapshot_since_the_index() {
         ids.push(scene.publish_append().await);
     }
     world.tag("training-set", ids[2]);
-    assert_eq!(scene.ask(Ref("training-set".into())), Err(NotIndexedYet));
+    assert_eq!(scene.ask(Ref("training-set".into())), Err(NotIndexedYet(ids[2])));
     let current = scene.load().1.current;
     while scene.planner.step(false).await.unwrap() {}
     scene.idle(600).await;
@@ -143,17 +159,31 @@ async fn a_rollback_abandons_what_it_undoes() {
     let (s1, s2) = (scene.publish_append().await, scene.publish_append().await);
     scene.world.move_main(s1);
     assert_eq!(scene.ask(AtLeast(s2)), Err(Abandoned));
-    assert_eq!(scene.ask(AtLeast(s1)), Err(NotIndexedYet));
+    assert_eq!(scene.ask(AtLeast(s1)), Err(NotIndexedYet(s1)));
     let s3 = scene.publish_append().await;
     assert_eq!((scene.ask(AtLeast(s1)), scene.ask(Exact(s2))), (Ok(s3), Ok(s2)));
     scene.idle(150).await;
     scene.world.expire();
     assert_eq!((scene.ask(AtLeast(s2)), scene.ask(Exact(s2))), (Err(Abandoned), Err(Expired)));
     let staged = scene.world.append_to("audit");
-    assert_eq!(scene.ask(AtLeast(staged)), Err(NotIndexedYet));
+    assert_eq!(scene.ask(AtLeast(staged)), Err(Aside(Some("audit".into()))));
     scene.world.move_main(staged);
     scene.planner.step(false).await.unwrap();
     assert_eq!(scene.ask(AtLeast(staged)), Ok(staged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_main_never_held_is_not_blamed_on_a_rollback() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let (picked, dropped) = (scene.world.append_to("audit"), scene.world.append_to("trial"));
+    scene.publish_append().await;
+    let copy = scene.world.cherry_pick(picked);
+    assert_eq!(scene.ask(AtLeast(picked)), Err(CherryPicked(copy)));
+    assert_eq!(scene.ask(AtLeast(dropped)), Err(Aside(Some("trial".into()))));
+    scene.world.remove_refs(|name| name == "audit" || name == "trial");
+    assert_eq!(scene.ask(AtLeast(picked)), Err(CherryPicked(copy)));
+    assert_eq!(scene.ask(AtLeast(dropped)), Err(Stranded));
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,12 +191,12 @@ async fn a_staged_snapshot_is_awaited_while_main_can_still_move_to_it() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.publish_append().await;
     let (staged, rival) = (scene.world.stage(), scene.world.stage());
-    assert_eq!(scene.ask(AtLeast(staged)), Err(NotIndexedYet));
+    assert_eq!(scene.ask(AtLeast(staged)), Err(Aside(None)));
     scene.world.move_main(staged);
     scene.planner.step(false).await.unwrap();
     assert_eq!(
         (scene.ask(AtLeast(staged)), scene.ask(AtLeast(rival))),
-        (Ok(staged), Err(Abandoned))
+        (Ok(staged), Err(Stranded))
     );
 }
 
@@ -190,26 +220,12 @@ async fn history_that_expired_while_no_indexer_ran_is_recovered_or_admitted_lost
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_planner_that_catches_up_soon_keeps_the_whole_gap_again() {
-    let mut scene = Scene::indexed(World::new(9)).await;
-    scene.planner.publisher.catch_up().await;
-    scene.publish_append().await;
-    let mut gaps = Vec::new();
-    for _ in 0..8 {
-        let published = Instant::now();
-        scene.publish_append().await;
-        gaps.push(published.elapsed().as_secs());
-    }
-    assert_eq!(gaps, [1, 1, 1, 1, 1, 2, 2, 2]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn pins_last_the_hold_and_no_longer() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let s1 = scene.publish_append().await;
-    let published = Instant::now();
-    let s2 = scene.publish_append().await;
-    assert!(published.elapsed() >= Duration::from_secs(2));
+    let s2 = scene.world.rewrite();
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(scene.tagged(), [s2, s1]);
     scene.idle(129).await;
     assert_eq!(scene.tagged(), [s2, s1]);
     assert!(tags(&scene.load().0).iter().all(|tag| tag.expires_at_ms.is_some() && !tag.is_stale()));
@@ -226,20 +242,176 @@ async fn pins_last_the_hold_and_no_longer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_writer_meets_few_commits_and_its_compactions_are_pinned_in_time() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let before = scene.commits();
+    for second in 1..=600 {
+        let served = scene.publish_append().await;
+        if second % 100 == 0 {
+            scene.world.rewrite();
+            scene.planner.step(false).await.unwrap();
+            assert!(scene.tagged().contains(&served));
+        }
+        scene.idle(1).await;
+    }
+    let ours = scene.commits() - before - 606;
+    assert!((6..=24).contains(&ours), "{ours}");
+    scene.idle(4).await;
+    assert!(scene.is_recorded());
+}
+
+#[tokio::test(start_paused = true)]
+async fn where_expiry_follows_each_rewrite_every_served_snapshot_is_kept() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.world.append();
+    let mut served = vec![scene.publish_append().await];
+    scene.world.expire();
+    for _ in 0..100 {
+        served.push(scene.world.rewrite());
+        scene.planner.step(false).await.unwrap();
+        scene.world.expire();
+        scene.idle(1).await;
+    }
+    let table = scene.load().0;
+    served.retain(|&id| table.metadata.snapshot_by_id(id).is_none());
+    assert_eq!(served, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_lives_its_whole_life_on_a_catalog_that_takes_no_tags_or_no_commits() {
+    for manner in [Manner::RefusesTags, Manner::DropsTags, Manner::ReadOnly] {
+        let world = World::new(9);
+        let first = world.append();
+        world.lake.lock().manner = manner;
+        let mut scene = Scene::indexed(world.clone()).await;
+        let catalog = Process::flawless(&world).catalog();
+        assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
+        scene.planner.step(false).await.unwrap();
+        let (second, altered) = (world.rewrite(), scene.alter(&["notes"]).await);
+        scene.planner.step(false).await.unwrap();
+        scene.idle(300).await;
+        assert_eq!(scene.entry(AtLeast(second)).unwrap().definition, altered.id);
+        assert_eq!(scene.ask(Exact(first)), Ok(first));
+        assert_eq!(scene.is_recorded(), manner != Manner::ReadOnly);
+        let commits = scene.commits();
+        scene.idle(1000).await;
+        assert_eq!(scene.commits(), commits);
+        assert!(keep(&catalog, &scene.load().0, "set", None).await.is_err());
+        drop_index(&catalog, &name()).await.unwrap();
+        assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+        assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
+        assert_eq!(scene.stored(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_state_file_is_restored_from_the_record() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let first = scene.publish_append().await;
+    scene.idle(5).await;
+    let second = scene.publish_append().await;
+    let (_, lost, store) = scene.load();
+    scene.world.lose(&format!("{}/state.json", store.location()));
+    let mut restarted = Scene::new(&scene.world);
+    assert_eq!(restarted.ask(AtLeast(first)), Ok(first));
+    restarted.planner.step(false).await.unwrap();
+    assert_eq!(restarted.ask(AtLeast(first)), Ok(second));
+    assert!(scene.load().1.generation > lost.generation + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_name_keeps_its_definition() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let (catalog, head) = (scene.planner.catalog.clone(), scene.publish_append().await);
+    let mut sets = Vec::new();
+    for (set, filter) in [("a", "notes"), ("b", "id"), ("c", "notes")] {
+        keep(&catalog, &scene.load().0, set, None).await.unwrap();
+        sets.push((set, scene.entry(Exact(head)).unwrap()));
+        scene.alter(&[filter]).await;
+        scene.planner.step(false).await.unwrap();
+    }
+    let skipped = scene.world.append();
+    scene.world.tag("unbuilt", skipped);
+    let before = scene.load().1.definition.id;
+    scene.world.append();
+    let latest = scene.alter(&["id", "notes"]).await.id;
+    while scene.planner.step(false).await.unwrap() {}
+    assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
+    scene.world.move_main(skipped);
+    scene.planner.step(false).await.unwrap();
+    scene.idle(600).await;
+    assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
+    assert_eq!(scene.entry(Exact(skipped)).unwrap().definition, latest);
+    let store = scene.load().2;
+    for &(set, entry) in &sets {
+        assert_eq!(scene.entry(Ref(set.into())), Ok(entry));
+        store.header::<Root>(entry.root).await.unwrap();
+    }
+
+    scene.world.remove_refs(|name| name == "a" || name == "b");
+    keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
+    assert_eq!(scene.entry(Ref("a".into())), scene.entry(Exact(head)));
+    scene.idle(600).await;
+    assert!(store.header::<Root>(sets[1].1.root).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn as_of_gives_the_head_at_that_time_or_admits_that_it_is_gone() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let mut ids = Vec::new();
+    for _ in 0..4 {
+        ids.push(scene.publish_append().await);
+    }
+    scene.world.move_main(ids[2]);
+    scene.planner.step(false).await.unwrap();
+    scene.world.log_heads(&[(ids[0], 10), (ids[1], 20), (ids[2], 30), (ids[3], 40), (ids[2], 50)]);
+    let heads = |scene: &Scene| [5, 10, 19, 25, 35, 45, 55].map(|ms| scene.ask(AsOf(ms)));
+    let [s0, s1, s2, s3] = [0, 1, 2, 3].map(|at| Ok(ids[at]));
+    let before = [Err(Unknown), s0.clone(), s0.clone(), s1, s2.clone(), s3, s2.clone()];
+    assert_eq!(heads(&scene), before);
+
+    // PyIceberg's expiry leaves holes in the log.
+    scene.world.remove_refs(|name| name != "main");
+    scene.world.tag("first", ids[0]);
+    scene.world.expire();
+    scene.world.log_heads(&[(ids[0], 10), (ids[2], 30), (ids[2], 50)]);
+    let gone = || Err(Expired);
+    assert_eq!(heads(&scene), [Err(Unknown), s0, gone(), gone(), gone(), gone(), s2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_that_takes_a_dropped_ones_name_is_indexed_whatever_renames_came_before() {
+    for renames in [&[][..], &["other", "id"], &["other", "third", "other", "id"]] {
+        let scene = Scene::indexed(World::new(9)).await;
+        let filters = || {
+            let (table, state, _) = scene.load();
+            state.definition.columns_in(&table.metadata, table.metadata.current_schema()).filters
+        };
+        renames.iter().for_each(|name| scene.world.set_column(1, Some(name)));
+        for (dropped, added) in [(1, 6), (6, 7)] {
+            scene.world.set_column(dropped, None);
+            assert_eq!(filters(), [0; 0]);
+            scene.world.set_column(added, Some("id"));
+            assert_eq!(filters(), [added]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
     for step in 0..20 {
         let mut scene = Scene::indexed(World::new(9)).await;
         scene.publish_append().await;
         let (id, generation) = (scene.world.append(), scene.load().1.generation);
-        let (root, replaces, store) = scene.next_root().await;
+        let (root, replaces, _) = scene.next_root().await;
         let (fates, invariants) =
             (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&scene.world))));
-        fates.lock().forced.push((step, Fault::Loss));
         let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
-        let publisher = Publisher::new(catalog, name(), Timing::default());
-        let publish = || {
-            publisher.publish(&store, Publication { current: Some(&root), replaces, older: &[] })
-        };
+        let publisher = Planner::open(catalog, Timing::default()).await.unwrap().publisher;
+        let first_step = fates.lock().steps;
+        fates.lock().forced.push((first_step + step, Fault::Loss));
+        let publish =
+            || publisher.publish(Publication { current: Some(&root), replaces, older: &[] });
         if publish().await.is_err() {
             assert_eq!(
                 scene.load().1.generation,
@@ -264,7 +436,7 @@ async fn a_paused_planner_cannot_publish_what_was_condemned_or_deleted() {
         let segment = root.segments[0].segment.id;
         assert_eq!(scene.world.exists(&path_of(&store.location_of(segment))), !is_deleted);
         let publication = Publication { current: Some(&root), replaces, older: &[] };
-        let refusal = paused.planner.publisher.publish(&store, publication).await.unwrap_err();
+        let refusal = paused.planner.publisher.publish(publication).await.unwrap_err();
         assert!(
             matches!(&refusal, Error::Collected(gone) if gone.contains(&root.file_lists[0].id) && gone.contains(&segment))
         );
@@ -291,7 +463,7 @@ async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
         scene.collector.collect(&keep.into()).await.unwrap();
     }
     let publication = Publication { current: Some(&root), replaces, older: &[] };
-    scene.planner.publisher.publish(&store, publication).await.unwrap();
+    scene.planner.publisher.publish(publication).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -301,16 +473,13 @@ async fn lost_objects_are_noticed_and_a_lost_log_is_rebuilt() {
     for _ in 0..10 {
         ids.push(scene.publish_append().await);
     }
-    let (table, state, store) = scene.load();
-    let head: serde_json::Value =
-        serde_json::from_str(&table.metadata.properties()["lakepin.head"]).unwrap();
-    let chunk = head["log"][0]["id"].as_str().unwrap().parse().unwrap();
+    let (_, state, store) = scene.load();
+    let chunk =
+        serde_json::to_value(&state).unwrap()["log"][0]["id"].as_str().unwrap().parse().unwrap();
     let segment =
         store.header::<Root>(state.current.unwrap().root).await.unwrap().segments[0].segment.id;
     for object in [chunk, segment] {
-        let path = path_of(&store.location_of(object));
-        scene.world.bucket.delete(&path).await.unwrap();
-        scene.world.lake.lock().written.retain(|written| *written != path);
+        scene.world.lose(&store.location_of(object));
     }
     assert!(scene.idle(300).await.contains(&segment));
     scene.planner.step(true).await.unwrap();
@@ -322,14 +491,15 @@ async fn lost_objects_are_noticed_and_a_lost_log_is_rebuilt() {
 async fn the_old_definition_serves_until_the_altered_one_is_built() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.publish_append().await;
-    let (table, old, _) = scene.load();
+    let (_, old, _) = scene.load();
     let catalog = scene.planner.catalog.clone();
-    let new = alter(&catalog, &name(), &spec(&["ID", "\"a.b\""])).await.unwrap();
+    let new = scene.alter(&["ID", "\"a.b\""]).await;
     assert_eq!(new.columns.filters, [1, 3]);
-    assert_eq!(alter(&catalog, &name(), &new.spec(&table.metadata)).await.unwrap(), new);
+    assert_eq!(alter(&catalog, &name(), |spec, _| Ok(spec)).await.unwrap().1, new);
+    scene.load();
     let error = Some(IndexerError { definition: new.id, message: "a file is ORC".into() });
     scene.planner.publisher.report_error(error.clone()).await.unwrap();
-    let (stale, replaces, store) = scene.next_root().await;
+    let (stale, replaces, _) = scene.next_root().await;
     let state = scene.load().1;
     assert_eq!(
         (state.definition, state.current, state.error),
@@ -339,7 +509,7 @@ async fn the_old_definition_serves_until_the_altered_one_is_built() {
     let state = scene.load().1;
     assert_eq!((state.definition, state.pending, state.error), (new, None, None));
     let late = Publication { current: Some(&stale), replaces, older: &[] };
-    assert!(matches!(scene.planner.publisher.publish(&store, late).await, Err(Error::Outdated(_))));
+    assert!(matches!(scene.planner.publisher.publish(late).await, Err(Error::Outdated(_))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -350,7 +520,7 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
         let mut scene = Scene::indexed(world.clone()).await;
         scene.publish_append().await;
         scene.publish_append().await;
-        let (root, replaces, store) = scene.next_root().await;
+        let (root, replaces, _) = scene.next_root().await;
         let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
         fates.lock().forced.push((step, Fault::Loss));
         if drop_index(&Process::new(&world, &fates, &invariants).catalog(), &name()).await.is_err()
@@ -360,10 +530,8 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
         }
         assert_eq!(scene.stored(), 0);
         let late = Publication { current: Some(&root), replaces, older: &[] };
-        assert_eq!(
-            scene.planner.publisher.publish(&store, late).await.unwrap_err(),
-            Error::NotIndexed(name())
-        );
+        assert!(scene.planner.publisher.publish(late).await.is_err());
+        assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
         let lake = world.lake.lock();
         assert_eq!((lake.metadata.properties(), lake.refs().len()), (&untouched, 1));
     }
@@ -397,17 +565,19 @@ async fn create_names_what_is_wrong() {
         (vector("EMBEDDING"), "named twice"),
         (IndexSpec::default(), "needs a vector, text or filter column"),
         (IndexSpec { max_segment_rows: Some(0), ..spec(&[]) }, "1 to 16777216"),
-        (IndexSpec { location: Some("here".into()), ..spec(&[]) }, "relative"),
-        (IndexSpec { location: Some("hdfs://x/y".into()), ..spec(&[]) }, "only s3://"),
     ];
     for (spec, cause) in refused {
         let error = create(&catalog, &name(), &spec).await.unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
-    assert_eq!(indexed_tables(&catalog).await.unwrap(), []);
+    let at = |location| catalog.clone().with_index_location(Some(location));
+    assert!(at("here").err().unwrap().to_string().contains("relative"));
+    let error = create(&at("hdfs://x/y").unwrap(), &name(), &spec(&[])).await.unwrap_err();
+    assert!(error.to_string().contains("s3://"), "{error}");
+    assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
     let definition = create(&catalog, &name(), &text("notes")).await.unwrap();
     assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
     assert_eq!(create(&catalog, &name(), &text("NOTES")).await, Ok(definition));
     assert_eq!(create(&catalog, &name(), &spec(&[])).await, Err(Error::AlreadyIndexed(name())));
-    assert_eq!(indexed_tables(&catalog).await.unwrap(), [name()]);
+    assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
 }

@@ -1,4 +1,5 @@
 //! Two planners publish, pin and clean up while engines write, expire and roll back.
+//! Half of the seeds have a catalog that refuses, drops or starves our commits or tags.
 //!
 //! A schedule is a seed, which decides all that happens, and one step at which a process crashes or
 //! pauses for certain. The test takes seed after seed, and each step of each.
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::faults::{Bug, Fates, Fault, Process};
 use crate::invariants::Invariants;
 use crate::planner::Planner;
-use crate::world::{World, name, spec};
+use crate::world::{Manner, World, name, spec};
 
 const DEFAULT_SCHEDULES: usize = 400;
 const BUSY: Duration = Duration::from_secs(600);
@@ -73,12 +74,14 @@ impl Run {
         }
     }
 
-    async fn planner(&self, process: Process) {
+    /// Ends when the index is dropped.
+    async fn planner(&self, mut process: Process) {
+        process.is_indexer = true;
         let mut timing = Timing::default();
         if process.has(Bug::ShortHold) {
             timing.hold /= 2;
         }
-        let mut planner = Planner::new(process.catalog(), timing);
+        let Ok(mut planner) = Planner::open(process.catalog(), timing).await else { return };
         let (publisher, mut collector) =
             (planner.publisher.clone(), Collector::new(planner.publisher.clone()));
         let mut random = self.random();
@@ -86,10 +89,17 @@ impl Run {
         let publishing = async {
             loop {
                 let merge = Instant::now() < self.quiet_at && random.u8(..8) == 0;
-                if planner.step(merge).await != Ok(true) {
-                    sleep(Duration::from_secs(random.u64(1..40))).await;
+                match planner.step(merge).await {
+                    Ok(true) => {}
+                    Err(Error::NotIndexed(_)) => return,
+                    _ => sleep(Duration::from_secs(random.u64(1..40))).await,
                 }
+            }
+        };
+        let tending = async {
+            loop {
                 let _ = publisher.tend().await;
+                sleep(Duration::from_secs(3)).await;
             }
         };
         let collecting = async {
@@ -98,7 +108,11 @@ impl Run {
                 sleep(Duration::from_secs(20)).await;
             }
         };
-        futures::future::join(publishing, collecting).await;
+        tokio::select! {
+            biased;
+            () = publishing => {}
+            _ = futures::future::join(tending, collecting) => {}
+        }
     }
 
     async fn engines(&self) {
@@ -106,7 +120,12 @@ impl Run {
         while Instant::now() < self.quiet_at {
             sleep(Duration::from_secs(random.u64(..40))).await;
             match random.u8(..40) {
-                0..20 => drop(world.append()),
+                0..11 => drop(world.append()),
+                11..18 => drop(world.rewrite()),
+                18..20 => {
+                    let head = world.lake.lock().metadata.current_snapshot_id();
+                    head.into_iter().for_each(|id| world.tag(&format!("set-{id}"), id));
+                }
                 20..29 => world.expire(),
                 29..33 => {
                     let lake = world.lake.lock();
@@ -139,7 +158,8 @@ impl Run {
         let declare = |process: Process| async move {
             match create(&process.catalog(), &name(), &spec(&filters)).await {
                 Err(Error::AlreadyIndexed(_)) => {
-                    alter(&process.catalog(), &name(), &spec(&filters)).await
+                    let edit = |_, _: &_| Ok(spec(&filters));
+                    alter(&process.catalog(), &name(), edit).await.map(|(_, after)| after)
                 }
                 created => created,
             }
@@ -151,6 +171,13 @@ impl Run {
 async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     let started = Instant::now();
     let world = World::new(6);
+    world.lake.lock().manner = match schedule.seed % 8 {
+        1 => Manner::Crowded,
+        3 => Manner::RefusesTags,
+        5 => Manner::DropsTags,
+        7 => Manner::ReadOnly,
+        _ => Manner::Willing,
+    };
     let invariants = Arc::new(Mutex::new(Invariants::new(&world)));
     let run = Run { world, fates: Fates::new(schedule.seed), invariants, quiet_at: started + BUSY };
     {
@@ -234,7 +261,7 @@ fn a_schedule_replays_step_for_step() {
 #[test]
 fn planted_bugs_are_caught() {
     let expected = [
-        (Bug::NoGuard, "a commit overwrote another"),
+        (Bug::NoCondition, "a commit overwrote another"),
         (Bug::NoExistenceCheck, "a version was published with a missing object"),
         (Bug::NoPins, "a snapshot expired under running queries"),
         (Bug::ShortHold, "an object was deleted under running queries"),

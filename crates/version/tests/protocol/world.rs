@@ -1,7 +1,7 @@
 //! One table in a catalog that checks requirements as a REST catalog does, its bucket, and the
 //! engines that write to it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 pub const BUCKET: &str = "lake";
 
@@ -44,7 +45,23 @@ pub struct World {
     pub lake: Arc<Mutex<Lake>>,
 }
 
+/// What the catalog does with lakepin's commits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    Willing,
+    /// They all lose their races with writers, but for those of an operator.
+    Crowded,
+    RefusesTags,
+    DropsTags,
+    ReadOnly,
+}
+
 pub struct Lake {
+    pub manner: Manner,
+    /// The snapshots that replaced all of their parent's files.
+    pub rewrites: HashSet<i64>,
+    /// When each snapshot last ceased to be the head.
+    pub left_head_at: HashMap<i64, Instant>,
     pub metadata: TableMetadata,
     pub json: Bytes,
     pub commits: usize,
@@ -62,6 +79,12 @@ impl Lake {
 
     pub fn ancestry(&self, id: Option<i64>) -> Vec<i64> {
         std::iter::successors(id, |id| self.parent_of[id]).collect()
+    }
+
+    /// Whether `keeper` has every data file of `id`.
+    pub fn has_files_of(&self, keeper: i64, id: i64) -> bool {
+        let base = |id: &i64| self.parent_of[id].filter(|_| !self.rewrites.contains(id));
+        std::iter::successors(Some(keeper), base).any(|ancestor| ancestor == id)
     }
 
     pub fn main(&self) -> Vec<i64> {
@@ -100,8 +123,10 @@ impl World {
         let metadata =
             TableMetadataBuilder::from_table_creation(creation).unwrap().build().unwrap().metadata;
         let json = serde_json::to_vec(&metadata).unwrap().into();
+        let (rewrites, left_head_at, commits, parent_of, written) = Default::default();
+        let manner = Manner::Willing;
         let lake =
-            Lake { metadata, json, commits: 0, parent_of: HashMap::new(), written: Vec::new() };
+            Lake { manner, rewrites, left_head_at, metadata, json, commits, parent_of, written };
         Self { bucket: Arc::default(), lake: Arc::new(Mutex::new(lake)) }
     }
 
@@ -116,10 +141,13 @@ impl World {
         let builder = lake.metadata.clone().into_builder(Some(lake.location()));
         let builder =
             updates.into_iter().try_fold(builder, |builder, update| update.apply(builder));
+        let head = lake.metadata.current_snapshot_id();
         lake.metadata = builder.and_then(|builder| builder.build()).map_err(conflict)?.metadata;
         now(self.bucket.put(&path_of(&lake.location()), lake.json.clone().into())).unwrap();
         lake.json = serde_json::to_vec(&lake.metadata).unwrap().into();
         lake.commits += 1;
+        let left = head.filter(|_| head != lake.metadata.current_snapshot_id());
+        lake.left_head_at.extend(left.map(|id| (id, Instant::now())));
         Ok(())
     }
 
@@ -129,15 +157,30 @@ impl World {
 
     /// A new branch starts at the head of `main`.
     pub fn append_to(&self, branch: &str) -> i64 {
-        self.add_snapshot(Some(branch))
+        self.add_snapshot(Some(branch), Operation::Append, None)
+    }
+
+    /// Replaces every data file, as a compaction does.
+    pub fn rewrite(&self) -> i64 {
+        self.add_snapshot(Some(MAIN_BRANCH), Operation::Replace, None)
+    }
+
+    pub fn cherry_pick(&self, source: i64) -> i64 {
+        let source = ("source-snapshot-id".into(), source.to_string());
+        self.add_snapshot(Some(MAIN_BRANCH), Operation::Append, Some(source))
     }
 
     /// Adds a child of the head that no ref names, as write-audit-publish does.
     pub fn stage(&self) -> i64 {
-        self.add_snapshot(None)
+        self.add_snapshot(None, Operation::Append, Some(("wap.id".into(), "audit".into())))
     }
 
-    fn add_snapshot(&self, branch: Option<&str>) -> i64 {
+    fn add_snapshot(
+        &self,
+        branch: Option<&str>,
+        operation: Operation,
+        note: Option<(String, String)>,
+    ) -> i64 {
         let mut lake = self.lake.lock();
         let parent = branch
             .and_then(|branch| lake.metadata.snapshot_for_ref(branch))
@@ -146,18 +189,14 @@ impl World {
         let sequence_number = lake.metadata.next_sequence_number();
         // In no order, as real ids are.
         let id = sequence_number * 7919 % 10007;
+        lake.rewrites.extend((operation != Operation::Append).then_some(id));
         let snapshot = Snapshot::builder()
             .with_snapshot_id(id)
             .with_parent_snapshot_id(parent)
             .with_sequence_number(sequence_number)
             .with_timestamp_ms(lake.metadata.last_updated_ms())
             .with_manifest_list("unread")
-            .with_summary(Summary {
-                operation: Operation::Append,
-                additional_properties: HashMap::from_iter(
-                    branch.is_none().then(|| ("wap.id".into(), "audit".into())),
-                ),
-            })
+            .with_summary(Summary { operation, additional_properties: HashMap::from_iter(note) })
             .with_schema_id(lake.metadata.current_schema_id())
             .build();
         lake.parent_of.insert(id, parent);
@@ -212,17 +251,41 @@ impl World {
         lake.metadata = serde_json::from_value(json).unwrap();
     }
 
+    /// Replaces the table's log of heads, whose real times are all alike.
+    pub fn log_heads(&self, heads: &[(i64, i64)]) {
+        let mut lake = self.lake.lock();
+        let mut json: serde_json::Value = serde_json::from_slice(&lake.json).unwrap();
+        let entry = |(id, at_ms): &_| serde_json::json!({"snapshot-id": id, "timestamp-ms": at_ms});
+        json["snapshot-log"] = heads.iter().map(entry).collect();
+        lake.json = serde_json::to_vec(&json).unwrap().into();
+    }
+
     pub fn add_column(&self) {
-        let metadata = self.lake.lock().metadata.clone();
-        let id = metadata.last_column_id() + 1;
-        let field = NestedField::optional(id, format!("c{id}"), PrimitiveType::Int.into());
-        let builder = Schema::clone(metadata.current_schema()).into_builder();
-        let schema = builder.with_fields([field.into()]).build().unwrap();
+        let id = self.lake.lock().metadata.last_column_id() + 1;
+        self.set_column(id, Some(&format!("c{id}")));
+    }
+
+    /// Adds, renames or drops a column of longs.
+    pub fn set_column(&self, id: i32, name: Option<&str>) {
+        let mut fields = self.lake.lock().metadata.current_schema().as_struct().fields().to_vec();
+        fields.retain(|field| field.id != id);
+        fields.extend(
+            name.map(|it| NestedField::optional(id, it, PrimitiveType::Long.into()).into()),
+        );
+        fields.sort_by_key(|field| field.id);
+        let schema = Schema::builder().with_fields(fields).build().unwrap();
         let updates = vec![
             TableUpdate::AddSchema { schema },
             TableUpdate::SetCurrentSchema { schema_id: -1 },
         ];
         self.apply(&[], updates).unwrap();
+    }
+
+    /// Removes a file behind lakepin's back.
+    pub fn lose(&self, location: &str) {
+        let path = path_of(location);
+        now(self.bucket.delete(&path)).unwrap();
+        self.lake.lock().written.retain(|written| *written != path);
     }
 
     pub fn exists(&self, path: &Path) -> bool {

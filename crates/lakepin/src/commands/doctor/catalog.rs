@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lakepin_lake::Table;
-use lakepin_version::{IndexState, Tag};
+use lakepin_version::{Index, Tag, may_tag};
 
 use super::{Check, Finding};
 
@@ -11,23 +11,21 @@ use super::{Check, Finding};
 const SLOW_LOAD: Duration = Duration::from_secs(1);
 /// Every commit writes, and every watcher parses, the list of all snapshots.
 const MANY_SNAPSHOTS: usize = 2_000;
-/// How S3 Tables ends the names of the buckets that hold its tables.
-const S3_TABLES_SUFFIX: &str = "--table-s3";
+const EXPIRY_REMEDY: &str = "let expiry spare the snapshots of the last five minutes";
 
-pub fn check(table: &Table, state: Option<&IndexState>, load_time: Duration) -> Vec<Finding> {
+pub fn check(table: &Table, index: Option<&Index>, load_time: Duration) -> Vec<Finding> {
     let mut findings = vec![kind_and_speed(table, load_time), snapshots(table)];
-    findings.extend(state.and_then(|state| tags(table, state)));
+    findings.extend(index.and_then(tags));
     findings
 }
 
 fn kind_and_speed(table: &Table, load_time: Duration) -> Finding {
     let check = Check("catalog");
-    let bucket = table.metadata.location().split('/').nth(2).unwrap_or_default();
     let speed = format!("loads the table in {} ms", load_time.as_millis());
-    if bucket.ends_with(S3_TABLES_SUFFIX) {
-        check.fault(
-            "the table is in S3 Tables, where any tag stops snapshot expiry, and an index needs tags",
-            "keep the table in an ordinary bucket, or do not index it",
+    if !may_tag(table) {
+        check.warning(
+            "the table is in S3 Tables, which holds no other files, and where any tag stops expiry",
+            format!("give an --index-location in an ordinary bucket. Since lakepin sets no tags there, {EXPIRY_REMEDY}"),
         )
     } else if load_time > SLOW_LOAD {
         check.warning(speed + ", which delays each commit's rows", "run closer to the catalog")
@@ -48,16 +46,23 @@ fn snapshots(table: &Table) -> Finding {
     )
 }
 
-fn tags(table: &Table, state: &IndexState) -> Option<Finding> {
-    state.current?.snapshot_id?;
+fn tags(index: &Index) -> Option<Finding> {
+    let table = &index.table;
+    index.state.current?.snapshot_id.filter(|_| may_tag(table))?;
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
     let stale: Vec<_> = tags.iter().filter(|tag| tag.is_stale()).map(|tag| &*tag.name).collect();
     let has_no_age = |tag: &Tag| tag.expires_at_ms.is_none();
-    Some(if !tags.iter().any(|tag| tag.is_guard) {
-        check.fault(
-            "the lakepin-head tag is gone, so expiry can delete files that queries are reading",
-            "an indexer sets it with its next commit. If it stays away, the catalog drops tags or \
-             a job removes them: use a catalog that keeps tags, and spare those named lakepin-*",
+    let unprotected = "so expiry can delete files that queries are reading";
+    Some(if !index.is_recorded() {
+        let finding = format!("the catalog took no commit from `index create`, {unprotected}");
+        check.warning(finding, EXPIRY_REMEDY)
+    } else if !tags.iter().any(|tag| tag.is_guard) {
+        check.warning(
+            format!("the lakepin-head tag is gone, {unprotected}"),
+            format!(
+                "an indexer sets it with its next commit. If it stays away, the catalog takes no \
+                 tags or a job removes those named lakepin-*: {EXPIRY_REMEDY}"
+            ),
         )
     } else if !stale.is_empty() {
         check.fault(

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use anyhow::ensure;
 use lakepin_lake::TableName;
-use lakepin_version::IndexState;
+use lakepin_version::{Error, Index};
 
 use super::plain_table;
 use crate::exit;
@@ -71,8 +71,13 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let reloading = Instant::now();
     catalog.load(&args.table).await?;
     let reload_time = reloading.elapsed();
-    let state = IndexState::of(&table)?;
-    let state = state.as_ref();
+    let index = match Index::load(&catalog, &args.table).await {
+        Err(Error::NotIndexed(_)) => None,
+        index => Some(index?),
+    };
+    let table = index.as_ref().map_or(table, |index| index.table.clone());
+    let state = index.as_ref().map(|index| &index.state);
+    let of_catalog = catalog::check(&table, index.as_ref(), reload_time);
 
     let latency = store::latency(&table).await;
     let (index, writes, files, row_fetch) = tokio::join!(
@@ -81,8 +86,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         files::check(&table),
         files::row_fetch(&table, state),
     );
-    let catalog = catalog::check(&table, state, reload_time);
-    let findings: Vec<_> = (index.into_iter().chain(catalog).chain([latency]))
+    let findings: Vec<_> = (index.into_iter().chain(of_catalog).chain([latency]))
         .chain(writes.into_iter().chain(files).chain(row_fetch))
         .collect();
     print(&findings, args.json)?;

@@ -41,8 +41,8 @@ pub async fn conditional_writes(table: &Table, state: Option<&IndexState>) -> Op
     Some(match refuses_a_second_write(store.storage(), &probe).await {
         Ok(true) => check.ok("the index's folder takes conditional writes"),
         Ok(false) => check.warning(
-            "the store ignores If-None-Match, so indexers may do the same work twice",
-            "run one indexer, or a store with conditional writes. Answers are right either way",
+            "the store ignores If-None-Match or If-Match, so one indexer can undo the work of another",
+            "run one indexer, or use a store with conditional writes",
         ),
         Err(error) => check.warning(
             format!("cannot write and delete in the index's folder: {error}"),
@@ -52,8 +52,14 @@ pub async fn conditional_writes(table: &Table, state: Option<&IndexState>) -> Op
 }
 
 async fn refuses_a_second_write(storage: &Storage, probe: &str) -> lakepin_lake::Result<bool> {
-    storage.put_if_absent(probe, "first".into()).await?;
-    let overwritten = storage.put_if_absent(probe, "second".into()).await;
+    let first = storage.replace(probe, "first".into(), None).await?;
+    let later = async {
+        let over_any = storage.replace(probe, "second".into(), None).await?;
+        let over_first = storage.replace(probe, "third".into(), first.as_ref()).await?;
+        let over_third = storage.replace(probe, "fourth".into(), first.as_ref()).await?;
+        Ok(over_any.is_none() && over_first.is_some() && over_third.is_none())
+    };
+    let refuses = later.await;
     storage.delete(probe).await?;
-    Ok(!overwritten?)
+    refuses
 }

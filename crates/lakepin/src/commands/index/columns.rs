@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use iceberg::spec::Schema;
-use lakepin_segment::filter::resolve_column;
+use lakepin_segment::filter::{leaves, resolve_column};
 use lakepin_segment::text::{Analyzer, Words};
 use lakepin_segment::vector::Metric;
 use lakepin_version::IndexSpec;
@@ -36,35 +36,99 @@ pub struct ColumnFlags {
     max_segment_rows: Option<u32>,
 }
 
+/// The flags of `alter` that leave all other columns as they are.
+#[derive(clap::Args, Default)]
+pub struct EditFlags {
+    /// Add vector columns. --metric then applies to these alone
+    #[arg(long, value_name = "COL,…")]
+    add_vector: Option<Vec<ColumnList>>,
+    /// Add text columns. --stem and --plain then change only the columns that they name
+    #[arg(long, value_name = "COL,…")]
+    add_text: Option<Vec<ColumnList>>,
+    /// Add filter columns
+    #[arg(long, value_name = "COL,…")]
+    add_filter: Option<Vec<ColumnList>>,
+    /// Remove columns of any kind from the index, before any are added
+    #[arg(long, value_name = "COL,…")]
+    remove: Option<Vec<ColumnList>>,
+}
+
 impl ColumnFlags {
-    /// `spec`, with the parts that have a flag replaced. A column that stays keeps its options.
-    pub fn applied_to(&self, mut spec: IndexSpec, schema: &Schema) -> anyhow::Result<IndexSpec> {
+    /// `spec`, with the parts that have a flag replaced, and with `edits`. A column that stays keeps
+    /// its options.
+    pub fn applied_to(
+        &self,
+        mut spec: IndexSpec,
+        edits: &EditFlags,
+        schema: &Schema,
+    ) -> anyhow::Result<IndexSpec> {
+        for name in names(&edits.remove).unwrap_or_default() {
+            remove(&mut spec, &name, schema)?;
+        }
         if let Some(names) = names(&self.vector) {
             spec.vectors = keeping_options(names, &spec.vectors, Metric::Cosine, schema);
         }
-        let metrics_fit = [0, 1, spec.vectors.len()].contains(&self.metric.len());
-        ensure!(metrics_fit, exit::usage("give --metric once, or once for each --vector"));
-        for ((_, metric), given) in spec.vectors.iter_mut().zip(self.metric.iter().cycle()) {
-            *metric = *given;
+        let added = add(&mut spec.vectors, &edits.add_vector, Metric::Cosine, schema);
+        let measured = added.filter(|_| self.vector.is_none());
+        let measured = measured.unwrap_or_else(|| (0..spec.vectors.len()).collect());
+        let metrics_fit = [0, 1, measured.len()].contains(&self.metric.len());
+        ensure!(metrics_fit, exit::usage("give --metric once, or once for each vector column"));
+        for (index, given) in measured.into_iter().zip(self.metric.iter().cycle()) {
+            spec.vectors[index].1 = *given;
         }
         if let Some(names) = names(&self.text) {
             spec.texts = keeping_options(names, &spec.texts, Analyzer::default(), schema);
         }
+        let only_adds =
+            add(&mut spec.texts, &edits.add_text, Analyzer::default(), schema).is_some();
         let stemmed = chosen_texts("--stem", &self.stem, &spec, schema)?;
         let plain = chosen_texts("--plain", &self.plain, &spec, schema)?;
         for (index, (_, analyzer)) in spec.texts.iter_mut().enumerate() {
-            analyzer.stem = stemmed.as_ref().map_or(analyzer.stem, |it| it.contains(&index));
+            let is_on = |chosen: &Option<Vec<usize>>, was_on: bool| {
+                chosen.as_ref().map_or(was_on, |it| it.contains(&index) || (was_on && only_adds))
+            };
+            analyzer.stem = is_on(&stemmed, analyzer.stem);
             // The words of format 1 were nobody's choice, so they do not stay.
-            let was_plain = analyzer.words == Words::Plain;
-            let is_plain = plain.as_ref().map_or(was_plain, |it| it.contains(&index));
+            let is_plain = is_on(&plain, analyzer.words == Words::Plain);
             analyzer.words = if is_plain { Words::Plain } else { Words::Folded };
         }
         if let Some(names) = names(&self.filter) {
             spec.filters = names;
         }
+        spec.filters.extend(names(&edits.add_filter).unwrap_or_default());
         spec.max_segment_rows = self.max_segment_rows.or(spec.max_segment_rows);
         Ok(spec)
     }
+}
+
+/// Appends those of the named columns that are new. Returns the indexes of all, if the flag was given.
+fn add<T: Copy>(
+    columns: &mut Vec<(String, T)>,
+    lists: &Option<Vec<ColumnList>>,
+    options: T,
+    schema: &Schema,
+) -> Option<Vec<usize>> {
+    let index_of = |name: String| {
+        columns.iter().position(|(old, _)| is_same(old, &name, schema)).unwrap_or_else(|| {
+            columns.push((name, options));
+            columns.len() - 1
+        })
+    };
+    Some(names(lists)?.into_iter().map(index_of).collect())
+}
+
+/// A struct stands for its fields.
+fn remove(spec: &mut IndexSpec, name: &str, schema: &Schema) -> anyhow::Result<()> {
+    let field = resolve_column(name, schema).map_err(|cause| exit::usage(cause.to_string()))?;
+    let fields = [leaves(schema, field), vec![field]].concat();
+    let stays =
+        |column: &String| !resolve_column(column, schema).is_ok_and(|id| fields.contains(&id));
+    let before = spec.clone();
+    spec.vectors.retain(|(column, _)| stays(column));
+    spec.texts.retain(|(column, _)| stays(column));
+    spec.filters.retain(stays);
+    ensure!(*spec != before, exit::usage(format!("--remove {name}: the index has no such column")));
+    Ok(())
 }
 
 /// The indexes of the text columns that `flag` names, if it was given.

@@ -1,16 +1,21 @@
 //! `lakepin index`: a table's index is declared in the catalog, where indexers and nodes find it.
 
+mod changes;
 mod columns;
 mod status;
 mod wait;
 
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_version::{Definition, IndexSpec, IndexState};
+use lakepin_version::{Definition, Error, Follower, IndexSpec};
 
 use super::announce;
 use crate::settings::Settings;
-use columns::ColumnFlags;
+use columns::{ColumnFlags, EditFlags};
 pub use status::progress;
+
+const UNRECORDED: &str = "the catalog takes no commit from lakepin, so the table does not record the \
+    index: give every process the same --index-location, if any, and let expiry spare the snapshots \
+    of the last five minutes";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,8 +29,16 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Change an index. Each flag replaces its own part. The old index serves until the new is built
-    Alter(Declaration),
+    /// Change an index, and print what changes. The old index serves until the new one is built
+    ///
+    /// --add-vector, --add-text, --add-filter and --remove leave the other columns as they are.
+    /// --vector, --text and --filter each replace all columns of their kind.
+    Alter {
+        #[command(flatten)]
+        declaration: Declaration,
+        #[command(flatten)]
+        edits: EditFlags,
+    },
     /// Remove an index, with its files, tags and properties. The table's data is untouched
     Drop {
         /// namespace.table
@@ -49,19 +62,35 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
     match command {
         Command::Create(declaration) => {
             let table = catalog.load(&declaration.table).await?;
-            let location = settings.catalog.index_location.clone();
-            let empty = IndexSpec { location, ..IndexSpec::default() };
-            let spec = declaration.columns.applied_to(empty, table.metadata.current_schema())?;
+            let (columns, schema) = (&declaration.columns, table.metadata.current_schema());
+            let spec = columns.applied_to(IndexSpec::default(), &EditFlags::default(), schema)?;
             let definition = lakepin_version::create(&catalog, &table.name, &spec).await?;
-            declaration.conclude(&catalog, &definition).await
+            announce(format_args!(
+                "declared the index of {} in {}",
+                table.name, definition.location
+            ));
+            let follower = Follower::open(&catalog, &table.name).await?;
+            if !follower.latest().is_recorded() {
+                announce(format_args!("{UNRECORDED}"));
+            }
+            declaration.conclude(&catalog, &follower, &definition).await
         }
-        Command::Alter(declaration) => {
-            let table = catalog.load(&declaration.table).await?;
-            let (state, schema) = (index_of(&table)?, table.metadata.current_schema());
-            let latest = state.pending.unwrap_or(state.definition);
-            let spec = declaration.columns.applied_to(latest.spec(&table.metadata), schema)?;
-            let definition = lakepin_version::alter(&catalog, &table.name, &spec).await?;
-            declaration.conclude(&catalog, &definition).await
+        Command::Alter { declaration, edits } => {
+            let edit = |spec, table: &Table| {
+                let edited =
+                    declaration.columns.applied_to(spec, &edits, table.metadata.current_schema());
+                edited.map_err(|error| Error::Invalid(error.to_string()))
+            };
+            let name = &declaration.table;
+            let (before, after) = lakepin_version::alter(&catalog, name, edit).await?;
+            let follower = Follower::open(&catalog, name).await?;
+            let changes = changes::between(&before, &after, &follower.latest().table);
+            match before.id == after.id {
+                true => announce(format_args!("the index of {name} is already so")),
+                false => announce(format_args!("altered the index of {name}")),
+            }
+            changes.iter().for_each(|change| announce(format_args!("  {change}")));
+            declaration.conclude(&catalog, &follower, &after).await
         }
         Command::Status { table, json } => status::print(&catalog, table, json).await,
         Command::Drop { table } => {
@@ -73,16 +102,16 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
 }
 
 impl Declaration {
-    async fn conclude(&self, catalog: &Catalog, definition: &Definition) -> anyhow::Result<()> {
-        announce(format_args!("declared the index of {} in {}", self.table, definition.location));
+    async fn conclude(
+        &self,
+        catalog: &Catalog,
+        follower: &Follower,
+        definition: &Definition,
+    ) -> anyhow::Result<()> {
         if self.wait {
-            wait::until_published(catalog, &self.table, definition).await?;
+            wait::until_published(follower, definition).await?;
             status::print(catalog, Some(self.table.clone()), false).await?;
         }
         Ok(())
     }
-}
-
-pub fn index_of(table: &Table) -> lakepin_version::Result<IndexState> {
-    IndexState::of(table)?.ok_or_else(|| lakepin_version::Error::NotIndexed(table.name.clone()))
 }

@@ -1,6 +1,7 @@
 //! What the catalog and the index's files say of an index. No node need be running.
 
 use std::io::{Write, stdout};
+use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -8,7 +9,7 @@ use indicatif::HumanCount;
 use lakepin_indexer::Progress;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{IndexStatus, SnapshotId};
-use lakepin_version::{Definition, IndexStore, Root};
+use lakepin_version::{Definition, Index, IndexStore, Root};
 
 use crate::exit;
 
@@ -38,11 +39,11 @@ pub async fn print(
 ) -> anyhow::Result<()> {
     let names = match name {
         Some(name) => vec![name],
-        None => lakepin_version::indexed_tables(catalog).await?,
+        None => lakepin_version::indexed_tables(catalog, Duration::ZERO).await?,
     };
     let mut outcome = Ok(());
     for name in names {
-        let status = async { Status::of(&catalog.load(&name).await?).await };
+        let status = async { Status::of(Index::load(catalog, &name).await?).await };
         match status.await.with_context(|| format!("cannot show {name}")) {
             Ok(status) if as_json => writeln!(stdout(), "{}", serde_json::to_string(&status)?)?,
             Ok(status) => writeln!(stdout(), "{}", status.to_text())?,
@@ -65,9 +66,8 @@ pub async fn progress(store: &IndexStore) -> Option<[u64; 2]> {
 }
 
 impl Status {
-    async fn of(table: &Table) -> anyhow::Result<Self> {
-        let state = super::index_of(table)?;
-        let store = IndexStore::new(table, &state.definition);
+    async fn of(index: Index) -> anyhow::Result<Self> {
+        let Index { ref table, state, store, .. } = index;
         let root = match state.current {
             Some(entry) => Some(store.run(|reads| Root::open(reads, entry.root)).await?),
             None => None,

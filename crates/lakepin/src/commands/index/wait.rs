@@ -4,21 +4,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lakepin_lake::{Catalog, TableName};
-use lakepin_version::{Definition, IndexStore};
+use lakepin_version::{Definition, Error, Follower, Index};
 
 const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// How long nothing may happen before the user is reminded that an indexer must run.
 const HINT_AFTER: Duration = Duration::from_secs(10);
-/// How long the catalog may fail before waiting ends.
+/// How long the store or the catalog may fail before waiting ends.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(60);
+const HINT: &str = "no indexer has begun yet: is `lakepin indexer` running? On a REST catalog with \
+    many namespaces, one that runs already can take minutes to find a new table";
 const TEMPLATE: &str = "{spinner} indexing {wide_bar} {human_pos}/{human_len} rows, {eta} left";
 
-pub async fn until_published(
-    catalog: &Catalog,
-    name: &TableName,
-    definition: &Definition,
-) -> anyhow::Result<()> {
+pub async fn until_published(follower: &Follower, definition: &Definition) -> anyhow::Result<()> {
     let bar = ProgressBar::new(0)
         .with_style(ProgressStyle::with_template(TEMPLATE)?)
         .with_finish(ProgressFinish::AndClear);
@@ -26,14 +23,16 @@ pub async fn until_published(
     let mut last_load = Instant::now();
     loop {
         tokio::time::sleep(POLL_PERIOD).await;
-        let table = match catalog.load(name).await {
-            Err(error) if error.is_transient() && last_load.elapsed() < CATALOG_PATIENCE => {
+        match follower.refresh_state().await {
+            Err(Error::Lake(error))
+                if error.is_transient() && last_load.elapsed() < CATALOG_PATIENCE =>
+            {
                 continue;
             }
             loaded => loaded?,
         };
         last_load = Instant::now();
-        let state = super::index_of(&table)?;
+        let Index { state, store, .. } = follower.latest();
         if state.current.is_some_and(|entry| entry.definition == definition.id) {
             return Ok(());
         }
@@ -42,14 +41,12 @@ pub async fn until_published(
         if let Some(error) = state.error.filter(|error| error.definition == definition.id) {
             bail!("the indexer cannot build the index, and keeps trying: {}", error.message);
         }
-        if let Some([done, rows]) =
-            super::status::progress(&IndexStore::new(&table, definition)).await
-        {
+        if let Some([done, rows]) = super::status::progress(&store).await {
             bar.set_length(rows);
             bar.set_position(done);
             hint_at = None;
         } else if hint_at.take_if(|at| *at < Instant::now()).is_some() {
-            bar.suspend(|| eprintln!("no indexer has begun yet: is `lakepin indexer` running?"));
+            bar.suspend(|| eprintln!("{HINT}"));
         }
         bar.tick();
     }

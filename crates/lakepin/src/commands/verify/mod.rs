@@ -14,7 +14,6 @@ use indicatif::HumanCount;
 use lakepin_lake::TableName;
 use lakepin_query::api::{ErrorCode, SnapshotId};
 
-use super::index::index_of;
 use super::published::Published;
 use super::spinner;
 use crate::exit;
@@ -52,10 +51,9 @@ struct Report {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
-    let table = catalog.load(&args.table).await?;
-    let state = index_of(&table)?;
+    let index = lakepin_version::Index::load(&catalog, &args.table).await?;
     let unpublished = || ErrorCode::IndexBehind.because("no version is published yet");
-    ensure!(state.current.is_some(), unpublished());
+    ensure!(index.state.current.is_some(), unpublished());
 
     let progress = spinner("{spinner} {msg} ({elapsed})");
     progress.set_message("checking coverage and checksums");
@@ -67,11 +65,12 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         objects,
         bytes,
         mut problems,
-    } = lakepin_indexer::verify(&table).await?;
+    } = lakepin_indexer::verify(&index).await?;
     let mut recall = Vec::new();
     if problems.is_empty() && args.queries > 0 {
         progress.set_message("comparing searches with a full scan");
-        let version = Published::open(&table, &state).await?.with_context(unpublished)?;
+        let version =
+            Published::open(&index.table, &index.state).await?.with_context(unpublished)?;
         recall = recall::measure(catalog, &version, args.queries.into(), args.seed).await?;
     }
     progress.finish_and_clear();

@@ -1,0 +1,62 @@
+//! What `index alter` changes, in words.
+
+use lakepin_lake::Table;
+use lakepin_version::{Definition, IndexSpec};
+
+/// A line for each column that is added, removed or changed, and for each new default column.
+pub fn between(before: &Definition, after: &Definition, table: &Table) -> Vec<String> {
+    let [old, new] = [before, after].map(|definition| definition.spec(&table.metadata));
+    let [old_columns, new_columns] = [&old, &new].map(columns);
+    let mut lines = Vec::new();
+    for (column, options) in &new_columns {
+        match old_columns.iter().find(|(other, _)| other == column) {
+            None if options.is_empty() => lines.push(format!("adds {column}")),
+            None => lines.push(format!("adds {column} ({options})")),
+            Some((_, was)) if was != options => {
+                lines.push(format!("changes {column} from {was} to {options}"));
+            }
+            Some(_) => {}
+        }
+    }
+    let is_kept = |column: &String| new_columns.iter().any(|(other, _)| other == column);
+    let removed = old_columns.iter().filter(|(column, _)| !is_kept(column));
+    lines.extend(removed.map(|(column, _)| format!("removes {column}")));
+    let defaults = |spec: &IndexSpec| {
+        [spec.vectors.first().map(|it| plain(&it.0)), spec.texts.first().map(|it| plain(&it.0))]
+    };
+    for ((kind, old), new) in ["vector", "text"].into_iter().zip(defaults(&old)).zip(defaults(&new))
+    {
+        if let Some((_, new)) = old.zip(new).filter(|(old, new)| old != new) {
+            lines.push(format!("makes {new} the default {kind} column"));
+        }
+    }
+    if let Some(rows) =
+        new.max_segment_rows.filter(|_| new.max_segment_rows != old.max_segment_rows)
+    {
+        lines.push(format!("limits segments to {rows} rows"));
+    }
+    lines
+}
+
+/// Each column with its kind, and its options.
+fn columns(spec: &IndexSpec) -> Vec<(String, String)> {
+    let vectors = spec.vectors.iter().map(|(name, metric)| ("vector", name, metric.to_string()));
+    let texts = spec.texts.iter().map(|(name, analyzer)| ("text", name, analyzer.to_string()));
+    let filters = spec.filters.iter().map(|name| ("filter", name, String::new()));
+    let described = |(kind, name, options): (_, &String, _)| {
+        (format!("{kind} column {}", plain(name)), options)
+    };
+    vectors.chain(texts).chain(filters).map(described).collect()
+}
+
+/// A name without the quotes that it does not need.
+fn plain(quoted: &str) -> String {
+    let bare = quoted.replace("\".\"", ".").trim_matches('"').to_owned();
+    let is_simple = |part: &str| part.chars().all(|c| c.is_alphanumeric() || c == '_');
+    if bare.split('.').all(is_simple)
+        && quoted.matches('.').count() == quoted.matches("\".\"").count()
+    {
+        return bare;
+    }
+    quoted.to_owned()
+}

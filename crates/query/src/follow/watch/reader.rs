@@ -1,0 +1,155 @@
+//! A node's own reads of a table and of its index's state.
+
+use std::time::Duration;
+
+use iceberg::spec::SnapshotRef;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::TableName;
+use lakepin_version::{Follower, Index, IndexStore};
+use tokio::time::{Instant, sleep_until};
+
+use crate::api::{ErrorCode, SnapshotName};
+use crate::failure::{Failure, Result};
+use crate::follow::heads::{Head, Heads, Indexed, Sighting};
+use crate::follow::news::{Facts, News};
+use crate::node::Node;
+
+/// Queries that need a new read share one, and reads begin at least this far apart.
+const READ_SPACING: Duration = Duration::from_millis(40);
+/// On a catalog with a quota, a table that has not changed for this long is read only every
+/// [`IDLE_READ_EVERY`]. A new version shows in the index's state all the same.
+const IDLE_AFTER: Duration = Duration::from_secs(3);
+const IDLE_READ_EVERY: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const LISTED_SNAPSHOTS: usize = 20;
+
+pub struct Reader {
+    pub table: lakepin_lake::Table,
+    pub store: IndexStore,
+    pub follower: Follower,
+    has_quota: bool,
+    /// When the last good reads of the table and of the state began.
+    pub table_read_at: Instant,
+    pub state_read_at: Instant,
+    changed_at: Instant,
+    heads: Heads,
+    /// The skipped snapshots that the indexers were lately asked for, and when.
+    asked_for: Vec<(i64, Instant)>,
+}
+
+impl Reader {
+    pub async fn open(node: &Node, name: &TableName) -> Result<(Self, News)> {
+        let (catalog, began) = (&node.catalog, Instant::now());
+        let follower = Follower::open(catalog, name).await.map_err(failure_of)?;
+        let Index { table, store, .. } = follower.latest();
+        let mut reader = Self {
+            table,
+            store,
+            follower,
+            has_quota: catalog.has_quota(),
+            table_read_at: began,
+            state_read_at: began,
+            changed_at: began,
+            heads: Heads::default(),
+            asked_for: Vec::new(),
+        };
+        let news = reader.news();
+        Ok((reader, news))
+    }
+
+    /// Whether the table has been read recently enough, for one that does not change.
+    pub fn is_resting(&self) -> bool {
+        self.has_quota
+            && self.table_read_at - self.changed_at > IDLE_AFTER
+            && self.table_read_at.elapsed() < IDLE_READ_EVERY
+    }
+
+    pub async fn read_table(&mut self) -> Result<News> {
+        sleep_until(self.table_read_at + READ_SPACING).await;
+        let began = Instant::now();
+        metrics::counter!("lakepin_catalog_reads_total").increment(1);
+        if self.follower.refresh_table().await.map_err(failure_of)? {
+            self.changed_at = began;
+        }
+        self.table_read_at = began;
+        Ok(self.news())
+    }
+
+    /// Notes a read of the state that `began` then. One that finds a change also reads the table.
+    pub fn note_state_read(&mut self, began: Instant, has_changed: bool) -> News {
+        self.state_read_at = self.state_read_at.max(began);
+        if has_changed {
+            (self.table_read_at, self.changed_at) = (self.table_read_at.max(began), began);
+        }
+        self.news()
+    }
+
+    /// Whether to ask the indexers for the version of a snapshot. They build the head's unasked.
+    pub fn is_time_to_ask_for(&mut self, snapshot_id: i64) -> bool {
+        self.asked_for.retain(|(_, at)| at.elapsed() < ASK_AGAIN_AFTER);
+        let is_time = self.table.metadata.current_snapshot_id() != Some(snapshot_id)
+            && self.asked_for.iter().all(|(asked, _)| *asked != snapshot_id);
+        self.asked_for.extend(is_time.then(|| (snapshot_id, Instant::now())));
+        is_time
+    }
+
+    fn news(&mut self) -> News {
+        let Index { table, state, .. } = self.follower.latest();
+        let metadata = &table.metadata;
+        let head = Head {
+            snapshot_id: metadata.current_snapshot_id(),
+            schema_id: metadata.current_schema_id(),
+        };
+        let last_sequence_number = metadata.last_sequence_number();
+        self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
+        let indexed = state.current.map(|entry| {
+            let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
+            Indexed {
+                head: Head { snapshot_id: entry.snapshot_id, schema_id: entry.schema_id },
+                sequence_number: snapshot.map(|snapshot| snapshot.sequence_number()),
+            }
+        });
+        let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
+        let parent =
+            |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
+        let snapshots = std::iter::successors(metadata.current_snapshot(), parent)
+            .take(LISTED_SNAPSHOTS)
+            .map(|snapshot| {
+                let schema_id = snapshot.schema_id().unwrap_or(head.schema_id);
+                SnapshotName::new(
+                    snapshot.snapshot_id(),
+                    snapshot.sequence_number(),
+                    schema_id,
+                    snapshot.timestamp_ms(),
+                )
+            });
+        let facts = Facts {
+            identity: ObjectId::derived((metadata.uuid(), &state.definition.location)),
+            generation: state.generation,
+            root: state.current.map(|entry| entry.root),
+            indexed,
+            up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
+            snapshots: snapshots.collect(),
+            indexer_error: state.error.map(|error| error.message),
+        };
+        self.table = table;
+        let read_at = match self.is_resting() {
+            true => self.state_read_at,
+            false => self.state_read_at.min(self.table_read_at),
+        };
+        News { facts, read_at, proof }
+    }
+}
+
+/// The table's metadata and the index's state count as the catalog, although a store holds them.
+pub fn failure_of(error: lakepin_version::Error) -> Failure {
+    use lakepin_lake::Error::NoSuchTable;
+    use lakepin_version::Error::{Lake, NotIndexed};
+    Failure::from(match error {
+        NotIndexed(_) => {
+            ErrorCode::NotFound.because(format!("{error}: declare one with `lakepin index create`"))
+        }
+        Lake(NoSuchTable(_)) => ErrorCode::NotFound.because(error),
+        _ => ErrorCode::CatalogUnavailable.because(error),
+    })
+}

@@ -1,0 +1,261 @@
+//! The file that holds an index's state, and one process's knowledge of it.
+//!
+//! The state changes only by a conditional write of that file, so of two changes that overlap in
+//! time one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Storage, Table, TableName};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+
+use crate::definition::is_folder_of;
+use crate::tags::wall_clock_ms;
+use crate::{Error, IndexState, IndexStore, Result, properties};
+
+const STATE_FORMAT: u32 = 2;
+
+/// A state of an index, and a state of its table that is at least as new.
+#[derive(Debug, Clone)]
+pub struct Index {
+    /// The table. Every snapshot that `state` names is either in it or has expired.
+    pub table: Table,
+    /// The index's state.
+    pub state: IndexState,
+    /// The index's objects.
+    pub store: IndexStore,
+    file: StateFile,
+}
+
+#[derive(Debug, Clone)]
+struct StateFile {
+    location: Arc<str>,
+    /// Whether it is the table's marker, since the table's metadata does not name the index.
+    is_marker: bool,
+    revision: Option<Revision>,
+    /// If not, the file is lost or was never written, and the state comes from the table's record.
+    is_whole: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored<S> {
+    format: u32,
+    state: S,
+}
+
+impl Index {
+    /// The index of the table `name`. Fails with [`Error::NotIndexed`] if it has none.
+    pub async fn load(catalog: &Catalog, name: &TableName) -> Result<Self> {
+        let follower = Follower::open(catalog, name).await?;
+        Ok(follower.latest())
+    }
+
+    /// Whether the table's metadata names the index and records its versions.
+    pub fn is_recorded(&self) -> bool {
+        !self.file.is_marker
+    }
+
+    pub(crate) fn has_whole_file(&self) -> bool {
+        self.file.is_whole
+    }
+
+    /// The index that `table` names or, failing that, that its marker holds.
+    pub(crate) async fn find(catalog: &Catalog, table: Table) -> Result<Option<Self>> {
+        let (state, file) = match properties::recorded(&table)? {
+            Some(state) => {
+                let location = file_in(&state.definition.location).into();
+                (state, StateFile { location, is_marker: false, revision: None, is_whole: false })
+            }
+            None => {
+                let Some(marker) = marker_of(catalog, &table) else { return Ok(None) };
+                let found = match table.storage_for(&marker).get_if_changed(&marker, None).await {
+                    Err(error) if error.is_transient() => return Err(error.into()),
+                    // No index of ours can lie where we may not read.
+                    found => found.unwrap_or(Found::Nothing),
+                };
+                let Found::Changed(bytes, revision) = found else { return Ok(None) };
+                let state = parse(&marker, &bytes)?;
+                let is_ours = |it: &IndexState| is_folder_of(&table, &it.definition.location);
+                let Some(state) = state.filter(is_ours) else { return Ok(None) };
+                let (location, revision) = (marker.into(), Some(revision));
+                (state, StateFile { location, is_marker: true, revision, is_whole: true })
+            }
+        };
+        Ok(Some(Self { store: IndexStore::new(&table, &state.definition), table, state, file }))
+    }
+
+    fn storage(&self) -> Storage {
+        self.table.storage_for(&self.file.location)
+    }
+
+    fn dropped(&self) -> Error {
+        Error::NotIndexed(self.table.name.clone())
+    }
+}
+
+/// Follows one index. It is cheap to clone, and what it knows only ever gets newer.
+///
+/// Its reads fail with [`Error::NotIndexed`] once the index is dropped, also if another has taken
+/// its place.
+#[derive(Clone)]
+pub struct Follower {
+    pub(crate) catalog: Catalog,
+    latest: watch::Sender<Index>,
+    /// Keeps an older read of the catalog from replacing a newer one.
+    reading_table: Arc<Mutex<()>>,
+}
+
+impl Follower {
+    /// Finds and reads the index of the table `name`.
+    pub async fn open(catalog: &Catalog, name: &TableName) -> Result<Self> {
+        let index = Index::find(catalog, catalog.load(name).await?).await?;
+        let latest = watch::Sender::new(index.ok_or_else(|| Error::NotIndexed(name.clone()))?);
+        let follower = Self { catalog: catalog.clone(), latest, reading_table: Arc::default() };
+        follower.refresh().await?;
+        Ok(follower)
+    }
+
+    /// The index as it was last read or written.
+    pub fn latest(&self) -> Index {
+        self.latest.borrow().clone()
+    }
+
+    /// Tells of each change to the table or the state.
+    pub fn subscribe(&self) -> watch::Receiver<Index> {
+        self.latest.subscribe()
+    }
+
+    /// Reads the state, and then the table.
+    pub async fn refresh(&self) -> Result<Index> {
+        if !self.refresh_state().await? {
+            self.refresh_table().await?;
+        }
+        Ok(self.latest())
+    }
+
+    /// Reads the table from the catalog, and says whether it has changed.
+    pub async fn refresh_table(&self) -> Result<bool> {
+        let _turn = self.reading_table.lock().await;
+        let known = self.latest();
+        let table = self.catalog.load(&known.table.name).await?;
+        if table.metadata_location == known.table.metadata_location {
+            return Ok(false);
+        }
+        let location = known.store.location();
+        let recorded = properties::recorded(&table)?;
+        let recorded = recorded.filter(|state| state.definition.location == location);
+        if !is_folder_of(&table, location) || (known.is_recorded() && recorded.is_none()) {
+            return Err(known.dropped());
+        }
+        self.latest.send_modify(|index| {
+            let is_news = |state: &IndexState| state.generation > index.state.generation;
+            if let Some(state) = recorded.filter(|state| !index.file.is_whole && is_news(state)) {
+                index.state = state;
+            }
+            index.table = table;
+        });
+        Ok(true)
+    }
+
+    /// Reads the state file, and says whether it has changed. If so, it also reads the table.
+    pub async fn refresh_state(&self) -> Result<bool> {
+        let known = self.latest();
+        let StateFile { location, revision: before, is_marker, .. } = &known.file;
+        let found = known.storage().get_if_changed(location, before.as_ref()).await;
+        let (state, revision) = match found.map_err(passing)? {
+            Found::Unchanged => return Ok(false),
+            Found::Nothing if before.is_none() => return Ok(false),
+            Found::Nothing => (None, None),
+            Found::Changed(bytes, revision) => (parse(location, &bytes)?, Some(revision)),
+        };
+        let state = state.filter(|state| state.definition.location == known.store.location());
+        if *is_marker && state.is_none() {
+            return Err(known.dropped());
+        }
+        self.refresh_table().await?;
+        self.take(before.as_ref(), state, revision);
+        Ok(true)
+    }
+
+    /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
+    /// this very write, and that [`Self::latest`] is newer now.
+    pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
+        next.generation = base.state.generation + 1;
+        if !base.file.is_whole {
+            // Others may have seen generations that were lost with the file.
+            next.generation = next.generation.max(wall_clock_ms().unsigned_abs());
+        }
+        let StateFile { location, revision: before, .. } = &base.file;
+        let cause = match base.storage().replace(location, encode(&next), before.as_ref()).await {
+            Ok(Some(revision)) => {
+                self.take(before.as_ref(), Some(next), Some(revision));
+                return Ok(true);
+            }
+            Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),
+            Err(error) => error,
+        };
+        self.refresh_state().await?;
+        let has_changed = self.latest.borrow().file.revision != *before;
+        if has_changed { Ok(false) } else { Err(cause.into()) }
+    }
+
+    /// Applies `change` to the latest state, until that changes nothing or has been written.
+    pub(crate) async fn update<T>(
+        &self,
+        mut change: impl FnMut(&mut IndexState, &Table) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let base = self.latest();
+            let mut next = base.state.clone();
+            let outcome = change(&mut next, &base.table)?;
+            if next == base.state || self.replace(&base, next).await? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// Takes in what followed the revision `before`, unless something newer is known by now.
+    fn take(&self, before: Option<&Revision>, state: Option<IndexState>, now: Option<Revision>) {
+        self.latest.send_if_modified(|index| {
+            let is_newer = index.file.revision.as_ref() == before
+                || state.as_ref().is_some_and(|new| new.generation > index.state.generation);
+            if is_newer {
+                (index.file.revision, index.file.is_whole) = (now, state.is_some());
+                index.state = state.unwrap_or_else(|| index.state.clone());
+            }
+            is_newer
+        });
+    }
+}
+
+/// Where the state of the index in `folder` lies, if the table's metadata names that folder.
+pub(crate) fn file_in(folder: &str) -> String {
+    format!("{folder}/state.json")
+}
+
+pub(crate) fn marker_of(catalog: &Catalog, table: &Table) -> Option<String> {
+    catalog.marker_of(table.metadata.uuid(), table.metadata.location())
+}
+
+pub(crate) fn encode(state: &IndexState) -> Bytes {
+    properties::json(&Stored { format: STATE_FORMAT, state }).into()
+}
+
+/// None if the file is empty or damaged.
+pub(crate) fn parse(location: &str, bytes: &[u8]) -> Result<Option<IndexState>> {
+    match serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(bytes) {
+        Ok(Stored { format, .. }) if format > STATE_FORMAT => {
+            Err(Error::Invalid(format!("{location} has format {format}: upgrade lakepin")))
+        }
+        _ => Ok(serde_json::from_slice(bytes).ok().map(|it: Stored<IndexState>| it.state)),
+    }
+}
+
+/// A store that refuses us an index that exists is treated like one that fails.
+fn passing(error: LakeError) -> LakeError {
+    match error {
+        LakeError::Denied(cause) => LakeError::Store(cause),
+        error => error,
+    }
+}

@@ -1,0 +1,144 @@
+//! The table properties that name an index and record its state.
+//!
+//! The record follows the state file, and stands in for it where that is missing: in an index of
+//! format 1, or after a loss.
+
+use std::collections::{BTreeMap, HashMap};
+
+use iceberg::TableUpdate;
+use lakepin_blocks::ObjectRef;
+use lakepin_lake::{Properties, Table};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::definition::{Retired, is_folder_of};
+use crate::lineage::Link;
+use crate::{Definition, Entry, Error, IndexState, Result};
+
+pub(crate) const PREFIX: &str = "lakepin.";
+pub(crate) const DEFINITION: &str = "lakepin.index";
+/// Starts the name of a property that holds the folder of a dropped index, until that is removed.
+pub(crate) const DROPPING_PREFIX: &str = "lakepin.dropping.";
+const PENDING: &str = "lakepin.pending";
+const HEAD: &str = "lakepin.head";
+const ERROR: &str = "lakepin.error";
+const VERSION_PREFIX: &str = "lakepin.version.";
+/// Format 1 kept the head of a table without snapshots here.
+const FORMAT_1_EMPTY: &str = "lakepin.empty";
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Head {
+    location: String,
+    generation: u64,
+    current: Option<Entry>,
+    links: Vec<Link>,
+    log: Vec<ObjectRef>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    retired: Vec<Retired>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    bound: BTreeMap<String, Entry>,
+    /// Only format 1 recorded it.
+    #[serde(skip_serializing)]
+    condemned: Option<ObjectRef>,
+}
+
+/// The state that `table` records, if it names an index.
+pub(crate) fn recorded(table: &Table) -> Result<Option<IndexState>> {
+    let definition = property::<Definition>(table, DEFINITION)?;
+    let Some(definition) = definition.filter(|found| is_folder_of(table, &found.location)) else {
+        return Ok(None);
+    };
+    let location = definition.location.clone();
+    let own_head =
+        |key| Ok::<_, Error>(property(table, key)?.filter(|it: &Head| it.location == location));
+    let (head, of_empty) = (own_head(HEAD)?.unwrap_or_default(), own_head(FORMAT_1_EMPTY)?);
+    let has_versions = head.generation > 0;
+    let of_empty = of_empty.filter(|late| late.generation > head.generation);
+    let (generation, current) =
+        of_empty.map_or((head.generation, head.current), |late| (late.generation, late.current));
+    let mut state = IndexState {
+        pending: property::<Definition>(table, PENDING)?.filter(|it| it.location == location),
+        generation,
+        error: property(table, ERROR)?,
+        links: head.links,
+        log: head.log,
+        retired: head.retired,
+        bound: head.bound,
+        condemned: head.condemned,
+        ..IndexState::new(definition)
+    };
+    if let Some(current) = current.filter(|entry| state.is_defined(entry.definition)) {
+        state.make_current(current, table, &[]);
+    }
+    state.error = state.error.take().filter(|error| state.is_defined(error.definition));
+    let keys = table.metadata.properties().keys().filter(|_| has_versions);
+    for key in keys.filter(|key| key.starts_with(VERSION_PREFIX)) {
+        let entry = property::<Entry>(table, key)?;
+        state.recent.extend(entry.and_then(|entry| Some((entry.snapshot_id?, entry))));
+    }
+    Ok(Some(state))
+}
+
+/// The properties that record `state`.
+pub(crate) fn of(state: &IndexState) -> Properties {
+    let head = Head {
+        location: state.definition.location.clone(),
+        generation: state.generation,
+        current: state.current,
+        links: state.links.clone(),
+        log: state.log.clone(),
+        retired: state.retired.clone(),
+        bound: state.bound.clone(),
+        condemned: None,
+    };
+    let versions = state.recent.iter().map(|(id, it)| (format!("{VERSION_PREFIX}{id}"), json(it)));
+    let mut properties: Properties = versions.collect();
+    properties.insert(DEFINITION.to_owned(), json(&state.definition));
+    properties.insert(HEAD.to_owned(), json(&head));
+    properties.extend(state.pending.iter().map(|pending| (PENDING.to_owned(), json(pending))));
+    properties.extend(state.error.iter().map(|error| (ERROR.to_owned(), json(error))));
+    properties
+}
+
+/// The updates that make `table` record `state`. There are none if only the generation differs.
+///
+/// A commit that no guard protects may land after a drop, so it must not name the index again.
+pub(crate) fn recording(table: &Table, state: &IndexState, is_guarded: bool) -> Vec<TableUpdate> {
+    let updates = |generation| {
+        let mut wanted = of(&IndexState { generation, ..state.clone() });
+        if let Some(named) = table.metadata.properties().get(DEFINITION).filter(|_| !is_guarded) {
+            wanted.insert(DEFINITION.to_owned(), named.clone());
+        }
+        replacing(table, wanted)
+    };
+    match property::<Head>(table, HEAD) {
+        Ok(Some(head)) if updates(head.generation).is_empty() => Vec::new(),
+        _ => updates(state.generation),
+    }
+}
+
+/// The updates that make `wanted` all the properties of the index.
+pub(crate) fn replacing(table: &Table, wanted: Properties) -> Vec<TableUpdate> {
+    let present = table.metadata.properties();
+    let is_ours = |key: &&String| key.starts_with(PREFIX) && !key.starts_with(DROPPING_PREFIX);
+    let unwanted = present.keys().filter(is_ours).filter(|key| !wanted.contains_key(*key));
+    let removals: Vec<_> = unwanted.cloned().collect();
+    let updates: HashMap<_, _> =
+        wanted.into_iter().filter(|(key, value)| present.get(key) != Some(value)).collect();
+    let set = (!updates.is_empty()).then_some(TableUpdate::SetProperties { updates });
+    let removed = (!removals.is_empty()).then_some(TableUpdate::RemoveProperties { removals });
+    set.into_iter().chain(removed).collect()
+}
+
+fn property<T: DeserializeOwned>(table: &Table, key: &str) -> Result<Option<T>> {
+    let parsed = table.metadata.properties().get(key).map(|json| serde_json::from_str(json));
+    parsed.transpose().map_err(|cause| {
+        let remedy = "upgrade lakepin, or drop the index and create it again";
+        Error::Invalid(format!("cannot read property {key} of {} ({cause}): {remedy}", table.name))
+    })
+}
+
+pub(crate) fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("every key is a string or a number")
+}
