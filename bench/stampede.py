@@ -29,11 +29,14 @@ def on_all(nodes: list[Node], path: str) -> list[bytes]:
         return list(pool.map(call, [node.url + path for node in nodes]))
 
 
+def counts(deployment: Deployment, metric: str) -> list[int]:
+    """Each node's value of a metric."""
+    line = re.compile(rf"^lakepin_{metric} (\d+)".encode(), re.MULTILINE)
+    return [sum(map(int, line.findall(text))) for text in on_all(deployment.nodes, "/metrics")]
+
+
 def catalog_reads(deployment: Deployment) -> int:
-    counter = re.compile(rb"^lakepin_catalog_reads_total (\d+)", re.MULTILINE)
-    return sum(
-        int(n) for text in on_all(deployment.nodes, "/metrics") for n in counter.findall(text)
-    )
+    return sum(counts(deployment, "catalog_reads_total"))
 
 
 def index_sizes(deployment: Deployment) -> dict[str, int]:
@@ -75,11 +78,11 @@ def write(deployment: Deployment, most_segments: float = math.inf, **flags: obje
     return time.monotonic() - published
 
 
-def merge(deployment: Deployment) -> float:
+def merge(deployment: Deployment, rows: int) -> float:
     segments = deployment.index_size()["segments"]
     for _ in range(MERGED_SEGMENTS - 1):
-        deployment.run_sandbox("write", rows=APPENDED_ROWS // MERGED_SEGMENTS)
-    return write(deployment, segments + 1, rows=APPENDED_ROWS // MERGED_SEGMENTS)
+        deployment.run_sandbox("write", rows=rows // MERGED_SEGMENTS)
+    return write(deployment, segments + 1, rows=rows // MERGED_SEGMENTS)
 
 
 def measure(
@@ -124,12 +127,14 @@ def idle(deployment: Deployment) -> Json:
     time.sleep(IDLE_S)
     cores = (sum(map(cpu_seconds, pids)) - before) / IDLE_S
     resident, own = ([memory_bytes(pid, kind) for pid in pids] for kind in ("VmRSS", "RssAnon"))
+    holders = sum(map(bool, counts(deployment, 'cache_bytes{tier="disk"}')))
+    say(f"{holders} of {len(pids)} nodes have some of the index on their disks")
     say(
         f"idle: {cores:.1f} cores in all; a node has {sum(resident) / len(pids) / 1e6:.0f} MB"
         f" resident (at most {max(resident) / 1e6:.0f}),"
         f" {sum(own) / len(pids) / 1e6:.0f} MB its own"
     )
-    return {"cores": cores, "resident_bytes": resident, "own_bytes": own}
+    return {"holders": holders, "cores": cores, "resident_bytes": resident, "own_bytes": own}
 
 
 def first_load(deployment: Deployment, args: argparse.Namespace) -> Json:
@@ -146,7 +151,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
 
     events: dict[str, Callable[[], float]] = {
         "append": partial(write, deployment, rows=APPENDED_ROWS),
-        "merge": partial(merge, deployment),
+        "merge": partial(merge, deployment, min(APPENDED_ROWS, args.max_segment_rows)),
         "compaction": partial(write, deployment, compact=True),
         "restart": restart,
     }
@@ -161,4 +166,6 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=int, default=800, help="queries a second")
     # A thousandth of the reference caches would hold no segment.
     parser.set_defaults(nodes=1000, node_threads=2, rows=1_000_000, cache_scale=500, seconds=15)
+    # Two segments for each node, so that all of them answer calls.
+    parser.set_defaults(max_segment_rows=500)
     runner.main(parser, scenario)
