@@ -2,8 +2,8 @@
 """Recall of each kind of query, with default settings, on data that is hard for a vector index.
 
 A case is a shape, and then any of `:l2`, `:dot`, `:lengths` (varied lengths), `:shuffled` (rows in
-random order) and `:segments` (small ones), as in `events:dot:lengths`. The exit code is 1 if any
-kind's recall is under 0.95.
+random order), `:interleaved` (20 robots write at once) and `:segments` (small ones), as in
+`events:dot:lengths`. The exit code is 1 if any kind's recall is under 0.95.
 """
 
 import argparse
@@ -24,15 +24,16 @@ import urllib3
 from pyiceberg.catalog.sql import SqlCatalog
 
 from deployment import VECTOR, Deployment, Json, cpu_seconds, flags, say
-from recall_data import SHAPES, DataSet, vary_lengths
+from recall_data import EPISODE_FRAMES, SHAPES, DataSet, vary_lengths
 from recall_search import Array, ExactSearch, Query
 from runner import binary
 
 PROMISED_RECALL = 0.95
-OPTIONS = {"l2", "dot", "lengths", "shuffled", "segments"}
+OPTIONS = {"l2", "dot", "lengths", "shuffled", "interleaved", "segments"}
 CASES = [
     *(shape for shape in SHAPES if shape != "real_motion"),
     "events:shuffled",
+    "events:interleaved",
     "events:segments",
     "events:l2:lengths",
     "events:dot:lengths",
@@ -66,6 +67,8 @@ class Case:
 
     def row_order(self) -> Array:
         rng, rows = np.random.default_rng(self.seed), self.data.rows
+        if "interleaved" in self.options:
+            return np.arange(rows).reshape(-1, 20, EPISODE_FRAMES).transpose(0, 2, 1).ravel()
         return rng.permutation(rows) if "shuffled" in self.options else np.arange(rows)
 
     def save(self, folder: Path) -> None:
@@ -171,7 +174,7 @@ def main() -> None:
     )
     add = parser.add_argument
     add("lakepin", nargs="*", type=binary, help="binaries to measure in turn")
-    add("--cases", nargs="+", type=case_name, default=CASES, help="default: a set of 20")
+    add("--cases", nargs="+", type=case_name, default=CASES, help="default: all the usual ones")
     add("--kinds", default="", help="only kinds of query that match this regular expression")
     add("--rows", type=int, default=2_000_000)
     add("--dimensions", type=int, default=128)

@@ -103,6 +103,9 @@ def usual_kinds(data: DataSet) -> dict[str, Callable[[int], Query]]:
         result: Array = data.vectors[row] - data.vectors[row - 30]
         return result if result.any() else data.vectors[row]
 
+    def away(row: int) -> Array:
+        return np.asarray(2 * data.vectors[row] - data.vectors[row - 30])
+
     def two_changes() -> Array:
         first, second = (unit(data.minus_episode_mean(data.any_row())) for _ in range(2))
         return np.asarray(first + second)
@@ -127,6 +130,7 @@ def usual_kinds(data: DataSet) -> dict[str, Callable[[int], Query]]:
         "a row minus another": lambda _: Query(data.new_row() - data.vectors[data.any_row()] * 0.9),
         "a row minus its episode": lambda _: Query(data.minus_episode_mean(data.any_row())),
         "a row minus the 30th before": lambda _: Query(change(data.any_row())),
+        "like one row, unlike a near one": lambda _: Query(away(data.any_row())),
         "two such differences": lambda _: Query(two_changes()),
     }
 
@@ -226,6 +230,41 @@ def concepts(data: DataSet) -> None:
     data.kinds["a rare concept"] = lambda n: Query(things[1000 + 37 * n])
     data.kinds["two common concepts"] = lambda _: Query(common() + common())
     data.kinds["a row with a concept"] = lambda n: Query(data.new_row() + things[100 + n])
+
+
+def borderline(data: DataSet) -> None:
+    """Events just strong enough to make frames of other scenes nearer than those of the same."""
+    video(data)
+    for frames in [1, 8, 60]:
+        for strength in [0.55, 0.7]:
+            things = data.directions(40)
+            starts = data.plant(things, 20, frames, strength)
+            data.seek(f"{frames} frames, strength {strength}", things, starts)
+
+
+def fades(data: DataSet) -> None:
+    """Events that come and go smoothly, and point the way in which ordinary frames also vary."""
+    video(data)
+    for frames in [9, 61]:
+        for strength in [0.35, 0.7]:
+            things = unit(np.stack([data.new_row() - data.new_row() for _ in range(40)]))
+            starts = data.plant(things, 12, frames, 0)
+            for frame, weight in enumerate(np.hanning(frames)):
+                data.vectors[starts + frame] += strength * weight * things[:, None]
+            data.seek(f"{frames} frames, strength {strength}", things, starts + frames // 2)
+
+
+def cuts(data: DataSet) -> None:
+    """Single frames of one sight are cut into other episodes, whole or as a double exposure."""
+    video(data)
+
+    def cut_in(share: float, sights: Array) -> None:
+        rows = data.rng.integers(0, data.rows, (len(sights), 12))
+        data.vectors[rows] += share * (sights[:, None] - data.vectors[rows])
+        data.seek(f"a sight that covers {share:.0%}", sights, rows)
+
+    for share, sights in zip([0.4, 0.6, 0.95], np.split(data.new[::111][:180], 3), strict=True):
+        cut_in(share, sights)
 
 
 def hubs(data: DataSet) -> None:
@@ -346,6 +385,9 @@ SHAPES = {
         glitches,
         faint,
         concepts,
+        borderline,
+        fades,
+        cuts,
         hubs,
         still,
         two_models,
@@ -360,12 +402,12 @@ SHAPES = {
 
 
 def vary_lengths(data: DataSet) -> None:
-    """Lengths differ by half between episodes, and by a tenth within. One in 10,000 is tripled."""
+    """Lengths differ by half between episodes, and by a tenth within. A few are far off."""
 
     def stretch(rng: Rng, chunk: Array) -> Array:
         shape = (CHUNK_EPISODES, EPISODE_FRAMES, 1)
         lengths = rng.lognormal(0, 0.4, (CHUNK_EPISODES, 1, 1)) * rng.lognormal(0, 0.1, shape)
-        result: Array = chunk * lengths * np.where(rng.random(shape) < 1e-4, 3, 1)
+        result: Array = chunk * lengths * rng.choice([1, 3, 0.2], shape, p=[0.9998, 1e-4, 1e-4])
         return result
 
     data.each_chunk(stretch)

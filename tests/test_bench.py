@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 from harness.processes import LAKEPIN, REPOSITORY
 
@@ -38,3 +39,16 @@ def test_features_are_timed_before_and_after_deletes(table, tmp_path):
     result = json.loads(out.read_text())
     assert result["features"]["export"]["rows"] == 12_000
     assert 7_500 < result["after deletes"]["export"]["rows"] < 8_500
+
+
+def test_the_recall_benchmark_saves_queries_whose_answers_are_exact(tmp_path):
+    out = tmp_path / "result.jsonl"
+    case = ["--cases=cuts:l2:shuffled", "--rows=20000", "--dimensions=16", "--queries=10"]
+    script = [sys.executable, REPOSITORY / "bench" / "recall.py", LAKEPIN, "--kinds=new row"]
+    subprocess.run([*script, *case, f"--save={tmp_path}", f"--out={out}"], check=True)
+
+    assert len(out.read_text().splitlines()) == 7
+    saved = tmp_path / "cuts-l2-shuffled"
+    first = json.loads((saved / "queries.jsonl").read_text().splitlines()[0])
+    distances = ((np.load(saved / "vectors.npy") - np.load(saved / "queries.npy")[0]) ** 2).sum(1)
+    assert first["exact"] == distances.argsort()[:10].tolist()
