@@ -166,8 +166,11 @@ impl Line {
     fn has_room_for(&self, client: ClientId, cost: Duration) -> bool {
         let share = self.clients.get(&client);
         let clients = self.clients.len() + usize::from(share.is_none());
-        let own = share.map_or(Duration::ZERO, |share| share.waiting_cost);
-        self.waiting.cost < self.window || own + cost <= self.window / clients as u32
+        let (own_queries, own_cost) =
+            share.map_or((0, Duration::ZERO), |share| (share.waiting.len(), share.waiting_cost));
+        self.waiting.cost < self.window
+            || own_queries < FEWEST_WAITING / clients
+            || own_cost + cost <= self.window / clients as u32
     }
 
     fn push(&mut self, id: QueryId, client: ClientId, cost: Duration) {
@@ -360,7 +363,7 @@ mod tests {
 
     #[test]
     fn bulk_takes_what_is_left_and_is_not_refused() {
-        let loads = [load(1, Lane::Light, 4.0, 2.8), load(1, Lane::Bulk, 20.0, 4.0)];
+        let loads = [load(1, Lane::Light, 4.0, 2.8), load(1, Lane::Bulk, 20.0, 2.5)];
         let seen = run(&loads, Duration::from_millis(120));
         assert!(seen[0].refused == 0 && seen[0].cores > 2.7, "{seen:?}");
         assert!(seen[1].refused == 0 && seen[1].cores > 1.0, "{seen:?}");

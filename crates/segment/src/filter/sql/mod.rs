@@ -76,8 +76,14 @@ fn parsed<T>(
 ) -> Result<T, FilterError> {
     let mut tokens = tokenize(sql)?;
     free_column_names(&mut tokens);
+    // A comma and the value after it make a list longer, and no tree deeper.
+    let is_listed = |pair: &&[TokenWithSpan]| {
+        pair[0] == Token::Comma
+            && matches!(pair[1].token, Token::Number(..) | Token::SingleQuotedString(_))
+    };
+    let nested = tokens.len() - 2 * tokens.windows(2).filter(is_listed).count();
     let stack_bytes =
-        tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
+        nested * STACK_BYTES_PER_TOKEN + nested.min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         let parser = Parser::new(&DuckDbDialect).with_recursion_limit(4 * MAX_DEPTH);
         let mut parser = parser.with_tokens_with_locations(tokens);
