@@ -29,13 +29,22 @@ def metadata(deployment: Deployment) -> Json:
     return dict(json.loads(path.read_bytes()))
 
 
-def served_snapshot(table: Json) -> int:
-    return int(json.loads(table["properties"]["lakepin.head"])["current"]["snapshot_id"])
+def current_version(deployment: Deployment, table: Json) -> Json:
+    """From the index's state file, or from the table if the release under test has no such file."""
+    folder = json.loads(table["properties"]["lakepin.index"])["location"].removeprefix("s3://")
+    file = deployment.folder / "store" / folder / "state.json"
+    if file.exists():
+        return dict(json.loads(file.read_bytes())["state"]["current"])
+    return dict(json.loads(table["properties"]["lakepin.head"])["current"])
+
+
+def served_snapshot(deployment: Deployment, table: Json) -> int:
+    return int(current_version(deployment, table)["snapshot_id"])
 
 
 def is_caught_up(deployment: Deployment) -> bool:
     table = metadata(deployment)
-    return served_snapshot(table) == int(table["current-snapshot-id"])
+    return served_snapshot(deployment, table) == int(table["current-snapshot-id"])
 
 
 def delays_of_commits(deployment: Deployment, **writing: object) -> list[float]:
@@ -50,8 +59,8 @@ def delays_of_commits(deployment: Deployment, **writing: object) -> list[float]:
         numbers = {one["snapshot-id"]: one["sequence-number"] for one in table["snapshots"]}
         waiting |= {numbers[snapshot]: now for snapshot in numbers.keys() - known}
         known |= numbers.keys()
-        served = served_snapshot(table)
-        covered = [number for number in waiting if number <= numbers[served]]
+        served = served_snapshot(deployment, table)
+        covered = [number for number in waiting if number <= numbers.get(served, 0)]
         delays += [now - waiting.pop(number) for number in covered]
         if has_ended and not waiting:
             break

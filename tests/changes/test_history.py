@@ -1,9 +1,13 @@
 """Which snapshot a query gets: `at_least`, `exact` and `ref`, through rollbacks and expiry."""
 
+import re
+from datetime import UTC, datetime
+
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, ids, outcome, refusal
+from changes.checks import EVERY_ROW, check, check_exact, ids, index_folder, outcome, refusal
 from harness import FRAME_INDEX, eventually, frames
+from harness.rest import RestCatalog
 from pyiceberg.types import StringType
 
 
@@ -111,3 +115,72 @@ def test_an_expired_snapshot_is_gone_for_exact_and_an_ancestor_for_at_least(own_
     writer.append(table, frames(400, 100))
     service.catch_up(table)
     assert len(ids(service.search(table, **at_least(first), **EVERY_ROW))) == 500
+
+
+def as_of(time_ms):
+    return {"snapshot": {"as_of": datetime.fromtimestamp(time_ms / 1000, UTC).isoformat()}}
+
+
+def test_as_of_serves_the_head_of_that_time(lake, service, table):
+    first, second = table.metadata.current_snapshot_id, writer.append(table, frames(300, 100))
+    roll_back(table, first)
+    check(service, table)
+    created, appended, undone = (entry.timestamp_ms for entry in table.history())
+    times = {created: first, appended - 1: first, appended: second, undone: first}
+    for time_ms, snapshot in times.items():
+        check_exact(service, table, snapshot)
+        assert service.search(table, **as_of(time_ms))["snapshot"]["id"] == str(snapshot)
+    assert outcome(service, table, **as_of(created - 1)) == "not_found"
+    assert "ISO 8601" in refusal(service, table, snapshot={"as_of": "yesterday"}).message
+    flags = [f"--url={service.urls[0]}", f"--as-of={as_of(appended)['snapshot']['as_of']}"]
+    found = lake.lakepin("search", ".".join(table.name()), *flags, "--all", "--format=jsonl")
+    assert len(found.stdout.splitlines()) == 400
+
+
+def test_at_least_says_why_main_lacks_a_snapshot(service, table):
+    table.manage_snapshots().create_branch(table.metadata.current_snapshot_id, "audit").commit()
+    table.append(frames(300, 100), branch="audit")
+    audited = table.snapshot_by_name("audit").snapshot_id
+    eventually(lambda: [tag["name"] for tag in service.status(table)["tags"]] == ["audit"])
+
+    def why():
+        return refusal(service, table, **at_least(audited), deadline_ms=2000).message
+
+    eventually(lambda: "on branch `audit`" in why())
+    table.refresh().manage_snapshots().remove_branch("audit").commit()
+    eventually(lambda: "no branch leads to it" in why())
+    table.append(frames(300, 100), snapshot_properties={"source-snapshot-id": str(audited)})
+    copy = table.current_snapshot().snapshot_id
+    eventually(lambda: f"cherry-picked as snapshot {copy}" in why())
+
+
+def test_a_node_that_has_lost_the_catalog_does_not_speak_for_it(own_lake, own_service):
+    table, catalog = (
+        own_lake.create_table("robots.frames", frames(0, 300)),
+        RestCatalog(own_lake.catalog),
+    )
+    with catalog.serving() as uri:
+        service = own_service(nodes=1, LAKEPIN_CATALOG=uri)
+        service.index(table, *FRAME_INDEX)
+        with catalog.lock:
+            unseen = writer.append(table, frames(300, 100))
+            refused = refusal(service, table, **at_least(unseen), deadline_ms=3000)
+        assert refused.code == "catalog_unavailable"
+
+
+def test_a_skipped_snapshot_that_a_query_asks_for_is_built_first(own_service):
+    service = own_service(nodes=1)
+    table = service.lake.create_table("robots.frames", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    stop_indexer(service)
+    skipped = [writer.append(table, frames(first, 5)) for first in range(300, 450, 5)]
+    work = index_folder(service.lake, table) / "work"
+    assert outcome(service, table, snapshot={"exact": str(skipped[2])}) == "index_behind"
+    eventually(lambda: list(work.glob("*.wanted")))
+    service.start_indexer(0, LAKEPIN_LOG="lakepin=debug")
+    check_exact(service, table, skipped[2])
+    eventually(lambda: not list(work.glob("*.wanted")))
+    built = re.findall(
+        r"built a skipped snapshot snapshot=(\d+)", (service.folder / "indexer-0.log").read_text()
+    )
+    assert built[0] == str(skipped[2])

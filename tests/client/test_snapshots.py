@@ -84,3 +84,12 @@ def test_a_write_that_is_never_indexed_is_a_typed_error(service, table):
     handle = handle_on(service.urls, table, timeout_s=1)
     with pytest.raises(lakepin.IndexBehind, match="snapshot 5"):
         handle.search(at_least=5)
+
+
+def test_as_of_takes_a_time_or_its_text(service, table):
+    handle = handle_on(service.urls, table)
+    then = handle.search().snapshot.committed_at
+    table.refresh().append(frames(100, 100))
+    assert rows(handle, at_least=table) == 200
+    for time in (then, then.replace(tzinfo=None), then.isoformat()):
+        assert rows(handle, as_of=time) == 100

@@ -4,22 +4,27 @@
 //! time one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Storage, Table, TableName};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
 
 use crate::definition::is_folder_of;
 use crate::tags::wall_clock_ms;
 use crate::{Error, IndexState, IndexStore, Result, properties};
 
 const STATE_FORMAT: u32 = 2;
+/// A catalog that shows an older table than the state rests on is a replica that lags. Once it has
+/// done so for this long with no one writing the state, it was restored from a backup instead.
+const LONGEST_CATALOG_LAG: Duration = Duration::from_secs(30);
 
-/// A state of an index, and a state of its table that is at least as new.
+/// A state of an index, and a state of its table that was read no earlier.
 #[derive(Debug, Clone)]
 pub struct Index {
-    /// The table. Every snapshot that `state` names is either in it or has expired.
+    /// The table. Unless the catalog lags, every snapshot that `state` names is in it or has expired.
     pub table: Table,
     /// The index's state.
     pub state: IndexState,
@@ -36,6 +41,8 @@ struct StateFile {
     revision: Option<Revision>,
     /// If not, the file is lost or was never written, and the state comes from the table's record.
     is_whole: bool,
+    /// When this process first had this revision.
+    known_since: Instant,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,16 +63,31 @@ impl Index {
         !self.file.is_marker
     }
 
+    /// Whether the catalog has shown an older table than the one that the state was written for.
+    pub(crate) fn has_older_table(&self) -> bool {
+        self.table.metadata.last_sequence_number() < self.state.table_sequence_number
+    }
+
     pub(crate) fn has_whole_file(&self) -> bool {
         self.file.is_whole
     }
 
     /// The index that `table` names or, failing that, that its marker holds.
     pub(crate) async fn find(catalog: &Catalog, table: Table) -> Result<Option<Self>> {
+        let known_since = Instant::now();
         let (state, file) = match properties::recorded(&table)? {
             Some(state) => {
                 let location = file_in(&state.definition.location).into();
-                (state, StateFile { location, is_marker: false, revision: None, is_whole: false })
+                (
+                    state,
+                    StateFile {
+                        location,
+                        is_marker: false,
+                        revision: None,
+                        is_whole: false,
+                        known_since,
+                    },
+                )
             }
             None => {
                 let Some(marker) = marker_of(catalog, &table) else { return Ok(None) };
@@ -79,7 +101,10 @@ impl Index {
                 let is_ours = |it: &IndexState| is_folder_of(&table, &it.definition.location);
                 let Some(state) = state.filter(is_ours) else { return Ok(None) };
                 let (location, revision) = (marker.into(), Some(revision));
-                (state, StateFile { location, is_marker: true, revision, is_whole: true })
+                (
+                    state,
+                    StateFile { location, is_marker: true, revision, is_whole: true, known_since },
+                )
             }
         };
         Ok(Some(Self { store: IndexStore::new(&table, &state.definition), table, state, file }))
@@ -181,6 +206,11 @@ impl Follower {
     /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
     /// this very write, and that [`Self::latest`] is newer now.
     pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
+        if base.has_older_table() && base.file.known_since.elapsed() < LONGEST_CATALOG_LAG {
+            let cause = "it shows an older table than the index has seen";
+            return Err(LakeError::Catalog(cause.into()).into());
+        }
+        next.table_sequence_number = base.table.metadata.last_sequence_number();
         next.generation = base.state.generation + 1;
         if !base.file.is_whole {
             // Others may have seen generations that were lost with the file.
@@ -222,6 +252,7 @@ impl Follower {
                 || state.as_ref().is_some_and(|new| new.generation > index.state.generation);
             if is_newer {
                 (index.file.revision, index.file.is_whole) = (now, state.is_some());
+                index.file.known_since = Instant::now();
                 index.state = state.unwrap_or_else(|| index.state.clone());
             }
             is_newer

@@ -72,6 +72,12 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
             },
         }
     };
+    if let Wanted::AtLeast(id) | Wanted::Exact(id) = wanted
+        && index.has_older_table()
+        && table.metadata.snapshot_by_id(*id).is_none()
+    {
+        return Ok(Resolution::Unknown);
+    }
     match (answer(&Versions::recent(state)), wanted) {
         (found @ Resolution::Root(_), _) => Ok(found),
         (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),

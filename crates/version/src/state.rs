@@ -45,6 +45,9 @@ pub struct IndexState {
     pub generation: u64,
     /// The indexer's last error, until it publishes again.
     pub error: Option<IndexerError>,
+    /// The table's last sequence number when this state was written.
+    #[serde(default)]
+    pub(crate) table_sequence_number: i64,
     /// The earlier definitions that retained snapshots still have, oldest first.
     pub(crate) retired: Vec<Retired>,
     /// The versions that tags keep, although their snapshots were indexed again with another
@@ -68,6 +71,7 @@ impl IndexState {
             current: None,
             generation: 0,
             error: None,
+            table_sequence_number: 0,
             retired: Vec::new(),
             bound: BTreeMap::new(),
             recent: BTreeMap::new(),

@@ -51,6 +51,8 @@ class Query(TypedDict, total=False):
     """This snapshot or a descendant. Pass a PyIceberg table to read what you wrote to it."""
     snapshot: SnapshotLike | None
     """Exactly this snapshot."""
+    as_of: datetime | str | None
+    """The snapshot that was the head at this time. A time without a zone is in UTC."""
     ref: str | None
     """The snapshot that this tag or branch names."""
 
@@ -67,6 +69,7 @@ _PARTS = {
     "at_least": ("snapshot", "at_least"),
     "snapshot": ("snapshot", "exact"),
     "ref": ("snapshot", "ref"),
+    "as_of": ("snapshot", "as_of"),
 }
 
 
@@ -92,7 +95,7 @@ def request_for(query: Query) -> dict[str, Any]:
         else:
             request[name] = value
     if len(request.get("snapshot", ())) > 1:
-        raise BadRequest("give only one of `at_least`, `snapshot` and `ref`")
+        raise BadRequest("give only one of `at_least`, `snapshot`, `ref` and `as_of`")
     return request
 
 

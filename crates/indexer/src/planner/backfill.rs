@@ -106,6 +106,7 @@ impl Planner {
             let neighbours = (last.clone(), later, &versions);
             match self.backfill_one(&table, definition, snapshot, neighbours).await {
                 Ok(mut base) => {
+                    tracing::debug!(snapshot = snapshot.snapshot_id(), "built a skipped snapshot");
                     built.push(base.version.seal(std::mem::take(&mut base.batches)));
                     last = Some(base);
                 }

@@ -9,7 +9,7 @@ use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
-use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch};
+use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch, parse_time};
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
     Ok(Option::deserialize(field)?.unwrap_or_default())
@@ -52,7 +52,8 @@ pub(super) fn text<'de, D: Deserializer<'de>>(field: D) -> Result<Option<TextSea
 pub(super) fn snapshot<'de, D: Deserializer<'de>>(
     field: D,
 ) -> Result<Option<SnapshotChoice>, D::Error> {
-    const SHAPE: &str = r#"one of {"at_least": "ID"}, {"exact": "ID"} and {"ref": "TAG"}"#;
+    const SHAPE: &str =
+        r#"one of {"at_least": "ID"}, {"exact": "ID"}, {"ref": "TAG"} and {"as_of": "TIME"}"#;
 
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -60,13 +61,19 @@ pub(super) fn snapshot<'de, D: Deserializer<'de>>(
         at_least: Option<Value>,
         exact: Option<Value>,
         r#ref: Option<String>,
+        as_of: Option<String>,
     }
 
-    let Some(Choices { at_least, exact, r#ref }) = object(field, SHAPE)? else { return Ok(None) };
-    Ok(Some(match (at_least, exact, r#ref) {
-        (Some(id), None, None) => SnapshotChoice::AtLeast(snapshot_id(id)?),
-        (None, Some(id), None) => SnapshotChoice::Exact(snapshot_id(id)?),
-        (None, None, Some(name)) => SnapshotChoice::Ref(name),
+    let Some(Choices { at_least, exact, r#ref, as_of }) = object(field, SHAPE)? else {
+        return Ok(None);
+    };
+    Ok(Some(match (at_least, exact, r#ref, as_of) {
+        (Some(id), None, None, None) => SnapshotChoice::AtLeast(snapshot_id(id)?),
+        (None, Some(id), None, None) => SnapshotChoice::Exact(snapshot_id(id)?),
+        (None, None, Some(name), None) => SnapshotChoice::Ref(name),
+        (None, None, None, Some(time)) => {
+            SnapshotChoice::AsOf(parse_time(&time).map_err(Error::custom)?)
+        }
         _ => return Err(Error::custom(format!("give exactly {SHAPE}"))),
     }))
 }

@@ -6,6 +6,7 @@ mod fields;
 mod json;
 mod request;
 mod status;
+mod time;
 
 pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
@@ -14,4 +15,7 @@ pub use json::JsonRows;
 pub use request::{
     Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch,
 };
-pub use status::{ColumnStatus, IndexStatus, TableStatus, TextColumnStatus, VectorColumnStatus};
+pub use status::{
+    ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,
+};
+pub use time::parse_time;

@@ -138,6 +138,10 @@ pub enum SnapshotChoice {
     Exact(SnapshotId),
     /// The snapshot that this tag names, with its own schema.
     Ref(String),
+    /// The snapshot that was the head of `main` at this time, with its own schema. A time without
+    /// a zone is in UTC.
+    #[schema(value_type = String, format = DateTime)]
+    AsOf(chrono::DateTime<chrono::Utc>),
 }
 
 /// A snapshot's id. It travels as a string, since JavaScript rounds 64-bit numbers.

@@ -21,6 +21,8 @@ pub struct TableStatus {
     pub snapshot: Option<SnapshotName>,
     /// The table's newest snapshots, newest first.
     pub snapshots: Vec<SnapshotName>,
+    /// The table's tags and other branches than `main`, newest first and at most 100.
+    pub tags: Vec<TagStatus>,
     /// How long ago the served snapshot was last known to be the head. Zero while it still is.
     pub lag_ms: Option<u64>,
     /// The served snapshot's live rows.
@@ -33,6 +35,15 @@ pub struct TableStatus {
     pub nodes: usize,
     /// Why the table is not being indexed or served, if so.
     pub error: Option<String>,
+}
+
+/// A name that a query can give as `ref`.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct TagStatus {
+    /// The name.
+    pub name: String,
+    /// The snapshot that it points at.
+    pub snapshot: SnapshotName,
 }
 
 /// A column of the table.

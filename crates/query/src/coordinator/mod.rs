@@ -92,7 +92,7 @@ impl Node {
         let decode = |text| Cursor::decode(text, self.cluster.key(), name, &request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some()
-            || matches!(request.snapshot, Some(SnapshotChoice::Exact(_) | SnapshotChoice::Ref(_)));
+            || !matches!(request.snapshot, None | Some(SnapshotChoice::AtLeast(_)));
         let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);
         let table = timeout_at(deadline, self.table_named(name)).await.map_err(|_| late())??;
         let for_client = |failure| match failure {

@@ -31,6 +31,7 @@ impl Node {
             Some(SnapshotChoice::AtLeast(id)) => return self.at_least(table, id.0, deadline).await,
             Some(SnapshotChoice::Exact(id)) => Wanted::Exact(id.0),
             Some(SnapshotChoice::Ref(name)) => Wanted::Ref(name.clone()),
+            Some(SnapshotChoice::AsOf(time)) => Wanted::AsOf(time.timestamp_millis()),
         };
         if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh(0))
             && version.snapshot_id() == Some(*id)
@@ -172,6 +173,8 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         (Resolution::Abandoned, _) => {
             ErrorCode::SnapshotAbandoned.because(format!("a rollback abandoned {name}"))
         }
+        (Resolution::Expired, Wanted::AsOf(_)) => ErrorCode::SnapshotExpired
+            .because("expiry has removed the table's history around that time"),
         (Resolution::Expired, _) => {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }

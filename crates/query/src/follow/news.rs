@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::heads::{Indexed, Proof, Sighting};
-use crate::api::SnapshotName;
+use crate::api::{SnapshotName, TagStatus};
 
 /// How long a version serves after it was last known to be the head. The promise is 60 s; the rest
 /// is for the query itself.
@@ -28,6 +28,8 @@ pub struct Facts {
     pub up_to_date: bool,
     /// The newest snapshots of `main`.
     pub snapshots: Vec<SnapshotName>,
+    /// The users' newest tags and branches.
+    pub tags: Vec<TagStatus>,
     /// Why the indexer cannot go on.
     pub indexer_error: Option<String>,
 }
@@ -116,6 +118,7 @@ mod tests {
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
             up_to_date: true,
             snapshots: Vec::new(),
+            tags: Vec::new(),
             indexer_error: None,
         };
         let sighting = Sighting { head, last_sequence_number: sequence_number };

@@ -25,6 +25,9 @@ impl Table {
                 state.news.facts.root
                     != state.served.as_ref().map(|served| served.version.name.root)
                     && state.news.facts.root.is_some()
+                    // No read may have shown a snapshot that was the head only briefly. Its version
+                    // would be refused, so it does not replace one that can still be served.
+                    && (state.news.proof.is_some() || state.fresh(0).is_none())
             });
             let Ok(news) = unserved.await.map(|state| state.news.clone()) else { return };
             if let Err(failure) = self.move_to(peers, news).await {

@@ -48,6 +48,7 @@ impl Table {
                 .unwrap_or_default(),
             snapshot: version.and_then(|version| version.snapshot_name(false)),
             snapshots: facts.snapshots.clone(),
+            tags: facts.tags.clone(),
             lag_ms: lag.map(|lag| {
                 if is_head && state.fresh(0).is_some() { 0 } else { lag.as_millis() as u64 }
             }),

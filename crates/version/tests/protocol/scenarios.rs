@@ -320,6 +320,21 @@ async fn a_lost_state_file_is_restored_from_the_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_catalog_that_lags_changes_nothing_and_one_that_was_restored_is_followed() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let first = scene.publish_append().await;
+    let backup = scene.world.lake.lock().metadata.clone();
+    let second = scene.publish_append().await;
+    scene.world.restore(backup);
+    assert_eq!(scene.ask(AtLeast(second)), Err(Unknown));
+    assert!(scene.planner.step(false).await.is_err());
+    assert_eq!(scene.load().1.current.unwrap().snapshot_id, Some(second));
+    sleep(Duration::from_secs(30)).await;
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(scene.ask(AtLeast(first)), Ok(first));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_kept_name_keeps_its_definition() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let (catalog, head) = (scene.planner.catalog.clone(), scene.publish_append().await);

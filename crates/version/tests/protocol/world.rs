@@ -251,6 +251,11 @@ impl World {
         lake.metadata = serde_json::from_value(json).unwrap();
     }
 
+    pub fn restore(&self, metadata: TableMetadata) {
+        self.lake.lock().metadata = metadata;
+        self.apply(&[], Vec::new()).unwrap();
+    }
+
     /// Replaces the table's log of heads, whose real times are all alike.
     pub fn log_heads(&self, heads: &[(i64, i64)]) {
         let mut lake = self.lake.lock();

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use chrono::{DateTime, Utc};
-use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId};
+use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId, parse_time};
 
 use super::vector_file;
 use crate::commands::column_list::{ColumnList, names};
@@ -52,6 +52,9 @@ pub struct Query {
     /// Answer from the snapshot that this tag names
     #[arg(long = "ref", value_name = "TAG", group = "when")]
     tag: Option<String>,
+    /// Answer from the snapshot that was the head at this ISO 8601 time, by default in UTC
+    #[arg(long, value_name = "TIME", group = "when", value_parser = parse_time)]
+    as_of: Option<chrono::DateTime<chrono::Utc>>,
     /// How long a page may take [default: 5,000, or 60,000 with --all]
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u64>,
@@ -120,7 +123,8 @@ impl Query {
         }
         let snapshot = (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
             .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
-            .or(self.tag.map(SnapshotChoice::Ref));
+            .or(self.tag.map(SnapshotChoice::Ref))
+            .or(self.as_of.map(SnapshotChoice::AsOf));
         Ok(SearchRequest {
             vector,
             text,

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use iceberg::spec::SnapshotRef;
+use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
+use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 use lakepin_version::{Follower, Index, IndexStore};
 use tokio::time::{Instant, sleep_until};
 
-use crate::api::{ErrorCode, SnapshotName};
+use crate::api::{ErrorCode, SnapshotName, TagStatus};
 use crate::failure::{Failure, Result};
 use crate::follow::heads::{Head, Heads, Indexed, Sighting};
 use crate::follow::news::{Facts, News};
@@ -21,6 +22,7 @@ const READ_SPACING: Duration = Duration::from_millis(40);
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const IDLE_READ_EVERY: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const LISTED_TAGS: usize = 100;
 const LISTED_SNAPSHOTS: usize = 20;
 
 pub struct Reader {
@@ -112,17 +114,20 @@ impl Reader {
         let proof = indexed.and_then(|indexed| self.heads.proof(indexed));
         let parent =
             |snapshot: &&SnapshotRef| metadata.snapshot_by_id(snapshot.parent_snapshot_id()?);
-        let snapshots = std::iter::successors(metadata.current_snapshot(), parent)
-            .take(LISTED_SNAPSHOTS)
-            .map(|snapshot| {
-                let schema_id = snapshot.schema_id().unwrap_or(head.schema_id);
-                SnapshotName::new(
-                    snapshot.snapshot_id(),
-                    snapshot.sequence_number(),
-                    schema_id,
-                    snapshot.timestamp_ms(),
-                )
-            });
+        let name_of = |snapshot: &SnapshotRef| {
+            let schema_id = snapshot.schema_id().unwrap_or(head.schema_id);
+            let (id, at_ms) = (snapshot.snapshot_id(), snapshot.timestamp_ms());
+            SnapshotName::new(id, snapshot.sequence_number(), schema_id, at_ms)
+        };
+        let snapshots = std::iter::successors(metadata.current_snapshot(), parent);
+        let snapshots = snapshots.take(LISTED_SNAPSHOTS).map(name_of);
+        let ours = lakepin_version::tags(&table);
+        let is_ours = |name: &String| ours.iter().any(|tag| tag.name == *name);
+        let refs = table.refs.iter().filter(|(name, _)| *name != MAIN_BRANCH && !is_ours(name));
+        let tags = refs
+            .filter_map(|(name, found)| Some((name, metadata.snapshot_by_id(found.snapshot_id)?)))
+            .k_largest_by_key(LISTED_TAGS, |(name, snapshot)| (snapshot.timestamp_ms(), *name))
+            .map(|(name, snapshot)| TagStatus { name: name.clone(), snapshot: name_of(snapshot) });
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &state.definition.location)),
             generation: state.generation,
@@ -130,6 +135,7 @@ impl Reader {
             indexed,
             up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
             snapshots: snapshots.collect(),
+            tags: tags.collect(),
             indexer_error: state.error.map(|error| error.message),
         };
         self.table = table;

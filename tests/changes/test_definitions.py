@@ -1,0 +1,113 @@
+"""What `index alter` changes and prints, and what it leaves alone."""
+
+import pyarrow as pa
+from changes import writer
+from changes.checks import index_folder, index_objects, index_status, outcome
+from harness import eventually
+from pyiceberg.types import StringType
+
+VECTORS = pa.list_(pa.float32())
+
+
+def rows(first=0):
+    return pa.table(
+        {
+            "id": [first, first + 1, first + 2],
+            "notes": ["two towels", "one towel", "a cup"],
+            "task": ["fold", "fold", "pour"],
+            "wrist": pa.array([[1, 0], [0, 1], [1, 1]], VECTORS),
+            "head": pa.array([[0, 1], [1, 0], [1, 1]], VECTORS),
+        }
+    )
+
+
+def alter(lake, name, *flags):
+    """The changes that it prints."""
+    done = lake.lakepin("index", "alter", name, "--wait", *flags)
+    return [line.strip() for line in (done.stdout + done.stderr).splitlines() if line[:2] == "  "]
+
+
+def towels(service, table, **snapshot):
+    request = {"text": {"query": "towels"}, "count": True, "snapshot": snapshot or None}
+    return [service.search(table, **request)["count"] for _ in service.urls]
+
+
+def test_a_kept_name_keeps_its_definition_through_alters_and_repairs(own_service):
+    service, name = own_service(memory="0", disk="0"), "robots.notes"
+    lake, table = service.lake, service.lake.create_table(name, rows())
+    service.index(table, "--text=notes", "--filter=id")
+    lake.lakepin("keep", name, "before")
+    alter(lake, name, "--stem=notes", "--remove=id")
+    lake.lakepin("keep", name, "after")
+    eventually(lambda: towels(service, table) == [2, 2])
+
+    def names_hold():
+        assert towels(service, table, ref="before") == [1, 1]
+        assert towels(service, table, ref="after") == [2, 2]
+        assert outcome(service, table, filter="id = 1", snapshot={"ref": "before"}) == "ok"
+
+    names_hold()
+    alter(lake, name, "--text=task")
+    writer.append(table, rows(3))
+    service.catch_up(table)
+    names_hold()
+
+    for path in index_objects(index_folder(lake, table)):
+        path.unlink()
+    for node, process in service.nodes.items():
+        process.kill()
+        process.wait()
+        service.start_node(node)
+    for kept in ("before", "after"):
+        for node in service.nodes:
+            request = {"node": node, "text": {"query": "cup"}, "snapshot": {"ref": kept}}
+            eventually(lambda request=request: outcome(service, table, **request) == "ok")
+    names_hold()
+
+
+def test_alter_edits_single_columns_and_prints_every_change(lake, service, name):
+    table = lake.create_table(name, rows())
+    service.index(table, "--vector=wrist", "--text=notes", "--stem=notes", "--filter=id")
+    assert alter(lake, name, "--add-filter=task,id") == ["adds filter column task"]
+    assert alter(lake, name, "--add-filter=TASK") == []
+    assert alter(
+        lake, name, "--add-vector=head", "--metric=l2", "--add-text=task", "--stem=task"
+    ) == [
+        "adds vector column head (l2)",
+        "adds text column task (folded words, stemmed)",
+    ]
+    assert alter(lake, name, "--filter=notes") == [
+        "adds filter column notes",
+        "removes filter column id",
+        "removes filter column task",
+    ]
+    assert alter(lake, name, "--vector=head,wrist", "--text=task,notes") == []
+    index = index_status(lake, table)["index"]
+    assert [one["column"] for one in index["vector"] + index["text"]] == [
+        *("wrist", "head", "notes", "task")
+    ]
+    assert service.search(table, vector={"values": [1, 0]})["hits"][0]["row"]["id"] == 0
+    assert alter(lake, name, "--remove=notes") == [
+        "removes text column notes",
+        "removes filter column notes",
+        "makes task the default text column",
+    ]
+    for flags, cause in [
+        (["--remove=id"], "no such column"),
+        (["--remove=absent"], "absent"),
+        (["--add-text=id"], "a text column is a string"),
+        (["--remove=wrist,head,task"], "needs a vector, text or filter column"),
+    ]:
+        refused = lake.lakepin("index", "alter", name, *flags, check=False)
+        assert refused.returncode == 2 and cause in refused.stderr
+
+
+def test_a_column_that_was_renamed_there_and_back_is_indexed_when_added_again(lake, service, name):
+    table = lake.create_table(name, rows())
+    service.index(table, "--filter=id,task")
+    table.update_schema().rename_column("task", "job").commit()
+    table.update_schema().rename_column("job", "task").commit()
+    table.update_schema().delete_column("task").commit()
+    table.update_schema().add_column("task", StringType()).commit()
+    service.catch_up(table)
+    assert service.search(table, filter="task IS NULL", count=True)["count"] == 3

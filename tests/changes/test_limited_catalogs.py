@@ -1,0 +1,72 @@
+"""An index on a catalog that takes no tags, or no commits, or on which ours never win."""
+
+import pytest
+from changes import writer
+from changes.checks import check, check_exact, index_folder, outcome, pins
+from harness import FRAME_INDEX, eventually, frames
+from harness.rest import STATUS_OF, RestCatalog
+from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError
+
+STATUS_OF |= {BadRequestError: 400, ForbiddenError: 403}
+
+
+class Limited(RestCatalog):
+    """Answers with `refusal` to every commit whose body holds `word`."""
+
+    refusal, word = None, b""
+
+    def answer(self, method, target, headers, body):
+        if self.refusal and method == "POST" and self.word in body:
+            raise self.refusal("not here")
+        return super().answer(method, target, headers, body)
+
+
+@pytest.mark.parametrize(
+    "refusal, word, location",
+    [
+        (BadRequestError, b"set-snapshot-ref", ""),
+        (ForbiddenError, b"", ""),
+        (ForbiddenError, b"", "s3://lake/indexes"),
+    ],
+    ids=["no tags", "read-only", "read-only and elsewhere"],
+)
+def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, location):
+    lake, name, catalog = own_lake, "robots.frames", Limited(own_lake.catalog)
+    table = lake.create_table(name, frames(0, 300))
+    first, catalog.refusal, catalog.word = table.metadata.current_snapshot_id, refusal, word
+    with catalog.serving() as uri:
+        lake.environment |= {"LAKEPIN_CATALOG": uri, "LAKEPIN_INDEX_LOCATION": location}
+        service = own_service()
+        service.index(table, *FRAME_INDEX)
+        table.delete("model = 'v5'")
+        lake.lakepin("index", "alter", name, "--add-filter=video_uri", "--wait")
+        check(service, table)
+        check_exact(service, table, first)
+        assert pins(table) == set()
+        assert ("lakepin.head" in table.properties) == bool(word)
+        assert "expiry can delete files" in " ".join(lake.lakepin("doctor", name).stdout.split())
+        refused = lake.lakepin("keep", name, "set", check=False)
+        assert refused.returncode == 1 and "not allowed" in refused.stderr
+
+        folder = index_folder(lake, table)
+        lake.lakepin("index", "drop", name)
+        eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
+        eventually(lambda: not any(path.is_file() for path in folder.parents[1].rglob("*")))
+
+
+def test_versions_are_served_while_our_commits_lose_and_recorded_after(own_lake, own_service):
+    catalog, table = (
+        Limited(own_lake.catalog),
+        own_lake.create_table("robots.frames", frames(0, 300)),
+    )
+    with catalog.serving() as uri:
+        service = own_service(LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="5")
+        service.index(table, *FRAME_INDEX)
+        catalog.refusal = CommitFailedException
+        writer.append(table, frames(300, 100))
+        head = writer.compact(table)
+        check(service, table)
+        assert f"lakepin.version.{head}" not in table.refresh().properties
+        catalog.refusal = None
+        eventually(lambda: f"lakepin.version.{head}" in table.refresh().properties)
+        assert head in pins(table)
