@@ -52,12 +52,20 @@ impl Reads {
     /// A block's verified payload, from a wave or the disk. It is not kept in memory, and has no
     /// particular alignment.
     pub fn bytes(&self, object: ObjectId, block: Block) -> Result<Bytes> {
+        let mut stored = self.stored(object, block)?;
+        stored.truncate(stored.len() - Block::OVERHEAD as usize);
+        Ok(stored)
+    }
+
+    /// The same with its checksum, as another node's [`Reads::supply`] takes it.
+    pub fn stored(&self, object: ObjectId, block: Block) -> Result<Bytes> {
+        let verified = |stored: Bytes| block.verify(object, stored.clone()).map(|_| stored);
         if let Some(stored) = self.fetched(object, block.range()) {
-            return block.verify(object, stored).inspect_err(|_| _ = self.damaged.set(object));
+            return verified(stored).inspect_err(|_| _ = self.damaged.set(object));
         }
         if let Some(stored) = self.cache.stored(object, block.range()) {
-            match block.verify(object, stored) {
-                Ok(payload) => return Ok(payload),
+            match verified(stored) {
+                Ok(stored) => return Ok(stored),
                 Err(_) => self.cache.forget_stored(object, block.range()),
             }
         }
@@ -106,14 +114,21 @@ impl Reads {
     /// The ranges to fetch after a computation returned [`Error::Pending`]: what was missed or
     /// hinted and is not at hand, with near ranges joined.
     pub fn take_wave(&self) -> Wave {
-        let mut wanted = std::mem::take(&mut *self.wanted.lock());
-        wanted.retain(|(object, block)| self.fetched(*object, block.range()).is_none());
-        wanted.sort_unstable_by_key(|(object, _)| *object);
+        let wanted = self.take_wanted();
         let requests = |blocks: &[(ObjectId, Block)]| {
             let (object, ranges) = (blocks[0].0, blocks.iter().map(|(_, block)| block.range()));
             join(ranges.collect()).into_iter().map(move |range| (object, range))
         };
         wanted.chunk_by(|a, b| a.0 == b.0).flat_map(requests).collect()
+    }
+
+    /// The same as single blocks, each once and in order.
+    pub fn take_wanted(&self) -> Vec<(ObjectId, Block)> {
+        let mut wanted = std::mem::take(&mut *self.wanted.lock());
+        wanted.retain(|(object, block)| self.fetched(*object, block.range()).is_none());
+        wanted.sort_unstable_by_key(|(object, block)| (*object, block.offset));
+        wanted.dedup();
+        wanted
     }
 
     /// Alternates between `compute` and `fetch`, which supplies a wave, until nothing is missed.

@@ -1,13 +1,14 @@
 //! Checks the served version against the table itself, trusting none of the planner's bookkeeping.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
+use lakepin_directory::Run;
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{Projection, Scan, ScanOptions};
 use lakepin_segment::Segment;
@@ -141,6 +142,24 @@ impl Check<'_> {
         checks.buffer_unordered(PARALLEL_OBJECTS).try_for_each(|_| async { Ok(()) }).await
     }
 
+    /// For each segment that a sound run covers, that run and the segment's number in it.
+    async fn runs(&self, root: &Root) -> Result<HashMap<ObjectId, (Arc<Run>, usize)>> {
+        let mut covered = HashMap::new();
+        for entry in &root.runs {
+            let Some(reads) = self.read(entry.objects()).await? else { continue };
+            let run = Arc::new(Run::open(&reads, entry.outline)?);
+            if (run.body(), run.segments()) != (entry.body, &entry.segments) {
+                self.problem(format!(
+                    "run {} has other segments than the root says",
+                    entry.outline.id
+                ));
+            }
+            covered
+                .extend(run.segments().iter().enumerate().map(|(at, id)| (*id, (run.clone(), at))));
+        }
+        Ok(covered)
+    }
+
     /// What the segments hold of each file, unless one of them is damaged.
     async fn segments(
         &self,
@@ -150,6 +169,7 @@ impl Check<'_> {
         let read = |entry: SegmentEntry| async move {
             self.read(entry.objects()).await.map(|r| (entry, r))
         };
+        let runs = self.runs(root).await?;
         let ahead = Layout::ahead(root.segments.iter().map(|entry| entry.rows.into()));
         let mut segments =
             std::pin::pin!(stream::iter(root.segments.clone()).map(read).buffered(ahead));
@@ -164,6 +184,9 @@ impl Check<'_> {
             let live: u32 = layout.spans.iter().map(|span| span.len).sum();
             if (segment.rows(), layout.rows, live) != (entry.rows, entry.rows, entry.live) {
                 self.problem(format!("segment {} has other rows than the root says", segment.id()));
+            }
+            if runs.get(&segment.id()).is_some_and(|(run, at)| !run.agrees_with(*at, &segment)) {
+                self.problem(format!("the directory misstates segment {}", segment.id()));
             }
             let has_other_columns = segment.fields().any(|field| !fields.contains(&field));
             let rows = layout.spans.iter().flat_map(|span| span.rows());

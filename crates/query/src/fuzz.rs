@@ -78,6 +78,7 @@ fn roots_and_file_lists() {
         fingerprints: object,
         rows: 9,
         live: 8,
+        text_bytes: 700,
     };
     let root = Root {
         definition: object.id,
@@ -94,6 +95,11 @@ fn roots_and_file_lists() {
         coming: Default::default(),
         index_bytes: 100,
         ledger: vec![object],
+        runs: vec![lakepin_version::RunEntry {
+            outline: object,
+            body: object,
+            segments: [object.id].into(),
+        }],
         key_runs: vec![vec![object; 2]],
     };
     fuzz_header(&root, Root::open);

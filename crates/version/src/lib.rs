@@ -39,7 +39,7 @@ pub use pace::Timing;
 pub use publish::{Publication, Publisher};
 pub use reports::{DAMAGE_EXTENSION, WANTED_EXTENSION, report_damage, request_version};
 pub use resolve::{Resolution, Wanted, resolve};
-pub use root::{Coming, FileEntry, FileList, Root, SegmentEntry, SnapshotInfo, as_json};
+pub use root::{Coming, FileEntry, FileList, Root, RunEntry, SegmentEntry, SnapshotInfo, as_json};
 pub use state::{Entry, IndexState, IndexerError};
 pub use store::IndexStore;
 pub use tags::{Tag, may_tag, tags};

@@ -54,6 +54,9 @@ pub struct Root {
     /// The objects of each run of the indexers' index of the keys that equality deletes name.
     #[serde(deserialize_with = "since_format_2")]
     pub key_runs: Vec<Vec<ObjectRef>>,
+    /// The runs of the directory. No segment is in two of them, and some segments may be in none.
+    #[serde(deserialize_with = "since_format_2")]
+    pub runs: Vec<RunEntry>,
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -102,6 +105,27 @@ pub struct SegmentEntry {
     pub rows: u32,
     /// Its live rows.
     pub live: u32,
+    /// An estimate of the memory that building its text parts took, which a merge will take again.
+    #[serde(deserialize_with = "since_format_2")]
+    pub text_bytes: u64,
+}
+
+/// A run of the directory, which tells which of its segments a query may need.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunEntry {
+    /// The small object that every node mounts.
+    pub outline: ObjectRef,
+    /// The object that holds its blocks.
+    pub body: ObjectRef,
+    /// The segments that it covers. The version may no longer have all of them.
+    pub segments: Arc<[ObjectId]>,
+}
+
+impl RunEntry {
+    /// Every object that it names.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
+        [self.outline, self.body].into_iter()
+    }
 }
 
 /// A data file of a version's snapshot.
@@ -183,6 +207,7 @@ impl Root {
             coming: Vec::new(),
             ledger: Vec::new(),
             key_runs: Vec::new(),
+            runs: Vec::new(),
         })
     }
 
@@ -210,7 +235,8 @@ impl Root {
     /// others.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
         let for_indexers = self.ledger.iter().chain(self.key_runs.iter().flatten()).copied();
-        self.segments.iter().flat_map(SegmentEntry::objects).chain(for_indexers)
+        let runs = self.runs.iter().flat_map(RunEntry::objects);
+        self.segments.iter().flat_map(SegmentEntry::objects).chain(runs).chain(for_indexers)
     }
 
     /// The entry for this root, once it is stored as `root`.
@@ -221,9 +247,14 @@ impl Root {
 }
 
 impl SegmentEntry {
+    /// Names its live rows. It stays the same while rows only move, and changes when one dies.
+    pub fn live_rows_id(&self) -> ObjectId {
+        self.mask.unwrap_or(self.segment).id
+    }
+
     /// Every object that it names. Clean-up keeps only these.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
-        let Self { segment, row_map, mask, fingerprints, rows: _, live: _ } = *self;
+        let Self { segment, row_map, mask, fingerprints, rows: _, live: _, text_bytes: _ } = *self;
         [segment, row_map, fingerprints].into_iter().chain(mask)
     }
 }

@@ -27,6 +27,8 @@ pub struct Build {
     pub pieces: Vec<Piece>,
     /// A new segment starts after this many.
     pub segment_rows: u32,
+    /// A new segment also starts once the text columns take this much memory.
+    pub text_bytes: u64,
 }
 
 /// What a build made.
@@ -59,7 +61,7 @@ impl Build {
                         .push(file as u32, &positions[taken..][..rows], &columns)
                         .map_err(in_file)?;
                     taken += rows;
-                    if rows == room {
+                    if rows == room || draft.builder.text_memory_bytes() >= self.text_bytes {
                         let full = std::mem::replace(&mut draft, Draft::new(context)?);
                         full.finish(context, &files, &mut built).await?;
                     }
@@ -104,6 +106,7 @@ impl Draft {
         files: &[Arc<str>],
         built: &mut Built,
     ) -> Result<()> {
+        let text_bytes = self.builder.text_memory_bytes();
         let segment = context.pool.install(|| self.builder.finish())?;
         let reads = Reads::of_objects([(segment.object.id, segment.bytes.clone())]);
         let opened = Segment::open(&reads, segment.object)?;
@@ -122,6 +125,7 @@ impl Draft {
             fingerprints: context.put(fingerprint::write(&fingerprints)).await?,
             rows: places.len() as u32,
             live: places.len() as u32,
+            text_bytes,
         });
         Ok(())
     }
@@ -152,6 +156,6 @@ impl Merge {
             Some(Piece { file, positions, map_pages: false })
         };
         let pieces = self.files.into_iter().filter_map(piece).collect();
-        Build { pieces, segment_rows: u32::MAX }.run(context).await
+        Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX }.run(context).await
     }
 }

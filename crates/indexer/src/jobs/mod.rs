@@ -3,12 +3,14 @@
 
 mod build;
 mod context;
+mod cover;
 mod keys;
 mod layout;
 mod remap;
 mod scan;
 
 pub use build::{Build, Built, Merge};
+pub use cover::Cover;
 pub use keys::{BuildKeys, MergeKeys};
 pub use layout::Layout;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
@@ -57,6 +59,8 @@ pub enum Job {
     BuildKeys(BuildKeys),
     /// Merges one range of the keys of some runs. Yields a shard.
     MergeKeys(MergeKeys),
+    /// Builds a run of the directory. Yields its entry.
+    Cover(Cover),
 }
 
 impl Job {
@@ -72,6 +76,7 @@ impl Job {
             Self::Kill(_) => "kill",
             Self::BuildKeys(_) => "build keys",
             Self::MergeKeys(_) => "merge keys",
+            Self::Cover(_) => "cover",
         }
     }
 }
@@ -110,6 +115,8 @@ impl Task {
             Job::Survey(pieces) => pieces.iter().map(|piece| piece.file.rows).sum(),
             Job::BuildKeys(build) => build.files.iter().map(|file| file.rows).sum(),
             Job::MergeKeys(merge) => merge.rows,
+            // It takes about as long as a build that needs as much memory.
+            Job::Cover(cover) => cover.memory_bytes() / sizes::TEXT_BYTES_A_ROW,
             Job::Remap(remap) => {
                 let arriving: u64 = remap.arrivals.iter().map(|file| file.live.len()).sum();
                 arriving.max(remap.costs().sum())
@@ -122,10 +129,14 @@ impl Task {
             Job::Deletes(_) => 0,
         };
         let memory_bytes = match &self.job {
-            Job::Build(Build { segment_rows, .. }) => {
-                sizes::build_bytes(rows.min((*segment_rows).into()), self.dimensions)
+            &Job::Build(Build { segment_rows, text_bytes, .. }) => {
+                sizes::build_bytes(rows.min(segment_rows.into()), self.dimensions, text_bytes)
             }
-            Job::Merge(_) => sizes::build_bytes(rows, self.dimensions),
+            Job::Merge(merge) => {
+                let text_bytes = merge.inputs.iter().map(sizes::live_text_bytes).sum();
+                sizes::build_bytes(rows, self.dimensions, text_bytes)
+            }
+            Job::Cover(cover) => cover.memory_bytes(),
             Job::BuildKeys(_) | Job::MergeKeys(_) => sizes::SCAN_BYTES + rows * KEY_BYTES_PER_ROW,
             _ => sizes::SCAN_BYTES + rows * Unclaimed::BYTES_PER_ROW,
         };
@@ -155,6 +166,7 @@ impl Task {
                     Job::Deletes(files) => to_bytes(&scan::deletes(&context, files).await?),
                     Job::Kill(kill) => to_bytes(&kill.run(&context).await?),
                     Job::BuildKeys(build) => to_bytes(&build.run(&context).await?),
+                    Job::Cover(cover) => to_bytes(&cover.run(&context).await?),
                     Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),
                 };
                 Ok(Outcome { value: value.into(), objects: context.finish().await? })

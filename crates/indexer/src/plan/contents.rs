@@ -1,13 +1,13 @@
 //! The segments and files of one index version, as the planner changes them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Diff, Inventory};
 use lakepin_segment::{Columns, Segment};
-use lakepin_version::{FileEntry, SegmentEntry};
+use lakepin_version::{FileEntry, RunEntry, SegmentEntry};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Files, StoredList};
@@ -51,11 +51,13 @@ impl Dimensions {
     }
 }
 
-/// What an index version consists of. A clone shares all but the list of segments.
+/// What an index version consists of. A clone shares all but the lists of segments and runs.
 #[derive(Clone, Default)]
 pub struct Contents {
     /// Oldest first. Each has a live row.
     pub segments: Vec<SegmentEntry>,
+    /// The runs of the directory.
+    pub runs: Vec<RunEntry>,
     /// The lengths of the segments' vectors.
     pub dimensions: Dimensions,
     /// The files of its snapshot. The segments' masks reflect all the deletes among them.
@@ -104,8 +106,10 @@ impl Contents {
         &self.ledger
     }
 
-    /// Brings the file lists and the ledger up to date, and returns their new objects.
+    /// Brings the runs, the file lists and the ledger up to date, and returns their new objects.
     pub fn write(&mut self) -> Vec<(ObjectRef, Bytes)> {
+        let segments: HashSet<_> = self.segments.iter().map(|entry| entry.segment.id).collect();
+        self.runs.retain(|run| run.segments.iter().any(|segment| segments.contains(segment)));
         self.files.write().into_iter().chain(self.ledger.write()).collect()
     }
 

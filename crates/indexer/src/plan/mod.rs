@@ -1,6 +1,7 @@
 //! Decides what must be built. Nothing here reads or writes.
 
 pub mod contents;
+pub mod cover;
 pub mod files;
 pub mod history;
 pub mod ledger;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
+use lakepin_version::SegmentEntry;
 
 /// A table that is smaller than this has one segment.
 const SMALLEST_FULL_SEGMENT_ROWS: u64 = 62_500;
@@ -26,17 +27,33 @@ pub const SCAN_BYTES: u64 = 128 << 20;
 /// The vector builder holds a copy of at most this many rows, and only codes of the others.
 const COPIED_ROWS: u64 = 1 << 20;
 
-/// An estimate of the peak memory of building a segment whose rows have `dimensions` in all.
-pub fn build_bytes(rows: u64, dimensions: u64) -> u64 {
+/// The memory for a row's text that every build is taken to need. It is enough for a sentence.
+pub const TEXT_BYTES_A_ROW: u64 = 200;
+
+/// The memory that the text of a segment of `rows` new rows may take. How long the texts are is not
+/// known before they are read, so a build starts another segment when it reaches this.
+pub fn text_allowance(rows: u64) -> u64 {
+    (rows * TEXT_BYTES_A_ROW).max((rows << 16).clamp(16 << 20, 128 << 20))
+}
+
+/// The memory that the text of a segment's live rows will take in a merge.
+pub fn live_text_bytes(entry: &SegmentEntry) -> u64 {
+    entry.text_bytes * u64::from(entry.live) / u64::from(entry.rows.max(1))
+}
+
+/// An estimate of the peak memory of building a segment whose rows have `dimensions` in all, and whose
+/// text takes `text_bytes`.
+pub fn build_bytes(rows: u64, dimensions: u64, text_bytes: u64) -> u64 {
+    let long_text_bytes = text_bytes.saturating_sub(rows * TEXT_BYTES_A_ROW);
     // Codes, and about 150 bytes of postings, addresses and fingerprints.
     let held_bytes = rows * (dimensions * 3 / 4 + 150);
     // They are copied into objects only once the scans have ended.
-    held_bytes + held_bytes.max(SCAN_BYTES) + rows.min(COPIED_ROWS) * dimensions
+    held_bytes + held_bytes.max(SCAN_BYTES) + rows.min(COPIED_ROWS) * dimensions + long_text_bytes
 }
 
 /// `rows`, halved until a segment of that size can be built in `memory_bytes`.
 pub fn within_memory(mut rows: u64, dimensions: u64, memory_bytes: u64) -> u64 {
-    while rows > FRESH_TASK_ROWS && build_bytes(rows, dimensions) > memory_bytes {
+    while rows > FRESH_TASK_ROWS && build_bytes(rows, dimensions, 0) > memory_bytes {
         rows /= 2;
     }
     rows
@@ -102,6 +119,17 @@ pub struct Size {
     pub rows: u64,
     /// Those that are not deleted.
     pub live: u64,
+}
+
+impl Size {
+    /// That of a segment, where a merge has room for `most_rows` rows in `memory_bytes`. Long texts
+    /// count as that many more rows, so that a merge which has room for the rows has it for the texts.
+    pub fn of(entry: &SegmentEntry, most_rows: u64, dimensions: u64, memory_bytes: u64) -> Self {
+        let spare_bytes = memory_bytes.saturating_sub(build_bytes(most_rows, dimensions, 0));
+        let room_a_row = TEXT_BYTES_A_ROW + spare_bytes / most_rows;
+        let rows = u64::from(entry.rows).max(entry.text_bytes / room_a_row);
+        Self { rows, live: rows * u64::from(entry.live) / u64::from(entry.rows.max(1)) }
+    }
 }
 
 /// Groups of `segments`, by index, that should each become one segment of at most `most_rows`.

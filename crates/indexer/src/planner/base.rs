@@ -206,6 +206,8 @@ impl Planner {
         let is_sound = |object: ObjectRef| !damaged.contains(&object.id);
         let is_whole = |entry: &SegmentEntry| entry.objects().all(is_sound);
         contents.segments = root.segments.iter().copied().filter(is_whole).collect();
+        contents.runs =
+            root.runs.iter().filter(|run| run.objects().all(is_sound)).cloned().collect();
         contents.dimensions = Dimensions(root.dimensions.clone());
         let mut distrusted = Vec::new();
         if !damaged.is_empty() {

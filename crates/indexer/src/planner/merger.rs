@@ -57,8 +57,9 @@ impl Merger {
         let most_rows = sizing.largest_task_rows().min(sizing.shape.max_segment_rows.into());
         let is_free = |entry: &&SegmentEntry| !self.busy.contains(&entry.segment.id);
         let free = contents.segments.iter().filter(is_free).collect_vec();
-        let size =
-            |entry: &&SegmentEntry| Size { rows: entry.rows.into(), live: entry.live.into() };
+        let dimensions = sizing.dimensions.estimate(&sizing.shape.columns);
+        let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
+        let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, dimensions, memory_bytes);
         let groups = sizes::merges(&free.iter().map(size).collect_vec(), most_rows);
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.running.len())) {
             let inputs = group.into_iter().map(|index| *free[index]).collect_vec();

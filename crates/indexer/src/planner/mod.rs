@@ -7,6 +7,7 @@
 mod alter;
 mod backfill;
 mod base;
+mod coverer;
 mod keys;
 mod merger;
 mod pipeline;

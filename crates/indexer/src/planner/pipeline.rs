@@ -20,6 +20,7 @@ use tracing::Instrument;
 
 use super::Planner;
 use super::base::{Base, manifests};
+use super::coverer::Coverer;
 use super::keys::{Head, KeyMerger, Keys};
 use super::merger::Merger;
 use super::step::{Prepared, Step};
@@ -161,7 +162,7 @@ impl Pipeline {
         let ready = queued.then(|mut next| async move { ((&mut next.prepared).await, next) });
         let mut ready = std::pin::pin!(ready);
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
-        let keys = version.keys.clone();
+        let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
         let tasks = |version: &Version, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
         };
@@ -182,6 +183,9 @@ impl Pipeline {
                     key_merger.start(&keys, &head, || tasks(&version, Urgency::Background));
                 }
                 Some(batch) = key_merger.adopt_next(&keys) => batches.push(batch?),
+                Some(finished) = coverer.next() => {
+                    batches.extend(coverer.adopt(finished?, &mut version.contents));
+                }
                 Some(finished) = merger.next() => {
                     let fresh = || tasks(&version, Urgency::Fresh);
                     let adopted = merger.adopt(finished?, &version.contents, fresh).await?;
@@ -202,6 +206,7 @@ impl Pipeline {
                 latest.send_replace(version.contents.clone());
                 self.planner.note_sealed(&version.contents);
             }
+            coverer.start(&version.contents, || tasks(&version, Urgency::Background));
             // A merged segment would lack a dropped column that the version still serves.
             if version.root.columns == self.shape.columns {
                 merger.start(&version.contents, || tasks(&version, Urgency::Background));

@@ -121,7 +121,10 @@ impl Tasks {
             piece
         };
         let job = |slices: Vec<Slice>| {
-            Job::Build(Build { pieces: slices.into_iter().map(cut).collect(), segment_rows })
+            let rows: u64 = slices.iter().map(|slice| slice.rows.end - slice.rows.start).sum();
+            let text_bytes = sizes::text_allowance(rows.min(segment_rows.into()));
+            let pieces = slices.into_iter().map(cut).collect();
+            Job::Build(Build { pieces, segment_rows, text_bytes })
         };
         let mut groups = sizes::pack(rows(), task_rows);
         // Every query pays for each segment of a commit until it is merged.

@@ -79,6 +79,7 @@ impl Version {
         let mut root = Root {
             dimensions: contents.dimensions.0.clone(),
             segments: contents.segments.clone(),
+            runs: contents.runs.clone(),
             file_lists: files.lists().iter().map(|list| list.object).collect(),
             key_runs: self.keys.stored(),
             ledger: Vec::new(),

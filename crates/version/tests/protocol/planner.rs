@@ -105,6 +105,7 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         fingerprints: segment,
         rows: 1,
         live: 1,
+        text_bytes: 0,
     };
     Ok((entry, store.keep(FileList::write(&[file])).await?))
 }

@@ -1,0 +1,190 @@
+//! Which segments and runs become a new run of the directory.
+//!
+//! A query looks into every run, so there should be few. A new run therefore takes in each run that
+//! is not much larger than all the smaller ones together. Sizes then grow geometrically, and a row
+//! is rewritten a few times for each size. Rewriting a run reads a few bytes a row.
+
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_version::{RunEntry, SegmentEntry};
+
+use crate::jobs::Cover;
+
+/// A table with fewer segments than this has no use for a directory.
+const LEAST_TABLE_SEGMENTS: usize = 4;
+/// Asking one segment costs less than a run, and the version that publishes it.
+const LEAST_NEW_SEGMENTS: usize = 2;
+/// A run is left alone if it has this many times the rows of all the smaller ones together.
+const GROWTH: u64 = 4;
+/// Every node mounts a run's outline, and gets it from a peer in one piece.
+const MOST_OUTLINE_BYTES: u64 = 16 << 20;
+/// An outline has no more than about this for each column of each segment.
+const OUTLINE_BYTES_A_COLUMN: u64 = 64;
+
+/// An estimate of the memory that a segment adds to the building of a run.
+pub fn segment_memory_bytes(entry: &SegmentEntry) -> u64 {
+    // A few hashed keys a row, and the postings of the text without its positions.
+    32 * u64::from(entry.rows) + entry.text_bytes / 4
+}
+
+/// The same for a run, whose hashes and values take more room unpacked.
+pub fn run_memory_bytes(entry: &RunEntry) -> u64 {
+    8 * entry.objects().map(|object| object.size()).sum::<u64>()
+}
+
+/// What bounds one run.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// The memory for building it.
+    pub memory_bytes: u64,
+    /// The number of indexed columns.
+    pub columns: u64,
+}
+
+/// A job that is being put together.
+#[derive(Clone, Default)]
+struct Draft {
+    job: Cover,
+    rows: u64,
+    memory_bytes: u64,
+    outline_bytes: u64,
+}
+
+impl Draft {
+    fn has_room(&self, memory_bytes: u64, outline_bytes: u64, limits: Limits) -> bool {
+        self.memory_bytes == 0
+            || self.memory_bytes + memory_bytes <= limits.memory_bytes
+                && self.outline_bytes + outline_bytes <= MOST_OUTLINE_BYTES
+    }
+}
+
+/// The jobs that a table with these `segments` and `runs` calls for. They leave out the segments, and
+/// the runs by the ids of their outlines, that are `busy` in other jobs.
+pub fn covers(
+    segments: &[SegmentEntry],
+    runs: &[RunEntry],
+    busy: &HashSet<ObjectId>,
+    limits: Limits,
+) -> Vec<Cover> {
+    if segments.len() < LEAST_TABLE_SEGMENTS {
+        return Vec::new();
+    }
+    let covered: HashSet<&ObjectId> = runs.iter().flat_map(|run| run.segments.iter()).collect();
+    let is_new = |id: &ObjectId| !covered.contains(id) && !busy.contains(id);
+    let mut new = segments.iter().filter(|entry| is_new(&entry.segment.id)).collect_vec();
+    if new.len() < LEAST_NEW_SEGMENTS {
+        new.clear();
+    }
+    let (mut jobs, mut draft) = (Vec::new(), Draft::default());
+    for entry in new {
+        let (memory, outline) =
+            (segment_memory_bytes(entry), limits.columns * OUTLINE_BYTES_A_COLUMN);
+        if !draft.has_room(memory, outline, limits) {
+            jobs.push(std::mem::take(&mut draft).job);
+        }
+        draft.job.segments.push(*entry);
+        draft.rows += u64::from(entry.rows);
+        draft.memory_bytes += memory;
+        draft.outline_bytes += outline;
+    }
+    let rows_of = segments.iter().map(|entry| (entry.segment.id, entry.rows.into())).collect();
+    let free = runs.iter().filter(|run| !busy.contains(&run.outline.id));
+    jobs.extend(with_runs(draft, free, &rows_of, limits));
+    jobs
+}
+
+/// `draft` with the smallest of `runs` that should join it, and a job for each other run that is
+/// mostly out of date.
+fn with_runs<'a>(
+    mut draft: Draft,
+    runs: impl Iterator<Item = &'a RunEntry>,
+    rows_of: &HashMap<ObjectId, u64>,
+    limits: Limits,
+) -> Vec<Cover> {
+    let gone = |run: &'a RunEntry| run.segments.iter().filter(|id| !rows_of.contains_key(id));
+    let rows = |run: &RunEntry| run.segments.iter().filter_map(|id| rows_of.get(id)).sum::<u64>();
+    let runs = runs.sorted_by_cached_key(|run| rows(run)).collect_vec();
+    let mut taken = 0;
+    for (index, run) in runs.iter().enumerate() {
+        let (memory, outline) = (run_memory_bytes(run), run.outline.size());
+        if !draft.has_room(memory, outline, limits) {
+            break;
+        }
+        if rows(run) <= GROWTH * draft.rows {
+            taken = index + 1;
+        }
+        draft.rows += rows(run);
+        draft.memory_bytes += memory;
+        draft.outline_bytes += outline;
+    }
+    let job_of = |runs: &[&'a RunEntry], segments| Cover {
+        runs: runs.iter().map(|run| (*run).clone()).collect(),
+        gone: runs.iter().flat_map(|run| gone(run)).copied().sorted().collect(),
+        segments,
+    };
+    let outdated = runs[taken..].iter().filter(|run| 2 * gone(run).count() > run.segments.len());
+    let mut jobs = outdated.map(|run| job_of(&[run], Vec::new())).collect_vec();
+    if taken > 0 || !draft.job.segments.is_empty() {
+        jobs.push(job_of(&runs[..taken], draft.job.segments));
+    }
+    jobs
+}
+
+#[cfg(test)]
+mod tests {
+    use lakepin_blocks::{Block, ObjectRef};
+
+    use super::*;
+
+    fn object(bytes: u64) -> ObjectRef {
+        ObjectRef { id: ObjectId::random(), header: Block { offset: bytes, len: 0 } }
+    }
+
+    fn segment(rows: u32) -> SegmentEntry {
+        let (segment, mask) = (object(0), None);
+        let (row_map, fingerprints) = (segment, segment);
+        SegmentEntry { segment, row_map, mask, fingerprints, rows, live: rows, text_bytes: 0 }
+    }
+
+    /// Runs jobs until none is left, and returns how many segments they wrote.
+    fn settle(segments: &[SegmentEntry], runs: &mut Vec<RunEntry>, limits: Limits) -> usize {
+        let mut written = 0;
+        while let Some(job) = covers(segments, runs, &HashSet::new(), limits).pop() {
+            let is_alone = job.runs.len() + job.segments.len() == 1;
+            assert!(is_alone || job.memory_bytes() <= limits.memory_bytes);
+            runs.retain(|run| !job.runs.contains(run));
+            let old = job.runs.iter().flat_map(|run| run.segments.iter().copied());
+            let new = job.segments.iter().map(|entry| entry.segment.id);
+            let ids = old.filter(|id| !job.gone.contains(id)).chain(new).collect_vec();
+            written += ids.len();
+            let body = object(1_000 * ids.len() as u64);
+            runs.push(RunEntry { outline: object(0), body, segments: ids.into() });
+            runs.retain(|run| !run.segments.is_empty());
+        }
+        written
+    }
+
+    #[test]
+    fn runs_stay_few_and_cover_each_segment_once() {
+        for (memory_bytes, most_runs) in [(u64::MAX, 5), (1_000_000, 14)] {
+            let limits = Limits { memory_bytes, columns: 10 };
+            let (mut segments, mut runs, mut written) = (Vec::new(), Vec::new(), 0);
+            for _ in 0..600 {
+                segments.push(segment(1_000));
+                written += settle(&segments, &mut runs, limits);
+                let covered = runs.iter().flat_map(|run| run.segments.iter()).collect_vec();
+                assert!(covered.iter().all_unique() && runs.len() <= most_runs, "{}", runs.len());
+                assert!(
+                    segments.len() < LEAST_TABLE_SEGMENTS || covered.len() + 1 >= segments.len()
+                );
+            }
+            assert!(written < 15 * segments.len(), "{written}");
+
+            segments.drain(..500);
+            settle(&segments, &mut runs, limits);
+            assert!(runs.iter().map(|run| run.segments.len()).sum::<usize>() <= 2 * segments.len());
+        }
+    }
+}
