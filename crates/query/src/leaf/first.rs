@@ -17,6 +17,10 @@ use crate::protocol::{GroupChoice, Order, Place, Ranked, SortKey, Window};
 /// How many rows of one group a search for distinct groups first expects.
 const ROWS_PER_GROUP: usize = 64;
 const MOST_ROWS_A_ROUND: usize = 1 << 17;
+/// Ranking a row costs dozens of times what passing over it does. So a search for this many groups
+/// first passes over all rows to find each group's first, unless it wants only a sliver of them.
+const MANY_GROUPS: usize = 1_000;
+const PASSED_ROWS_A_GROUP: usize = 4_096;
 
 pub(super) struct First<'a> {
     pub order: &'a Order,
@@ -45,6 +49,10 @@ impl First<'_> {
                 groups.retain(&mut scopes, |group| only.contains(&group));
             }
         }
+        let rows: usize = scopes.iter().map(|scope| scope.rows.len() as usize).sum();
+        if depth >= MANY_GROUPS && rows / depth <= PASSED_ROWS_A_GROUP {
+            all(scopes.iter_mut().map(|scope| self.keep_leaders(reads, scope, field)))?;
+        }
         let mut leaders = Vec::new();
         let mut round_rows = depth.saturating_mul(ROWS_PER_GROUP).min(MOST_ROWS_A_ROUND);
         for round in 0.. {
@@ -63,6 +71,29 @@ impl First<'_> {
         }
         leaders.truncate(depth);
         Ok(leaders)
+    }
+
+    /// Leaves only the first row of each group in `scope`, unless BM25 ranks them.
+    fn keep_leaders(&self, reads: &Reads, scope: &mut Scope, distinct_by: i32) -> Result<()> {
+        let column = |field| Groups::column(reads, &scope.mounted, field);
+        let (keys, descending) = match *self.order {
+            Order::Bm25(_) => return Ok(()),
+            Order::Address => (None, false),
+            Order::Column { field, descending } => (Some(column(field)?), descending),
+        };
+        let groups = column(distinct_by)?;
+        let mut first = vec![None; groups.ranks()];
+        scope.mounted.row_map.for_each_ordinal(reads, &scope.rows, |row, ordinal| {
+            let key = match keys.as_ref().map_or(0, |keys| keys.rank(row) as u32) {
+                0 => u32::MAX,
+                rank if descending => u32::MAX - rank,
+                rank => rank,
+            };
+            let leader = first[groups.rank(row)].get_or_insert((key, ordinal, row));
+            *leader = (key, ordinal, row).min(*leader);
+        })?;
+        scope.rows = first.into_iter().flatten().map(|(_, _, row)| row).collect();
+        Ok(())
     }
 
     fn first_rows(

@@ -127,7 +127,12 @@ impl Function {
             (Self::Lower, Key::Bytes(text)) => map_letters(text, lower),
             (Self::Upper, Key::Bytes(text)) => map_letters(text, upper),
             (Self::Remainder(divisor), Key::Number(number)) => {
-                Key::Number(number.checked_rem(*divisor).unwrap_or(0))
+                // Dividing 128 bits takes several times as long.
+                let remainder = match (i64::try_from(number), i64::try_from(*divisor)) {
+                    (Ok(number), Ok(divisor)) => number.checked_rem(divisor).map(i128::from),
+                    _ => number.checked_rem(*divisor),
+                };
+                Key::Number(remainder.unwrap_or(0))
             }
             (Self::Truncate(unit), Key::Number(instant)) => Key::Number(unit.floor(instant)),
             (Self::Add(interval), Key::Number(instant)) => Key::Number(interval.after(instant)),

@@ -209,7 +209,13 @@ impl Column {
         ranks.finish().iter().map(|rank| self.groups[rank as usize]).collect_vec().into_iter()
     }
 
-    fn rank(&self, row: u32) -> usize {
+    /// How many ranks there are.
+    pub fn ranks(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// Where the key of `row` stands among the column's keys, from 1. Null has rank 0.
+    pub fn rank(&self, row: u32) -> usize {
         let rank = match &self.ranks {
             Either::Left(ranks) => ranks.get(row as usize).map(|&rank| usize::from(rank)),
             Either::Right(ranks) => ranks.get(row as usize).map(|&rank| rank as usize),

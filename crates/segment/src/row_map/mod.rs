@@ -158,6 +158,24 @@ impl RowMap {
         Ok(addresses.into_iter().flatten().collect())
     }
 
+    /// Visits the `rows`, each with a number that orders it as its address does. Takes one wave.
+    pub fn for_each_ordinal(
+        &self,
+        reads: &Reads,
+        rows: &RowSet,
+        mut visit: impl FnMut(u32, u64),
+    ) -> Result<()> {
+        let visited = all(self.blocks_in_order(rows).map(|index| {
+            let runs = self.runs(reads, index)?;
+            let mut cursor = runs.cursor();
+            for row in rows.iter_range(self.rows_of(index)) {
+                visit(row, cursor.ordinal(row).ok_or_else(|| self.lacks(row))?);
+            }
+            Ok(())
+        }));
+        visited.map(drop)
+    }
+
     /// The `count` rows of `among` with the lowest addresses beyond `after`, in address order.
     /// Takes one wave, and reads only the blocks that could hold one of them.
     pub fn first(
