@@ -42,6 +42,7 @@ class SharedLake(Lake):
         self.rest_url = args.catalog == "rest" and self.enter_context(self.rest.serving())
         self.commit(*self.writer.copies(args.files, 4, distinct=1000))
         self.writer.add_history(args.snapshots)
+        self.writer.sql("ALTER TABLE iceberg_tables ADD COLUMN iceberg_type")
 
     def catalog_uri(self, role: str) -> str:
         return f"{self.rest_url}/{role}" if self.rest_url else f"sqlite:///{self.folder}/catalog.db"
