@@ -13,7 +13,7 @@ from subprocess import check_output
 
 import runner
 from deployment import BUCKET, TABLE, Deployment, Json, Node, call, cpu_seconds, memory_bytes, say
-from indexing import metadata
+from indexing import current_version, metadata
 from peak import shown
 
 APPENDED_ROWS = 20_000
@@ -51,7 +51,7 @@ def await_version(deployment: Deployment, most_segments: float) -> tuple[str, fl
     deadline, seen = time.monotonic() + LONGEST_WAIT_S, None
     while (now := time.monotonic()) < deadline:
         table = metadata(deployment)
-        current = json.loads(table["properties"]["lakepin.head"])["current"]
+        current = current_version(deployment, table)
         if current != seen and current["snapshot_id"] == table["current-snapshot-id"]:
             seen, index = current, check_output(status, env=deployment.environment("operator"))
             if json.loads(index)["segments"] <= most_segments:
