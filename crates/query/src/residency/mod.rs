@@ -3,10 +3,13 @@
 //! Each table's [`Share`] says which versions are wanted and what the node is being asked about. One
 //! task, the reconciler, turns all of them into a plan and works towards it.
 
+mod chore;
+mod held_files;
+mod held_parts;
+mod holdings;
 mod owned_files;
 mod reconciler;
 mod share;
-mod wants;
 
 use std::sync::Arc;
 

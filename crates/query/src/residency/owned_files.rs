@@ -2,11 +2,12 @@
 //! for each list and not for each file.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_cluster::{Members, NodeId};
+use lakepin_cluster::Members;
 use lakepin_pages::{Fetcher, Projection};
 use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::Lane;
@@ -15,6 +16,9 @@ use parking_lot::Mutex;
 
 use crate::failure::Result;
 use crate::mount::{Files, Objects, OpenFile, Pin};
+
+/// Pages reach the disk a little after they are read.
+const WRITE_WAIT: Duration = Duration::from_secs(1);
 
 /// The files of a list for which this node is the first owner, or those for which it is the second.
 pub struct OwnedFiles {
@@ -34,10 +38,13 @@ struct Held {
     pins: Vec<Pin>,
     /// How many of the pins are known to be mounted.
     mounted: usize,
-    /// The cached pages of each file's narrow columns, for the files that have been copied.
+    /// The pages of each file's narrow columns, for the files that have been read.
     pages: Vec<Option<Vec<ObjectId>>>,
-    /// How many of the first files have all been copied.
+    /// How many of the first files have all been read.
     copied: usize,
+    /// The files whose pages have yet to be seen on the disk, and when they were read.
+    unconfirmed: Vec<(usize, Instant)>,
+    /// Of the other files that have been read.
     measured: Measured,
     /// How many files' pages the disk evicts last, or none if that is out of date.
     protected: Option<usize>,
@@ -51,15 +58,10 @@ pub struct Measured {
 }
 
 impl OwnedFiles {
-    /// The files that `me` owns first, and those that it owns second.
-    pub fn of(
-        objects: &Arc<Objects>,
-        list: &Arc<Files>,
-        members: &Members,
-        me: NodeId,
-    ) -> [Arc<Self>; OWNERS] {
+    /// The files that this node owns first, and those that it owns second.
+    pub fn of(objects: &Arc<Objects>, list: &Arc<Files>, members: &Members) -> [Arc<Self>; OWNERS] {
         let mut by_rank = <[Vec<u32>; OWNERS]>::default();
-        let me = members.index_of(me);
+        let me = members.index_of(objects.peers.cluster.me());
         for (index, (file, _)) in list.entries.iter().enumerate().rev() {
             if let Some(rank) = me.and_then(|me| members.rank_within(*file, me, OWNERS)) {
                 by_rank[rank].push(index as u32);
@@ -83,13 +85,31 @@ impl OwnedFiles {
         self.indexes.len()
     }
 
-    pub fn measured(&self) -> Measured {
-        self.held.lock().measured
+    /// Looks on the disk for the columns that were read since the last call, and tells what all that
+    /// are there take. Those that the disk has dropped are to be read again.
+    pub fn measure(&self) -> Measured {
+        let Held { pages, copied, unconfirmed, measured, .. } = &mut *self.held.lock();
+        unconfirmed.retain(|&(file, read_at)| {
+            let sizes = pages[file]
+                .iter()
+                .flatten()
+                .map(|page| self.objects.ranges.cache.disk_bytes_of(*page));
+            match sizes.map(|bytes| (bytes > 0).then_some(bytes)).sum::<Option<u64>>() {
+                Some(bytes) => {
+                    measured.bytes += bytes;
+                    measured.rows += self.entry(file).rows;
+                }
+                None if read_at.elapsed() < WRITE_WAIT => return true,
+                None => (pages[file], *copied) = (None, file.min(*copied)),
+            }
+            false
+        });
+        *measured
     }
 
     /// What all their narrow columns take, if those that are not copied take `bytes_per_row`.
     pub fn column_bytes(&self, bytes_per_row: f64) -> u64 {
-        let Measured { bytes, rows } = self.measured();
+        let Measured { bytes, rows } = self.held.lock().measured;
         bytes + (self.rows.saturating_sub(rows) as f64 * bytes_per_row) as u64
     }
 
@@ -153,13 +173,10 @@ impl OwnedFiles {
     ) -> Result<()> {
         let open = OpenFile::mount(&self.objects, self.entry(file)).await?;
         fetcher.warm(open.mapped(), projection).await?;
-        let (pages, cache) =
-            (fetcher.narrow_pages(open.mapped(), projection), &self.objects.ranges.cache);
-        let bytes: u64 = pages.iter().map(|page| cache.disk_bytes_of(*page)).sum();
+        let pages = fetcher.narrow_pages(open.mapped(), projection);
         let held = &mut *self.held.lock();
         if held.pages[file].replace(pages).is_none() {
-            held.measured.bytes += bytes;
-            held.measured.rows += self.entry(file).rows;
+            held.unconfirmed.push((file, Instant::now()));
         }
         held.copied += held.pages[held.copied..].iter().take_while(|pages| pages.is_some()).count();
         held.protected = None;

@@ -9,11 +9,12 @@ use lakepin_cluster::{Cluster, NodeCache};
 use lakepin_pages::Fetcher;
 use lakepin_serving::residency::{Backlog, Budgets, PLAN_EVERY, Settling, Urgency, plan};
 use tokio::sync::{Notify, mpsc};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
+use super::chore::{Key, Missing};
+use super::holdings::Holdings;
 use super::share::Share;
-use super::wants::{Chore, Holdings, Key};
 use crate::failure::Result;
 
 /// What is neither planned nor used is unmounted after one or two of these.
@@ -27,8 +28,8 @@ pub struct Reconciler {
     fetcher: Fetcher,
     tables: Vec<Holdings>,
     backlog: Backlog<Key>,
-    /// What each job of the backlog is to do.
-    chores: HashMap<Key, Chore>,
+    /// What each job that waits in the backlog is to fetch.
+    waiting: HashMap<Key, Missing>,
     running: HashMap<Key, AbortHandle>,
     tasks: JoinSet<Result<()>>,
     /// Whether a failure has been logged since the last sweep.
@@ -43,7 +44,7 @@ impl Reconciler {
             fetcher,
             tables: Vec::new(),
             backlog: Backlog::default(),
-            chores: HashMap::default(),
+            waiting: HashMap::default(),
             running: HashMap::default(),
             tasks: JoinSet::new(),
             has_warned: false,
@@ -81,7 +82,7 @@ impl Reconciler {
                 }
                 Some(ended) = self.tasks.join_next_with_id() => {
                     self.end_job(ended);
-                    if self.running.is_empty() && self.chores.is_empty() {
+                    if self.running.is_empty() && self.waiting.is_empty() {
                         plan_at = now;
                     }
                 }
@@ -90,41 +91,30 @@ impl Reconciler {
     }
 
     fn plan(&mut self) {
-        self.tables.retain(|table| !table.share.versions.lock().is_dropped);
-        let members = self.cluster.members();
-        let wanted = self.tables.iter_mut().map(|table| table.wanted(&members)).collect_vec();
-        let wants = wanted.iter().flat_map(|wanted| &wanted.wants).copied().collect_vec();
+        let mut wants = Vec::new();
+        self.tables.retain_mut(|table| table.want(&mut wants));
         let page_maps = self.cache.memory_capacity().max(LEAST_PAGE_MAP_BYTES);
-        let grants = plan(&wants, Budgets { disk: self.cache.disk_capacity(), page_maps });
-        let (mut grants, mut missing) = (&grants[..], Vec::new());
-        for (table, wanted) in self.tables.iter_mut().zip(wanted) {
-            let own = grants.split_off(..wanted.wants.len()).expect("each want has a grant");
-            let jobs = table.take_up(wanted, own);
-            if !table.share.objects.store_health.is_cut_off() {
-                missing.extend(jobs);
-            }
-        }
-        let jobs = missing.iter().map(|(job, _)| *job).collect();
+        let budgets = Budgets { disk: self.cache.disk_capacity(), page_maps };
+        let mut grants = plan(&wants, budgets).into_iter();
+        let missing = self.tables.iter_mut().flat_map(|it| it.take_up(&mut grants)).collect_vec();
+        let jobs = missing.iter().map(Missing::job).collect();
         for cancelled in self.backlog.replace(jobs, Instant::now().into_std()) {
             self.running.remove(&cancelled).inspect(|task| task.abort());
         }
         let is_due = |key: &Key| !self.running.contains_key(key) && !self.backlog.is_resting(key);
-        let chores = missing.into_iter().map(|(job, chore)| (job.key, chore));
-        self.chores = chores.filter(|(key, _)| is_due(key)).collect();
+        let missing = missing.into_iter().map(|missing| (missing.job().key, missing));
+        self.waiting = missing.filter(|(key, _)| is_due(key)).collect();
         self.report();
     }
 
     fn start_jobs(&mut self, least: Urgency) {
         while let Some(job) = self.backlog.start(least) {
-            let chore = self.chores.remove(&job.key).expect("each job has a chore");
-            self.running.insert(job.key, self.tasks.spawn(chore.run(&self.fetcher, job.urgency)));
+            let missing = self.waiting.remove(&job.key).expect("the backlog has no other jobs");
+            self.running.insert(job.key, self.tasks.spawn(missing.fetch(&self.fetcher)));
         }
     }
 
-    fn end_job(
-        &mut self,
-        ended: std::result::Result<(tokio::task::Id, Result<()>), tokio::task::JoinError>,
-    ) {
+    fn end_job(&mut self, ended: std::result::Result<(Id, Result<()>), JoinError>) {
         let task = ended.as_ref().map_or_else(|error| error.id(), |(task, _)| *task);
         let Some((key, _)) = self.running.extract_if(|_, running| running.id() == task).next()
         else {
@@ -141,7 +131,7 @@ impl Reconciler {
 
     fn report(&mut self) {
         let has_ended =
-            |key: &Key| !self.running.contains_key(key) && !self.chores.contains_key(key);
+            |key: &Key| !self.running.contains_key(key) && !self.waiting.contains_key(key);
         self.tables.iter_mut().for_each(|table| table.report(has_ended));
     }
 }

@@ -50,6 +50,17 @@ pub enum Urgency {
     Later,
 }
 
+impl Urgency {
+    /// That of something which queries may have `missed`, and which may be `new` in the next version.
+    pub fn of(missed: bool, new: bool) -> Self {
+        match (missed, new) {
+            (true, _) => Self::Missed,
+            (_, true) => Self::Awaited,
+            _ => Self::Later,
+        }
+    }
+}
+
 /// Some work towards a plan.
 #[derive(Debug, Clone, Copy)]
 pub struct Job<K> {

@@ -12,9 +12,10 @@ use crate::placement::OWNERS;
 
 /// The delay that is expected of a node that has to read an item from the store: two waves.
 pub(super) const COLD: Duration = Duration::from_millis(250);
-/// How much quicker a node must be to take over from one that is earlier on a route. Each item of each
-/// round draws its margin from this range, so a node sheds more of its work the longer its queue is.
-const MARGIN_US: Range<u64> = 10_000..80_000;
+/// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
+/// its margin from this range, so a node sheds more rounds the longer its queue is. It sheds whole
+/// rounds and not some items of each, since a query is as slow as its slowest call.
+const MARGIN_US: Range<u64> = 10_000..30_000;
 
 /// What is known of the nodes at one moment.
 pub struct View<'a> {
@@ -58,29 +59,27 @@ pub(super) struct Limits {
 pub(super) struct Chooser<'a> {
     view: &'a View<'a>,
     limits: &'a Limits,
-    seed: u64,
+    margin: Duration,
     delays: HashMap<NodeId, Duration>,
 }
 
 impl<'a> Chooser<'a> {
     pub fn new(view: &'a View<'a>, limits: &'a Limits, seed: u64) -> Self {
-        Self { view, limits, seed, delays: HashMap::default() }
+        let margin =
+            Duration::from_micros(MARGIN_US.start + seed % (MARGIN_US.end - MARGIN_US.start));
+        Self { view, limits, margin, delays: HashMap::default() }
     }
 
     /// A node further along the route has less of the item in memory, so it takes over only if it
     /// would be quicker with twice its queue. When all nodes are busy, nothing therefore moves.
     pub fn choose(&mut self, routes: &impl Routes, item: u32) -> Option<Choice> {
-        let Self { view, limits, seed, .. } = *self;
-        let id = routes.id(item);
-        let draw = u128::from_le_bytes(id.0) as u64 ^ seed;
-        let margin =
-            Duration::from_micros(MARGIN_US.start + draw % (MARGIN_US.end - MARGIN_US.start));
+        let Self { view, limits, margin, .. } = *self;
         let (mut best, mut to_beat) = (None, limits.to_beat);
         for (rank, node) in routes.nodes(item).enumerate() {
             if to_beat.is_some_and(|delay| delay <= margin) {
                 break;
             }
-            let is_cold = view.router.is_cold(node, id, view.now);
+            let is_cold = view.router.is_cold(node, routes.id(item), view.now);
             let stands_in = is_cold && rank >= OWNERS;
             if limits.tried.contains(&node) || (stands_in && limits.without_stand_ins) {
                 continue;

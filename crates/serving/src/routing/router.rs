@@ -10,8 +10,10 @@ use lakepin_cluster::NodeId;
 pub(super) const ABSENT: Duration = Duration::from_secs(2);
 /// What a reply told is remembered for about this long, so a node that was avoided is tried again.
 const MEMORY: Duration = Duration::from_secs(1);
-/// Each reply moves a node's expected delay by this part of the difference.
-const REPLY_WEIGHT: f64 = 0.25;
+/// A reply moves a node's expected delay by this part of the difference, if it is longer or shorter.
+/// A queue is thus left soon after it forms, and one lucky call does not bring the load back.
+const WEIGHT_OF_LONGER: f64 = 0.5;
+const WEIGHT_OF_SHORTER: f64 = 0.1;
 
 /// Each ordinary call earns this part of an extra one.
 const EXTRA_PER_CALL: f64 = 0.2;
@@ -60,7 +62,9 @@ impl Router {
     /// Notes that a call to `node` waited in queues for so long.
     pub fn note_delay(&mut self, node: NodeId, queued: Duration, now: Instant) {
         let expected = self.delay(node, now).as_secs_f64();
-        let value = expected + REPLY_WEIGHT * (queued.min(ABSENT).as_secs_f64() - expected);
+        let surprise = queued.min(ABSENT).as_secs_f64() - expected;
+        let value =
+            expected + surprise * if surprise > 0.0 { WEIGHT_OF_LONGER } else { WEIGHT_OF_SHORTER };
         self.delays.insert(node, Fading { value, since: now });
     }
 

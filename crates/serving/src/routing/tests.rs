@@ -66,7 +66,7 @@ fn all_cold((.., may_decline): &Sent) -> Option<Verdict> {
 fn a_queue_moves_calls_only_to_a_node_that_is_much_quicker_and_only_for_a_while() {
     let mut rig = Rig::new();
     let mut asked_after = |delays_ms: [u64; 4], pause_s| {
-        for (port, ms) in (0..20).flat_map(|_| (1..).zip(delays_ms)) {
+        for (port, ms) in (0..60).flat_map(|_| (1..).zip(delays_ms)) {
             rig.router.note_delay(node(port), Duration::from_millis(ms), rig.now);
         }
         rig.now += Duration::from_secs(pause_s);

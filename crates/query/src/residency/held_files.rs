@@ -1,0 +1,106 @@
+//! The page maps and narrow columns of one table's data files that a node wants and holds.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use lakepin_blocks::ObjectId;
+use lakepin_cluster::Members;
+use lakepin_pages::Projection;
+use lakepin_serving::placement::OWNERS;
+use lakepin_serving::residency::{Holding, Role, Urgency, Want};
+
+use super::chore::{Chore, Missing};
+use super::owned_files::OwnedFiles;
+use crate::mount::Version;
+use crate::protocol::Selection;
+
+/// What a row's narrow columns are taken to need, until some file's are on the disk.
+const COLUMN_BYTES_PER_ROW: f64 = 50.0;
+/// A starting node is ready without the lists beyond this many of its newest files.
+const FILES_BEFORE_READY: usize = 1024;
+
+#[derive(Default)]
+pub struct HeldFiles {
+    by_list: HashMap<ObjectId, [Arc<OwnedFiles>; OWNERS]>,
+    /// The members and the columns that those were found for.
+    found_for: Option<(Arc<Members>, Selection)>,
+    projection: Option<Projection>,
+    wanted: Vec<Wanted>,
+}
+
+/// Some files, for which there are two wants: their page maps, and their narrow columns.
+struct Wanted {
+    files: Arc<OwnedFiles>,
+    role: Role,
+    urgency: Urgency,
+    column_bytes: u64,
+}
+
+impl HeldFiles {
+    /// What the node has a use for of the `newest` version, and of the one that queries are `leaving`.
+    /// The newest files have the first claim.
+    pub fn wants(
+        &mut self,
+        newest: &Version,
+        leaving: Option<&Version>,
+    ) -> impl Iterator<Item = Want> {
+        let (objects, members) = (&newest.objects, newest.objects.peers.cluster.members());
+        let columns = Selection { fields: newest.default_fields(false), as_written: false };
+        self.projection = newest.projection(&columns).ok();
+        let mut known = std::mem::take(&mut self.by_list);
+        let bytes_per_row = measure(&known).unwrap_or(COLUMN_BYTES_PER_ROW);
+        if self.found_for.replace((members.clone(), columns)) != self.found_for {
+            known.clear();
+        }
+        let old_lists = leaving.map_or(&[][..], |version| &version.file_lists);
+        let old_ids: HashSet<_> = old_lists.iter().map(|list| list.id).collect();
+        self.wanted.clear();
+        for list in newest.file_lists.iter().rev().chain(old_lists) {
+            if self.by_list.contains_key(&list.id) {
+                continue;
+            }
+            let owned =
+                known.remove(&list.id).unwrap_or_else(|| OwnedFiles::of(objects, list, &members));
+            let urgency = Urgency::of(false, leaving.is_some() && !old_ids.contains(&list.id));
+            for (files, role) in owned.iter().zip([Role::Answers, Role::StandsBy]) {
+                let column_bytes = files.column_bytes(bytes_per_row);
+                let wanted = || Wanted { files: files.clone(), role, urgency, column_bytes };
+                self.wanted.extend((files.count() > 0).then(wanted));
+            }
+            self.by_list.insert(list.id, owned);
+        }
+        self.wanted.sort_by_key(|wanted| wanted.role);
+        self.wanted.iter().flat_map(|Wanted { files, role, column_bytes, .. }| {
+            let want = |holding, bytes| Want { holding, role: *role, bytes, is_held: false };
+            [want(Holding::PageMaps, files.page_map_bytes), want(Holding::Columns, *column_bytes)]
+        })
+    }
+
+    /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
+    pub fn take_up(&mut self, grants: &mut impl Iterator<Item = u64>, missing: &mut Vec<Missing>) {
+        let mut files_so_far = 0;
+        for &Wanted { ref files, role, urgency, column_bytes } in &self.wanted {
+            let [for_page_maps, for_columns] = [(); 2].map(|()| grants.next().unwrap_or(0));
+            files_so_far += files.count();
+            let delays_readiness = files_so_far <= FILES_BEFORE_READY;
+            if let unmounted @ 1.. = files.pin_page_maps(for_page_maps) {
+                let chore = Chore::MountPageMaps(files.clone(), unmounted);
+                missing.push(Missing { chore, urgency, delays_readiness });
+            }
+            if let Some(count) = files.protect_columns(for_columns, column_bytes)
+                && let Some(projection) = &self.projection
+            {
+                let chore = Chore::CopyColumns(files.clone(), count, projection.clone());
+                let delays_readiness = delays_readiness && role == Role::Answers;
+                missing.push(Missing { chore, urgency, delays_readiness });
+            }
+        }
+    }
+}
+
+/// What a row's narrow columns take, in the files that are on the disk.
+fn measure(lists: &HashMap<ObjectId, [Arc<OwnedFiles>; OWNERS]>) -> Option<f64> {
+    let measured = lists.values().flatten().map(|files| files.measure());
+    let (bytes, rows) = measured.fold((0, 0), |sum, it| (sum.0 + it.bytes, sum.1 + it.rows));
+    (rows > 0).then(|| bytes as f64 / rows as f64)
+}

@@ -1,0 +1,150 @@
+//! The parts of one table's index that a node wants and holds.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
+use strum::VariantArray;
+
+use super::chore::{Chore, Missing};
+use super::share::Asked;
+use crate::mount::{Kind, Objects, Part, Pin, Version};
+
+/// A node that answers for this many rows has enough in memory to fill huge pages.
+const HUGE_PAGES_FROM_ROWS: u64 = 250_000;
+
+pub struct HeldParts {
+    objects: Arc<Objects>,
+    /// The parts that the node has a role for, the most needed first.
+    parts: Vec<(Part, Role, Urgency)>,
+    /// The objects of those parts, each once.
+    wanted: Vec<(ObjectRef, Role, Urgency)>,
+    /// By the names under which the parts are mounted.
+    pins: HashMap<ObjectId, Pin>,
+    /// The objects that some plan has put on the disk.
+    copied: HashSet<ObjectId>,
+}
+
+impl HeldParts {
+    pub fn new(objects: Arc<Objects>) -> Self {
+        let (pins, copied) = Default::default();
+        Self { objects, parts: Vec::new(), wanted: Vec::new(), pins, copied }
+    }
+
+    /// What the node has a use for of the `newest` version, and of the one that queries are `leaving`.
+    pub fn wants(
+        &mut self,
+        newest: &Version,
+        leaving: Option<&Version>,
+        asked: &HashMap<ObjectId, Asked>,
+    ) -> impl Iterator<Item = Want> {
+        let cache = &self.objects.ranges.cache;
+        let old_parts =
+            leaving.into_iter().flat_map(|it| Kind::served().flat_map(|kind| it.parts(kind)));
+        let old_keys: HashSet<_> = old_parts.map(Part::mount_key).collect();
+        let versions =
+            [(newest, Tense::Current)].into_iter().chain(leaving.zip(Some(Tense::Leaving)));
+        let shares = versions.flat_map(|(version, tense)| share_of(version, tense));
+        let roles = shares.filter_map(|(part, rank, tense)| {
+            let (id, is_current) = (part.main().id, tense == Tense::Current);
+            let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
+            let urgency = Urgency::of(asked.get(&id).is_some_and(|asked| asked.was_cold), is_new);
+            let role = Role::of(rank, tense, asked.contains_key(&id), cache.disk_bytes_of(id) > 0)?;
+            Some((part, role, urgency))
+        });
+        // A part that has moved here has a warm former owner meanwhile, and a merged one has none.
+        self.parts = roles
+            .sorted_by_key(|(_, role, urgency)| (*role != Role::WillAnswer, *role, *urgency))
+            .collect();
+        let objects = self.parts.iter().flat_map(|&(part, role, urgency)| {
+            part.copied().into_iter().map(move |object| (object, role, urgency))
+        });
+        self.wanted = objects.unique_by(|(object, ..)| object.id).collect();
+        self.wanted.iter().map(|&(object, role, _)| {
+            let is_held = cache.disk_bytes_of(object.id) > 0;
+            Want { holding: Holding::Part, role, bytes: object.size(), is_held }
+        })
+    }
+
+    /// Takes a grant for each want. It keeps what has room, and lists what is `missing` of that.
+    pub fn take_up(&mut self, grants: &mut impl Iterator<Item = u64>, missing: &mut Vec<Missing>) {
+        self.pin(missing);
+        let (mut protected, mut evicted) = (Vec::new(), Vec::new());
+        for (&(object, role, urgency), granted) in self.wanted.iter().zip(grants) {
+            if role == Role::HasCopy {
+                evicted.extend((granted == 0).then_some(object.id));
+            } else if granted > 0 {
+                protected.push(object.id);
+                if !self.objects.ranges.has_copy(object) {
+                    let chore = Chore::Copy(self.objects.clone(), object);
+                    missing.push(Missing {
+                        chore,
+                        urgency,
+                        delays_readiness: role == Role::Answers,
+                    });
+                }
+            }
+        }
+        self.copied.extend(&protected);
+        self.objects.protect(protected);
+        self.objects.ranges.cache.forget_objects(evicted);
+    }
+
+    /// Headers are mounted whether or not the disk has room for their parts.
+    fn pin(&mut self, missing: &mut Vec<Missing>) {
+        let answered = self.parts.iter().filter(|(_, role, _)| *role == Role::Answers);
+        if answered.map(|(part, ..)| part.weight()).sum::<u64>() >= HUGE_PAGES_FROM_ROWS {
+            lakepin_cluster::allow_huge_pages(true);
+        }
+        let mut known = std::mem::take(&mut self.pins);
+        let parts = self.parts.iter().filter(|(_, role, _)| *role != Role::HasCopy);
+        for &(part, role, urgency) in parts.unique_by(|(part, ..)| part.mount_key()) {
+            let key = part.mount_key();
+            let pin = known.remove(&key).unwrap_or_else(|| self.objects.mounts.pin(key));
+            if !pin.is_mounted() {
+                let chore = Chore::Mount(self.objects.clone(), part);
+                let delays_readiness = !matches!(role, Role::WillAnswer | Role::WillStandBy);
+                missing.push(Missing { chore, urgency, delays_readiness });
+            }
+            self.pins.insert(key, pin);
+        }
+    }
+
+    /// Frees the memory of what is no longer mounted, and the disk too unless it is still wanted.
+    pub fn sweep(&mut self) {
+        let Self { objects, wanted, copied, .. } = self;
+        objects.ranges.cache.forget_values(objects.unmount_unused());
+        let wanted: HashSet<_> = wanted.iter().map(|(object, ..)| object.id).collect();
+        let unneeded = copied.extract_if(|id| !wanted.contains(id) && !objects.is_open(*id));
+        objects.ranges.cache.forget_objects(unneeded);
+    }
+}
+
+impl Drop for HeldParts {
+    fn drop(&mut self) {
+        self.objects.protect([]);
+        self.objects.ranges.cache.forget_objects(self.copied.drain());
+    }
+}
+
+/// The parts on whose routes this node stands, the newest first, with its rank on each.
+fn share_of(version: &Version, tense: Tense) -> Vec<(Part, usize, Tense)> {
+    let is_merged =
+        |part: &Part| version.root.coming.iter().any(|it| it.merged.segment == part.main());
+    let mut share = Vec::new();
+    for &kind in Kind::VARIANTS {
+        for (index, rank) in
+            version.placement(kind).share_of(version.objects.peers.cluster.me()).rev()
+        {
+            let part = version.parts(kind)[index as usize];
+            if kind != Kind::AfterMerges {
+                share.push((part, rank, tense));
+            } else if tense == Tense::Current && is_merged(&part) {
+                share.push((part, rank, Tense::Coming));
+            }
+        }
+    }
+    share
+}

@@ -1,0 +1,104 @@
+//! What the reconciler holds of one table, and who waits for the rest.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use lakepin_serving::residency::{Urgency, Want};
+use tokio::time::Instant;
+
+use super::chore::{Chore, Key, Missing};
+use super::held_files::HeldFiles;
+use super::held_parts::HeldParts;
+use super::share::{Share, Versions};
+
+/// A node with a large share is ready after this long, and goes on copying.
+const LONGEST_FIRST_WARM_UP: Duration = Duration::from_secs(10);
+
+pub struct Holdings {
+    share: Arc<Share>,
+    parts: HeldParts,
+    files: HeldFiles,
+    began: Instant,
+    /// That of the newest version in the plan.
+    generation: u64,
+    /// The jobs that this version waits for.
+    awaited: HashSet<Key>,
+    /// The jobs that the node's readiness waits for.
+    first_jobs: HashSet<Key>,
+}
+
+impl Holdings {
+    pub fn new(share: Arc<Share>) -> Self {
+        Self {
+            parts: HeldParts::new(share.objects.clone()),
+            files: HeldFiles::default(),
+            share,
+            began: Instant::now(),
+            generation: 0,
+            awaited: HashSet::default(),
+            first_jobs: HashSet::default(),
+        }
+    }
+
+    /// Adds all that the node has a use for to `wants`. Returns false if the table was dropped.
+    pub fn want(&mut self, wants: &mut Vec<Want>) -> bool {
+        let Versions { served, next, .. } = self.share.versions.lock().clone();
+        let Some((generation, newest)) = next.as_ref().or(served.as_ref()) else { return false };
+        self.generation = *generation;
+        let served = served.as_ref().map(|(_, version)| &**version);
+        served.inspect(|version| version.remember_owners());
+        let leaving = served.filter(|_| next.is_some());
+        wants.extend(self.parts.wants(newest, leaving, &self.share.lately_asked()));
+        wants.extend(self.files.wants(newest, leaving));
+        true
+    }
+
+    /// Takes a grant for each of those wants, and returns what is to be fetched.
+    pub fn take_up(&mut self, grants: &mut impl Iterator<Item = u64>) -> Vec<Missing> {
+        let mut missing = Vec::new();
+        self.parts.take_up(grants, &mut missing);
+        self.files.take_up(grants, &mut missing);
+        if self.share.objects.store_health.is_cut_off() {
+            missing.clear();
+        }
+        // A node that has yet to mount older page maps would hold back every version for them.
+        let is_behind = missing.iter().any(|missing| {
+            matches!(missing.chore, Chore::MountPageMaps(..)) && missing.urgency == Urgency::Later
+        });
+        let is_awaited = |missing: &&Missing| match missing.chore {
+            Chore::CopyColumns(..) => false,
+            Chore::MountPageMaps(..) if is_behind => false,
+            _ => missing.urgency == Urgency::Awaited,
+        };
+        self.awaited = missing.iter().filter(is_awaited).map(|it| it.job().key).collect();
+        let first = missing.iter().filter(|missing| missing.delays_readiness);
+        self.first_jobs = first.map(|missing| missing.job().key).collect();
+        missing
+    }
+
+    /// Stops waiting for the jobs that `have_ended`, and tells those who wait for this table.
+    pub fn report(&mut self, have_ended: impl Fn(&Key) -> bool) {
+        let Self { share, generation, awaited, first_jobs, began, .. } = self;
+        awaited.retain(|key| !have_ended(key));
+        if awaited.is_empty() {
+            share.prepared.send_if_modified(|it| std::mem::replace(it, *generation) != *generation);
+        }
+        if !share.is_warm() {
+            first_jobs.retain(|key| !have_ended(key));
+            let is_warm = first_jobs.is_empty() || began.elapsed() > LONGEST_FIRST_WARM_UP;
+            share.is_warm.store(is_warm, Relaxed);
+        }
+    }
+
+    pub fn sweep(&mut self) {
+        self.parts.sweep();
+    }
+}
+
+impl Drop for Holdings {
+    fn drop(&mut self) {
+        self.share.prepared.send_replace(u64::MAX);
+    }
+}

@@ -1,0 +1,231 @@
+//! Each node's disk and its link to the store, driven by the real plan and backlog.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use lakepin_serving::residency::*;
+
+use crate::schedule::{Bug, MS, Time, Trouble};
+use crate::world::{NodeEvent, World};
+
+/// A node reads this fast for its queries, and as fast again for its copies.
+const LINK_BYTES_PER_US: u64 = 600;
+/// One object lies on one machine of the store, which is harsher than S3.
+const OBJECT_BYTES_PER_US: u64 = 1000;
+
+#[derive(Default)]
+pub struct Disk {
+    held: BTreeMap<u32, u64>,
+    protected: BTreeSet<u32>,
+    /// When it last took a call for each segment that it lacked or does not own first, and whether
+    /// it lacked it.
+    asked: BTreeMap<u32, (Time, bool)>,
+    backlog: Backlog<u32>,
+    settling: Settling,
+    /// Each copy under way, with its number and the bytes of the chunk that it is reading.
+    copies: BTreeMap<u32, Copy>,
+    copies_begun: u32,
+    /// When its link is next free, for queries and for copies.
+    link_free_at: [Time; 2],
+    /// The bytes that its queries have asked of the store and still hold.
+    pub cold_bytes: u64,
+}
+
+struct Copy {
+    number: u32,
+    urgency: Urgency,
+    /// How far it has read.
+    offset: u64,
+    chunk: u64,
+}
+
+impl Disk {
+    pub fn is_copying(&self, segment: u32) -> bool {
+        self.copies.contains_key(&segment)
+    }
+
+    fn held(&self, segment: u32) -> u64 {
+        self.held.get(&segment).copied().unwrap_or(0)
+    }
+}
+
+impl World {
+    pub fn start_warm(&mut self, node: usize) {
+        for (segment, want, _, granted) in self.plan_of(node) {
+            if granted > 0 && want.role != Role::HasCopy {
+                self.nodes[node].disk.held.insert(segment, granted);
+            }
+        }
+        let delay = self.random.u64(..PLAN_EVERY.as_micros() as Time);
+        self.plan(node, false);
+        self.after(delay, node, NodeEvent::Plan { is_due: true });
+    }
+
+    pub fn is_cold(&self, node: usize, segment: u32) -> bool {
+        self.nodes[node].disk.held(segment) < self.table.sizes[segment as usize]
+    }
+
+    pub fn note_asked(&mut self, node: usize, segment: u32, was_cold: bool) {
+        let earlier = self.nodes[node].disk.asked.insert(segment, (self.now, was_cold));
+        if was_cold && earlier.is_none_or(|(_, was_cold)| !was_cold) {
+            self.after(0, node, NodeEvent::Plan { is_due: false });
+        }
+    }
+
+    pub fn note_new_members(&mut self, node: usize) {
+        let now = self.instant();
+        let settled = self.nodes[node].disk.settling.note_change(now);
+        self.after((settled - now).as_micros() as Time, node, NodeEvent::Plan { is_due: false });
+    }
+
+    /// Each segment that the node has a use for, with its want, its urgency and its grant.
+    fn plan_of(&mut self, node: usize) -> Vec<(u32, Want, Urgency, u64)> {
+        let it = &mut self.nodes[node];
+        it.disk.asked.retain(|_, (at, _)| self.now - *at < ASKED_FOR.as_micros() as Time);
+        let served = it.layout.clone();
+        let next =
+            self.table.next().map(|next| self.table.layout(&it.members, next, Some(&served)));
+        let layouts = match &next {
+            Some(next) => vec![(next, Tense::Current), (&served, Tense::Leaving)],
+            None => vec![(&served, Tense::Current)],
+        };
+        let mut wanted = Vec::new();
+        for (layout, tense) in layouts {
+            for &(segment, rank) in layout.shares.get(node).into_iter().flatten() {
+                let (asked, is_held) = (it.disk.asked.get(&segment), it.disk.held(segment) > 0);
+                let is_missed = asked.is_some_and(|(_, was_cold)| *was_cold);
+                let urgency = Urgency::of(is_missed, self.table.new_segment() == Some(segment));
+                let bytes = self.table.sizes[segment as usize];
+                let want = |role| {
+                    (segment, Want { holding: Holding::Part, role, bytes, is_held }, urgency)
+                };
+                wanted.extend(Role::of(rank, tense, asked.is_some(), is_held).map(want));
+            }
+        }
+        wanted.sort_by_key(|(_, want, _)| want.role);
+        let wanted = wanted.into_iter().unique_by(|(segment, ..)| *segment).collect_vec();
+        let wants = wanted.iter().map(|(_, want, _)| *want).collect_vec();
+        let grants = plan(&wants, Budgets { disk: self.table.disk_bytes, page_maps: 0 });
+        wanted
+            .into_iter()
+            .zip(grants)
+            .map(|((segment, want, urgency), granted)| (segment, want, urgency, granted))
+            .collect()
+    }
+
+    pub fn plan(&mut self, node: usize, is_due: bool) {
+        if self.nodes[node].has(Trouble::Dies) {
+            return;
+        }
+        let (planned, now) = (self.plan_of(node), self.instant());
+        let (has_store, is_unpaced) =
+            (!self.knows_store_is_lost(node), self.has_bug(Bug::CopiesAllAtOnce));
+        let (disk, mut jobs) = (&mut self.nodes[node].disk, Vec::new());
+        disk.protected.clear();
+        for (key, want, urgency, granted) in planned {
+            if want.role == Role::HasCopy && granted == 0 {
+                disk.held.remove(&key);
+            } else if want.role != Role::HasCopy && granted > 0 {
+                disk.protected.insert(key);
+                let job = Job { key, lane: Lane::Copies, urgency, size: want.bytes };
+                jobs.extend((disk.held(key) < want.bytes && has_store).then_some(job));
+            }
+        }
+        if is_unpaced {
+            jobs.retain(|job| !disk.is_copying(job.key));
+            jobs.into_iter().for_each(|job| self.start_copy(node, job));
+        } else {
+            for cancelled in disk.backlog.replace(jobs, now) {
+                disk.copies.remove(&cancelled);
+            }
+            self.start_copies(node);
+        }
+        if is_due {
+            self.after(PLAN_EVERY.as_micros() as Time, node, NodeEvent::Plan { is_due });
+        }
+    }
+
+    fn start_copies(&mut self, node: usize) {
+        let is_settled = self.nodes[node].disk.settling.ends_at(self.instant()).is_none();
+        let least = if is_settled { Urgency::Later } else { Urgency::Awaited };
+        while let Some(job) = self.nodes[node].disk.backlog.start(least) {
+            self.start_copy(node, job);
+        }
+    }
+
+    fn start_copy(&mut self, node: usize, Job { key, urgency, .. }: Job<u32>) {
+        let disk = &mut self.nodes[node].disk;
+        disk.copies_begun += 1;
+        let copy = Copy { number: disk.copies_begun, urgency, offset: disk.held(key), chunk: 0 };
+        disk.copies.insert(key, copy);
+        self.record.note_copies(disk.copies.len());
+        self.read_chunk(node, key);
+    }
+
+    fn read_chunk(&mut self, node: usize, segment: u32) {
+        let Some(copy) = self.nodes[node].disk.copies.get_mut(&segment) else { return };
+        let at_once = if copy.urgency == Urgency::Missed { 160 << 20 } else { 32 << 20 };
+        copy.chunk = (self.table.sizes[segment as usize] - copy.offset).min(at_once);
+        let (bytes, copy) = (copy.chunk, copy.number);
+        let delay = self.read_store(node, segment, bytes, true);
+        self.after(delay, node, NodeEvent::ChunkArrives { segment, copy });
+    }
+
+    pub fn store_chunk(&mut self, node: usize, segment: u32, number: u32) {
+        let has_store = !self.nodes[node].has(Trouble::LosesStore);
+        let copy = self.nodes[node].disk.copies.get_mut(&segment);
+        let Some(copy) = copy.filter(|copy| copy.number == number) else { return };
+        copy.offset += copy.chunk;
+        let (bytes, is_whole) = (copy.chunk, copy.offset == self.table.sizes[segment as usize]);
+        if has_store {
+            self.make_room(node, bytes);
+            *self.nodes[node].disk.held.entry(segment).or_default() += bytes;
+        }
+        if has_store && !is_whole {
+            return self.read_chunk(node, segment);
+        }
+        let now = self.instant();
+        self.nodes[node].disk.copies.remove(&segment);
+        self.nodes[node].disk.backlog.end(segment, has_store, now);
+        self.start_copies(node);
+    }
+
+    /// Evicts what is not protected, and then anything, until `bytes` more fit.
+    pub fn make_room(&mut self, node: usize, bytes: u64) {
+        let spares_planned = !self.has_bug(Bug::EvictsPlanned);
+        let capacity =
+            self.table.disk_bytes >> u8::from(self.nodes[node].has(Trouble::DiskShrinks));
+        let Disk { held, protected, .. } = &mut self.nodes[node].disk;
+        let mut excess = (held.values().sum::<u64>() + bytes).saturating_sub(capacity);
+        while excess > 0 {
+            let is_spared = |segment: &u32| spares_planned && protected.contains(segment);
+            let victims = held.keys().copied().min_set_by_key(is_spared);
+            let Some(victim) = self.random.choice(victims) else { return };
+            let left = held[&victim].saturating_sub(excess);
+            excess -= held[&victim] - left;
+            if left == 0 {
+                held.remove(&victim)
+            } else {
+                held.insert(victim, left)
+            };
+        }
+    }
+
+    /// How long a read of part of a segment takes, behind the others of this node and of that object.
+    pub fn read_store(&mut self, node: usize, segment: u32, bytes: u64, is_copy: bool) -> Time {
+        if self.nodes[node].has(Trouble::LosesStore) {
+            return 30 * MS;
+        }
+        let is_cut_off = self.nodes[node].has(Trouble::LosesPeers);
+        self.record.note_read((node, is_cut_off), segment, bytes, is_copy);
+        let queue = |free_at: &mut Time, speed| {
+            *free_at = self.now.max(*free_at) + bytes / speed;
+            *free_at - self.now
+        };
+        let link =
+            queue(&mut self.nodes[node].disk.link_free_at[usize::from(is_copy)], LINK_BYTES_PER_US);
+        let object =
+            queue(self.load.object_free_at.entry(segment).or_default(), OBJECT_BYTES_PER_US);
+        link.max(object) + self.random.u64(30 * MS..120 * MS)
+    }
+}

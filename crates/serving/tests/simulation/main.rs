@@ -1,0 +1,95 @@
+//! Runs the real placement, routing, residency and admission of a whole cluster on a virtual clock, at
+//! 80% of its peak load, while nodes fail. The network, the cores, the disks, the store and the
+//! membership protocol are models.
+//!
+//! `SCHEDULES=10000` runs that many seeds, and `SEED=7` replays one and prints each second of it.
+
+mod disks;
+mod judge;
+mod queries;
+mod schedule;
+mod table;
+mod world;
+
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use judge::Record;
+use schedule::{Bug, Schedule, Trouble};
+use world::World;
+
+fn run(schedule: &Schedule) -> Record {
+    World::new(schedule.clone()).run()
+}
+
+fn variable(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|value| value.parse().expect("a number"))
+}
+
+#[test]
+fn memory_and_reads_stay_bounded_and_service_comes_back() {
+    let seeds =
+        variable("SEED").map_or(0..variable("SCHEDULES").unwrap_or(100), |seed| seed..seed + 1);
+    let judge = |seed| {
+        let schedule = Schedule::new(seed);
+        let record = run(&schedule);
+        if variable("SEED").is_some() {
+            println!("{schedule:?}\n{}", record.timeline());
+        }
+        let violations = record.violations();
+        let nodes = schedule.nodes;
+        (
+            record.figures(),
+            (!violations.is_empty()).then(|| format!("seed {seed}, {nodes} nodes: {violations:?}")),
+        )
+    };
+    let (figures, failures): (Vec<_>, Vec<_>) = seeds.into_par_iter().map(judge).unzip();
+    for (figure, (name, _, bound)) in figures[0].iter().enumerate() {
+        let values = figures.iter().map(|it| it[figure].1).sorted_by(f64::total_cmp).collect_vec();
+        let [median, p99, worst] =
+            [50, 99, 100].map(|percent| values[(values.len() - 1) * percent / 100]);
+        println!("{name}: median {median:.2}, p99 {p99:.2}, worst {worst:.2}, bound {bound}");
+    }
+    let failures = failures.into_iter().flatten().collect_vec();
+    assert!(failures.is_empty(), "{} schedules failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn at_half_of_the_peak_the_trouble_of_one_of_four_nodes_fails_no_query_on_the_others() {
+    use Trouble::*;
+    let cases = [Dies, Pauses, Slows, LosesStore, LosesPeers].into_iter().cartesian_product(0..4);
+    cases.collect_vec().into_par_iter().for_each(|(trouble, seed)| {
+        let schedule = Schedule { seed, load: 0.5, ..Schedule::with_faults(4, &[(trouble, 0..1)]) };
+        let (failures, p99_ms) = run(&schedule).of_bystanders();
+        assert!(failures == 0 && p99_ms < 400, "{trouble:?}, seed {seed}: {failures}, {p99_ms} ms");
+    });
+}
+
+#[test]
+fn a_seed_replays() {
+    for schedule in (0..4).map(Schedule::new) {
+        assert!(run(&schedule) == run(&schedule));
+    }
+}
+
+/// Each bug meets faults like those of the run on real machines in which it, or its like, did harm.
+#[test]
+fn planted_bugs_are_caught_on_schedules_that_pass_without_them() {
+    use Trouble::*;
+    let cases = [
+        (Bug::CoordinatorsStandIn, 40, 1.7, vec![(Dies, 0..2), (Pauses, 2..4)]),
+        (Bug::NeverDeclines, 4, 1.7, vec![(Dies, 0..1), (LosesStore, 1..2)]),
+        (Bug::EvictsPlanned, 6, 1.7, vec![(Dies, 0..1)]),
+        (Bug::Reshuffles, 40, 2.3, vec![(Dies, 0..1), (Pauses, 1..2)]),
+        (Bug::NeverForgets, 4, 2.3, vec![(Dies, 0..1)]),
+        (Bug::AdmitsAll, 16, 2.3, vec![(Slows, 0..16)]),
+        (Bug::CopiesAllAtOnce, 8, 2.3, vec![(Dies, 0..1)]),
+    ];
+    cases.into_par_iter().for_each(|(bug, nodes, disk_shares, faults)| {
+        let sound = Schedule { disk_shares, ..Schedule::with_faults(nodes, &faults) };
+        assert_eq!(run(&sound).violations(), [""; 0], "without {bug:?}");
+        let violations = run(&Schedule { bug: Some(bug), ..sound }).violations();
+        println!("{bug:?}: {violations:?}");
+        assert!(!violations.is_empty(), "{bug:?} was not caught");
+    });
+}

@@ -1,0 +1,122 @@
+//! What one seed stands for: a cluster, and what happens to it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use fastrand::Rng;
+
+/// Virtual time, in microseconds.
+pub type Time = u64;
+pub const MS: Time = 1_000;
+pub const SECOND: Time = 1_000_000;
+
+/// The service must be back this long after the last fault has ended.
+const RECOVERY: Time = 10 * SECOND;
+const JUDGED: Time = 3 * SECOND;
+
+#[derive(Debug, Clone)]
+pub struct Schedule {
+    pub seed: u64,
+    pub nodes: usize,
+    pub segments: usize,
+    /// The load, as a share of the peak.
+    pub load: f64,
+    /// A disk, in multiples of what a node is the first owner of. The reference is 2.3.
+    pub disk_shares: f64,
+    pub faults: Vec<Fault>,
+    pub bug: Option<Bug>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Fault {
+    pub trouble: Trouble,
+    pub nodes: Vec<usize>,
+    pub time: Range<Time>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trouble {
+    /// The process dies, and starts again with an empty disk.
+    Dies,
+    Pauses,
+    /// Its work takes ten times as long.
+    Slows,
+    /// The store refuses it.
+    LosesStore,
+    /// It reaches its clients and the store, but no other node.
+    LosesPeers,
+    /// Its file system takes only half of the cache, which the node does not know.
+    DiskShrinks,
+}
+
+/// A mistake in how the policies are wired together, which the judge has to notice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bug {
+    /// Every coordinator reads the store itself when both owners seem away, without any budget.
+    CoordinatorsStandIn,
+    /// A cold node takes every call.
+    NeverDeclines,
+    /// A copy makes room by evicting whatever comes next, planned or not.
+    EvictsPlanned,
+    /// A change of the members gives most segments new owners.
+    Reshuffles,
+    /// What a router has learnt never fades.
+    NeverForgets,
+    /// Every query is admitted.
+    AdmitsAll,
+    /// Copies are neither paced nor cancelled.
+    CopiesAllAtOnce,
+}
+
+impl Schedule {
+    /// Nine in ten seeds have up to 16 nodes, and one in a hundred has 100 to 1,000.
+    pub fn new(seed: u64) -> Self {
+        use Trouble::*;
+        let mut random = Rng::with_seed(seed);
+        let nodes = match seed % 100 {
+            99 if random.bool() => 1000,
+            99 => random.usize(100..1000),
+            90.. => random.usize(17..100),
+            _ => random.usize(3..=16),
+        };
+        let mut random = Rng::with_seed(!seed);
+        let segments = nodes * if nodes > 100 { random.usize(2..=4) } else { random.usize(4..=10) };
+        let disk_shares = [1.7, 2.3, 2.3, 3.5][random.usize(..4)];
+        let faults = (0..random.usize(1..=3)).map(|_| {
+            let troubles = [Dies, Pauses, Slows, LosesStore, LosesPeers, DiskShrinks];
+            let trouble = troubles[random.usize(..troubles.len())];
+            let count = match trouble {
+                LosesStore | Slows if random.u8(..8) == 0 => nodes,
+                _ => random.usize(1..=nodes.div_ceil(10)),
+            };
+            let mut struck: Vec<usize> = (0..nodes).collect();
+            random.shuffle(&mut struck);
+            struck.truncate(count);
+            let start = random.u64(SECOND..6 * SECOND);
+            Fault { trouble, nodes: struck, time: start..start + random.u64(200 * MS..10 * SECOND) }
+        });
+        Self { seed, nodes, segments, load: 0.8, disk_shares, faults: faults.collect(), bug: None }
+    }
+
+    /// A cluster with the reference disks, in which a fault of 8 s begins every 2 s.
+    pub fn with_faults(nodes: usize, faults: &[(Trouble, Range<usize>)]) -> Self {
+        let fault = |(second, (trouble, nodes)): (u64, &(Trouble, Range<usize>))| Fault {
+            trouble: *trouble,
+            nodes: nodes.clone().collect(),
+            time: second * SECOND..(second + 8) * SECOND,
+        };
+        let faults = (1..).step_by(2).zip(faults).map(fault).collect();
+        Self { seed: 1, nodes, segments: 6 * nodes, load: 0.8, disk_shares: 2.3, faults, bug: None }
+    }
+
+    /// The nodes that some fault strikes.
+    pub fn struck(&self) -> BTreeSet<usize> {
+        self.faults.iter().flat_map(|fault| fault.nodes.clone()).collect()
+    }
+
+    /// The queries that are due in this time must all be answered, and promptly.
+    pub fn judged(&self) -> Range<Time> {
+        let start = self.faults.iter().map(|fault| fault.time.end).max().unwrap_or(0) + RECOVERY;
+        start..start + JUDGED
+    }
+}

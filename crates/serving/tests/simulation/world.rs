@@ -1,0 +1,324 @@
+//! The virtual clock, the cluster's nodes, and the faults.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use foldhash::HashMap;
+use lakepin_cluster::{Members, NodeId};
+use lakepin_serving::admission::Gate;
+use lakepin_serving::routing::Router;
+
+use crate::disks::Disk;
+use crate::judge::Record;
+use crate::queries::{Load, Query, Request};
+use crate::schedule::{Bug, MS, SECOND, Schedule, Time, Trouble};
+use crate::table::{Layout, Table};
+
+/// How long the membership protocol takes to drop a node, and to take one back.
+const DROPPED_AFTER: Time = 4 * SECOND;
+const REJOINS_AFTER: Time = SECOND / 2;
+/// Nodes hear of a change of the members within this time of each other.
+const GOSSIP: Time = 400 * MS;
+/// How long a load balancer takes to notice that a node is not ready.
+const UNREADY_AFTER: Time = 200 * MS;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Event {
+    QueryDue,
+    Commit,
+    Fault {
+        fault: u32,
+        begins: bool,
+    },
+    Dropped {
+        fault: u32,
+    },
+    Rejoins {
+        fault: u32,
+    },
+    /// Something happens in one run of one node's process.
+    At {
+        node: u32,
+        run: u32,
+        event: NodeEvent,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeEvent {
+    WorkEnds,
+    ReadEnds(Request),
+    Check { query: u64, stage: u8 },
+    HearsOfMembers,
+    Plan { is_due: bool },
+    ChunkArrives { segment: u32, copy: u32 },
+}
+
+pub struct Node {
+    /// Counts the starts of its process.
+    pub run: u32,
+    troubles: Vec<(Trouble, Time)>,
+    /// What a paused process has yet to see.
+    pub held_back: Vec<NodeEvent>,
+    pub members: Arc<Members>,
+    pub layout: Rc<Layout>,
+    pub gate: Gate,
+    pub router: Router,
+    /// Since when each peer that does not answer has owed this node a reply.
+    pub owed_since: HashMap<usize, Time>,
+    /// The work that waits for its one core, and the first is under way.
+    pub core: VecDeque<(Request, Time)>,
+    pub core_backlog: Time,
+    /// The calls that it has taken in and not ended.
+    pub calls: usize,
+    pub disk: Disk,
+}
+
+pub struct World {
+    pub schedule: Schedule,
+    pub random: Rng,
+    pub now: Time,
+    pub epoch: Instant,
+    events: BinaryHeap<Reverse<(Time, u64, Event)>>,
+    serial: u64,
+    pub nodes: Vec<Node>,
+    /// The nodes that the membership protocol counts as up.
+    pub members: Arc<Members>,
+    pub table: Table,
+    pub load: Load,
+    pub queries: BTreeMap<u64, Query>,
+    pub record: Record,
+}
+
+pub fn id(node: usize) -> NodeId {
+    NodeId(([10, 0, 0, 1], node as u16).into())
+}
+
+pub fn index(node: NodeId) -> usize {
+    node.0.port().into()
+}
+
+impl Node {
+    fn start(node: usize, members: &Arc<Members>, layout: Rc<Layout>, now: Instant) -> Self {
+        Self {
+            run: 0,
+            troubles: Vec::new(),
+            held_back: Vec::new(),
+            members: members.clone(),
+            layout,
+            gate: Gate::new(1),
+            router: Router::new(id(node), now),
+            owed_since: HashMap::default(),
+            core: VecDeque::new(),
+            core_backlog: 0,
+            calls: 0,
+            disk: Disk::default(),
+        }
+    }
+
+    pub fn has(&self, trouble: Trouble) -> bool {
+        self.troubles.iter().any(|(other, _)| *other == trouble)
+    }
+
+    /// Whether it has had `trouble` since before `time`.
+    pub fn has_had(&self, trouble: Trouble, time: Time) -> bool {
+        self.troubles.iter().any(|(other, since)| *other == trouble && *since < time)
+    }
+
+    fn is_away(&self) -> bool {
+        [Trouble::Dies, Trouble::Pauses, Trouble::LosesPeers].iter().any(|it| self.has(*it))
+    }
+}
+
+impl World {
+    /// A cluster whose nodes hold their shares.
+    pub fn new(schedule: Schedule) -> Self {
+        let (mut random, epoch) = (Rng::with_seed(schedule.seed), Instant::now());
+        let members = Arc::new((0..schedule.nodes).map(id).collect());
+        let mut table = Table::new(&schedule, &mut random);
+        let layout = table.layout(&members, 0, None);
+        let first_shares = table.first_shares(&members);
+        table.size_disks(&schedule, &first_shares);
+        let nodes =
+            (0..schedule.nodes).map(|node| Node::start(node, &members, layout.clone(), epoch));
+        let mut world = Self {
+            nodes: nodes.collect(),
+            load: Load::new(&schedule, &first_shares),
+            record: Record::new(&schedule, table.bytes()),
+            schedule,
+            random,
+            now: 0,
+            epoch,
+            events: BinaryHeap::new(),
+            serial: 0,
+            members,
+            table,
+            queries: BTreeMap::new(),
+        };
+        (0..world.nodes.len()).for_each(|node| world.start_warm(node));
+        for (fault, time) in (0..).zip(world.schedule.faults.clone()).map(|(at, it)| (at, it.time))
+        {
+            world.at(time.start, Event::Fault { fault, begins: true });
+            world.at(time.end, Event::Fault { fault, begins: false });
+        }
+        world.at(0, Event::QueryDue);
+        world.at(SECOND, Event::Commit);
+        world
+    }
+
+    pub fn run(mut self) -> Record {
+        let last_due = self.schedule.judged().end;
+        while let Some(Reverse((time, _, event))) = self.events.pop() {
+            if time > last_due && self.queries.is_empty() {
+                break;
+            }
+            self.now = time;
+            match event {
+                Event::QueryDue if time < last_due => self.receive_query(),
+                Event::QueryDue => {}
+                Event::Commit => self.commit(),
+                Event::Fault { fault, begins } => self.strike(fault, begins),
+                Event::Dropped { fault } => self.change_members(fault, false),
+                Event::Rejoins { fault } => self.change_members(fault, true),
+                Event::At { node, run, event } if self.nodes[node as usize].run == run => {
+                    self.happen(node as usize, event);
+                }
+                Event::At { .. } => {}
+            }
+        }
+        self.record
+    }
+
+    fn happen(&mut self, node: usize, event: NodeEvent) {
+        if self.nodes[node].has(Trouble::Pauses) {
+            return self.nodes[node].held_back.push(event);
+        }
+        match event {
+            NodeEvent::WorkEnds => self.end_work(node),
+            NodeEvent::ReadEnds(request) => self.end_read(node, request),
+            NodeEvent::Check { query, stage } => self.check(query, stage),
+            NodeEvent::HearsOfMembers => self.hear_of_members(node),
+            NodeEvent::Plan { is_due } => self.plan(node, is_due),
+            NodeEvent::ChunkArrives { segment, copy } => self.store_chunk(node, segment, copy),
+        }
+    }
+
+    pub fn at(&mut self, time: Time, event: Event) {
+        self.serial += 1;
+        self.events.push(Reverse((time, self.serial, event)));
+    }
+
+    pub fn after(&mut self, delay: Time, node: usize, event: NodeEvent) {
+        self.at(
+            self.now + delay,
+            Event::At { node: node as u32, run: self.nodes[node].run, event },
+        );
+    }
+
+    pub fn instant(&self) -> Instant {
+        self.epoch + Duration::from_micros(self.now)
+    }
+
+    pub fn has_bug(&self, bug: Bug) -> bool {
+        self.schedule.bug == Some(bug)
+    }
+
+    /// Whether a load balancer would send queries to `node`.
+    pub fn is_ready(&self, node: usize) -> bool {
+        let (it, noticed) = (&self.nodes[node], self.now.saturating_sub(UNREADY_AFTER));
+        !it.has(Trouble::Dies)
+            && !it.has_had(Trouble::Pauses, noticed)
+            && !self.knows_store_is_lost(node)
+    }
+
+    /// A probe takes a moment, and counts only if some peer still has the store.
+    pub fn knows_store_is_lost(&self, node: usize) -> bool {
+        self.nodes[node].has_had(Trouble::LosesStore, self.now.saturating_sub(700 * MS))
+            && !self.nodes[node].has(Trouble::LosesPeers)
+            && self.nodes.iter().any(|other| !other.has(Trouble::LosesStore))
+    }
+
+    fn strike(&mut self, fault: u32, begins: bool) {
+        let struck = self.schedule.faults[fault as usize].clone();
+        for node in struck.nodes {
+            let troubles = &mut self.nodes[node].troubles;
+            match begins {
+                true => troubles.push((struck.trouble, self.now)),
+                false => troubles.retain(|it| *it != (struck.trouble, struck.time.start)),
+            }
+            match struck.trouble {
+                Trouble::Dies => self.restart(node),
+                Trouble::DiskShrinks => self.make_room(node, 0),
+                Trouble::Pauses if !begins => self.wake(node),
+                _ => {}
+            }
+            if !begins {
+                self.reconnect(node);
+            }
+        }
+        match begins {
+            true => self.at(self.now + DROPPED_AFTER, Event::Dropped { fault }),
+            false => self.at(self.now + REJOINS_AFTER, Event::Rejoins { fault }),
+        }
+    }
+
+    fn restart(&mut self, node: usize) {
+        let layout = self.table.layout(&self.members, self.table.served, None);
+        let fresh = Node::start(node, &self.members, layout, self.instant());
+        let (troubles, run) =
+            (std::mem::take(&mut self.nodes[node].troubles), self.nodes[node].run + 1);
+        self.nodes[node] = Node { troubles, run, ..fresh };
+        self.lose_calls_of(node);
+        if !self.nodes[node].has(Trouble::Dies) {
+            self.after(REJOINS_AFTER + GOSSIP, node, NodeEvent::Plan { is_due: true });
+        }
+    }
+
+    fn wake(&mut self, node: usize) {
+        for event in std::mem::take(&mut self.nodes[node].held_back) {
+            self.after(0, node, event);
+        }
+    }
+
+    fn change_members(&mut self, fault: u32, rejoin: bool) {
+        let struck = &self.schedule.faults[fault as usize].nodes;
+        let is_member =
+            |node: &usize| match struck.contains(node) && self.nodes[*node].is_away() != rejoin {
+                true => rejoin,
+                false => self.members.contains(id(*node)),
+            };
+        let members: Members = (0..self.nodes.len()).filter(is_member).map(id).collect();
+        if members != *self.members && !members.nodes().is_empty() {
+            self.members = Arc::new(members);
+        }
+        for node in 0..self.nodes.len() {
+            let delay = self.random.u64(..GOSSIP);
+            self.after(delay, node, NodeEvent::HearsOfMembers);
+        }
+    }
+
+    /// A node that the others have dropped has dropped them too, unless it was not running.
+    fn hear_of_members(&mut self, node: usize) {
+        let members = match self.members.contains(id(node)) {
+            false if self.nodes[node].has(Trouble::LosesPeers) => {
+                Arc::new([id(node)].into_iter().collect())
+            }
+            false => return,
+            true => self.members.clone(),
+        };
+        if members != self.nodes[node].members {
+            self.nodes[node].members = members;
+            self.update_layout(node);
+            self.note_new_members(node);
+        }
+    }
+
+    pub fn update_layout(&mut self, node: usize) {
+        let Node { members, layout, .. } = &mut self.nodes[node];
+        *layout = self.table.layout(members, self.table.served, Some(layout));
+    }
+}
