@@ -141,7 +141,7 @@ fn read_struct(input: &mut &[u8], depth: u32, page: &mut Integers) -> Parsed<Int
     }
 }
 
-fn skip(input: &mut &[u8], thrift_type: u8, depth: u32) -> Parsed<()> {
+pub(super) fn skip(input: &mut &[u8], thrift_type: u8, depth: u32) -> Parsed<()> {
     ensure!(depth <= MAX_NESTING, "a page header is nested too deeply");
     match thrift_type {
         1..=3 => byte(input).map(drop),

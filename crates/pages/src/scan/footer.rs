@@ -13,7 +13,7 @@ use parquet::{DecodeResult, file::FOOTER_SIZE};
 
 use crate::FileSource;
 use crate::error::{Fault, Parsed, ensure};
-use crate::format::{Codec, FileSchema, Leaf, Meaning};
+use crate::format::{Codec, FileSchema, Leaf, Meaning, without_private_fields};
 use crate::map::{Chunk, DataPage, Extent, Group, Layout, Pages};
 
 /// The first read, which holds the whole footer of most files.
@@ -50,8 +50,10 @@ impl Footer {
         }
         let parse = move || {
             let encoded = &tail[tail.len() - len..tail.len() - FOOTER_SIZE];
-            let metadata =
-                ParquetMetaDataReader::decode_metadata(encoded).map_err(Fault::malformed)?;
+            let decode = ParquetMetaDataReader::decode_metadata;
+            let metadata = decode(encoded)
+                .or_else(|cause| decode(&without_private_fields(encoded).ok_or(cause)?))
+                .map_err(Fault::malformed)?;
             Ok(Self { layout: layout(&metadata, size)?, metadata, tail })
         };
         tokio::task::spawn_blocking(parse).await.map_err(Fault::malformed)?
