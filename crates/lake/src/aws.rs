@@ -110,6 +110,9 @@ impl RequestSigner {
         if let Some(token) = request.headers_mut().remove(AUTHORIZATION) {
             request.headers_mut().insert("original-authorization", token);
         }
+        // Servers differ on whether a `+` is a space, and must read a query as we signed it.
+        let query = request.url().query().map(|query| query.replace('+', "%20"));
+        request.url_mut().set_query(query.as_deref());
         let unsigned = |cause| Error::Config(format!("cannot sign a request: {cause}"));
         self.add_signature(request, &keys).map_err(unsigned)
     }

@@ -1,6 +1,8 @@
 //! Catalogs that only point at each table's metadata file: SQL databases, Glue and Hive. We read and
 //! write those files ourselves, and a commit swaps the pointer.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 
@@ -12,12 +14,23 @@ const COMMIT_TRIES: usize = 8;
 
 /// Where a catalog keeps the locations of its tables' metadata files.
 #[async_trait]
-pub(super) trait Pointers: Send + Sync {
+pub(super) trait Pointers: Send + Sync + 'static {
     /// Every Iceberg table, in every namespace.
     async fn list(&self) -> Result<Vec<Listed>>;
 
     /// The table's metadata file, unless there is no such Iceberg table.
     async fn get(&self, name: &TableName) -> Result<Option<String>>;
+
+    /// Where writers take turns by a lock, waits for the table's and puts its id in `lock`. If one
+    /// is there already, makes sure that it is still ours.
+    async fn lock(&self, _: &TableName, _lock: &mut Option<i64>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Gives up a lock, or the wait for it.
+    async fn unlock(&self, _lock: i64) -> Result<()> {
+        Ok(())
+    }
 
     /// Points the table at `new` if it points at `old`, atomically, and says whether it did.
     async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool>;
@@ -36,7 +49,7 @@ pub(super) trait Pointers: Send + Sync {
 }
 
 pub(super) struct PointerCatalog<P> {
-    pointers: P,
+    pointers: Arc<P>,
     warehouse: Option<String>,
     storage: Storage,
 }
@@ -44,7 +57,39 @@ pub(super) struct PointerCatalog<P> {
 impl<P: Pointers> PointerCatalog<P> {
     pub fn new(pointers: P, config: &CatalogConfig) -> Self {
         let storage = Storage::default().with_properties(&config.properties());
-        Self { pointers, warehouse: config.warehouse.clone(), storage }
+        Self { pointers: Arc::new(pointers), warehouse: config.warehouse.clone(), storage }
+    }
+
+    /// The lock is taken only for the swap, so that writers hardly wait for us. After a lost race
+    /// we keep it, and so win the next.
+    async fn commit_under(
+        &self,
+        lock: &mut Option<i64>,
+        name: &TableName,
+        known: Option<Loaded>,
+        requirements: &[TableRequirement],
+        updates: &[TableUpdate],
+    ) -> Result<Loaded> {
+        for _ in 0..COMMIT_TRIES {
+            let base = self.load(name, known.clone()).await?;
+            let staged = metadata_file::stage(&base, requirements, updates).await?;
+            let swap = async {
+                self.pointers.lock(name, lock).await?;
+                self.pointers.swap(name, &base.location, &staged.loaded.location).await
+            };
+            let swapped = swap.await;
+            match swapped {
+                Ok(true) => {
+                    self.discard(&staged.obsolete).await;
+                    return Ok(staged.loaded);
+                }
+                // The table may point at the new file, now or soon.
+                Err(Error::CommitUnknown(_)) => {}
+                _ => self.discard(&[staged.loaded.location]).await,
+            }
+            swapped?;
+        }
+        Err(Error::Conflict(format!("other commits got in first {COMMIT_TRIES} times")))
     }
 
     async fn discard(&self, metadata_files: &[String]) {
@@ -79,22 +124,22 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<Loaded> {
-        for _ in 0..COMMIT_TRIES {
-            let base = self.load(name, known.clone()).await?;
-            let staged = metadata_file::stage(&base, requirements, updates).await?;
-            let swapped = self.pointers.swap(name, &base.location, &staged.loaded.location).await;
-            match swapped {
-                Ok(true) => {
-                    self.discard(&staged.obsolete).await;
-                    return Ok(staged.loaded);
-                }
-                // The table may point at the new file, now or soon.
-                Err(Error::CommitUnknown(_)) => {}
-                _ => self.discard(&[staged.loaded.location]).await,
+        let (pointers, storage) = (self.pointers.clone(), self.storage.clone());
+        let catalog = Self { pointers, storage, warehouse: None };
+        let (name, requirements, updates) = (name.clone(), requirements.to_vec(), updates.to_vec());
+        // A task of its own runs to the end even if the caller gives up, and so leaves no lock behind.
+        let commit = tokio::spawn(async move {
+            let mut lock = None;
+            let outcome =
+                catalog.commit_under(&mut lock, &name, known, &requirements, &updates).await;
+            if let Some(lock) = lock
+                && let Err(error) = catalog.pointers.unlock(lock).await
+            {
+                tracing::warn!(table = %name, %error, "cannot unlock, so writers wait until the lock lapses");
             }
-            swapped?;
-        }
-        Err(Error::Conflict(format!("other commits got in first {COMMIT_TRIES} times")))
+            outcome
+        });
+        commit.await.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))
     }
 
     async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {

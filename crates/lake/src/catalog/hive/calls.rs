@@ -130,7 +130,7 @@ impl Connection {
 
     /// Asks for the lock that Iceberg's writers take for a commit. Returns the id to unlock with,
     /// which is needed also if the lock is not granted.
-    pub fn request_lock(&mut self, database: &str, name: &str) -> Result<Value> {
+    pub fn request_lock(&mut self, database: &str, name: &str) -> Result<i64> {
         let component = Value::fields([
             (1, LOCK_EXCLUSIVE),
             (2, LOCK_ON_TABLE),
@@ -141,21 +141,27 @@ impl Connection {
         let components = Value::list(TType::Struct, [component]);
         let request =
             Value::fields([(1, components), (3, "lakepin".into()), (4, "lakepin".into())]);
-        self.demand("lock", vec![request])
-    }
-
-    /// Waits until the `lock` that was asked for is ours.
-    pub fn await_lock(&mut self, lock: &Value) -> Result<()> {
-        let (mut state, started) = (lock.field(2).cloned(), Instant::now());
-        while state == Some(LOCK_WAITING) && started.elapsed() < LOCK_LIMIT {
-            std::thread::sleep(LOCK_POLL);
-            state = self.demand("check_lock", vec![lock_id(lock)])?.field(2).cloned();
+        match self.demand("lock", vec![request])?.field(1) {
+            Some(Value::I64(id)) => Ok(*id),
+            _ => Err(Error::Catalog("the metastore gave a lock no id".into())),
         }
-        let busy = || Error::Conflict("another writer holds the table's lock".into());
-        (state == Some(LOCK_ACQUIRED)).then_some(()).ok_or_else(busy)
     }
 
-    pub fn unlock(&mut self, lock: &Value) -> Result<()> {
+    /// Waits until the `lock` that was asked for is ours. That also keeps it from lapsing.
+    pub fn await_lock(&mut self, lock: i64) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            match self.demand("check_lock", vec![lock_id(lock)])?.field(2) {
+                Some(state) if *state == LOCK_ACQUIRED => return Ok(()),
+                Some(state) if *state == LOCK_WAITING && started.elapsed() < LOCK_LIMIT => {
+                    std::thread::sleep(LOCK_POLL)
+                }
+                _ => return Err(Error::Conflict("another writer holds the table's lock".into())),
+            }
+        }
+    }
+
+    pub fn unlock(&mut self, lock: i64) -> Result<()> {
         const NO_SUCH_LOCK: i16 = 1;
         self.ask("unlock", vec![lock_id(lock)], NO_SUCH_LOCK).map(drop)
     }
@@ -183,7 +189,7 @@ impl Connection {
     }
 }
 
-/// The request that names the lock of a `LockResponse`.
-fn lock_id(lock: &Value) -> Value {
-    Value::fields(lock.field(1).map(|id| (1, id.clone())))
+/// The request that names a lock.
+fn lock_id(lock: i64) -> Value {
+    Value::fields([(1, Value::I64(lock))])
 }

@@ -36,11 +36,11 @@ impl Pool {
         Connection::open(&self.servers).map_err(|cause| Error::Catalog(calls::unanswered(cause)))
     }
 
-    /// Reads on an idle connection. If that fails, as after a restart of the metastore, a new one
-    /// takes its place.
-    fn read<T>(&self, read: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+    /// Makes calls that do no harm twice, on an idle connection. If that fails, as after a restart
+    /// of the metastore, a new one takes its place.
+    fn repeatable<T>(&self, calls: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
         let on = |mut connection| {
-            let result = read(&mut connection)?;
+            let result = calls(&mut connection)?;
             let mut idle = self.idle.lock();
             if idle.len() < MAX_IDLE_CONNECTIONS {
                 idle.push(connection);
@@ -48,27 +48,10 @@ impl Pool {
             Ok(result)
         };
         let idle = self.idle.lock().pop();
-        idle.and_then(|connection| on(connection).ok()).map_or_else(|| on(self.connect()?), Ok)
-    }
-
-    /// Runs `change` while we hold the table's lock.
-    fn locked<T>(
-        &self,
-        database: &str,
-        name: &str,
-        change: impl FnOnce(&mut Connection) -> Result<T>,
-    ) -> Result<T> {
-        let mut connection = self.connect()?;
-        let lock = connection.request_lock(database, name)?;
-        let outcome = connection.await_lock(&lock).and_then(|()| change(&mut connection));
-        let unlocked = match outcome {
-            Ok(_) => connection.unlock(&lock),
-            Err(_) => self.connect().and_then(|mut sound| sound.unlock(&lock)),
-        };
-        if let Err(error) = unlocked {
-            tracing::warn!(%error, "cannot unlock {database}.{name}, so writers wait until that lapses");
+        match idle.map(on) {
+            None | Some(Err(Error::Catalog(_))) => on(self.connect()?),
+            Some(outcome) => outcome,
         }
-        outcome
     }
 }
 
@@ -92,7 +75,6 @@ impl Hive {
         })
     }
 
-    /// The work runs to its end even if the caller gives up, so no lock is left behind.
     async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Pool) -> Result<T> + Send + 'static,
@@ -103,13 +85,13 @@ impl Hive {
     }
 
     async fn databases(&self) -> Result<Vec<String>> {
-        self.blocking(|pool| pool.read(Connection::databases)).await
+        self.blocking(|pool| pool.repeatable(Connection::databases)).await
     }
 
     /// A database that is closed to us holds nothing.
     async fn tables(&self, database: String) -> Result<Vec<Listed>> {
         let listed = database.clone();
-        match self.blocking(move |pool| pool.read(|hive| hive.tables(&listed))).await {
+        match self.blocking(move |pool| pool.repeatable(|hive| hive.tables(&listed))).await {
             Err(Error::Denied(cause)) => {
                 self.closed.report(&database, &cause);
                 Ok(Vec::new())
@@ -131,21 +113,29 @@ impl Pointers for Hive {
 
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
         let Ok((database, name)) = parts(name) else { return Ok(None) };
-        self.blocking(move |pool| pool.read(|hive| hive.pointer(&database, &name))).await
+        self.blocking(move |pool| pool.repeatable(|hive| hive.pointer(&database, &name))).await
+    }
+
+    async fn lock(&self, name: &TableName, lock: &mut Option<i64>) -> Result<()> {
+        if !self.takes_locks {
+            return Ok(());
+        }
+        let (database, name) = parts(name)?;
+        let request = move |pool: &Pool| pool.connect()?.request_lock(&database, &name);
+        let id = match *lock {
+            Some(id) => id,
+            None => *lock.insert(self.blocking(request).await?),
+        };
+        self.blocking(move |pool| pool.repeatable(|hive| hive.await_lock(id))).await
+    }
+
+    async fn unlock(&self, lock: i64) -> Result<()> {
+        self.blocking(move |pool| pool.repeatable(|hive| hive.unlock(lock))).await
     }
 
     async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
         let ((database, name), old, new) = (parts(name)?, old.to_owned(), new.to_owned());
-        let takes_locks = self.takes_locks;
-        self.blocking(move |pool| {
-            let swap = |hive: &mut Connection| hive.swap(&database, &name, &old, &new);
-            if takes_locks {
-                pool.locked(&database, &name, swap)
-            } else {
-                swap(&mut pool.connect()?)
-            }
-        })
-        .await
+        self.blocking(move |pool| pool.connect()?.swap(&database, &name, &old, &new)).await
     }
 
     async fn insert(&self, name: &TableName, folder: &str, metadata_file: &str) -> Result<bool> {
