@@ -65,6 +65,26 @@ def test_doctor_finds_an_unsafe_location_and_costly_pages(lake):
     assert "cannot write" in doctor(lake, "robots.frames")[1]["writes"]
 
 
+def test_doctor_tries_each_right_that_a_new_index_needs_and_leaves_nothing(lake):
+    endpoint = {"s3.endpoint": lake.endpoint}
+    table = lake.create_table("robots.frames", frames(0, 100), properties=endpoint)
+    before = (table.properties, table.refs())
+    code, odd = doctor(lake, "robots.frames")
+    assert (code, set(odd)) == (0, {"indexer", "properties"})
+    assert (table.refresh().properties, table.refs()) == before
+
+    for refused, exit_code, check, finding in [
+        ({"key": "_lakepin", "methods": ["PUT"]}, 7, "writes", "cannot write"),
+        ({"key": "probe$", "methods": ["GET"]}, 7, "writes", "cannot read"),
+        ({"key": "parquet$"}, 7, "files", "403"),
+        ({"key": "metadata.json$", "methods": ["PUT"]}, 0, "commits", "takes no commit"),
+        ({"methods": ["POST", "DELETE"]}, 7, "writes", "cannot delete"),
+    ]:
+        lake.store("faults", [{"fault": "forbidden"} | refused])
+        code, odd = doctor(lake, "robots.frames")
+        assert code == exit_code and finding in odd[check], refused
+
+
 def test_doctor_finds_a_store_that_ignores_conditional_writes(lake):
     class Careless(BaseHTTPRequestHandler):
         def forward(self):

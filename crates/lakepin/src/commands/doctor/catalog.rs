@@ -11,7 +11,7 @@ use super::{Check, Finding};
 const SLOW_LOAD: Duration = Duration::from_secs(1);
 /// Every commit writes, and every watcher parses, the list of all snapshots.
 const MANY_SNAPSHOTS: usize = 2_000;
-const EXPIRY_REMEDY: &str = "let expiry spare the snapshots of the last five minutes";
+pub const EXPIRY_REMEDY: &str = "let expiry spare the snapshots of the last five minutes";
 
 pub fn check(table: &Table, index: Option<&Index>, load_time: Duration) -> Vec<Finding> {
     let mut findings = vec![kind_and_speed(table, load_time), snapshots(table)];

@@ -26,10 +26,24 @@ const COMPACT: &str =
 pub async fn check(table: &Table) -> Option<Finding> {
     let check = Check("files");
     Some(match table.live_files(table.metadata.current_snapshot_id()?).await {
-        Ok(files) => sizes(check, &files),
+        Ok(files) => match reach(table, &files).await {
+            Ok(()) => sizes(check, &files),
+            Err(error) => check.fault(error, "let indexers and nodes read the table's data files"),
+        },
         Err(error) if error.is_transient() => check.fault(error, "check the store and its keys"),
-        Err(error) => check.fault(error, "repair or rewrite those files with an Iceberg engine"),
+        Err(error) => {
+            check.fault(error, "if they are damaged, rewrite them with an Iceberg engine")
+        }
     })
+}
+
+/// Checks that every file lies where the table may reach, and reads from one.
+async fn reach(table: &Table, files: &[LiveFile]) -> lakepin_lake::Result<()> {
+    for file in files {
+        table.storage.source(&file.location, file.size)?;
+    }
+    let Some(file) = files.first() else { return Ok(()) };
+    table.storage.get_range(&file.location, 0..1).await.map(drop)
 }
 
 fn sizes(check: Check, files: &[LiveFile]) -> Finding {

@@ -3,6 +3,7 @@
 mod catalog;
 mod files;
 mod index;
+mod rights;
 mod store;
 
 use std::fmt::Display;
@@ -10,6 +11,7 @@ use std::io::Write;
 use std::time::Instant;
 
 use anyhow::ensure;
+use futures::future::OptionFuture;
 use lakepin_lake::TableName;
 use lakepin_version::{Error, Index};
 
@@ -80,14 +82,18 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let of_catalog = catalog::check(&table, index.as_ref(), reload_time);
 
     let latency = store::latency(&table).await;
-    let (index, writes, files, row_fetch) = tokio::join!(
+    let (index, listing, commits, writes, files, row_fetch) = tokio::join!(
         index::check(&table, state),
-        store::conditional_writes(&table, state),
+        rights::listing(&catalog, &table),
+        // An index shows by itself what the catalog takes.
+        OptionFuture::from(state.is_none().then(|| rights::commits(&catalog, &table))),
+        store::writes(&catalog, &table, state),
         files::check(&table),
         files::row_fetch(&table, state),
     );
-    let findings: Vec<_> = (index.into_iter().chain(of_catalog).chain([latency]))
-        .chain(writes.into_iter().chain(files).chain(row_fetch))
+    let findings: Vec<_> = (index.into_iter().chain(of_catalog).chain([listing]).chain(commits))
+        .chain(rights::ignored_properties(&table))
+        .chain([latency, writes].into_iter().chain(files).chain(row_fetch))
         .collect();
     print(&findings, args.json)?;
 

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Storage, Table};
-use lakepin_version::{IndexState, IndexStore};
+use lakepin_lake::{Catalog, Error, Storage, Table};
+use lakepin_version::IndexState;
 
 use super::{Check, Finding};
 
@@ -18,7 +18,7 @@ pub async fn latency(table: &Table) -> Finding {
     for _ in 0..READ_PROBES {
         let started = Instant::now();
         if let Err(error) = table.storage.get_range(&table.metadata_location, 0..1).await {
-            return check.fault(error, "check the AWS_* variables and the right to read the table");
+            return check.fault(error, "check the credentials, and the right to read the table");
         }
         times.push(started.elapsed());
     }
@@ -34,32 +34,53 @@ pub async fn latency(table: &Table) -> Finding {
     )
 }
 
-/// Writes one small file in the index's folder, and removes it.
-pub async fn conditional_writes(table: &Table, state: Option<&IndexState>) -> Option<Finding> {
-    let (check, store) = (Check("writes"), IndexStore::new(table, &state?.definition));
-    let probe = format!("{}/doctor-{}", store.location(), ObjectId::random());
-    Some(match refuses_a_second_write(store.storage(), &probe).await {
+/// Writes, lists, reads and removes one small file where the index is, or would be.
+pub async fn writes(catalog: &Catalog, table: &Table, state: Option<&IndexState>) -> Finding {
+    let (check, own) = (Check("writes"), table.metadata.location());
+    let folder = state.map(|state| state.definition.location.clone());
+    let Some(folder) = folder.or_else(|| catalog.index_location_of(own)) else {
+        return check.fault(format!("there is no room beside {own}"), "give --index-location");
+    };
+    let (storage, probe) =
+        (table.storage_for(&folder), format!("{folder}/doctor-{}", ObjectId::random()));
+    let outcome = try_every_call(&storage, &probe).await;
+    storage.delete_empty_folder(&probe);
+    match outcome {
         Ok(true) => check.ok("the index's folder takes conditional writes"),
         Ok(false) => check.warning(
             "the store ignores If-None-Match or If-Match, so one indexer can undo the work of another",
             "run one indexer, or use a store with conditional writes",
         ),
-        Err(error) => check.warning(
-            format!("cannot write and delete in the index's folder: {error}"),
+        Err((call, error)) if state.is_some() => check.warning(
+            format!("cannot {call} in the index's folder: {error}"),
             "indexers need that right, and query nodes do without: run this with an indexer's keys",
         ),
-    })
+        Err((call, error)) => check.fault(
+            format!("cannot {call} in {folder}, where the index would go: {error}"),
+            "allow reading, writing, listing and deleting there, or give an --index-location that does",
+        ),
+    }
+}
+
+/// Says whether writes are conditional, or else which kind of call failed.
+async fn try_every_call(storage: &Storage, folder: &str) -> Result<bool, (&'static str, Error)> {
+    let (file, failed) = (format!("{folder}/probe"), |call| move |error| (call, error));
+    let calls = async {
+        let is_conditional =
+            refuses_a_second_write(storage, &file).await.map_err(failed("write"))?;
+        storage.get(&file).await.map_err(failed("read"))?;
+        storage.list(folder).await.map_err(failed("list"))?;
+        Ok(is_conditional)
+    };
+    let outcome = calls.await;
+    let deleted = storage.delete(&file).await.map_err(failed("delete"));
+    outcome.and_then(|is_conditional| deleted.map(|()| is_conditional))
 }
 
 async fn refuses_a_second_write(storage: &Storage, probe: &str) -> lakepin_lake::Result<bool> {
     let first = storage.replace(probe, "first".into(), None).await?;
-    let later = async {
-        let over_any = storage.replace(probe, "second".into(), None).await?;
-        let over_first = storage.replace(probe, "third".into(), first.as_ref()).await?;
-        let over_third = storage.replace(probe, "fourth".into(), first.as_ref()).await?;
-        Ok(over_any.is_none() && over_first.is_some() && over_third.is_none())
-    };
-    let refuses = later.await;
-    storage.delete(probe).await?;
-    refuses
+    let over_any = storage.replace(probe, "second".into(), None).await?;
+    let over_first = storage.replace(probe, "third".into(), first.as_ref()).await?;
+    let over_third = storage.replace(probe, "fourth".into(), first.as_ref()).await?;
+    Ok(over_any.is_none() && over_first.is_some() && over_third.is_none())
 }

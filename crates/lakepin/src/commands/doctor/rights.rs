@@ -1,0 +1,115 @@
+//! What the catalog lets us do, found by trying it.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use iceberg::TableUpdate;
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Error, Table, is_ignored_in_tables};
+use lakepin_version::may_tag;
+
+use super::catalog::EXPIRY_REMEDY;
+use super::{Check, Finding};
+
+const PROBE_PROPERTY: &str = "lakepin-doctor";
+/// If this command is killed, the table's own expiry removes the tag after this long.
+const PROBE_TAG_LIFE_MS: i64 = 600_000;
+const COMMIT_TRIES: usize = 5;
+
+/// Indexers and nodes find tables by listing the catalog.
+pub async fn listing(catalog: &Catalog, table: &Table) -> Finding {
+    let check = Check("listing");
+    let namespace = table.name.namespace.join(".");
+    let remedy =
+        format!("let indexers and nodes list the namespaces, and the tables of {namespace}");
+    let is_it = |name: &lakepin_lake::TableName| {
+        name.to_string().eq_ignore_ascii_case(&table.name.to_string())
+    };
+    match catalog.list_tables().await {
+        Ok(names) if names.iter().any(is_it) => check.ok("the catalog lists the table"),
+        Ok(_) => check.fault("the catalog does not list the table, so no indexer finds it", remedy),
+        Err(error) => check.fault(format!("no indexer can find the table: {error}"), remedy),
+    }
+}
+
+/// The table's properties that other engines follow to reach the store, and that we do not.
+pub fn ignored_properties(table: &Table) -> Option<Finding> {
+    let keys = table.metadata.properties().keys().filter(|key| is_ignored_in_tables(key));
+    let mut keys: Vec<_> = keys.map(String::as_str).collect();
+    keys.sort_unstable();
+    (!keys.is_empty()).then(|| {
+        Check("properties").warning(
+            format!("ignored, since any writer of the table can set them: {}", keys.join(", ")),
+            "if the store needs them, give them with --catalog-property",
+        )
+    })
+}
+
+/// Sets a property and a tag as `index create` would, and removes them again.
+pub async fn commits(catalog: &Catalog, table: &Table) -> Finding {
+    let check = Check("commits");
+    let tag = format!("{PROBE_PROPERTY}-{}", ObjectId::random());
+    let tagging = tag_update(table, &tag).filter(|_| may_tag(table));
+    let mut outcome = probe(catalog, table, &tag, tagging.clone()).await;
+    if tagging.is_some() && matches!(outcome, Err(Error::Denied(_))) {
+        outcome = probe(catalog, table, &tag, None).await;
+    }
+    let unprotected = "so expiry can delete files that queries are reading";
+    match outcome {
+        Ok(true) => check.ok("the catalog takes our properties and tags"),
+        Ok(false) if tagging.is_none() => check.ok("the catalog takes our properties"),
+        Ok(false) => check.warning(
+            format!("the catalog takes our properties but no tags, {unprotected}"),
+            format!("an index works without tags: {EXPIRY_REMEDY}. `lakepin keep` needs them"),
+        ),
+        Err(Error::Denied(cause)) => check.warning(
+            format!("the catalog takes no commit from us ({cause}), {unprotected}"),
+            format!(
+                "allow commits of properties and tags. An index also works without: {EXPIRY_REMEDY}, \
+                 and give every process the same --index-location or none"
+            ),
+        ),
+        Err(error) => check.fault(format!("a trial commit failed: {error}"), "run this again"),
+    }
+}
+
+fn tag_update(table: &Table, name: &str) -> Option<TableUpdate> {
+    let head = table.metadata.current_snapshot()?;
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_millis() as i64;
+    // A tag's age counts from its snapshot's commit.
+    let max_ref_age_ms = Some((now_ms - head.timestamp_ms()).max(0) + PROBE_TAG_LIFE_MS);
+    let reference =
+        SnapshotReference::new(head.snapshot_id(), SnapshotRetention::Tag { max_ref_age_ms });
+    Some(TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference })
+}
+
+/// Returns whether the catalog kept the `tag`.
+async fn probe(
+    catalog: &Catalog,
+    table: &Table,
+    tag: &str,
+    tagging: Option<TableUpdate>,
+) -> Result<bool, Error> {
+    let updates = [(PROBE_PROPERTY.to_owned(), String::new())].into();
+    let setting = [TableUpdate::SetProperties { updates }].into_iter().chain(tagging);
+    commit(catalog, table, setting.collect()).await?;
+    let has_tag = catalog.load(&table.name).await?.refs.contains_key(tag);
+    let mut undoing = vec![TableUpdate::RemoveProperties { removals: vec![PROBE_PROPERTY.into()] }];
+    undoing.extend(has_tag.then(|| TableUpdate::RemoveSnapshotRef { ref_name: tag.to_owned() }));
+    commit(catalog, table, undoing).await?;
+    Ok(has_tag)
+}
+
+async fn commit(
+    catalog: &Catalog,
+    table: &Table,
+    updates: Vec<TableUpdate>,
+) -> Result<Table, Error> {
+    for _ in 1..COMMIT_TRIES {
+        match catalog.commit(table, Vec::new(), updates.clone()).await {
+            Err(Error::Conflict(_) | Error::CommitUnknown(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    catalog.commit(table, Vec::new(), updates).await
+}
