@@ -134,7 +134,7 @@ def test_doctor_finds_s3_tables_and_small_files(lake):
     write = ["sandbox", "write", "robots.frames", "--location=s3://1a2b--table-s3/robots/frames"]
     lake.lakepin(*write, "--rows=2500", "--file-rows=10", "--dimensions=8")
     code, odd = doctor(lake, "robots.frames")
-    assert code == 0 and "S3 Tables" in odd["catalog"] and "250 have under" in odd["files"]
+    assert code == 0 and "S3 Tables" in odd["s3 tables"] and "250 have under" in odd["files"]
 
 
 def test_verify_passes_a_sound_index_and_names_a_damaged_one(lake):

@@ -8,7 +8,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import FRAME_INDEX, Oracle, frames
+from harness import FRAME_INDEX, Lake, Oracle, frames
 
 # Enough for pages whose rows are read in part.
 ROWS, DIMENSIONS = 600, 256
@@ -79,6 +79,13 @@ WRITERS = {
         for size in [None, 4096]
     ],
 }
+
+
+@pytest.fixture(scope="module")
+def lake(module_folder):
+    """The files are local and the tables are on S3, which the operator must allow."""
+    with Lake(module_folder, variables={"LAKEPIN_ALLOW_LOCATION": str(module_folder)}) as lake:
+        yield lake
 
 
 @pytest.mark.parametrize("writer", WRITERS)

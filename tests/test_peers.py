@@ -1,39 +1,13 @@
 """The main job on each kind of store and catalog."""
 
-from contextlib import contextmanager
-
 import pytest
 from harness import FRAME_INDEX, Lake, Service, eventually, frames
+from harness.job import behind_rest, go_on_writing, start_the_job
 from harness.lake import ACCESS_KEY, s3_settings
 from harness.outside import minio, postgres
-from harness.queries import check_queries
-from harness.rest import RestCatalog
 from pyiceberg.catalog import load_catalog
 
 CREDENTIAL = "robot:hush-secret"
-
-
-def start_the_job(lake, **variables):
-    service = Service(lake, **variables)
-    table = lake.create_table("robots.frames", frames(0, 3000))
-    service.index(table, *FRAME_INDEX, "--max-segment-rows=1000")
-    check_queries(service, table, seed=1, total=100)
-    return service, table
-
-
-def go_on_writing(service, table):
-    table.refresh().append(frames(3000, 1000))
-    table.refresh().delete("episode_id >= 20 AND episode_id < 70 AND model = 'v6'")
-    check_queries(service, table, seed=2, total=100)
-
-
-@contextmanager
-def behind_rest(lake, **options):
-    """Sends lakepin to the lake's catalog through a REST server."""
-    rest = RestCatalog(lake.catalog, **options)
-    with rest.serving() as uri:
-        lake.environment["LAKEPIN_CATALOG"] = uri
-        yield rest
 
 
 def test_minio(tmp_path):

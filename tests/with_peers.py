@@ -7,6 +7,7 @@ import tempfile
 from contextlib import ExitStack
 
 import pytest
+from harness.clouds import AZURE_LAKE, azurite, google_variables, hive, moto
 from harness.lake import aws_variables
 from harness.outside import SKIPS_FAIL, minio, outside_data, postgres
 from harness.rest import RestCatalog
@@ -35,12 +36,30 @@ def s3_server(peers):
     return {"LAKEPIN_TEST_S3": "s3://lake/tests"} | aws_variables(peers.enter_context(minio()))
 
 
+def glue_and_google(peers):
+    endpoint = peers.enter_context(moto())
+    glue = {"LAKEPIN_TEST_GLUE": "glue://", "AWS_ENDPOINT_URL_GLUE": endpoint}
+    google = {"LAKEPIN_TEST_GCS": "gs://lake/tests"} | google_variables(endpoint)
+    return aws_variables(endpoint) | glue | google
+
+
+def hive_catalog(peers):
+    return {"LAKEPIN_TEST_HIVE": peers.enter_context(hive())}
+
+
+def azure_server(peers):
+    connection = {"AZURE_STORAGE_CONNECTION_STRING": peers.enter_context(azurite())}
+    return {"LAKEPIN_TEST_AZURE": f"{AZURE_LAKE}/tests"} | connection
+
+
 def main(command):
-    environment = {name: text for name, text in os.environ.items() if not name.startswith("AWS_")}
+    clouds = ("AWS_", "AZURE_", "GOOGLE_")
+    environment = {name: text for name, text in os.environ.items() if not name.startswith(clouds)}
     environment["AWS_EC2_METADATA_DISABLED"] = "true"
     skipped = []
     with ExitStack() as peers:
-        for start in (spark_tables, pyiceberg, postgres_catalog, rest_catalog, s3_server):
+        catalogs = (postgres_catalog, rest_catalog, hive_catalog, glue_and_google)
+        for start in (spark_tables, pyiceberg, *catalogs, s3_server, azure_server):
             try:
                 environment |= start(peers)
             except pytest.skip.Exception as reason:

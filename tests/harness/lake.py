@@ -20,6 +20,8 @@ def aws_variables(endpoint):
         "AWS_ACCESS_KEY_ID": ACCESS_KEY,
         "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
         "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
     }
 
 
@@ -36,17 +38,29 @@ class Lake(Processes):
     """By default the sandbox's store, without its delays, and a SQLite catalog.
 
     `endpoint` names another S3 server with a bucket `lake`, and `warehouse` another location.
+    `settings` are added to PyIceberg's, and `variables` to lakepin's environment.
     """
 
-    def __init__(self, folder, *, endpoint=None, catalog_uri=None, warehouse="s3://lake/tables"):
-        ours = ("AWS_", "LAKEPIN_")
+    def __init__(
+        self,
+        folder,
+        *,
+        endpoint=None,
+        catalog_uri=None,
+        warehouse="s3://lake/tables",
+        settings=None,
+        variables=None,
+    ):
+        ours = ("AWS_", "AZURE_", "GOOGLE_", "LAKEPIN_")
         inherited = {name: text for name, text in os.environ.items() if not name.startswith(ours)}
         super().__init__(folder, inherited)
         self.endpoint = endpoint or self._start_store()
         self.catalog_uri = catalog_uri or f"sqlite:///{self.folder}/catalog.db"
         self.environment |= aws_variables(self.endpoint) | {"LAKEPIN_CATALOG": self.catalog_uri}
+        self.environment |= variables or {}
+        settings = s3_settings(self.endpoint) | (settings or {})
         self.catalog = load_catalog(
-            "default", uri=self.catalog_uri, warehouse=warehouse, **s3_settings(self.endpoint)
+            "default", uri=self.catalog_uri, warehouse=warehouse, **settings
         )
         self.catalog.commit_table = patient(self.catalog.commit_table)
 

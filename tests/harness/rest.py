@@ -12,6 +12,8 @@ from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
 from pyiceberg.table import CommitTableRequest
 
+from .sigv4 import check_signature
+
 SEPARATOR = "\x1f"
 STATUS_OF = {
     PermissionError: 401,
@@ -26,10 +28,14 @@ STATUS_OF = {
 class RestCatalog:
     """Anyone may call it unless it has `tokens` or a `credential` (`ID:SECRET`) that earns one.
 
-    `vended` are the storage settings that come with each table.
+    `vended` are the storage settings that come with each table for its folder, and `config` those
+    that name no folder. With `signed_for`, each request needs a SigV4 signature for that service.
     """
 
-    def __init__(self, catalog, tokens=(), credential=None, vended=None):
+    def __init__(
+        self, catalog, tokens=(), credential=None, vended=None, config=None, signed_for=None
+    ):
+        self.config, self.signed_for = config or {}, signed_for
         self.catalog, self.credential, self.vended = catalog, credential, vended
         self.tokens, self.is_open = set(tokens), not tokens and not credential
         self.lock = threading.Lock()
@@ -48,9 +54,15 @@ class RestCatalog:
     def answer(self, method, target, headers, body):
         url = urlsplit(target)
         route = [unquote(part) for part in url.path.split("/")[2:]]
+        if self.signed_for:
+            check_signature(
+                self.signed_for, method, f"http://{headers['Host']}{target}", headers, body
+            )
         if route == ["oauth", "tokens"]:
             return self._issue_token(dict(parse_qsl(body.decode())))
-        token = headers.get("Authorization", "").removeprefix("Bearer ")
+        token = headers.get(
+            "Original-Authorization", headers.get("Authorization", "")
+        ).removeprefix("Bearer ")
         if not self.is_open and token not in self.tokens:
             raise PermissionError("the token is not valid")
         match method, route:
@@ -95,7 +107,7 @@ class RestCatalog:
             commit = CommitTableRequest.model_validate_json(body)
             return described(self.catalog.commit_table(table, commit.requirements, commit.updates))
         grants = [{"prefix": table.location(), "config": self.vended}] if self.vended else []
-        return described(table) | {"storage-credentials": grants}
+        return described(table) | {"storage-credentials": grants, "config": self.config}
 
 
 class Handler(BaseHTTPRequestHandler):

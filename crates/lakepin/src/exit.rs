@@ -72,10 +72,10 @@ fn of_query(error: &QueryError) -> u8 {
     match error.code {
         BadRequest | TooLarge => WRONG_USAGE,
         NotFound | SnapshotAbandoned | SnapshotExpired => NOT_FOUND,
-        Unauthorized => UNAUTHORIZED,
+        Unauthorized | Forbidden => UNAUTHORIZED,
         Internal => FAILED,
-        Overloaded | IndexBehind | CatalogUnavailable | StoreUnavailable | NodeUnavailable
-        | DeadlineExceeded => WORTH_A_RETRY,
+        Overloaded | IndexBehind | CatalogUnavailable | IdentityUnavailable | StoreUnavailable
+        | NodeUnavailable | DeadlineExceeded => WORTH_A_RETRY,
     }
 }
 

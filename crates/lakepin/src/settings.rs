@@ -10,6 +10,7 @@ use lakepin_lake::{Catalog, CatalogConfig};
 use tracing_subscriber::filter::Targets;
 
 use crate::cli::variable_for;
+use crate::http::OidcSettings;
 
 /// It has no `Debug`, since it holds secrets.
 #[derive(clap::Args)]
@@ -23,6 +24,8 @@ pub struct Settings {
     /// The secret with which query nodes prove themselves to each other
     #[arg(long, value_name = "SECRET")]
     cluster_key: Option<String>,
+    #[command(flatten)]
+    pub oidc: OidcSettings,
     /// Serve HTTPS with this PEM certificate chain. `search` trusts it
     #[arg(long, value_name = "FILE")]
     pub tls_cert: Option<PathBuf>,
@@ -59,7 +62,12 @@ impl Settings {
             !self.catalog.uri.is_empty(),
             crate::exit::usage("name a catalog with --catalog or LAKEPIN_CATALOG")
         );
-        Ok(Catalog::connect(&self.catalog).await?)
+        let mut catalog = self.catalog.clone();
+        // Where tables have different readers, one table's writer must not add another's files.
+        if self.oidc.access_policy.is_some() && catalog.allowed_locations.is_empty() {
+            catalog.allowed_locations.push("none".to_owned());
+        }
+        Ok(Catalog::connect(&catalog).await?)
     }
 
     pub fn token(&self) -> Option<&str> {
@@ -75,13 +83,21 @@ impl Settings {
         self.cluster_key.as_deref().filter(|key| !key.is_empty())
     }
 
-    /// Refuses an address that other machines can reach, unless both secrets are set.
+    /// Refuses an address that other machines can reach, unless clients and peers must prove themselves.
     pub fn check_exposure(&self, listen: SocketAddr) -> anyhow::Result<()> {
-        let has_secrets = self.token().is_some() && self.own_cluster_key().is_some();
+        let has_oidc = self.oidc.checked()?.is_some();
+        ensure!(
+            !has_oidc || self.cluster_key().is_some(),
+            crate::exit::usage(
+                "set LAKEPIN_CLUSTER_KEY, so that nobody passes the policy by posing as a node"
+            )
+        );
+        let has_secrets = (has_oidc || self.token().is_some()) && self.own_cluster_key().is_some();
         ensure!(
             has_secrets || listen.ip().to_canonical().is_loopback(),
             crate::exit::usage(format!(
-                "{listen} is not a loopback address, so set both LAKEPIN_TOKEN and LAKEPIN_CLUSTER_KEY"
+                "{listen} is not a loopback address, so set both LAKEPIN_TOKEN and LAKEPIN_CLUSTER_KEY. \
+                 --oidc-issuer may take the place of the token"
             ))
         );
         Ok(())
@@ -90,7 +106,7 @@ impl Settings {
     /// The variables that give another process these settings.
     pub fn variables(&self) -> anyhow::Result<Vec<(String, String)>> {
         let text = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
-        let catalog = &self.catalog;
+        let (catalog, oidc) = (&self.catalog, &self.oidc);
         let properties = catalog.properties.iter().map(|(key, value)| format!("{key}={value}"));
         let values = [
             ("catalog", Some(catalog.uri.clone())),
@@ -103,6 +119,12 @@ impl Settings {
             ("allow-location", Some(catalog.allowed_locations.join(","))),
             ("token", self.token.clone()),
             ("cluster-key", self.cluster_key.clone()),
+            ("oidc-issuer", oidc.oidc_issuer.clone()),
+            ("oidc-audience", Some(oidc.oidc_audience.join(","))),
+            ("oidc-client-id", oidc.oidc_client_id.clone()),
+            ("oidc-client-secret", oidc.oidc_client_secret.clone()),
+            ("oidc-scope", Some(oidc.oidc_scope.clone())),
+            ("access-policy", text(&oidc.access_policy)),
             ("tls-cert", text(&self.tls_cert)),
             ("tls-key", text(&self.tls_key)),
             ("threads", self.threads.map(|threads| threads.to_string())),

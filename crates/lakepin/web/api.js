@@ -1,11 +1,10 @@
 // Calls to the node that served the page.
 
-import { find } from "./dom.js";
+import { askForToken, currentToken } from "./token.js";
 
 export const DEADLINE_MS = 20_000;
 /** How long a node may take beyond that, or for a report, before it counts as hanging. */
 const PATIENCE_MS = 5000;
-const TOKEN = "lakepin-token";
 
 export class Refusal extends Error {
   constructor({ code, message }) {
@@ -24,17 +23,17 @@ export function search(table, request, signal) {
 export const searchUrl = (table) =>
   new URL(`v1/tables/${encodeURIComponent(table)}/search`, location).href;
 
-export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
+export const hasToken = () => Boolean(currentToken());
 
 async function call(path, options, timeoutMs) {
   for (;;) {
-    const token = sessionStorage.getItem(TOKEN);
+    const token = currentToken();
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const { status, text } = await exchange(path, { ...options, headers }, timeoutMs);
     const body = JSON.parse(text, keepLongsExact);
     if (status === 200) return body;
     if (status !== 401) throw new Refusal(body.error);
-    if (token === sessionStorage.getItem(TOKEN)) await askForToken(token && body.error.message);
+    if (token === currentToken()) await askForToken(token && body.error.message);
   }
 }
 
@@ -61,15 +60,4 @@ function keepLongsExact(_key, value, context) {
   if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
   if (!context) throw new Error("this browser would round 64-bit values: use a newer one");
   return /^-?\d+$/.test(context.source) ? BigInt(context.source) : value;
-}
-
-/** The token lasts as long as the tab, and never enters a link. */
-async function askForToken(complaint) {
-  const dialog = find("#token");
-  dialog.querySelector("p").textContent = complaint || "Enter its LAKEPIN_TOKEN.";
-  if (!dialog.open) dialog.showModal();
-  await new Promise((closed) => dialog.addEventListener("close", closed, { once: true }));
-  // A header takes bytes, each as one character.
-  const utf8 = new TextEncoder().encode(dialog.querySelector("input").value.trim());
-  sessionStorage.setItem(TOKEN, String.fromCharCode(...utf8));
 }

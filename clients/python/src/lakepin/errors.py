@@ -15,6 +15,10 @@ class Unauthorized(Error):
     """The token is missing or wrong."""
 
 
+class Forbidden(Error):
+    """The access policy does not let the token's subject search this table."""
+
+
 class NotFound(Error):
     """There is no such indexed table, snapshot or tag."""
 
@@ -60,12 +64,13 @@ class DeadlineExceeded(TemporaryError):
 
 
 class Unreachable(TemporaryError):
-    """The node or a peer that it needs gave no answer, or a proxy answered in its place."""
+    """The node, a peer or the identity provider gave no answer, or a proxy answered instead."""
 
 
 _BY_CODE: dict[str, type[Error]] = {
     "bad_request": BadRequest,
     "unauthorized": Unauthorized,
+    "forbidden": Forbidden,
     "not_found": NotFound,
     "too_large": TooLarge,
     "snapshot_abandoned": SnapshotAbandoned,
@@ -75,6 +80,7 @@ _BY_CODE: dict[str, type[Error]] = {
     "catalog_unavailable": CatalogUnavailable,
     "store_unavailable": StoreUnavailable,
     "node_unavailable": Unreachable,
+    "identity_unavailable": Unreachable,
     "deadline_exceeded": DeadlineExceeded,
 }
 _TEMPORARY_STATUSES = {429, 502, 503, 504}

@@ -50,6 +50,7 @@ pub struct CacheSizes {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let stop = process::stop_request()?;
+    let access = Access::new(settings)?;
     let mut server = Server::bind(args.listen, settings)?;
     let url = url_of(server.address, settings);
     let metrics = telemetry::start_metrics()?;
@@ -74,7 +75,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     }
 
     let app = App { node, cache: cache.clone(), metrics, stop: stop.clone() };
-    let routes = http::node_routes(app, Access::new(settings.token()));
+    let routes = http::node_routes(app, access);
     server.cluster = Some(cluster.clone());
     let serving = server.run(routes, stop.clone(), Duration::from_millis(args.drain_ms));
     let leaving = async {

@@ -19,7 +19,7 @@ use lakepin_query::Node;
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio_util::sync::CancellationToken;
 
-pub use access::Access;
+pub use access::{Access, OidcSettings};
 pub use error::ErrorBody;
 pub use request::without_byte_order_mark;
 pub use server::Server;
@@ -41,8 +41,10 @@ pub fn node_routes(app: App, access: Access) -> Router {
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/search", post(tables::search))
         .route("/metrics", get(operations::metrics));
+    let sign_in = access.sign_in_routes();
     access
         .guard(guarded)
+        .merge(sign_in)
         .route("/healthz", get(operations::health))
         .route("/readyz", get(operations::readiness))
         .route("/openapi.json", get(openapi::document))

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/web/similar.js", SCRIPT, include_str!("../../web/similar.js")),
     ("/web/sql.js", SCRIPT, include_str!("../../web/sql.js")),
     ("/web/status.js", SCRIPT, include_str!("../../web/status.js")),
+    ("/web/token.js", SCRIPT, include_str!("../../web/token.js")),
     ("/web/video.js", SCRIPT, include_str!("../../web/video.js")),
     ("/web/view.js", SCRIPT, include_str!("../../web/view.js")),
     ("/web/words.js", SCRIPT, include_str!("../../web/words.js")),

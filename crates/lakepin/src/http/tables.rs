@@ -3,17 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use lakepin_query::api::{
     Answer, AnswerBody, ErrorCode, QueryError, SearchRequest, TableStatus, without_panic,
 };
 use tracing::{Instrument, Level};
 
+use super::access::Caller;
 use super::client::Client;
 use super::{App, ErrorBody, request};
 
@@ -30,13 +31,18 @@ pub(super) struct Tables {
     tables: Vec<TableStatus>,
 }
 
-/// List the indexed tables
+/// List the indexed tables that the caller may search
 #[utoipa::path(get, path = "/v1/tables", responses(
     (status = 200, description = "The tables", body = Tables),
     (status = "default", description = "An error", body = ErrorBody),
 ))]
-pub(super) async fn list(State(app): State<Arc<App>>) -> Json<Tables> {
-    Json(Tables { tables: app.node.tables() })
+pub(super) async fn list(
+    State(app): State<Arc<App>>,
+    Extension(caller): Extension<Caller>,
+) -> Json<Tables> {
+    let mut tables = app.node.tables();
+    tables.retain(|table| caller.may_search(&table.name));
+    Json(Tables { tables })
 }
 
 /// Describe a table: its schema, index, served snapshot and lag

@@ -40,6 +40,10 @@ pub enum ErrorCode {
     DeadlineExceeded,
     /// A bug in lakepin. The log of the node that met it says where.
     Internal,
+    /// The access policy does not allow the token's subject this.
+    Forbidden,
+    /// The identity provider's keys cannot be fetched, so the token cannot be checked. Retry.
+    IdentityUnavailable,
 }
 
 impl ErrorCode {
@@ -65,6 +69,7 @@ impl QueryError {
         match self.code {
             ErrorCode::BadRequest => 400,
             ErrorCode::Unauthorized => 401,
+            ErrorCode::Forbidden => 403,
             ErrorCode::NotFound => 404,
             ErrorCode::SnapshotAbandoned => 409,
             ErrorCode::SnapshotExpired => 410,
@@ -72,6 +77,7 @@ impl QueryError {
             ErrorCode::Overloaded => 429,
             ErrorCode::IndexBehind
             | ErrorCode::CatalogUnavailable
+            | ErrorCode::IdentityUnavailable
             | ErrorCode::StoreUnavailable
             | ErrorCode::NodeUnavailable => 503,
             ErrorCode::DeadlineExceeded => 504,

@@ -23,7 +23,7 @@ fn kind_and_speed(table: &Table, load_time: Duration) -> Finding {
     let check = Check("catalog");
     let speed = format!("loads the table in {} ms", load_time.as_millis());
     if !may_tag(table) {
-        check.warning(
+        Check("s3 tables").warning(
             "the table is in S3 Tables, which holds no other files, and where any tag stops expiry",
             format!("give an --index-location in an ordinary bucket. Since lakepin sets no tags there, {EXPIRY_REMEDY}"),
         )

@@ -1,0 +1,218 @@
+//! The file that says who may search which tables. Whatever it does not allow is refused.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lakepin_query::api::{ErrorCode, QueryError};
+use parking_lot::RwLock;
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::exit::usage;
+
+const RELOAD_PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Policy {
+    subject_claim: String,
+    groups_claim: String,
+    allow: Vec<Rule>,
+}
+
+/// Lets its subjects, and the members of its groups, do what it names.
+#[derive(Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Rule {
+    subjects: Vec<Pattern>,
+    groups: Vec<Pattern>,
+    tables: Vec<Pattern>,
+    metrics: bool,
+}
+
+/// A name in which one `*` may stand for any text.
+#[derive(Debug, PartialEq, Deserialize)]
+struct Pattern(String);
+
+/// Who a token says its holder is.
+#[derive(Clone)]
+pub struct Identity {
+    pub subject: Arc<str>,
+    groups: Arc<[String]>,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { subject_claim: "sub".into(), groups_claim: "groups".into(), allow: Vec::new() }
+    }
+}
+
+impl Policy {
+    fn read(file: &Path) -> anyhow::Result<Self> {
+        Self::parse(&encoding_rs::UTF_8.decode(&std::fs::read(file)?).0)
+    }
+
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        let policy: Self = toml::from_str(text)?;
+        for (rule, number) in policy.allow.iter().zip(1..) {
+            rule.check().with_context(|| format!("rule {number}"))?;
+        }
+        Ok(policy)
+    }
+
+    /// The identity in a token's verified `claims`.
+    pub fn identify(&self, claims: &Value) -> Result<Identity, QueryError> {
+        let (name, refuse) = (&self.subject_claim, |cause| ErrorCode::Unauthorized.because(cause));
+        let subject = claim(claims, name).and_then(Value::as_str).filter(|text| !text.is_empty());
+        let subject = subject.ok_or_else(|| refuse(format!("the token lacks the claim {name}")))?;
+        if name == "email"
+            && [Value::Bool(false), "false".into()].contains(&claims["email_verified"])
+        {
+            return Err(refuse("the token's email address is not verified".into()));
+        }
+        let groups = match claim(claims, &self.groups_claim) {
+            Some(Value::Array(groups)) => groups.iter().filter_map(Value::as_str).collect(),
+            one => Vec::from_iter(one.and_then(Value::as_str)),
+        };
+        Ok(Identity {
+            subject: subject.into(),
+            groups: groups.into_iter().map(str::to_owned).collect(),
+        })
+    }
+
+    pub fn lets_search(&self, who: &Identity, table: &str) -> bool {
+        self.rules_for(who).any(|rule| any_matches(&rule.tables, table))
+    }
+
+    pub fn lets_read_metrics(&self, who: &Identity) -> bool {
+        self.rules_for(who).any(|rule| rule.metrics)
+    }
+
+    fn rules_for(&self, who: &Identity) -> impl Iterator<Item = &Rule> {
+        self.allow.iter().filter(|rule| {
+            any_matches(&rule.subjects, &who.subject)
+                || who.groups.iter().any(|group| any_matches(&rule.groups, group))
+        })
+    }
+}
+
+impl Rule {
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.subjects.is_empty() || !self.groups.is_empty(),
+            "it names no subjects or groups"
+        );
+        ensure!(!self.tables.is_empty() || self.metrics, "it allows no tables and no metrics");
+        for Pattern(pattern) in self.subjects.iter().chain(&self.groups).chain(&self.tables) {
+            ensure!(pattern.matches('*').count() <= 1, "{pattern:?} has more than one *");
+        }
+        for Pattern(table) in &self.tables {
+            ensure!(table.contains(['.', '*']), "{table:?} is no table: write \"{table}.*\"");
+        }
+        Ok(())
+    }
+}
+
+fn any_matches(patterns: &[Pattern], name: &str) -> bool {
+    patterns.iter().any(|Pattern(pattern)| match pattern.split_once('*') {
+        Some((start, end)) => name.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
+        None => pattern == name,
+    })
+}
+
+/// A claim by its name, or by a path such as Keycloak's `realm_access.roles`.
+fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
+    claims.get(name).or_else(|| name.split('.').try_fold(claims, |outer, part| outer.get(part)))
+}
+
+/// The policy in a file, as that was when it could last be read.
+pub struct PolicyFile(RwLock<Arc<Policy>>);
+
+impl PolicyFile {
+    /// Reads `file` now, and again every few seconds.
+    pub fn follow(file: &Path) -> anyhow::Result<Arc<Self>> {
+        let unreadable = |cause| usage(format!("cannot read {}: {cause:#}", file.display()));
+        let followed = Arc::new(Self(RwLock::new(Policy::read(file).map_err(unreadable)?.into())));
+        let (weak, file) = (Arc::downgrade(&followed), file.to_owned());
+        std::thread::spawn(move || reload(weak, file));
+        Ok(followed)
+    }
+
+    pub fn current(&self) -> Arc<Policy> {
+        self.0.read().clone()
+    }
+}
+
+fn reload(followed: Weak<PolicyFile>, file: PathBuf) {
+    let mut last_complaint = None;
+    loop {
+        std::thread::sleep(RELOAD_PERIOD);
+        let Some(followed) = followed.upgrade() else { return };
+        let policy = Policy::read(&file).map_err(|cause| format!("{cause:#}"));
+        let complaint = policy.as_ref().err().cloned();
+        match policy {
+            Ok(policy) if policy != *followed.current() => {
+                *followed.0.write() = Arc::new(policy);
+                tracing::info!("the access policy has changed");
+            }
+            Err(error) if complaint != last_complaint => {
+                tracing::error!(error, "cannot read the access policy, so the last one stays")
+            }
+            _ => {}
+        }
+        metrics::gauge!("lakepin_access_policy_failing").set(u8::from(complaint.is_some()));
+        last_complaint = complaint;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_what_a_rule_names_is_allowed() {
+        let policy = r#"
+            subject-claim = "email"
+            groups-claim = "realm.roles"
+            allow = [
+                { groups = ["robotics"], tables = ["robots.*"] },
+                { subjects = ["*@lake.test"], tables = ["public.frames"] },
+                { subjects = ["ada@lake.test"], metrics = true },
+            ]"#;
+        let policy = Policy::parse(policy).unwrap();
+        let tables = ["robots.a", "robots.a.b", "robots2.a", "public.frames", "public.frames2"];
+        for (email, roles, allowed) in [
+            ("ada@lake.test", json!(["sales", "robotics"]), [true, true, false, true, false]),
+            ("bob@other.test", json!("robotics"), [true, true, false, false, false]),
+            ("eve@lake.test.other.test", json!(["robotics2"]), [false; 5]),
+            ("robotics", json!(null), [false; 5]),
+        ] {
+            let who = policy.identify(&json!({"email": email, "realm": {"roles": roles}})).unwrap();
+            assert_eq!(tables.map(|table| policy.lets_search(&who, table)), allowed, "{email}");
+            assert_eq!(policy.lets_read_metrics(&who), email.starts_with("ada"));
+        }
+        for claims in
+            [json!({"sub": "ada"}), json!({"email": "a@lake.test", "email_verified": false})]
+        {
+            assert!(policy.identify(&claims).is_err(), "{claims}");
+        }
+    }
+
+    #[test]
+    fn a_slip_is_refused_with_its_place() {
+        for (rule, cause) in [
+            ("group = ['a']\ntables = ['*']", "line 2"),
+            ("tables = ['*']", "rule 1: it names no subjects"),
+            ("groups = ['a']", "allows no tables"),
+            ("groups = ['a']\ntables = ['robots']", "\"robots.*\""),
+            ("groups = ['a']\ntables = ['*.*']", "more than one *"),
+        ] {
+            let error = format!("{:#}", Policy::parse(&format!("[[allow]]\n{rule}")).unwrap_err());
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+}

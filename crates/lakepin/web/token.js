@@ -1,0 +1,61 @@
+// The bearer token: typed in, or from a sign-in at the identity provider. It lasts as long as the
+// tab, and never enters a link.
+
+import { find } from "./dom.js";
+
+const TOKEN = "lakepin-token";
+/** What the page must remember while the browser is at the identity provider. */
+const SIGN_IN = "lakepin-sign-in";
+const redirect_uri = location.origin + location.pathname;
+
+export const currentToken = () => sessionStorage.getItem(TOKEN);
+
+let signInFailure = await finishSignIn();
+
+export async function askForToken(complaint) {
+  const dialog = find("#token");
+  const closed = new Promise((done) => dialog.addEventListener("close", done, { once: true }));
+  if (!dialog.open) {
+    const usual = "Enter its LAKEPIN_TOKEN, or a token from your identity provider.";
+    dialog.querySelector("p").textContent = signInFailure || complaint || usual;
+    signInFailure = null;
+    dialog.showModal();
+    offerSignIn(find("#sign-in"));
+  }
+  await closed;
+  // A header takes bytes, each as one character.
+  const utf8 = new TextEncoder().encode(dialog.querySelector("input").value.trim());
+  sessionStorage.setItem(TOKEN, String.fromCharCode(...utf8));
+}
+
+/** Shows the button if the node has an identity provider. */
+async function offerSignIn(button) {
+  const { url, state, verifier } = await post("web/sign-in", { redirect_uri });
+  button.hidden = !url;
+  button.onclick = () => {
+    sessionStorage.setItem(SIGN_IN, JSON.stringify({ state, verifier, hash: location.hash }));
+    location.assign(url);
+  };
+}
+
+/** If the provider has just sent the browser back, gets the token or the reason why there is none. */
+async function finishSignIn() {
+  const reply = new URLSearchParams(location.search);
+  const started = JSON.parse(sessionStorage.getItem(SIGN_IN));
+  if (!started || reply.get("state") !== started.state) return null;
+  sessionStorage.removeItem(SIGN_IN);
+  history.replaceState(null, "", redirect_uri + started.hash);
+  if (reply.has("error")) return reply.get("error_description") || reply.get("error");
+  const [code, verifier] = [reply.get("code"), started.verifier];
+  const { token, error } = await post("web/token", { redirect_uri, code, verifier });
+  if (token) sessionStorage.setItem(TOKEN, token);
+  return error?.message;
+}
+
+function post(path, body) {
+  const headers = { "Content-Type": "application/json" };
+  const signal = AbortSignal.timeout(15_000);
+  return fetch(path, { method: "POST", headers, body: JSON.stringify(body), signal })
+    .then((response) => response.json())
+    .catch(() => ({ error: { message: "the node cannot be reached" } }));
+}

@@ -1,0 +1,134 @@
+"""Stand-ins for the clouds' services, each on a loopback port."""
+
+import base64
+import json
+import os
+import socket
+import sys
+import tempfile
+from contextlib import contextmanager
+from pathlib import Path
+
+import boto3
+import pytest
+import requests
+from azure.storage.blob import ContainerClient
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import rsa
+from pyiceberg.io.pyarrow import PyArrowFileIO
+
+from .lake import ACCESS_KEY, REGION, SECRET_KEY, Lake
+from .outside import CACHE, program
+from .processes import Processes, eventually, free_ports
+
+HERE = Path(__file__).parent
+NODE_PROGRAMS = CACHE / "mocks" / "node_modules" / ".bin"
+AZURE_ACCOUNT, AZURE_KEY = "robots", base64.b64encode(SECRET_KEY.encode()).decode()
+AZURE_LAKE = f"abfss://lake@{AZURE_ACCOUNT}.dfs.core.windows.net"
+
+
+@contextmanager
+def server(name, command, **variables):
+    """Runs `command(folder, port)`, and gives the port once that is open."""
+    port, inherited = free_ports(), {"PATH": os.environ["PATH"]}
+    with tempfile.TemporaryDirectory() as folder, Processes(folder, inherited) as processes:
+        child = processes.start(name, command(folder, port), **variables)
+
+        def is_up():
+            assert child.poll() is None, Path(folder, f"{name}.log").read_text()
+            return socket.create_connection(("127.0.0.1", port)).close() or True
+
+        eventually(is_up, timeout=300)
+        yield port
+
+
+@contextmanager
+def moto():
+    """The endpoint of Glue, STS, and a store with a bucket `lake` that is S3 and Google's."""
+    script = [sys.executable, HERE / "moto_server.py"]
+    with server("moto", lambda _, port: [*script, port], AWS_EC2_METADATA_DISABLED="true") as port:
+        endpoint = f"http://127.0.0.1:{port}"
+        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
+        boto3.client("s3", REGION, endpoint_url=endpoint, **keys).create_bucket(Bucket="lake")
+        yield endpoint
+
+
+def glue_lake(folder, endpoint):
+    """A `Lake` whose catalog is the Glue at `endpoint`."""
+    settings = {
+        "type": "glue",
+        "glue.endpoint": endpoint,
+        "glue.region": REGION,
+        "glue.access-key-id": ACCESS_KEY,
+        "glue.secret-access-key": SECRET_KEY,
+    }
+    variables = {"AWS_ENDPOINT_URL_GLUE": endpoint}
+    return Lake(folder, catalog_uri="glue://", settings=settings, variables=variables)
+
+
+def google_variables(endpoint):
+    """A service account. Its key signs its own tokens, so no server of Google's is asked."""
+    key = rsa.generate_private_key(65537, 2048).private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    account = {
+        "client_email": "tests@lake.test",
+        "private_key_id": "1",
+        "private_key": key.decode(),
+    }
+    return {"GOOGLE_BASE_URL": endpoint, "GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(account)}
+
+
+class GoogleThroughS3(PyArrowFileIO):
+    """Lets PyIceberg write `gs://` locations to the stand-in, which lacks Google's JSON API."""
+
+    def _initialize_gcs_fs(self):
+        return self._initialize_s3_fs(None)
+
+
+@contextmanager
+def azurite():
+    """The connection string of an Azure account that has a container `lake`."""
+    flags = ["--blobHost=127.0.0.1", "--disableTelemetry", "--skipApiVersionCheck", "--silent"]
+    start = [program("azurite-blob", NODE_PROGRAMS), *flags, "--inMemoryPersistence"]
+    account = {"AZURITE_ACCOUNTS": f"{AZURE_ACCOUNT}:{AZURE_KEY}"}
+    with server("azurite", lambda _, port: [*start, f"--blobPort={port}"], **account) as port:
+        endpoint = f"BlobEndpoint=http://127.0.0.1:{port}/{AZURE_ACCOUNT}"
+        connection = f"AccountName={AZURE_ACCOUNT};AccountKey={AZURE_KEY};{endpoint}"
+        ContainerClient.from_connection_string(connection, "lake").create_container()
+        yield connection
+
+
+@contextmanager
+def hive():
+    """The URI of an empty Hive metastore, from the jars that come with Spark."""
+    java = CACHE / "engines" / "trino" / "lib" / "jvm" / "bin" / "java"
+    jars = next(CACHE.glob("engines/spark/lib/*/site-packages/pyspark/jars"), None)
+    if not jars or not java.exists():
+        pytest.skip("the engines are not installed: run scripts/install-engines")
+
+    def command(folder, port):
+        settings = {
+            "javax.jdo.option.ConnectionURL": "jdbc:derby:memory:metastore;create=true",
+            "derby.stream.error.file": f"{folder}/derby.log",
+            "datanucleus.schema.autoCreateAll": "true",
+            "hive.metastore.schema.verification": "false",
+            "hive.metastore.warehouse.dir": f"file://{folder}/warehouse",
+        }
+        flags = [f"-D{name}={value}" for name, value in settings.items()]
+        flags += ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", f"{jars}/*"]
+        return [java, *flags, HERE / "Metastore.java", port]
+
+    with server("hive", command) as port:
+        yield f"thrift://127.0.0.1:{port}"
+
+
+@contextmanager
+def identity_provider():
+    """The URL of an OpenID Connect provider, which signs in whoever asks."""
+    start = [program("node"), HERE / "identity_provider.cjs"]
+    program("oauth2-mock-server", NODE_PROGRAMS)
+    modules = {"NODE_PATH": str(NODE_PROGRAMS.parent)}
+    with server("identity", lambda _, port: [*start, port], **modules) as port:
+        eventually(lambda: requests.get(f"http://127.0.0.1:{port}/jwks"))
+        yield f"http://127.0.0.1:{port}"

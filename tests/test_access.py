@@ -1,0 +1,235 @@
+"""OIDC tokens, and the policy of who may search which table."""
+
+import json
+import subprocess
+import time
+
+import jwt
+import pytest
+import requests
+from harness import FRAME_INDEX, LAKEPIN, Service, eventually, frames, free_ports, program
+from harness.clouds import identity_provider
+from playwright.sync_api import expect, sync_playwright
+
+import lakepin
+
+POLICY = """
+[[allow]]
+groups = ["robotics"]
+tables = ["robots.*"]
+
+[[allow]]
+subjects = ["bob"]
+tables = ["people.reviews"]
+
+[[allow]]
+subjects = ["prometheus"]
+metrics = true
+"""
+OPEN_ROUTES = {"/healthz", "/readyz"}
+
+
+@pytest.fixture(scope="module")
+def issuer():
+    with identity_provider() as url:
+        yield url
+
+
+@pytest.fixture(scope="module")
+def settings(lake, issuer):
+    (lake.folder / "policy.toml").write_text(POLICY)
+    return {
+        "LAKEPIN_OIDC_ISSUER": issuer,
+        "LAKEPIN_OIDC_AUDIENCE": "search",
+        "LAKEPIN_OIDC_CLIENT_ID": "page",
+        "LAKEPIN_ACCESS_POLICY": str(lake.folder / "policy.toml"),
+        "LAKEPIN_CLUSTER_KEY": "hush-key",
+    }
+
+
+@pytest.fixture(scope="module")
+def service(lake, settings):
+    service = Service(lake, nodes=2, LAKEPIN_TOKEN="hush", LAKEPIN_LOG_FORMAT="json", **settings)
+    service.http.headers["Authorization"] = "Bearer hush"
+    for name in ("robots.frames", "people.reviews"):
+        service.index(lake.create_table(name, frames(0, 300)), *FRAME_INDEX)
+    return service
+
+
+@pytest.fixture(scope="module")
+def token(issuer):
+    def issue(subject, **claims):
+        claims = json.dumps({"sub": subject, "aud": "search"} | claims)
+        form = {"grant_type": "client_credentials", "claims": claims}
+        return requests.post(f"{issuer}/token", data=form).json()["access_token"]
+
+    return issue
+
+
+def call(service, token, path, body=None, node=0):
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    method = "GET" if body is None else "POST"
+    return requests.request(method, service.urls[node] + path, json=body, headers=headers)
+
+
+def search(service, token, table="robots.frames", node=0, **request):
+    return call(
+        service, token, f"/v1/tables/{table}/search", {"deadline_ms": 60_000} | request, node
+    )
+
+
+def test_every_route_follows_the_policy(service, token):
+    ada, bob = token("ada", groups=["robotics"]), token("bob")
+    routes = requests.get(f"{service.urls[0]}/openapi.json").json()["paths"]
+    assert len([route for route in routes if "{table}" in route]) >= 2
+    for route in routes.keys() - OPEN_ROUTES:
+        body = {"queries": [{}]} if "batch" in route else {} if "post" in routes[route] else None
+
+        def status(token, table, route=route, body=body):
+            return call(service, token, route.format(table=table), body).status_code
+
+        assert (status(None, "robots.frames"), status("hush", "people.reviews")) == (401, 200)
+        if "{table}" in route:
+            assert (status(ada, "robots.frames"), status(bob, "people.reviews")) == (200, 200)
+            for table in ("people.reviews", "people%2Ereviews", "people.absent", "Robots.frames"):
+                assert status(ada, table) == 403, (route, table)
+            assert (status(bob, "robots.frames"), status(ada, "robots.absent")) == (403, 404)
+    assert call(service, ada, "/metrics").json()["error"]["code"] == "forbidden"
+    assert "people.reviews" in call(service, token("prometheus"), "/metrics").text
+    for who, names in [(ada, ["robots.frames"]), (bob, ["people.reviews"]), (token("eve"), [])]:
+        assert [it["name"] for it in call(service, who, "/v1/tables").json()["tables"]] == names
+
+
+def test_a_cursor_is_worth_nothing_without_the_right(service, token):
+    ada, bob = token("ada", groups=["robotics"]), token("bob")
+    cursor = search(service, bob, "people.reviews").json()["next_cursor"]
+    assert search(service, bob, "people.reviews", node=1, cursor=cursor).ok
+    assert search(service, ada, "people.reviews", cursor=cursor).status_code == 403
+    assert search(service, ada, "robots.frames", cursor=cursor).status_code == 400
+
+
+def test_exports_follow_the_policy(lake, service, token, tmp_path):
+    bob = token("bob")
+    client = lakepin.Client(service.urls[0], token=bob)
+    client.table("people.reviews").export(tmp_path / "own.parquet")
+    with pytest.raises(lakepin.Forbidden, match="does not let bob search robots.frames"):
+        client.table("robots.frames").export(tmp_path / "other.parquet")
+    flags = ["--all", f"--url={service.urls[0]}", f"--token={bob}"]
+    assert lake.lakepin("search", "robots.frames", *flags, check=False).returncode == 4
+
+
+def test_only_a_current_token_that_the_provider_issued_for_us_passes(service, token, issuer):
+    now, good = int(time.time()), token("bob")
+    claims, header = (
+        jwt.decode(good, options={"verify_signature": False}),
+        jwt.get_unverified_header(good),
+    )
+    head, _, signature = good.split(".")
+    for bad, cause in [
+        (token("bob", exp=now - 100), "has expired"),
+        (token("bob", nbf=now + 1000), "not valid yet"),
+        (token("bob", exp=None), "exp"),
+        (token("bob", aud="another"), "is not for search or page"),
+        (token("bob", aud=None), "aud"),
+        (token("bob", iss=f"{issuer}/other"), "was not issued by"),
+        (token(None), "lacks the claim sub"),
+        (f"{head}.{token('ada').split('.')[1]}.{signature}", "was not issued by"),
+        (
+            jwt.encode(
+                claims, jwt.PyJWK({"kty": "oct", "k": "s" * 44}), "HS256", {"kid": header["kid"]}
+            ),
+            "was not issued by",
+        ),
+        (jwt.encode(claims, None, "none"), "not a signed JWT"),
+        ("hush-wrong", "is wrong"),
+    ]:
+        reply = search(service, bad, "people.reviews")
+        assert reply.status_code == 401 and cause in reply.text, reply.text
+    assert search(service, token("bob", aud=["x", "search"]), "people.reviews").ok
+
+
+def test_a_token_that_has_passed_still_expires(service, token):
+    # A node allows 30 s for the difference between clocks.
+    brief = token("bob", exp=int(time.time()) - 20)
+    assert call(service, brief, "/v1/tables").ok
+    eventually(lambda: call(service, brief, "/v1/tables").status_code == 401, every=0.5)
+
+
+def test_new_keys_and_a_new_policy_need_no_restart(lake, service, token, issuer):
+    key = jwt.PyJWK(requests.post(f"{issuer}/keys/ES256").json())
+    claims = {"iss": issuer, "aud": "search", "sub": "cy", "exp": int(time.time()) + 600}
+    cy = jwt.encode(claims, key, "ES256", {"kid": key.key_id})
+    eventually(lambda: search(service, cy).status_code == 403, every=0.5)
+
+    policy, log = lake.folder / "policy.toml", service.folder / "node-0.log"
+    policy.write_text(POLICY + "[[allow]]\nsubjects = ['cy']\ntables = ['*']")
+    cursor = eventually(lambda: search(service, cy), every=0.5).json()["next_cursor"]
+    policy.write_text("[[allow]")
+    eventually(lambda: "the last one stays" in log.read_text())
+    assert search(service, cy, cursor=cursor).ok
+    policy.write_text(POLICY)
+    eventually(lambda: search(service, cy, cursor=cursor).status_code == 403, every=0.5)
+
+
+def test_logs_name_the_subject_of_each_query_and_no_token(service, token):
+    dee = token("dee\nforged", groups=["robotics"])
+    query_id = search(service, dee).headers["X-Request-Id"]
+    search(service, dee, "people.reviews")
+
+    def lines():
+        text = (service.folder / "node-0.log").read_text()
+        assert dee not in text
+        found = [json.loads(line) for line in text.splitlines() if "lakepin::access" in line]
+        found = [line for line in found if line["subject"] == "dee\nforged"]
+        return len(found) == 2 and [(it["table"], it["status"], it.get("id")) for it in found]
+
+    assert eventually(lines) == [("robots.frames", 200, query_id), ("people.reviews", 403, None)]
+
+
+def test_a_writer_cannot_bring_another_tables_rows_into_its_own(lake, service, token):
+    theirs = lake.catalog.load_table("people.reviews").scan().plan_files()
+    table = lake.create_table("robots.copy", frames(0, 0))
+    data_file = next(iter(theirs)).file
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(data_file)
+    done = lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, "--wait", check=False)
+    assert done.returncode and "--allow-location" in done.stderr
+    assert not search(service, token("ada", groups=["robotics"]), "robots.copy", deadline_ms=500).ok
+    lake.lakepin("index", "drop", "robots.copy")
+
+
+def test_the_web_page_signs_in_and_shows_only_what_the_policy_allows(service):
+    with sync_playwright() as playwright:
+        quiet = ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+        page = playwright.chromium.launch(
+            executable_path=program("chromium"), args=quiet
+        ).new_page()
+        page.goto(f"{service.urls[0]}/#table=robots.frames&filter=frame_id+%3C+7")
+        page.get_by_role("button", name="Sign in with").click(timeout=60_000)
+        expect(page.locator("#summary")).to_contain_text("7 matching rows", timeout=60_000)
+        assert "code=" not in page.url and "people.reviews" not in page.content()
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"LAKEPIN_CLUSTER_KEY": ""}, "LAKEPIN_CLUSTER_KEY"),
+        ({"LAKEPIN_OIDC_ISSUER": ""}, "OIDC needs"),
+        ({"LAKEPIN_ACCESS_POLICY": ""}, "OIDC needs"),
+        ({"LAKEPIN_OIDC_AUDIENCE": "", "LAKEPIN_OIDC_CLIENT_ID": ""}, "OIDC needs"),
+        ({"LAKEPIN_OIDC_ISSUER": "http://0.0.0.0:1"}, "HTTPS"),
+        ({"LAKEPIN_ACCESS_POLICY": "absent.toml"}, "absent.toml"),
+    ],
+)
+def test_a_node_that_would_be_more_open_than_meant_does_not_start(lake, settings, change, cause):
+    command = [LAKEPIN, "serve", f"--listen=127.0.0.1:{free_ports()}"]
+    environment = lake.environment | settings | change
+    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 2 and cause in done.stderr
+
+
+def test_a_provider_that_is_down_lets_nobody_in(lake, settings, token):
+    down = settings | {"LAKEPIN_OIDC_ISSUER": f"http://127.0.0.1:{free_ports()}"}
+    with Service(lake, nodes=1, indexers=0, **down) as node:
+        assert search(node, token("bob")).json()["error"]["code"] == "identity_unavailable"
+        assert search(node, None).status_code == 401

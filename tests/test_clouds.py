@@ -1,0 +1,106 @@
+"""The main job on the clouds' catalogs and stores, each through a stand-in on loopback."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import FRAME_INDEX, Lake, Service, frames
+from harness.clouds import AZURE_LAKE, azurite, glue_lake, google_variables, hive, moto
+from harness.job import behind_rest, go_on_writing, start_the_job
+from harness.queries import check_queries
+
+
+@pytest.fixture
+def aws():
+    with moto() as endpoint:
+        yield endpoint
+
+
+def race_with_writers(lake, service, table):
+    """No commit of PyIceberg's is lost to one of ours, or ours to one of its."""
+    before = len(table.refresh().scan(selected_fields=("frame_id",)).to_arrow())
+    names = [f"set{number}" for number in range(4)]
+    with ThreadPoolExecutor(len(names)) as pool:
+        keeping = [pool.submit(lake.lakepin, "keep", "robots.frames", name) for name in names]
+        appends = 0
+        while appends < 8 or not all(keep.done() for keep in keeping):
+            table.refresh().append(frames(10_000 + appends * 10, 10))
+            appends += 1
+        for keep in keeping:
+            keep.result()
+    after = len(table.refresh().scan(selected_fields=("frame_id",)).to_arrow())
+    assert after == before + appends * 10 and set(names) <= set(table.refs())
+    check_queries(service, table, seed=3, total=30)
+
+
+def test_glue(tmp_path, aws):
+    with glue_lake(tmp_path, aws) as lake:
+        lake.catalog.create_namespace("robots")
+        csv = {"Name": "not_iceberg", "Parameters": {"classification": "csv"}}
+        lake.catalog.glue.create_table(DatabaseName="robots", TableInput=csv)
+        job = start_the_job(lake)
+        go_on_writing(*job)
+        race_with_writers(lake, *job)
+        entry = lake.catalog.glue.get_table(DatabaseName="robots", Name="frames")["Table"]
+        assert entry["StorageDescriptor"]["Columns"] and entry["TableType"] == "EXTERNAL_TABLE"
+
+
+def test_glue_with_few_rights(tmp_path, aws):
+    with glue_lake(tmp_path, aws) as lake:
+        lake.catalog.create_namespace_if_not_exists("shut")
+        table = lake.create_table("shut.frames", frames(0, 1000))
+        lake.environment["AWS_ACCESS_KEY_ID"] = "blind"
+        done = lake.lakepin("doctor", "shut.frames", check=False)
+        assert "does not list the table" in done.stdout and "glue:GetTables" in done.stderr
+
+        lake.environment["AWS_ACCESS_KEY_ID"] = "reader"
+        assert "takes no commit from us" in lake.lakepin("doctor", "shut.frames", "--json").stdout
+        service = Service(lake)
+        service.index(table, *FRAME_INDEX)
+        table.append(frames(1000, 500))
+        check_queries(service, table, seed=1, total=30)
+        assert not any(name.startswith("lakepin") for name in table.refresh().properties)
+
+
+def test_hive(tmp_path):
+    settings = {"hive.hive2-compatible": "true", "lock-check-min-wait-time": "0.05"}
+    # The metastore makes a table's folder itself, and these jars hold no client for S3.
+    options = {"settings": settings, "warehouse": f"file://{tmp_path}/tables"}
+    with hive() as uri, Lake(tmp_path, catalog_uri=uri, **options) as lake:
+        lake.catalog.create_namespace("robots", {"location": options["warehouse"]})
+        job = start_the_job(lake)
+        go_on_writing(*job)
+        race_with_writers(lake, *job)
+
+
+def test_rest_with_sigv4_and_a_token(tmp_path):
+    properties = "rest.sigv4-enabled=true,rest.signing-name=glue"
+    with Lake(tmp_path) as lake, behind_rest(lake, signed_for="glue", tokens=["hush"]):
+        lake.environment["LAKEPIN_CATALOG_TOKEN"] = "hush"
+        lake.create_table("a b+c.d/é", frames(0, 0))
+        assert "not signed" in lake.lakepin("index", "status", check=False).stderr
+        lake.environment["LAKEPIN_CATALOG_PROPERTY"] = properties
+        assert "has no index" in lake.lakepin("doctor", "a b+c.d/é").stdout
+        go_on_writing(*start_the_job(lake))
+
+
+def test_azure(tmp_path):
+    with azurite() as connection:
+        settings = {
+            "adls.connection-string": connection,
+            "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO",
+        }
+        variables = {"AZURE_STORAGE_CONNECTION_STRING": connection}
+        warehouse = f"{AZURE_LAKE}/tables"
+        with Lake(tmp_path, warehouse=warehouse, settings=settings, variables=variables) as lake:
+            go_on_writing(*start_the_job(lake))
+            lake.lakepin("verify", "robots.frames")
+            lake.lakepin("index", "drop", "robots.frames")
+
+
+def test_google_cloud_storage(tmp_path, aws):
+    settings = {"py-io-impl": "harness.clouds.GoogleThroughS3"}
+    variables = google_variables(aws) | {"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""}
+    options = {"warehouse": "gs://lake/google", "settings": settings, "variables": variables}
+    with Lake(tmp_path, endpoint=aws, **options) as lake:
+        go_on_writing(*start_the_job(lake))
+        lake.lakepin("index", "drop", "robots.frames")
