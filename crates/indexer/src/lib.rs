@@ -21,4 +21,3 @@ pub use config::IndexerConfig;
 pub use error::{Error, Result};
 pub use verify::{Report, verify};
 pub use watch::run;
-pub use work::Progress;

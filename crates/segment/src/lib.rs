@@ -20,7 +20,7 @@ pub use columns::{Columns, TextColumn, VectorColumn};
 pub use dictionary::{Dictionary, DictionaryWriter};
 pub use mask::Mask;
 pub use packed::Packed;
-pub use row_map::{Address, RowMap, Span};
+pub use row_map::{Address, RowFinder, RowMap, Span};
 pub use rows::{Partition, RowBits, RowSet};
 pub use segment::{BuiltSegment, Segment, SegmentBuilder};
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{Error, NoCache, ObjectId, Reads, Result, run_in_memory};
-use lakepin_segment::{Address, RowMap, RowSet};
+use lakepin_segment::{Address, RowFinder, RowMap, RowSet};
 
 type Place = Option<(u32, u64)>;
 
@@ -91,6 +91,30 @@ fn addresses_equal_the_list() {
         let refusal =
             run_in_memory(&fixture.objects, |reads| map.addresses(reads, dead.as_slice()));
         assert!(matches!(refusal, Err(Error::Corrupt(_))));
+    }
+}
+
+#[test]
+fn the_rows_at_addresses_equal_the_list() {
+    for seed in 0..20 {
+        let rng = &mut Rng::with_seed(seed);
+        let files = ["a", "b", "c"].map(Arc::from);
+        let all = (0..3).cartesian_product(0..20_000).collect_vec();
+        let mut runs = all.chunks(rng.usize(1..4)).filter(|_| rng.u8(..4) > 0).collect_vec();
+        rng.shuffle(&mut runs);
+        let places = runs.concat().into_iter().map(|at| (rng.u8(..9) > 0).then_some(at));
+        let places = places.collect_vec();
+        let (object, bytes) = RowMap::write(&files, &places);
+        let objects = [(object.id, bytes)];
+        let finder: RowFinder =
+            run_in_memory(&objects, |reads| RowMap::open(reads, object)).unwrap().0.into();
+        let wanted = (0..seed * 500).map(|_| (rng.u32(..3), rng.u64(..21_000)));
+        let wanted = wanted.sorted().dedup().collect_vec();
+        let (found, waves) = run_in_memory(&objects, |r| finder.rows_at(r, &wanted)).unwrap();
+        let mapped = (0..).zip(places).filter_map(|(row, place)| Some((row, place?)));
+        let expected = mapped.filter(|(_, at)| wanted.binary_search(at).is_ok());
+        assert!(found.into_iter().sorted().eq(expected.map(|(row, (file, _))| (row, file))));
+        assert!(waves <= 1);
     }
 }
 

@@ -7,6 +7,7 @@ mod cover;
 mod keys;
 mod layout;
 mod remap;
+mod sample;
 mod scan;
 
 pub use build::{Build, Built, Merge};
@@ -14,6 +15,7 @@ pub use cover::Cover;
 pub use keys::{BuildKeys, MergeKeys};
 pub use layout::Layout;
 pub use remap::{Kill, Killed, Rebase, Remap, Remapped};
+pub use sample::Recognise;
 pub use scan::{Piece, Surveyed};
 
 use std::sync::Arc;
@@ -61,6 +63,10 @@ pub enum Job {
     MergeKeys(MergeKeys),
     /// Builds a run of the directory. Yields its entry.
     Cover(Cover),
+    /// Reads a few rows. Yields their fingerprints.
+    Sample(Vec<Piece>),
+    /// Looks for those among the indexed rows. Yields whether it found any.
+    Recognise(Recognise),
 }
 
 impl Job {
@@ -77,6 +83,8 @@ impl Job {
             Self::BuildKeys(_) => "build keys",
             Self::MergeKeys(_) => "merge keys",
             Self::Cover(_) => "cover",
+            Self::Sample(_) => "sample",
+            Self::Recognise(_) => "recognise",
         }
     }
 }
@@ -125,8 +133,9 @@ impl Task {
                 (2 * Layout::cost(merged)).max(*gone_rows).min(merged.rows.into())
             }
             Job::Kill(kill) => kill.segments.iter().map(Layout::cost).sum(),
+            Job::Recognise(one) => one.donors.iter().map(|donor| u64::from(donor.live)).sum(),
             // Mostly waiting for the store, whatever the size of the data files.
-            Job::Deletes(_) => 0,
+            Job::Deletes(_) | Job::Sample(_) => 0,
         };
         let memory_bytes = match &self.job {
             &Job::Build(Build { segment_rows, text_bytes, .. }) => {
@@ -168,6 +177,10 @@ impl Task {
                     Job::BuildKeys(build) => to_bytes(&build.run(&context).await?),
                     Job::Cover(cover) => to_bytes(&cover.run(&context).await?),
                     Job::MergeKeys(merge) => to_bytes(&merge.run(&context).await?),
+                    Job::Sample(pieces) => {
+                        to_bytes(&sample::fingerprints(&context, &pieces).await?)
+                    }
+                    Job::Recognise(recognise) => to_bytes(&recognise.run(&context).await?),
                 };
                 Ok(Outcome { value: value.into(), objects: context.finish().await? })
             })

@@ -13,8 +13,8 @@ const SHARES: u64 = 12;
 const LARGEST_SEGMENT_ROWS: u64 = 16_000_000;
 /// The largest task for an ordinary commit, which one core builds in a few seconds.
 pub const FRESH_TASK_ROWS: u64 = 250_000;
-/// Tasks grow only when a commit would have more than this.
-const FRESH_TASKS: u64 = 16;
+/// Tasks grow only when a commit would have more than this, which keeps as many cores busy.
+const FRESH_TASKS: u64 = 128;
 /// How many segments of one tier make one of the next.
 const FAN_IN: usize = 8;
 /// Fewer segments than this are not worth a merge.

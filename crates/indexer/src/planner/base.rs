@@ -137,7 +137,7 @@ impl Planner {
             Root::new(target.table, target.definition, target.snapshot.map(|s| s.snapshot_id()))?;
         let tasks = self.tasks(&target.shape, urgency, &root, &version.contents);
         let tasks = tasks.for_step(&step).await?;
-        let prepared = step.prepare(&version.keys, &tasks).await?;
+        let prepared = step.prepare(&version.keys, &version.contents, &tasks).await?;
         let contents = prepared.apply(&version.contents, &tasks).await?;
         version.advance(root, &target.shape, contents);
         batches.push(tasks.batch);

@@ -109,8 +109,8 @@ impl Merger {
         let mut batches = vec![finished.tasks.batch.clone()];
         if inputs != finished.inputs {
             tracing::debug!(again = finished.was_rebased, "rows died or moved during a merge");
-            let files = finished.tasks.planner.files_in(merged.row_map).await?;
-            let gone = finished.seen.files_gone_in(contents, &files);
+            let finder = finished.tasks.planner.row_finder(merged.row_map).await?;
+            let gone = finished.seen.files_gone_in(contents, finder.files());
             let gone_rows = finished.seen.live_rows_in(&gone);
             let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone, gone_rows });
             if !finished.was_rebased {
@@ -155,8 +155,8 @@ async fn merge(
     contents: Arc<Contents>,
     tasks: Tasks,
 ) -> Result<SegmentEntry> {
-    let locations = tasks.planner.files_of(&inputs).await?;
-    let locations: BTreeSet<&Arc<str>> = locations.iter().flat_map(|files| files.iter()).collect();
+    let finders = tasks.planner.row_finders(&inputs).await?;
+    let locations: BTreeSet<&Arc<str>> = finders.iter().flat_map(|finder| finder.files()).collect();
     let files = locations.into_iter().filter_map(|location| contents.files().get(location));
     let files = files.map(|entry| entry.listed());
     let files = files.sorted_by_key(|file| file.facts.sequence_number).collect();

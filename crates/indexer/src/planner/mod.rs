@@ -9,10 +9,12 @@ mod backfill;
 mod base;
 mod coverer;
 mod keys;
+mod masks;
 mod merger;
 mod pipeline;
 mod publish;
 mod serve;
+mod staged;
 mod step;
 mod tasks;
 mod upkeep;
@@ -24,8 +26,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_segment::RowMap;
-use lakepin_version::{Publisher, Root, SegmentEntry};
+use lakepin_segment::{RowFinder, RowMap};
+use lakepin_version::{Progress, Publisher, Root, SegmentEntry};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -35,7 +37,7 @@ use crate::machine::Urgency;
 use crate::plan::contents::Contents;
 use crate::plan::shape::Shape;
 use crate::site::Site;
-use crate::work::{Exchange, Progress};
+use crate::work::Exchange;
 
 const PARALLEL_READS: usize = 64;
 
@@ -44,8 +46,8 @@ pub struct Planner {
     site: Arc<Site>,
     exchange: Arc<Exchange>,
     publisher: Publisher,
-    /// The files that each row map names.
-    row_map_files: Mutex<HashMap<ObjectId, Arc<[Arc<str>]>>>,
+    /// By row map, the files that it names and the way from those to its rows.
+    row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
     /// The version that was last read or written. The next is read as its difference from this one.
     nearby: Mutex<Arc<Contents>>,
     /// The roots of older versions that name a damaged object or lack a column.
@@ -59,7 +61,7 @@ impl Planner {
             exchange: Exchange::new(site.clone()),
             publisher: Publisher::new(site.follower.clone(), site.timing),
             site,
-            row_map_files: Mutex::default(),
+            row_finders: Mutex::default(),
             nearby: Mutex::default(),
             spoiled_roots: Mutex::default(),
         })
@@ -99,32 +101,32 @@ impl Planner {
             shape: shape.clone(),
             dimensions: contents.dimensions.clone(),
             table_rows: contents.live_rows(),
-            is_first: false,
+            prefers_large: urgency == Urgency::Background,
         }
     }
 
-    /// The files that the row map of each of `segments` names.
-    async fn files_of(&self, segments: &[SegmentEntry]) -> Result<Vec<Arc<[Arc<str>]>>> {
+    /// What the row map of each of `segments` says of its files.
+    async fn row_finders(&self, segments: &[SegmentEntry]) -> Result<Vec<Arc<RowFinder>>> {
         let row_maps: Vec<ObjectRef> = segments.iter().map(|entry| entry.row_map).collect();
-        let files = stream::iter(row_maps).map(|row_map| self.files_in(row_map));
-        files.buffered(PARALLEL_READS).try_collect().await
+        let finders = stream::iter(row_maps).map(|row_map| self.row_finder(row_map));
+        finders.buffered(PARALLEL_READS).try_collect().await
     }
 
-    async fn files_in(&self, row_map: ObjectRef) -> Result<Arc<[Arc<str>]>> {
-        if let Some(files) = self.row_map_files.lock().get(&row_map.id) {
-            return Ok(files.clone());
+    async fn row_finder(&self, row_map: ObjectRef) -> Result<Arc<RowFinder>> {
+        if let Some(finder) = self.row_finders.lock().get(&row_map.id) {
+            return Ok(finder.clone());
         }
         let opened = self.site.read(row_map, |reads| RowMap::open(reads, row_map)).await?;
-        let files: Arc<[Arc<str>]> = opened.files().into();
-        self.row_map_files.lock().insert(row_map.id, files.clone());
-        Ok(files)
+        let finder = Arc::new(RowFinder::from(opened));
+        self.row_finders.lock().insert(row_map.id, finder.clone());
+        Ok(finder)
     }
 
     /// Notes the newest version, and forgets the row maps that it no longer has.
     fn note_sealed(&self, contents: &Arc<Contents>) {
         *self.nearby.lock() = contents.clone();
         let kept: HashSet<ObjectId> = contents.segments.iter().map(|s| s.row_map.id).collect();
-        self.row_map_files.lock().retain(|row_map, _| kept.contains(row_map));
+        self.row_finders.lock().retain(|row_map, _| kept.contains(row_map));
     }
 }
 

@@ -23,6 +23,7 @@ use super::base::{Base, manifests};
 use super::coverer::Coverer;
 use super::keys::{Head, KeyMerger, Keys};
 use super::merger::Merger;
+use super::staged::sources;
 use super::step::{Prepared, Step};
 use super::tasks::Tasks;
 use super::version::{Sealed, Version};
@@ -31,6 +32,7 @@ use crate::machine::Urgency;
 use crate::plan::contents::Contents;
 use crate::plan::history::since;
 use crate::plan::shape::Shape;
+use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::work::Batch;
 
 /// The room for steps that are not applied yet. While there is none, snapshots pile up, and the
@@ -117,6 +119,7 @@ impl Pipeline {
                     .and_then(|base| since(&table.metadata, Some(base)))
                     .filter(|new| !new.is_empty()),
             };
+            let new_ids = new.iter().flatten().map(|snapshot| snapshot.snapshot_id()).collect_vec();
             // Each step may be served with the current schema, so the table must have been in that
             // state. Snapshots from before a schema change get their versions later.
             let was_so = |snapshot: &SnapshotRef| {
@@ -127,8 +130,19 @@ impl Pipeline {
                 Some(new) => new.into_iter().filter(was_so).map(Some).collect(),
                 None => vec![table.metadata.current_snapshot().cloned()],
             };
-            for (snapshot_id, manifests) in list_all(&table, snapshots, &inventory).await? {
-                let step = Step::between(&inventory, &table, &manifests).await?;
+            let is_following = tip.is_some();
+            for (snapshot, manifests) in list_all(&table, snapshots, &inventory).await? {
+                let snapshot_id = snapshot.as_ref().map(|snapshot| snapshot.snapshot_id());
+                let mut step = Step::between(&inventory, &table, &manifests).await?;
+                if let Some(snapshot) = snapshot
+                    && step.diff.rows_to_read() > FRESH_TASK_ROWS
+                {
+                    // A new pipeline starts from the version that was built on a branch.
+                    if is_following && !self.planner.versions_of(&new_ids).await?.is_empty() {
+                        return Ok(End::AfterQueue);
+                    }
+                    step.sources = sources(&table, &snapshot);
+                }
                 let needed = if step.diff.touches_old_rows() { SLOW_STEP_ROOM } else { 1 };
                 let is_head = snapshot_id == table.metadata.current_snapshot_id();
                 let has_room = room.available_permits() >= (needed + SLOW_STEP_ROOM) as usize;
@@ -143,8 +157,9 @@ impl Pipeline {
                     self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
                 let tasks = tasks.for_step(&step).await?;
                 let removes_files = !step.diff.removed.is_empty();
-                let (keys, own_tasks) = (keys.clone(), tasks.clone());
-                let prepare = async move { step.prepare(&keys, &own_tasks).await };
+                let (keys, recent, own_tasks) =
+                    (keys.clone(), latest.borrow().clone(), tasks.clone());
+                let prepare = async move { step.prepare(&keys, &recent, &own_tasks).await };
                 let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
                 queue.unbounded_send(Queued { root, tasks, prepared, removes_files, _room }).ok();
             }
@@ -215,19 +230,18 @@ impl Pipeline {
     }
 }
 
-/// The id and the manifests of each of `snapshots`. Steps are made one after another, so the
+/// Each of `snapshots` with its manifests. Steps are made one after another, so the
 /// manifests that they will read are fetched here, all at once.
 async fn list_all(
     table: &Table,
     snapshots: Vec<Option<SnapshotRef>>,
     known: &Inventory,
-) -> Result<Vec<(Option<i64>, Vec<Manifest>)>> {
+) -> Result<Vec<(Option<SnapshotRef>, Vec<Manifest>)>> {
     let lists = snapshots.iter().map(|snapshot| manifests(table, snapshot.as_ref()));
     let lists = try_join_all(lists.collect_vec()).await?;
     if lists.len() > 1 {
         let new = lists.iter().flat_map(|list| known.lacking(list)).unique().collect_vec();
         table.entries(&new).await?;
     }
-    let ids = snapshots.iter().map(|snapshot| Some(snapshot.as_ref()?.snapshot_id()));
-    Ok(ids.zip(lists).collect())
+    Ok(snapshots.into_iter().zip(lists).collect())
 }

@@ -4,7 +4,7 @@
 //! many steps prepare at once. [`Prepared::apply`] needs the version before, so steps apply in
 //! order.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -18,6 +18,10 @@ use crate::jobs::{Built, Piece, Remap, Surveyed};
 use crate::plan::contents::{Contents, Dimensions};
 use crate::{Error, Result};
 
+/// A rewrite of more rows than this is sampled. If it keeps none of them, as when every vector is
+/// replaced, matching its rows would only put off building them.
+const LARGEST_UNSAMPLED_ROWS: u64 = 2_000_000;
+
 /// A change that the index is to follow.
 pub struct Step {
     /// The change.
@@ -26,12 +30,14 @@ pub struct Step {
     pub target: Inventory,
     /// Whether it starts from nothing.
     pub is_first: bool,
+    /// The snapshots whose versions may have the added files' rows.
+    pub sources: Vec<i64>,
 }
 
 /// A step whose new files have been read.
 pub struct Prepared {
     step: Step,
-    /// The added files, indexed. Empty if they were surveyed instead.
+    /// Each added file is either indexed, or surveyed because it may hold rows of removed ones.
     built: Vec<Built>,
     surveyed: Vec<Surveyed>,
     /// What the deletes that were read remove from the files that stay.
@@ -42,11 +48,17 @@ impl Step {
     /// The step from `base` to the snapshot of `table` that has these `manifests`.
     pub async fn between(base: &Inventory, table: &Table, manifests: &[Manifest]) -> Result<Self> {
         let (diff, target) = base.diff(table, manifests).await?;
-        Ok(Self { diff, target, is_first: base.files().len() == 0 })
+        Ok(Self { diff, target, is_first: base.files().len() == 0, sources: Vec::new() })
     }
 
-    /// Reads the new data files and delete files.
-    pub async fn prepare(self, keys: &Arc<Keys>, tasks: &Tasks) -> Result<Prepared> {
+    /// Reads the new data files and delete files. The `recent` version need not be the one that the
+    /// step is applied to, since it only helps to choose the quickest way.
+    pub async fn prepare(
+        self,
+        keys: &Arc<Keys>,
+        recent: &Contents,
+        tasks: &Tasks,
+    ) -> Result<Prepared> {
         let diff = &self.diff;
         let by_key = keys.deleted(diff, &self.target, tasks);
         let equalities = diff.new_equalities.iter().chain(&diff.old_equalities);
@@ -55,10 +67,11 @@ impl Step {
         let read = async {
             // An upsert's deletes spare its own rows, which therefore need not wait for them.
             if newest_equality <= oldest_added {
-                return tokio::try_join!(self.read_added(None, tasks), by_key);
+                let none = Positions::new();
+                return tokio::try_join!(self.read_added(&none, recent, tasks), by_key);
             }
             let by_key = by_key.await?;
-            Ok((self.read_added(Some(&by_key), tasks).await?, by_key))
+            Ok((self.read_added(&by_key, recent, tasks).await?, by_key))
         };
         let by_position = tasks.deletes(diff.shrunk.iter().chain(&diff.doubtful));
         let (((built, surveyed), mut dying), by_position) = tokio::try_join!(read, by_position)?;
@@ -72,17 +85,31 @@ impl Step {
     /// Indexes the added files, or surveys them if their rows may be indexed already.
     async fn read_added(
         &self,
-        dead: Option<&Positions>,
+        dead: &Positions,
+        recent: &Contents,
         tasks: &Tasks,
     ) -> Result<(Vec<Built>, Vec<Surveyed>)> {
-        let piece = |file: &LiveFile| {
-            Piece::whole(file.clone()).without(dead.and_then(|dead| dead.get(&file.location)))
-        };
-        let pieces = self.diff.added.iter().map(piece).collect_vec();
-        if self.diff.may_move_rows() {
-            return Ok((Vec::new(), tasks.survey(&pieces).await?));
+        let Diff { added, removed, .. } = &self.diff;
+        let is_whole =
+            |file: &&LiveFile| file.deletes.is_empty() && !dead.contains_key(&file.location);
+        let whole = added.iter().filter(is_whole).collect_vec();
+        let mut built = tasks.borrow(&self.sources, &whole, recent).await?;
+        let borrowed: HashSet<_> =
+            built.iter().flat_map(|one| &one.pieces).map(|one| &one.0).collect();
+        let piece = |file: &LiveFile| Piece::whole(file.clone()).without(dead.get(&file.location));
+        let unread = added.iter().filter(|file| !borrowed.contains(&file.location));
+        let pieces = unread.map(piece).collect_vec();
+
+        let rows: u64 = pieces.iter().map(|piece| piece.positions.len()).sum();
+        let is_sampled = rows > LARGEST_UNSAMPLED_ROWS
+            && removed.iter().all(|file| recent.files().get(file).is_some());
+        if !removed.is_empty()
+            && (!is_sampled || tasks.recognises_any(&pieces, recent, removed).await?)
+        {
+            return Ok((built, tasks.survey(&pieces).await?));
         }
-        Ok((tasks.build(pieces).await?, Vec::new()))
+        built.extend(tasks.build(pieces).await?);
+        Ok((built, Vec::new()))
     }
 }
 
@@ -92,11 +119,14 @@ impl Prepared {
         let Self { step: Step { diff, target, .. }, mut built, mut surveyed, dying } = self;
         let mut contents = base.clone();
         contents.begin(&diff, target);
-        mask(&mut contents, &diff, &dying, tasks).await?;
+        let (mut gone, lost) = match surveyed[..] {
+            [] => (BTreeSet::new(), diff.removed),
+            _ => (diff.removed, BTreeSet::new()),
+        };
+        mask(&mut contents, &lost, &dying, tasks).await?;
         let revived = restate(&mut contents, &diff.doubtful, &dying);
 
         // A mask never shrinks. A file whose rows have come back is taken as removed and added.
-        let mut gone = if diff.may_move_rows() { diff.removed } else { BTreeSet::new() };
         gone.extend(revived.iter().map(|file| file.location.clone()));
         let piece =
             |file: &&LiveFile| Piece::whole((*file).clone()).without(dying.get(&file.location));
@@ -133,19 +163,16 @@ impl Prepared {
     }
 }
 
-/// Masks the `dying` positions, and the rows of removed files unless they may have moved.
+/// Masks the `dying` positions, and all rows of the `gone` files.
 async fn mask(
     contents: &mut Contents,
-    diff: &Diff,
+    gone: &BTreeSet<Arc<str>>,
     dying: &Positions,
     tasks: &Tasks,
 ) -> Result<()> {
-    let no_files = BTreeSet::new();
-    let gone = if diff.may_move_rows() { &no_files } else { &diff.removed };
     let losers = tasks.holding(&contents.segments, gone).await?;
-    let files = tasks.planner.files_of(&losers).await?;
     let is_emptied = |files: &[Arc<str>]| files.iter().all(|at| contents.files().get(at).is_none());
-    let emptied = losers.into_iter().zip(files).filter(|(_, files)| is_emptied(files));
+    let emptied = losers.into_iter().filter(|(_, finder)| is_emptied(finder.files()));
     let emptied = emptied.map(|(entry, _)| SegmentEntry { live: 0, ..entry }).collect_vec();
     contents.update_segments(emptied);
 
@@ -192,6 +219,7 @@ async fn remap(
     {
         let last = matches!(position, itertools::Position::Last | itertools::Position::Only);
         let donors = tasks.holding(&contents.segments, &gone).await?;
+        let donors = donors.into_iter().map(|(entry, _)| entry).collect();
         let locations = arrivals.iter().map(|file| file.location.clone()).collect_vec();
         let remap = Remap { donors, gone: gone.clone(), gone_rows, arrivals, last };
         let remapped = tasks.remap(remap).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use futures::future::try_join_all;
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, all};
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
@@ -19,10 +19,10 @@ use super::keys::Positions;
 use super::step::Step;
 use crate::Result;
 use crate::jobs::{
-    Build, BuildKeys, Built, Job, Kill, Killed, Layout, Piece, Remap, Remapped, Surveyed, Task,
+    Build, BuildKeys, Built, Job, Piece, Recognise, Remap, Remapped, Surveyed, Task,
 };
 use crate::key_run::{KeyKind, RunHeader};
-use crate::plan::contents::Dimensions;
+use crate::plan::contents::{Contents, Dimensions};
 use crate::plan::matching::Unclaimed;
 use crate::plan::shape::Shape;
 use crate::plan::sizes::{self, Slice};
@@ -34,14 +34,16 @@ const SCAN_TASK_ROWS: u64 = 500_000;
 const SCAN_TASKS: u64 = 8;
 const LEAST_SCAN_TASK_ROWS: u64 = 200_000;
 /// The most rows that one task goes through to mask some, unless one segment or file has more.
-const KILL_TASK_ROWS: u64 = 4_000_000;
+pub const KILL_TASK_ROWS: u64 = 4_000_000;
 /// The most rows whose keys one task reads, unless one file has more.
 const KEY_TASK_ROWS: u64 = 2_000_000;
 /// The most files whose keys or deletes one task reads, since each takes round trips to the store.
 const TASK_FILES: u64 = 128;
 
-/// How many rows are read to learn the lengths of the vectors.
+/// How many rows of a file are read to learn what its rows are like.
 const PROBED_ROWS: u64 = 1024;
+/// How many of the files of a large rewrite are sampled so.
+const SAMPLED_FILES: usize = 32;
 
 /// Gets the tasks of one version done.
 #[derive(Clone)]
@@ -56,15 +58,15 @@ pub struct Tasks {
     pub dimensions: Dimensions,
     /// The rows of the table.
     pub table_rows: u64,
-    /// Whether nothing is indexed yet, so that large segments matter more than a quick result.
-    pub is_first: bool,
+    /// Whether no served query waits, so that large segments matter more than a quick result.
+    pub prefers_large: bool,
 }
 
 impl Tasks {
     /// These tasks, sized for a `step`.
     pub async fn for_step(mut self, step: &Step) -> Result<Self> {
         self.table_rows = step.target.rows();
-        self.is_first = step.is_first;
+        self.prefers_large |= step.is_first;
         if let Some(file) = step.diff.added.first()
             && step.is_first
             && self.table_rows > sizes::FRESH_TASK_ROWS
@@ -106,7 +108,7 @@ impl Tasks {
     pub async fn build(&self, pieces: Vec<Piece>) -> Result<Vec<Built>> {
         let rows = || pieces.iter().map(|piece| piece.positions.len());
         let mut task_rows = self.largest_task_rows();
-        if !self.is_first {
+        if !self.prefers_large {
             task_rows = task_rows.min(sizes::fresh_task_rows(rows().sum()));
         }
         let segment_rows = self.shape.max_segment_rows.min(task_rows as u32);
@@ -128,7 +130,7 @@ impl Tasks {
         };
         let mut groups = sizes::pack(rows(), task_rows);
         // Every query pays for each segment of a commit until it is merged.
-        if !self.is_first && groups.len() > 1 && rows().sum::<u64>() <= task_rows {
+        if !self.prefers_large && groups.len() > 1 && rows().sum::<u64>() <= task_rows {
             groups = vec![groups.concat()];
         }
         self.run_all(groups.into_iter().map(job)).await
@@ -161,46 +163,26 @@ impl Tasks {
         self.run_all(groups(files, cost, KEY_TASK_ROWS).map(job)).await
     }
 
-    /// Masks the `dying` positions and all rows of `gone` files, wherever `segments` hold them.
-    pub async fn kill(
+    /// Whether a sample of the rows of `pieces` has any that `base` holds in the `gone` files.
+    pub async fn recognises_any(
         &self,
-        segments: &[SegmentEntry],
-        dying: &Positions,
+        pieces: &[Piece],
+        base: &Contents,
         gone: &BTreeSet<Arc<str>>,
-    ) -> Result<Killed> {
-        let losing = dying.iter().filter(|(_, rows)| !rows.is_empty()).map(|(file, _)| file);
-        let losing: BTreeSet<Arc<str>> = losing.chain(gone).cloned().collect();
-        let hit = self.holding(segments, &losing).await?;
-        let mut jobs = Vec::new();
-        for segments in groups(&hit, Layout::cost, KILL_TASK_ROWS) {
-            let files = self.planner.files_of(&segments).await?;
-            let files: BTreeSet<_> = files.iter().flat_map(|files| among(files, &losing)).collect();
-            let gone = files.iter().copied().filter(|file| gone.contains(*file)).cloned().collect();
-            let dying =
-                files.into_iter().filter_map(|file| Some((file.clone(), dying.get(file)?.clone())));
-            jobs.push(Job::Kill(Kill { dying: dying.collect(), gone, segments }));
-        }
-        let mut killed = Killed::default();
-        for part in self.run_all::<Killed>(jobs).await? {
-            killed.segments.extend(part.segments);
-            killed.deaths.extend(part.deaths);
-        }
-        Ok(killed)
-    }
-
-    /// Those of `segments` whose row maps name any of the `wanted` files.
-    pub async fn holding(
-        &self,
-        segments: &[SegmentEntry],
-        wanted: &BTreeSet<Arc<str>>,
-    ) -> Result<Vec<SegmentEntry>> {
-        if wanted.is_empty() {
-            return Ok(Vec::new());
-        }
-        let files = self.planner.files_of(segments).await?;
-        let holders =
-            segments.iter().zip(&files).filter(|(_, of)| among(of, wanted).next().is_some());
-        Ok(holders.map(|(entry, _)| *entry).collect())
+    ) -> Result<bool> {
+        let start_of = |piece: &Piece| {
+            let positions = piece.positions.iter().take(PROBED_ROWS as usize).collect();
+            Piece { file: piece.file.clone(), positions, map_pages: false }
+        };
+        let sampled = pieces.iter().step_by(pieces.len().div_ceil(SAMPLED_FILES)).map(start_of);
+        let sample: Vec<_> = self.run(Job::Sample(sampled.collect())).await?;
+        let donors = self.holding(&base.segments, gone).await?;
+        let donors = donors.into_iter().map(|(entry, _)| entry).collect_vec();
+        let job = |donors| {
+            Job::Recognise(Recognise { donors, gone: gone.clone(), sample: sample.clone() })
+        };
+        let jobs = groups(&donors, |donor| donor.live.into(), KILL_TASK_ROWS).map(job);
+        Ok(self.run_all::<bool>(jobs.collect_vec()).await?.contains(&true))
     }
 
     /// The lengths of the vectors in `segments`, read from their headers.
@@ -240,7 +222,8 @@ impl Tasks {
         self.planner.site.machine.task_memory_bytes() / Unclaimed::BYTES_PER_ROW
     }
 
-    async fn run_all<T: DeserializeOwned>(
+    /// Runs jobs at once, and gives their values in their order.
+    pub async fn run_all<T: DeserializeOwned>(
         &self,
         jobs: impl IntoIterator<Item = Job>,
     ) -> Result<Vec<T>> {
@@ -248,20 +231,8 @@ impl Tasks {
     }
 }
 
-/// Those of the sorted `files` that are `wanted`, at the cost of the smaller of the two.
-fn among<'a>(
-    files: &'a [Arc<str>],
-    wanted: &'a BTreeSet<Arc<str>>,
-) -> impl Iterator<Item = &'a Arc<str>> {
-    if files.len() < wanted.len() {
-        Either::Left(files.iter().filter(|file| wanted.contains(*file)))
-    } else {
-        Either::Right(wanted.iter().filter(|file| files.binary_search(file).is_ok()))
-    }
-}
-
 /// Packs `items`, whole, into groups of at most `most_rows`.
-fn groups<T: Clone>(
+pub fn groups<T: Clone>(
     items: &[T],
     rows: impl Fn(&T) -> u64,
     most_rows: u64,

@@ -258,8 +258,9 @@ impl Batch {
     }
 }
 
-/// Whether older tasks wait for a worker, which a new one must not overtake.
+/// Whether older tasks wait for a worker, which a new one must not overtake unless it is small.
 fn is_queued(listing: &Listing, new: Offer) -> bool {
     let mut open = listing.tasks.values().filter_map(TaskState::open_offer);
-    open.any(|old| old.demand.urgency == new.demand.urgency && old.order < new.order)
+    new.demand.is_busy()
+        && open.any(|old| old.demand.urgency == new.demand.urgency && old.order < new.order)
 }

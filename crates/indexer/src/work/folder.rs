@@ -2,7 +2,8 @@
 //!
 //! | File | Written by | Means |
 //! |---|---|---|
-//! | `planner` | the planner, again and again | the lease, with progress |
+//! | `planner` | the planner, again and again | the lease |
+//! | `progress` | the planner, as work goes on | how far it has come |
 //! | `pulse` | the planner, more often, while there is work | it is alive |
 //! | `NAME.task.URGENCY.ORDER.ROWS.MEMORY` | the planner | anyone may run this task |
 //! | `NAME.claim` | a worker, again and again | it is running the task |

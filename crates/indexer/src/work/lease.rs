@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
-use lakepin_version::IndexStore;
+use lakepin_version::Progress;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::folder::{File, Folder, Listing};
+use super::folder::{File, Listing};
 use super::pace::Pace;
 use crate::Result;
 use crate::site::Site;
@@ -24,33 +24,11 @@ const TICK: Duration = Duration::from_millis(100);
 const LONG_PAUSE: Duration = Duration::from_millis(700);
 const WARY_FOR: Duration = Duration::from_secs(30);
 
-/// How far a table's planner has come with the work that it has found.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// The rows that have been gone through for snapshots that are not served yet.
-    pub rows_done: u64,
-    /// All the rows to go through for them.
-    pub rows: u64,
-    /// Like `rows_done`, for merges, skipped snapshots and an altered definition.
-    pub background_rows_done: u64,
-    /// Like `rows`, for the same.
-    pub background_rows: u64,
-}
-
-impl Progress {
-    /// What the planner last reported, or `None` if no indexer has taken the table up.
-    pub async fn read(store: &IndexStore) -> Result<Option<Self>> {
-        let record = Folder::of(store).get::<Record>(File::Planner).await?;
-        Ok(record.map(|record| record.progress))
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 struct Record {
     holder: ObjectId,
     /// Makes each write differ from the last.
     beat: ObjectId,
-    progress: Progress,
 }
 
 /// Judges, from one listing after another, whether the planner is dead.
@@ -99,7 +77,7 @@ impl Lease<'_> {
             if !self.0.hears_catalog() {
                 continue;
             }
-            let record = self.record(Progress::default());
+            let record = self.record();
             match is_dead {
                 None if self.0.folder.create(File::Planner, &record).await? => return Ok(()),
                 Some(true) => return self.0.folder.put(File::Planner, &record).await,
@@ -115,17 +93,17 @@ impl Lease<'_> {
         let renew = async {
             // The first look is early, since all who saw the same silence have written the lease.
             sleep(Pace::QUICK.interval).await;
-            let (mut reported, mut tried_at) = (Progress::default(), None::<Instant>);
+            let (mut reported, mut tried_at) = (None, None::<Instant>);
             loop {
                 sleep(TICK).await;
-                let now = progress();
+                let now = Some(progress());
                 let is_busy = now != reported || is_at_work();
                 let interval = if is_busy { Pace::SLOW.interval } else { IDLE_BEAT_INTERVAL };
                 if tried_at.is_some_and(|at| at.elapsed() < interval) {
                     continue;
                 }
                 tried_at = Some(Instant::now());
-                match self.renew(now.clone()).await {
+                match self.renew(now.filter(|_| now != reported)).await {
                     Ok(true) => (reported, *held_at.lock()) = (now, Instant::now()),
                     Ok(false) => return,
                     Err(error) => tracing::warn!(%error, "cannot renew the lease"),
@@ -149,13 +127,17 @@ impl Lease<'_> {
         Ok(())
     }
 
-    async fn renew(&self, progress: Progress) -> Result<bool> {
+    /// Also reports any `progress`.
+    async fn renew(&self, progress: Option<Progress>) -> Result<bool> {
         if self.holder().await?.is_some_and(|id| id != self.0.me) {
             return Ok(false);
         }
         // One that is cut off from the catalog lets the lease run out, in case another is not.
         if self.0.hears_catalog() {
-            self.0.folder.put(File::Planner, &self.record(progress)).await?;
+            self.0.folder.put(File::Planner, &self.record()).await?;
+            if let Some(progress) = progress {
+                progress.write(&self.0.store).await?;
+            }
         }
         Ok(true)
     }
@@ -172,8 +154,8 @@ impl Lease<'_> {
         Ok(self.0.folder.get::<Record>(File::Planner).await?.map(|record| record.holder))
     }
 
-    fn record(&self, progress: Progress) -> Record {
-        Record { holder: self.0.me, beat: ObjectId::random(), progress }
+    fn record(&self) -> Record {
+        Record { holder: self.0.me, beat: ObjectId::random() }
     }
 }
 

@@ -11,5 +11,5 @@ mod worker;
 
 pub use exchange::{Batch, Exchange};
 pub use folder::{File, Folder, Listing};
-pub use lease::{Lease, Progress};
+pub use lease::Lease;
 pub use worker::serve;

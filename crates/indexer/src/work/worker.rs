@@ -146,7 +146,8 @@ impl<'a> Worker<'a> {
         let mut quota_rows = claims.max(1) as u64 * CLAIMED_ROWS;
         let mut full = None;
         for (name, offer) in open {
-            if full == Some(offer.demand.urgency) || (quota_rows == 0 && offer.demand.is_busy()) {
+            // A small task may fit where a large one did not, and delays none by much.
+            if offer.demand.is_busy() && (full == Some(offer.demand.urgency) || quota_rows == 0) {
                 continue;
             }
             let Some(permit) = self.site.machine.try_admit(self.site.me, offer.demand) else {

@@ -2,6 +2,7 @@
 //! they publish with a plain model of its snapshot.
 
 mod changes;
+mod costs;
 mod faults;
 mod fixtures;
 mod harness;

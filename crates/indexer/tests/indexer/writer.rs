@@ -135,11 +135,26 @@ impl Writer {
             let listed = write_file(&table, &format!("{id:020}-{}", state.0.len()), &content).await;
             state.0.push(File { content, listed, sequence_number });
         }
+        self.commit_state(&table, id, state).await
+    }
+
+    /// Commits the files that a snapshot added once more, to the head.
+    pub async fn cherry_pick(&mut self, picked: i64) -> i64 {
+        let table = self.table().await;
+        let (sequence_number, mut state) = (table.metadata.next_sequence_number(), self.state());
+        let added =
+            self.states[&picked].0.iter().filter(|file| file.sequence_number == picked >> 32);
+        state.0.extend(added.map(|file| File { sequence_number, ..file.clone() }));
+        self.commit_state(&table, sequence_number << 32, state).await
+    }
+
+    async fn commit_state(&mut self, table: &Table, id: i64, state: State) -> i64 {
+        let sequence_number = id >> 32;
         let list_location = format!("{}/metadata/snap-{id}.avro", table.metadata.location());
         let output = table.storage.file_io().new_output(&list_location).unwrap();
         let output = output.writer().await.unwrap();
         let mut list = ManifestListWriter::v2(output, id, self.head, sequence_number);
-        list.add_manifests(write_manifests(&table, id, &state).await.into_iter()).unwrap();
+        list.add_manifests(write_manifests(table, id, &state).await.into_iter()).unwrap();
         list.close().await.unwrap();
         // Every snapshot claims to be an append, since the indexer must not believe any of them.
         let summary =

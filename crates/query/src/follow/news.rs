@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_version::Progress;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -32,6 +33,8 @@ pub struct Facts {
     pub tags: Vec<TagStatus>,
     /// Why the indexer cannot go on.
     pub indexer_error: Option<String>,
+    /// How far the indexers have come, while the newest version is well behind the head.
+    pub progress: Option<Progress>,
 }
 
 /// Facts, and when they held, on this node's clock.
@@ -120,6 +123,7 @@ mod tests {
             snapshots: Vec::new(),
             tags: Vec::new(),
             indexer_error: None,
+            progress: None,
         };
         let sighting = Sighting { head, last_sequence_number: sequence_number };
         News { facts, read_at, proof: seen_as_head_at.map(|at| (sighting, at)) }

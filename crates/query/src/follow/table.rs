@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use lakepin_blocks::ObjectRef;
 use lakepin_lake::TableName;
+use lakepin_version::Progress;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, timeout_at};
@@ -212,11 +213,16 @@ impl State {
         })
     }
 
-    /// An `index_behind` that also gives the indexer's trouble, if it has any.
+    /// An `index_behind` that also gives the indexer's trouble, or else its progress.
     pub fn behind(&self, what: impl std::fmt::Display) -> QueryError {
-        ErrorCode::IndexBehind.because(match &self.news.facts.indexer_error {
-            Some(error) => format!("{what}; the indexer reports: {error}"),
-            None => format!("{what}; `lakepin index status` shows the indexers' progress"),
+        let facts = &self.news.facts;
+        ErrorCode::IndexBehind.because(match (&facts.indexer_error, facts.progress) {
+            (Some(error), _) => format!("{what}; the indexer reports: {error}"),
+            (None, Some(Progress { rows_done, rows: rows @ 1.., .. })) => format!(
+                "{what}; the indexers have gone through {rows_done} of {rows} rows ({}%)",
+                100 * rows_done / rows
+            ),
+            _ => format!("{what}; `lakepin index status` shows the indexers' progress"),
         })
     }
 }

@@ -5,9 +5,9 @@ mod reader;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{Resolution, Wanted, request_version};
+use lakepin_version::{Progress, Resolution, Wanted, request_version};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -26,6 +26,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const NEWS_HELD: Duration = Duration::from_secs(1);
 /// A watcher whose news is older has lost the catalog, which this node may still reach.
 const WATCHER_BEHIND: Duration = Duration::from_secs(5);
+/// Once the newest version is this far behind, refusals say how far the indexers have come.
+const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 
 impl Table {
     pub(super) async fn watch(&self, node: &Node) {
@@ -39,7 +41,26 @@ impl Table {
                 }
             }
         };
-        tokio::join!(self.gather_news(node, &state_is_due), read_state);
+        tokio::join!(self.gather_news(node, &state_is_due), read_state, self.follow_progress());
+    }
+
+    /// Only a node that reads the index's state itself does so. The others have it in their news.
+    async fn follow_progress(&self) {
+        loop {
+            sleep(RETRY_AFTER).await;
+            let is_behind = {
+                let news = &self.state.borrow().news;
+                !news.facts.up_to_date
+                    && news.proved_at().is_none_or(|at| at.elapsed() > PROGRESS_AFTER)
+            };
+            let store = {
+                let reader = self.reader.lock().await;
+                (is_behind && reader.state_read_at.elapsed() < WATCHER_BEHIND)
+                    .then(|| reader.store.clone())
+            };
+            let progress = OptionFuture::from(store.as_ref().map(Progress::read)).await.flatten();
+            self.reader.lock().await.progress = progress;
+        }
     }
 
     async fn gather_news(&self, node: &Node, state_is_due: &Notify) {

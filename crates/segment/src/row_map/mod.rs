@@ -4,6 +4,7 @@
 //! and ordinals sort as addresses do. A block covers 1,024 row numbers. It holds the rows at which a
 //! run of consecutive ordinals starts, and one bit-packed value for each run.
 
+mod inverse;
 mod runs;
 mod span;
 
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::inlined::Inlined;
 use crate::{MAX_SEGMENT_ROWS, RowSet};
+pub use inverse::RowFinder;
+use inverse::SortedSpans;
 use runs::{BLOCK_ROWS, Runs};
 pub use span::Span;
 
@@ -47,6 +50,8 @@ struct Header {
     file_starts: Vec<u64>,
     blocks: Vec<BlockEntry>,
     inlined: Inlined,
+    #[serde(deserialize_with = "lakepin_blocks::since_format_2")]
+    sorted: SortedSpans,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,7 +104,10 @@ impl RowMap {
         };
         let blocks = (0..rows).step_by(BLOCK_ROWS as usize).map(write_block).collect();
         let inlined = Inlined::since(0, &out, rows);
-        out.finish(&Header { rows, files: sorted, file_starts, blocks, inlined })
+        let by_ordinal =
+            |span: &Span| (starts[span.file as usize] + span.position, span.len, span.row);
+        let (files, sorted) = (sorted, SortedSpans::write(spans.iter().map(by_ordinal), &mut out));
+        out.finish(&Header { rows, files, file_starts, blocks, inlined, sorted })
     }
 
     /// Reads a row map's header, in one wave.

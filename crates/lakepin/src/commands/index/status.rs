@@ -6,10 +6,9 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
-use lakepin_indexer::Progress;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{IndexStatus, SnapshotId};
-use lakepin_version::{Definition, Index, IndexStore, Root};
+use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
 
 use crate::exit;
 
@@ -60,7 +59,7 @@ pub async fn print(
 
 /// Rows done and rows in all. Progress is only shown, so trouble in reading it is not an error.
 pub async fn progress(store: &IndexStore) -> Option<[u64; 2]> {
-    let work = Progress::read(store).await.ok()??;
+    let work = Progress::read(store).await?;
     let amounts = [[work.rows_done, work.rows], [work.background_rows_done, work.background_rows]];
     amounts.into_iter().find(|[_, rows]| *rows > 0)
 }

@@ -6,7 +6,7 @@ use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
-use lakepin_version::{Follower, Index, IndexStore};
+use lakepin_version::{Follower, Index, IndexStore, Progress};
 use tokio::time::{Instant, sleep_until};
 
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
@@ -29,6 +29,8 @@ pub struct Reader {
     pub table: lakepin_lake::Table,
     pub store: IndexStore,
     pub follower: Follower,
+    /// What the planner last reported, while the index is well behind.
+    pub progress: Option<Progress>,
     has_quota: bool,
     /// When the last good reads of the table and of the state began.
     pub table_read_at: Instant,
@@ -48,6 +50,7 @@ impl Reader {
             table,
             store,
             follower,
+            progress: None,
             has_quota: catalog.has_quota(),
             table_read_at: began,
             state_read_at: began,
@@ -137,6 +140,7 @@ impl Reader {
             snapshots: snapshots.collect(),
             tags: tags.collect(),
             indexer_error: state.error.map(|error| error.message),
+            progress: self.progress,
         };
         self.table = table;
         let read_at = match self.is_resting() {

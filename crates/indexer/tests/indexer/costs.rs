@@ -1,0 +1,150 @@
+//! What a commit does not have to read or build.
+
+use std::collections::HashMap;
+
+use iceberg::TableUpdate;
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use lakepin_version::{IndexSpec, Root, Versions, report_damage};
+
+use crate::harness::{Index, Lake, eventually, segment_ids, spec};
+use crate::writer::{Content, Row, Writer, update};
+
+/// More than the planner builds without looking for a staged version.
+const LARGE: i64 = 260_000;
+
+async fn upsert(writer: &mut Writer, ids: &[i64]) {
+    let rows = ids.iter().map(|id| Row::new(*id)).collect();
+    writer.commit(|_| true, vec![Content::Ids(ids.to_vec()), Content::Data(rows)]).await;
+}
+
+async fn head(writer: &Writer) -> Root {
+    Index::at_head(&writer.catalog, &writer.name).await.root().await
+}
+
+async fn verified_head(writer: &Writer) -> Root {
+    let index = Index::at_head(&writer.catalog, &writer.name).await;
+    assert_eq!(lakepin_indexer::verify(&index.loaded).await.unwrap().problems, [""; 0]);
+    index.root().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_column_is_read_once_whichever_planner_meets_the_next_delete() {
+    let lake = Lake::new().await;
+    let mut writer = lake.unindexed_table("t").await;
+    // So many rows, numbered by their vectors, that the row map is looked up and not gone through.
+    writer.append(0..30_000).await;
+    let key_is_no_filter = IndexSpec { filters: vec!["label".into()], ..spec() };
+    lakepin_version::create(&lake.catalog, &writer.name, &key_is_no_filter).await.unwrap();
+    let indexer = lake.indexer().await;
+    let before = head(&writer).await;
+    upsert(&mut writer, &[7, 29_999]).await;
+    assert_eq!(head(&writer).await.file_lists.len(), 1);
+    indexer.stop().await;
+
+    let (storage, file) = (writer.table().await.storage, writer.state().0[0].listed.clone());
+    let bytes = storage.get(file.file_path()).await.unwrap();
+    storage.delete(file.file_path()).await.unwrap();
+    let _indexer = lake.indexer().await;
+    for round in 0..12 {
+        upsert(&mut writer, &[7, 100 + round, 2000 * round + 1000]).await;
+        assert_eq!(head(&writer).await.live_rows(), 30_000);
+    }
+    let are_merged = async || (head(&writer).await.key_runs.len() <= 5).then_some(());
+    eventually("merges of the runs", are_merged).await;
+    upsert(&mut writer, &[7, 100, 1000, 0]).await;
+    storage.put(file.file_path(), bytes).await.unwrap();
+    let after = verified_head(&writer).await;
+    assert_eq!(after.segments[0].segment, before.segments[0].segment);
+    assert_eq!(after.segments[0].live, 30_000 - 27);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delete_leaves_the_file_lists_alone() {
+    let lake = Lake::new().await;
+    let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
+    writer.append(0..100).await;
+    let before = writer.checked_head().await;
+    let first = writer.state().live().into_keys().take(1).collect();
+    writer.commit(|_| true, vec![Content::Ids(vec![50]), Content::Positions(first)]).await;
+    assert_eq!(writer.checked_head().await.file_lists, before.file_lists);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_ledger_or_run_of_keys_is_made_again() {
+    let lake = Lake::new().await;
+    let _indexer = lake.indexer().await;
+    let case = async |kind: &str| {
+        let mut writer = lake.table(kind).await;
+        let parent = writer.append(0..100).await;
+        writer.checked_head().await;
+        upsert(&mut writer, &[1, 2]).await;
+        let before = writer.checked_head().await;
+        // Its version would be a cheaper start than one without a ledger.
+        writer.expire(parent).await;
+        let object = match kind {
+            "ledger" => *before.ledger.last().unwrap(),
+            "header" => before.key_runs[0][0],
+            _ => before.key_runs[0][1],
+        };
+        let store = Index::of(&lake.catalog, &writer.name).await.store;
+        store.storage().delete(&store.location_of(object.id)).await.unwrap();
+        report_damage(&store, object.id).await.unwrap();
+        let is_gone = async || head(&writer).await.objects().all(|one| one != object).then_some(());
+        eventually(kind, is_gone).await;
+
+        // The rows of the first upsert come back, and another dies.
+        let is_data = |content: &Content| matches!(content, Content::Data(_));
+        writer.commit(|file| is_data(&file.content), vec![Content::Ids(vec![3])]).await;
+        let after = writer.checked_head().await;
+        assert_eq!(segment_ids(&after)[..2], segment_ids(&before));
+    };
+    futures::future::join_all(["ledger", "header", "shard"].map(case)).await;
+}
+
+/// Commits a large append to the branch `staged` alone. Returns its snapshot.
+async fn stage(lake: &Lake, writer: &mut Writer) -> i64 {
+    let base = writer.append(0..10).await;
+    let indexer = lake.indexer().await;
+    head(writer).await;
+    indexer.stop().await;
+    let staged = writer.append(10..10 + LARGE).await;
+    let reference = SnapshotReference::new(staged, SnapshotRetention::branch(None, None, None));
+    let branch = TableUpdate::SetSnapshotRef { ref_name: "staged".into(), reference };
+    update(&writer.catalog, &writer.name, vec![branch]).await;
+    writer.roll_back(base).await;
+    staged
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_staged_on_a_branch_is_not_built_again_when_it_reaches_main() {
+    let lake = Lake::new().await;
+    let mut writers = HashMap::new();
+    for way in ["fast_forward", "cherry_pick"] {
+        let mut writer = lake.table(way).await;
+        let staged = stage(&lake, &mut writer).await;
+        writers.insert(way, (writer, staged));
+    }
+    let _indexer = lake.indexer().await;
+    for (way, (mut writer, staged)) in writers {
+        let on_branch: Root = eventually("the branch's version", async || {
+            let index = Index::of(&lake.catalog, &writer.name).await;
+            let entry = Versions::load(&index.state, &index.store).await.unwrap().entry(staged)?;
+            index.store.header(entry.root).await.ok()
+        })
+        .await;
+        if way == "fast_forward" {
+            writer.roll_back(staged).await;
+        } else {
+            writer.append(LARGE + 10..LARGE + 20).await;
+            head(&writer).await;
+            writer.cherry_pick(staged).await;
+        }
+        let index = Index::at_head(&lake.catalog, &writer.name).await;
+        let large = |root: &Root| {
+            let large = root.segments.iter().filter(|entry| entry.live > 20);
+            large.map(|entry| entry.segment).collect::<Vec<_>>()
+        };
+        assert_eq!(large(&index.root().await), large(&on_branch), "{way}");
+        verified_head(&writer).await;
+    }
+}
