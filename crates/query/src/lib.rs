@@ -24,7 +24,6 @@ mod node;
 mod protocol;
 mod residency;
 mod room;
-mod shortlist;
 mod storage_settings;
 mod watchers;
 

@@ -7,10 +7,10 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use lakepin_blocks::ObjectRef;
+use lakepin_segment::Address;
 use lakepin_segment::filter::{Count, Expression, Key, Predicate};
 use lakepin_segment::text::{Statistics, TextQuery};
-use lakepin_segment::vector::Approximate;
-use lakepin_segment::{Address, VectorColumn};
+use lakepin_segment::vector::{Approximate, Request, Round};
 use lakepin_version::Wanted;
 use serde::{Deserialize, Serialize};
 
@@ -79,20 +79,28 @@ pub struct Step {
     pub light: bool,
 }
 
+impl Step {
+    /// The part of it that concerns `segments`.
+    pub fn for_segments(self: &Arc<Self>, segments: &[u32]) -> Arc<Self> {
+        let Task::Nearest { field, ref request, round: ref whole @ Round::Scan(_), distinct_by } =
+            self.task
+        else {
+            return self.clone();
+        };
+        let (request, round) = (request.clone(), whole.for_segments(segments));
+        let task = Task::Nearest { field, request, round, distinct_by };
+        Arc::new(Self { matching: self.matching.clone(), task, ..**self })
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Task {
     /// For each of the `filters`, up to two [`Example`]s that it picks.
     Example { filters: Vec<Predicate>, field: i32 },
     /// The live [`Statistics`] of each of the matching text's columns.
     Statistics,
-    /// The [`Candidate`]s for the `depth` nearest rows.
-    Nearest {
-        column: VectorColumn,
-        query: Approximate,
-        exhaustive: bool,
-        depth: usize,
-        distinct_by: Option<i32>,
-    },
+    /// What one `round` of a vector search finds in the column `field`.
+    Nearest { field: i32, request: Request, round: Round, distinct_by: Option<i32> },
     /// The [`Ranked`] rows in a `window` of the ranking.
     First { order: Order, window: Window },
     /// A [`Tally`] of the matching rows.
@@ -109,9 +117,10 @@ impl Task {
                 filters.len() <= LIGHT_EXAMPLES && !filters.iter().any(Predicate::scans_keys)
             }
             Self::Statistics => true,
-            Self::Nearest { exhaustive: true, .. } => false,
-            Self::Nearest { depth, distinct_by, .. }
-            | Self::First { window: Window { depth, distinct_by, .. }, .. } => {
+            Self::Nearest { request, round, distinct_by, .. } => {
+                request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
+            }
+            Self::First { window: Window { depth, distinct_by, .. }, .. } => {
                 *depth <= LIGHT_DEPTH && distinct_by.is_none()
             }
             Self::Tally(Counting { facets, distinct_by }) => {
@@ -133,6 +142,7 @@ impl Task {
         match self {
             Self::Example { .. } => "example",
             Self::Statistics => "statistics",
+            Self::Nearest { round: Round::Scan(_) | Round::ScanAll, .. } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Tally(_) => "tally",
         }
@@ -195,26 +205,6 @@ pub struct Example {
     pub row: RowId,
     pub address: Address,
     pub vector: Option<Approximate>,
-}
-
-/// A row that may be among the nearest, with bounds on its score.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Candidate {
-    pub row: RowId,
-    pub address: Address,
-    pub group: Option<u64>,
-    pub estimate: f64,
-    pub lower: f64,
-    pub upper: f64,
-    /// What is added to each bound among many near ties.
-    pub spare: f64,
-}
-
-impl Candidate {
-    /// What identifies it among the hits: its group, or itself.
-    pub fn id(&self) -> u64 {
-        self.group.unwrap_or(self.row.into())
-    }
 }
 
 /// An exact ranking. Ties go by file, then position.

@@ -111,19 +111,20 @@ impl Mounted {
         let words = segment.texts().matches(reads, &text_query("\"cup slipped\" -lost"));
         let sets = all([words, self.filter(reads, "model = 'v1' AND id >= 100")])?;
         let rows = &RowSet::intersection(&sets).and_not(self.mask.dead());
-        let search = vector::Search {
-            query,
-            query_error: 0.0,
-            ceiling: f64::INFINITY,
-            metric: Metric::L2,
-            limit: 10,
-            exhaustive: false,
+        let query = vector::Approximate { values: query.to_vec(), error: 0.0 };
+        let (metric, ceiling) = (Metric::L2, f64::INFINITY);
+        let request = vector::Request { query, metric, limit: 10, ceiling, exhaustive: false };
+        let segments = vector::Segments {
+            scopes: &[vector::Scope { segment: 0, object, part, rows }],
             group_of: None,
-            hubs: vector::Hubs::NONE,
+            addresses_of: &|_, rows| self.map.addresses(reads, rows),
             will_need: &|_, rows| self.map.hint(reads, rows),
         };
-        let found = vector::search(reads, &search, &[vector::Scope { object, part, rows }])?;
-        self.map.addresses(reads, &found.candidates.iter().map(|it| it.row).collect_vec())
+        let mut search = vector::Search::new(request, self.segment.rows().into());
+        while let Some(round) = search.round() {
+            search.advance([segments.run(reads, search.request(), round)?]);
+        }
+        Ok(search.finish().into_iter().map(|candidate| candidate.address).collect())
     }
 
     /// The lowest addresses of each of the best `ties` ties by BM25.

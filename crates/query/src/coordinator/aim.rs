@@ -20,6 +20,10 @@ pub struct Aim {
     pub examples: Vec<RowId>,
     /// The row whose vector is the query. It is read along with the candidates, which saves a wave.
     pub lone_example: Option<Address>,
+    /// Rows that score above this may be left out.
+    pub ceiling: f64,
+    /// Whether the candidates must hold the best rows for certain.
+    pub exhaustive: bool,
 }
 
 impl Aim {
@@ -36,6 +40,7 @@ impl Query<'_> {
     /// Finds the example rows, if there are any. Their owners start on the postings meanwhile.
     pub async fn aim(&self, plan: &VectorPlan) -> Result<Aim> {
         let (session, column) = (fastrand::u64(..), plan.column);
+        let (ceiling, exhaustive) = (f64::INFINITY, self.request.exact);
         let mut picked = self.examples(session, plan).await?;
         let examples = picked.iter().map(|example| example.row).collect();
         if plan.values.is_none()
@@ -43,14 +48,14 @@ impl Query<'_> {
             && let Some(query) = vector.take()
         {
             let lone_example = Some(address.clone());
-            return Ok(Aim { session, column, query, examples, lone_example });
+            return Ok(Aim { session, column, query, examples, lone_example, ceiling, exhaustive });
         }
         let values = match &plan.values {
             Some(values) if picked.is_empty() => values.clone(),
             _ => self.vector_of_examples(plan, &picked).await?,
         };
         let query = Approximate { values, error: 0.0 };
-        Ok(Aim { session, column, query, examples, lone_example: None })
+        Ok(Aim { session, column, query, examples, lone_example: None, ceiling, exhaustive })
     }
 
     /// The row of each filter of `like`, and then of `unlike`.

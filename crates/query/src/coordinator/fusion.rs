@@ -15,7 +15,7 @@ use super::query::{Page, Query, Rest, hit};
 use crate::api::Hit;
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::{Matching, RowId, Window};
+use crate::protocol::{Matching, Ranked, Window};
 
 const RANK_OFFSET: f64 = 60.0;
 const LEAST_WINDOW: usize = 100;
@@ -25,12 +25,6 @@ struct Entry {
     id: u64,
     address: Address,
     score: Option<f64>,
-}
-
-impl Entry {
-    fn new(row: RowId, group: Option<u64>, address: Address, score: Option<f64>) -> Self {
-        Self { id: group.unwrap_or(row.into()), address, score }
-    }
 }
 
 impl Query<'_> {
@@ -61,11 +55,14 @@ impl Query<'_> {
             self.fetch(addresses.collect_vec(), self.plan.select.clone())
         )?;
 
-        let by_vector = (aim.rerank(candidates, &vectors)?.into_iter())
-            .map(|(distance, row)| Entry::new(row.row, row.group, row.address, Some(distance)));
-        let by_text = by_text
-            .into_iter()
-            .map(|row| Entry::new(row.row, row.group, row.place.address, row.place.key.score()));
+        let by_vector = (aim.rerank(candidates, &vectors)?.into_iter()).map(|(distance, row)| {
+            Entry { id: row.id(), address: row.address, score: Some(distance) }
+        });
+        let by_text = by_text.into_iter().map(|Ranked { row, place, group }| Entry {
+            id: group.unwrap_or(row.into()),
+            score: place.key.score(),
+            address: place.address,
+        });
         let mut fused = fuse(
             [by_vector.unique_by(|entry| entry.id).take(depth).collect(), by_text.collect()],
             window,

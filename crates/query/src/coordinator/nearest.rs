@@ -4,7 +4,8 @@ use std::cmp::Ordering;
 
 use foldhash::HashSet;
 use itertools::Itertools;
-use lakepin_segment::{Address, vector};
+use lakepin_segment::Address;
+use lakepin_segment::vector::{self, Candidate, Request, Search};
 
 use super::aim::Aim;
 use super::plan::Ranking;
@@ -12,8 +13,7 @@ use super::query::{Page, Query, Rest, hit};
 use super::rows::Rows;
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::{Candidate, Matching, RowId, Task};
-use crate::shortlist::keep_contenders;
+use crate::protocol::{Matching, RowId, Task};
 
 /// The vectors of more candidates than this are not held at once.
 const RERANK_BYTES: usize = 32 << 20;
@@ -38,7 +38,7 @@ impl Aim {
         let query = self.true_vector(rows)?;
         let distances = candidates.iter().map(|candidate| {
             if !rows.holds(&candidate.address) {
-                return Some(candidate.upper);
+                return Some(candidate.bounds().1);
             }
             let vector =
                 vector_at(&candidate.address).filter(|vector| vector.len() == query.len())?;
@@ -87,7 +87,7 @@ impl Query<'_> {
         mut candidates: Vec<Candidate>,
         depth: usize,
     ) -> Result<Vec<Candidate>> {
-        keep_contenders(&mut candidates, depth, self.request.exact);
+        Candidate::keep_best(&mut candidates, depth);
         let at_once = RERANK_BYTES.div_ceil(size_of_val(&aim.query.values[..]).max(1));
         let fetched_whole = match self.plan.select.len() {
             ..=MOST_NARROW_COLUMNS => at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth),
@@ -104,7 +104,7 @@ impl Query<'_> {
                 best.into_iter().merge_by(aim.rerank(part, &rows)?, |a, b| nearer(a, b).is_le());
             best = both.unique_by(|(_, candidate)| candidate.id()).take(depth).collect();
             if let Some((cut, _)) = best.get(depth.saturating_sub(1)) {
-                candidates.retain(|candidate| candidate.lower <= *cut);
+                candidates.retain(|candidate| candidate.bounds().0 <= *cut);
             }
         }
         Ok(best.into_iter().map(|(_, candidate)| candidate).collect())
@@ -117,12 +117,22 @@ impl Query<'_> {
         depth: usize,
         distinct_by: Option<i32>,
     ) -> Result<Vec<Candidate>> {
-        let (column, query, exhaustive) = (aim.column, aim.query.clone(), self.request.exact);
-        let task = Task::Nearest { column, query, exhaustive, depth, distinct_by };
-        let found = self
-            .on_segments::<Vec<_>>(aim.session, self.vector_matching(&aim.examples), task)
-            .await?;
-        Ok(found.into_iter().flatten().collect())
+        let Aim { column, ceiling, exhaustive, .. } = *aim;
+        let (query, metric) = (aim.query.clone(), column.metric);
+        let request = Request { query, metric, limit: depth, ceiling, exhaustive };
+        let table_rows = self.version.root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
+        let mut search = Search::new(request, table_rows);
+        while let Some(round) = search.round().cloned() {
+            let request = search.request().clone();
+            let task = Task::Nearest { field: column.field, request, round, distinct_by };
+            let (session, matching) = (aim.session, self.vector_matching(&aim.examples));
+            let found = match search.segments() {
+                Some(segments) => self.on_these_segments(segments, session, matching, task).await?,
+                None => self.on_segments(session, matching, task).await?,
+            };
+            search.advance(found);
+        }
+        Ok(search.finish())
     }
 
     /// The rows that the vector ranks. The search itself passes over those that have no vector.

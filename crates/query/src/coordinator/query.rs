@@ -148,6 +148,18 @@ impl<'a> Query<'a> {
         matching: Matching,
         task: Task,
     ) -> Result<Vec<T>> {
+        let all = (0..self.version.root.segments.len() as u32).collect_vec();
+        self.on_these_segments(&all, session, matching, task).await
+    }
+
+    /// The same for some `segments`, which are in ascending order.
+    pub async fn on_these_segments<T: DeserializeOwned + Send>(
+        &self,
+        segments: &[u32],
+        session: u64,
+        matching: Matching,
+        task: Task,
+    ) -> Result<Vec<T>> {
         let partial = self.may_skip() && task.may_be_partial();
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
         let light = task.is_light()
@@ -166,15 +178,14 @@ impl<'a> Query<'a> {
         let call = |segments: &[u32], may_decline| Call::Search {
             version: self.version.name.clone(),
             segments: segments.to_vec(),
-            step: step.clone(),
+            step: step.for_segments(segments),
             may_decline,
         };
         let name =
             |segment: u32| self.version.root.segments[segment as usize].segment.id.to_string();
         let skip = |segment, reason| Skipped { segment: Some(name(segment)), file: None, reason };
         let routes = self.version.placement(Kind::Segment);
-        let all = (0..self.version.root.segments.len() as u32).collect_vec();
-        let found = self.gather(stage, &*routes, &all, call, skip).await?;
+        let found = self.gather(stage, &*routes, segments, call, skip).await?;
         Ok(found.into_iter().map(|(_, value)| value).collect())
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashMap;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::Column;
@@ -11,10 +12,11 @@ use super::{LIGHT_SEGMENTS, Scope};
 use crate::mount::MountedSegment;
 use crate::protocol::{Order, RowId, Step, Task};
 
-/// The matching rows of each of a step's segments, as far as they are known.
-pub(super) struct Matches(Vec<Progress>);
+/// The matching rows of each segment that a session was asked about, as far as they are known.
+#[derive(Default)]
+pub(super) struct Matches(HashMap<u32, Progress>);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Progress {
     /// A header often decides the filter a wave before the words' postings come.
     filtered: OnceLock<RowSet>,
@@ -29,23 +31,21 @@ fn once(kept: &OnceLock<RowSet>, compute: impl FnOnce() -> Result<RowSet>) -> Re
 }
 
 impl Matches {
-    pub fn new(segments: usize) -> Self {
-        Self(vec![Progress::default(); segments])
+    /// Makes room for the `segments` of the next step, which need not be those of the last.
+    pub fn expect(&mut self, segments: impl ExactSizeIterator<Item = u32>) {
+        self.0.reserve(segments.len().saturating_sub(self.0.len()));
+        segments.for_each(|segment| _ = self.0.entry(segment).or_default());
     }
 
-    fn unknown(&self) -> usize {
-        self.0.iter().filter(|progress| progress.matching.get().is_none()).count()
-    }
-
-    /// Those of the step's segment at `place`.
+    /// Those of one of the step's segments.
     pub fn of(
         &self,
         reads: &Reads,
-        place: usize,
+        segment: u32,
         mounted: &MountedSegment,
         step: &Step,
     ) -> Result<RowSet> {
-        let Progress { filtered, matching } = &self.0[place];
+        let Progress { filtered, matching } = &self.0[&segment];
         once(matching, || {
             let filter = step.matching.filter.as_ref();
             let filtered = filter.map(|filter| once(filtered, || mounted.filter(reads, filter)));
@@ -60,12 +60,13 @@ impl Matches {
         segments: &[(u32, Arc<MountedSegment>)],
         step: &Step,
     ) -> Result<Vec<Scope>> {
-        let of = |(place, (_, mounted)): (_, &(_, Arc<_>))| self.of(reads, place, mounted, step);
+        let of = |(index, mounted): &(_, Arc<_>)| self.of(reads, *index, mounted, step);
+        let unknown = segments.iter().filter(|(index, _)| self.0[index].matching.get().is_none());
         // No read goes out before this pass ends, so the cores share a long one.
-        let matching: Vec<_> = if self.unknown() > LIGHT_SEGMENTS {
-            segments.par_iter().enumerate().with_min_len(LIGHT_SEGMENTS / 4).map(of).collect()
+        let matching: Vec<_> = if unknown.count() > LIGHT_SEGMENTS {
+            segments.par_iter().with_min_len(LIGHT_SEGMENTS / 4).map(of).collect()
         } else {
-            segments.iter().enumerate().map(of).collect()
+            segments.iter().map(of).collect()
         };
         let mut possible = Vec::new();
         let scopes = all(segments.iter().zip(matching).filter_map(|((index, mounted), rows)| {
@@ -125,8 +126,7 @@ fn matching_rows(
 fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
     let segment = &mounted.segment;
     let part = match &step.task {
-        Task::Example { field, .. } => segment.vector(*field),
-        Task::Nearest { column, .. } => segment.vector(column.field),
+        Task::Example { field, .. } | Task::Nearest { field, .. } => segment.vector(*field),
         _ => None,
     };
     if let Some(part) = part {

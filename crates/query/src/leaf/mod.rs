@@ -55,9 +55,10 @@ impl Node {
     pub(crate) async fn search_segments(
         &self,
         version: &Version,
-        segments: Vec<u32>,
+        mut segments: Vec<u32>,
         step: &Step,
     ) -> Result<Bytes> {
+        segments.sort_unstable();
         let segments = version.segments(&segments).await?;
         let leaf = Leaf { node: self, version, step, segments };
         let matching = &step.matching;
@@ -68,24 +69,12 @@ impl Node {
                 leaf.example(|reads| all(filters.iter().map(|like| pick(reads, like)))).await
             }
             Task::Statistics => {
-                let session = leaf.new_session();
+                let session = leaf.resume();
                 let value = leaf.look_ahead(&session, |reads| leaf.statistics(reads)).await?;
                 Ok(reply(Reply { value, cost: leaf.suspend(session) }))
             }
-            Task::Nearest { column, query, exhaustive, depth, distinct_by } => {
-                let search = nearest::Nearest {
-                    column: *column,
-                    query,
-                    exhaustive: *exhaustive,
-                    depth: *depth,
-                    hubs: version.objects.hubs.lock().entry(column.field).or_default().clone(),
-                    objects: &version.objects,
-                    ceiling: f64::INFINITY,
-                };
-                if *exhaustive {
-                    return leaf.search_in_passes(search, *distinct_by).await;
-                }
-                leaf.conclude(|reads, scopes| search.run(reads, scopes, *distinct_by)).await
+            &Task::Nearest { field, ref request, ref round, distinct_by } => {
+                leaf.nearest(field, request.clone(), round, distinct_by).await
             }
             Task::First { order, window } => {
                 let search = first::First {
@@ -108,7 +97,7 @@ impl Leaf<'_> {
         &self,
         find: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
     ) -> Result<Bytes> {
-        let (finding, matching) = (Session::new(self.node, 0), self.new_session());
+        let (finding, matching) = (Session::new(self.node), self.resume());
         let (value, ()) = tokio::try_join!(
             biased;
             self.drive(&finding, || find(&finding.reads), drop),
@@ -146,38 +135,6 @@ impl Leaf<'_> {
         Ok(reply(Reply { value, cost: session.take_cost() }))
     }
 
-    /// An exhaustive search may read more than fits in memory, so it lets go of what each pass read.
-    async fn search_in_passes(
-        &self,
-        mut search: nearest::Nearest<'_>,
-        distinct_by: Option<i32>,
-    ) -> Result<Bytes> {
-        let mut session = self.resume();
-        let plan = |reads: &Reads, scopes: &[Scope]| search.passes(reads, scopes);
-        let passes = self.on_matches(&session, plan).await?;
-        // Without this, each pass would work out its own best rows, however far they are.
-        if passes.len() > 1 {
-            let find =
-                |reads: &Reads, scopes: &[Scope]| search.likely_best(reads, scopes, distinct_by);
-            let mut likely = self.on_matches(&session, find).await?;
-            search.lower_ceiling(&mut likely);
-        }
-        let mut best = Vec::new();
-        for scopes in passes {
-            let pass = || search.run(&session.reads, &scopes, distinct_by);
-            best.extend(self.drive(&session, pass, drop).await?);
-            search.lower_ceiling(&mut best);
-            session.let_go(self.node);
-            // A warm pass never waits, and a query that was given up must end.
-            tokio::task::yield_now().await;
-        }
-        Ok(reply(Reply { value: best, cost: session.take_cost() }))
-    }
-
-    fn new_session(&self) -> Session {
-        Session::new(self.node, self.segments.len())
-    }
-
     /// Keeps `session` for the next step, and tells what this one cost.
     fn suspend(&self, session: Session) -> Cost {
         let cost = session.take_cost();
@@ -186,7 +143,10 @@ impl Leaf<'_> {
     }
 
     fn resume(&self) -> Session {
-        self.node.sessions.take(self.session_key()).unwrap_or_else(|| self.new_session())
+        let kept = self.node.sessions.take(self.session_key());
+        let mut session = kept.unwrap_or_else(|| Session::new(self.node));
+        session.matches.expect(self.segments.iter().map(|(index, _)| *index));
+        session
     }
 
     async fn on_matches<T>(
@@ -210,16 +170,15 @@ impl Leaf<'_> {
         compute: impl Fn(lakepin_blocks::Result<Vec<Scope>>) -> lakepin_blocks::Result<T>,
     ) -> Result<T> {
         let Session { reads, matches, .. } = session;
-        let places = LazyLock::new(|| {
-            let places = self.segments.iter().enumerate();
-            places.map(|(place, (_, mounted))| (mounted.id(), place)).collect::<HashMap<_, _>>()
+        let by_object = LazyLock::new(|| {
+            self.segments.iter().map(|segment| (segment.1.id(), segment)).collect::<HashMap<_, _>>()
         });
         let arrived = |object| {
             if self.step.light
-                && let Some(&place) = places.get(&object)
+                && let Some((index, mounted)) = by_object.get(&object)
             {
                 // An error shows again when the rows are needed.
-                _ = session.timed(|| matches.of(reads, place, &self.segments[place].1, self.step));
+                _ = session.timed(|| matches.of(reads, *index, mounted, self.step));
             }
         };
         self.drive(session, || compute(matches.scopes(reads, &self.segments, self.step)), arrived)
@@ -256,9 +215,7 @@ impl Leaf<'_> {
         Ok(sums)
     }
 
-    /// A node may be asked about other segments in a later step, if their owner has failed since.
     fn session_key(&self) -> ObjectId {
-        let indexes: Vec<u32> = self.segments.iter().map(|(index, _)| *index).collect();
-        ObjectId::derived((self.step.session, self.version.name.root, indexes))
+        ObjectId::derived((self.step.session, self.version.name.root))
     }
 }

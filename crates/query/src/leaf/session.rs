@@ -27,10 +27,10 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(node: &Node, segments: usize) -> Self {
+    pub fn new(node: &Node) -> Self {
         Self {
             reads: Reads::new(node.cache.clone()),
-            matches: Matches::new(segments),
+            matches: Matches::default(),
             room: node.index_room.clone(),
             taken: Mutex::default(),
             cost: Mutex::default(),

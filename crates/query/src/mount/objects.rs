@@ -11,7 +11,6 @@ use foldhash::{HashMap, HashSet};
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, Wave};
 use lakepin_cluster::NodeCache;
 use lakepin_lake::Storage;
-use lakepin_segment::vector::Hubs;
 use lakepin_serving::residency::Urgency;
 use lakepin_version::IndexStore;
 use parking_lot::Mutex;
@@ -43,8 +42,6 @@ pub struct Objects {
     pub peers: Peers,
     pub mounts: Arc<Mounts>,
     pub store_health: StoreHealth,
-    /// By the field of their vector column.
-    pub hubs: Mutex<HashMap<i32, Hubs>>,
     pub(super) latest_placements: LatestPlacements,
     /// The headers that are held elsewhere, and that others may share.
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
@@ -68,7 +65,6 @@ impl Objects {
             peers,
             mounts: Arc::default(),
             store_health: StoreHealth::default(),
-            hubs: Mutex::default(),
             latest_placements: LatestPlacements::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),

@@ -1,10 +1,21 @@
 //! The data sets: generated ones, and embeddings from a NumPy file.
 
 use fastrand::Rng;
+use lakepin_sandbox::world::{EPISODE_FRAMES, Vectors, World};
 use lakepin_segment::vector::Metric;
 use rayon::prelude::*;
 
 const TRAJECTORY_TERMS: usize = 24;
+/// How far an event moves a row, as shares of the row's length.
+pub const EVENT_STRENGTHS: [f32; 4] = [0.15, 0.3, 0.6, 1.2];
+const EVENTS_A_KIND: usize = 12;
+
+/// One kind of event, which was added to a few rows of unrelated episodes.
+pub struct Event {
+    pub direction: Vec<f32>,
+    /// One of the rows.
+    pub row: usize,
+}
 
 /// Rows in order of arrival, and queries from the same source that are not among them.
 pub struct Data {
@@ -13,6 +24,8 @@ pub struct Data {
     /// Each row's episode. Rows of one episode share their labels.
     pub episodes: Vec<u32>,
     pub held_out: Vec<Vec<f32>>,
+    /// For each strength, as many kinds as there are queries.
+    pub events: Vec<Vec<Event>>,
 }
 
 pub fn bell(rng: &mut Rng) -> f32 {
@@ -41,7 +54,51 @@ impl Data {
             .collect();
         let mut values = Vec::with_capacity(groups.iter().map(Vec::len).sum());
         groups.into_iter().for_each(|group| values.extend(group));
-        Self { dimensions, values, episodes, held_out }
+        Self { dimensions, values, episodes, held_out, events: Vec::new() }
+    }
+
+    /// The frames of the sandbox's table.
+    pub fn sandbox(vectors: Vectors, rows: usize, dimensions: usize, queries: usize) -> Self {
+        let world = World::new(1, dimensions, vectors);
+        let episode = |number: u64| {
+            let episode = world.episode_of(number * EPISODE_FRAMES + EPISODE_FRAMES / 2);
+            episode.frames.clone().flat_map(|frame| world.vector_in(&episode, frame)).collect()
+        };
+        let episodes = 0..rows as u64 / EPISODE_FRAMES + queries as u64;
+        Self::from_groups(dimensions, episodes.into_par_iter().map(episode).collect(), queries)
+    }
+
+    /// Episodes of 150 rows that stand still at a random point, with this much `noise`.
+    pub fn stills(rows: usize, dimensions: usize, noise: f32, queries: usize) -> Self {
+        let episode = |index: usize| {
+            let mut rng = Rng::with_seed(index as u64);
+            let point: Vec<f32> = (0..dimensions).map(|_| bell(&mut rng)).collect();
+            (0..150).flat_map(|_| &point).map(|value| value + noise * bell(&mut rng)).collect()
+        };
+        let episodes = (0..rows / 150 + queries).into_par_iter().map(episode);
+        Self::from_groups(dimensions, episodes.collect(), queries)
+    }
+
+    /// Adds events that last so many `frames`.
+    pub fn add_events(&mut self, frames: usize) {
+        let (mut rng, dimensions) = (Rng::with_seed(4), self.dimensions);
+        let length = |vector: &[f32]| (-Metric::Dot.distance(vector, vector)).sqrt() as f32;
+        for strength in EVENT_STRENGTHS {
+            let mut kinds = Vec::new();
+            for _ in 0..self.held_out.len() {
+                let direction: Vec<f32> = (0..dimensions).map(|_| bell(&mut rng)).collect();
+                let starts = [(); EVENTS_A_KIND].map(|()| rng.usize(..self.rows() - frames));
+                for row in starts.into_iter().flat_map(|start| start..start + frames) {
+                    let row = &mut self.values[row * dimensions..][..dimensions];
+                    let weight = strength * length(row) / length(&direction);
+                    row.iter_mut()
+                        .zip(&direction)
+                        .for_each(|(value, step)| *value += weight * step);
+                }
+                kinds.push(Event { direction, row: starts[0] });
+            }
+            self.events.push(kinds);
+        }
     }
 
     /// Episodes of about 200 frames that wander about a point near their scene, with three episodes
@@ -129,12 +186,16 @@ impl Data {
     }
 
     pub fn shuffle(&mut self) {
-        let mut rng = Rng::with_seed(1);
+        let (mut rng, mut came_from) = (Rng::with_seed(1), Vec::from_iter(0..self.rows()));
         for row in 1..self.rows() {
             let (other, width) = (rng.usize(..row), self.dimensions);
             let (before, from) = self.values.split_at_mut(row * width);
             before[other * width..][..width].swap_with_slice(&mut from[..width]);
             self.episodes.swap(row, other);
+            came_from.swap(row, other);
+        }
+        for event in self.events.iter_mut().flatten() {
+            event.row = came_from.iter().position(|&row| row == event.row).expect("it is there");
         }
     }
 

@@ -18,6 +18,12 @@ pub enum Source {
     Far,
     /// A held-out row, moved across a gap that is the same for all queries, as between modalities.
     Prompt,
+    /// An indexed row less the mean of its episode: what sets that row apart.
+    Difference,
+    /// The direction of a kind of event, by the index of its strength.
+    Event(usize),
+    /// A row that shows such an event.
+    LikeEvent(usize),
 }
 
 #[derive(Clone, Copy)]
@@ -30,6 +36,8 @@ enum Filter {
     Distant(f64, f64),
     /// The rows whose own distance is beyond this quantile, so that thousands nearly tie.
     Beyond(f64),
+    /// All but the example's episode.
+    OtherEpisodes,
 }
 
 pub struct Kind {
@@ -66,6 +74,16 @@ pub const KINDS: &[Kind] = {
         kind("prompt", Prompt, Rows(1.0)),
         kind("prompt, rows 1%", Prompt, Rows(0.01)),
         kind("prompt, episodes 2%", Prompt, Episodes(0.02)),
+        kind("difference", Difference, Rows(1.0)),
+        kind("difference, rows 10%", Difference, Rows(0.1)),
+        kind("event 0.15", Event(0), Rows(1.0)),
+        kind("event 0.3", Event(1), Rows(1.0)),
+        kind("event 0.6", Event(2), Rows(1.0)),
+        kind("event 1.2", Event(3), Rows(1.0)),
+        kind("like event 0.15", LikeEvent(0), OtherEpisodes),
+        kind("like event 0.3", LikeEvent(1), OtherEpisodes),
+        kind("like event 0.6", LikeEvent(2), OtherEpisodes),
+        kind("like event 1.2", LikeEvent(3), OtherEpisodes),
     ]
 };
 
@@ -99,7 +117,7 @@ impl Case {
 
 /// For each of `kinds`, which have one source, a case for each held-out row.
 pub fn cases(data: &Data, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<Vec<Case>> {
-    const QUERIES_A_SCAN: usize = 10;
+    const QUERIES_A_SCAN: usize = 5;
     let of_queries = |seeds: Vec<usize>| {
         let queries = seeds.iter().map(|&seed| query_of(data, kinds[0].source, seed)).collect_vec();
         let mut scores = vec![Vec::new(); queries.len()];
@@ -133,6 +151,21 @@ fn query_of(data: &Data, source: Source, index: usize) -> (Vec<f32>, Option<usiz
         Source::HeldOut => (held_out.clone(), None),
         Source::Like => {
             let row = rng.usize(..data.rows());
+            (data.row(row).to_vec(), Some(row))
+        }
+        Source::Difference => {
+            let row = rng.usize(..data.rows());
+            let of_episode = data.episodes.iter().positions(|&other| other == data.episodes[row]);
+            let (of_episode, mut query) = (of_episode.collect_vec(), data.row(row).to_vec());
+            for &other in &of_episode {
+                let pairs = query.iter_mut().zip(data.row(other));
+                pairs.for_each(|(value, other)| *value -= other / of_episode.len() as f32);
+            }
+            (query, None)
+        }
+        Source::Event(strength) => (data.events[strength][index].direction.clone(), None),
+        Source::LikeEvent(strength) => {
+            let row = data.events[strength][index].row;
             (data.row(row).to_vec(), Some(row))
         }
         Source::Far => (
@@ -183,6 +216,9 @@ fn matches(
         Filter::Distant(..) => (from..to)
             .contains(first_scores[data.episodes[row] as usize].get_or_insert(scores[row])),
         Filter::Beyond(_) => scores[row] >= from,
+        Filter::OtherEpisodes => {
+            left_out.is_none_or(|own| data.episodes[own] != data.episodes[row])
+        }
     };
     RowSet::from_sorted((0..data.rows()).filter(is_match).map(|row| row as u32))
 }

@@ -12,18 +12,21 @@ use arrow::datatypes::{DataType, Field};
 use bytes::Bytes;
 use clap::Parser;
 use itertools::Itertools;
-use lakepin_blocks::{Error, NoCache, ObjectId, ObjectWriter, Reads, UnboundedCache};
-use lakepin_segment::vector::{self, Hubs, Metric, Scope, Search, VectorBuilder, VectorPart};
-use lakepin_segment::{Numbering, RowBits, RowSet};
+use lakepin_blocks::{Cache, NoCache, ObjectId, ObjectWriter, Reads, UnboundedCache};
+use lakepin_sandbox::world::Vectors;
+use lakepin_segment::vector::{
+    Approximate, Candidate, Metric, Request, Scope, Search, Segments, VectorBuilder, VectorPart,
+};
+use lakepin_segment::{Address, Numbering, RowBits, RowSet};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
 use data::Data;
-use kinds::{Case, KINDS, Kind};
+use kinds::{Case, KINDS, Kind, Source};
 
 #[derive(Parser)]
 struct Options {
-    /// `episodes`, `gaussian`, `mixture`, or the path of a `.npy` file.
+    /// `reference`, `curved`, `episodes`, `stills`, `gaussian`, `mixture`, or the path of a `.npy` file.
     data: String,
     #[arg(long, default_value_t = 1_000_000)]
     rows: usize,
@@ -35,6 +38,12 @@ struct Options {
     /// Of the episodes.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The noise of stills, beside the length 1 of their scene.
+    #[arg(long, default_value_t = 0.3)]
+    noise: f32,
+    /// Adds rare events that last so many frames, and the queries that seek them.
+    #[arg(long)]
+    event_frames: Option<usize>,
     /// The rows of each cluster of a mixture.
     #[arg(long, default_value_t = 40)]
     cluster_rows: usize,
@@ -48,6 +57,9 @@ struct Options {
     limit: usize,
     #[arg(long, default_value_t = 100)]
     queries: usize,
+    /// Counts what the searches read when nothing is cached.
+    #[arg(long)]
+    cold: bool,
     /// Only these kinds of query. May repeat.
     #[arg(long)]
     only: Vec<String>,
@@ -95,8 +107,8 @@ struct Index {
 struct Prepared {
     case: Case,
     rows: Vec<RowSet>,
-    /// What is searched for, and its distance from the case's query.
-    query: (Vec<f32>, f32),
+    /// The case's query, or the example's code.
+    query: Approximate,
 }
 
 impl Index {
@@ -113,13 +125,18 @@ impl Index {
                 .for_each(|(_, &number)| rows.insert(number));
             rows.finish()
         };
-        let query = case.like.map_or((case.query.clone(), 0.0), |row| {
-            let segment = self.segments.iter().find(|segment| segment.rows.contains(&row)).unwrap();
-            let number = segment.numbering.number_of[row - segment.rows.start];
-            let decoded =
-                segment.part.approximate(&Reads::new(self.cache.clone()), segment.object, number);
-            decoded.unwrap().map(|decoded| (decoded.values, decoded.error)).unwrap()
-        });
+        let query =
+            case.like.map_or(Approximate { values: case.query.clone(), error: 0.0 }, |row| {
+                let segment =
+                    self.segments.iter().find(|segment| segment.rows.contains(&row)).unwrap();
+                let number = segment.numbering.number_of[row - segment.rows.start];
+                let decoded = segment.part.approximate(
+                    &Reads::new(self.cache.clone()),
+                    segment.object,
+                    number,
+                );
+                decoded.unwrap().unwrap()
+            });
         Prepared { rows: self.segments.iter().map(matches).collect(), query, case }
     }
 
@@ -128,34 +145,41 @@ impl Index {
         segment.rows.start + segment.numbering.arrival_of[number as usize] as usize
     }
 
+    /// The candidates and the cells scanned, and then the waves, requests and megabytes that `cache`
+    /// left to the store.
     fn search(
         &self,
-        reads: &Reads,
+        cache: Arc<dyn Cache>,
         prepared: &Prepared,
-        hubs: &Hubs,
-    ) -> lakepin_blocks::Result<vector::Found> {
-        let scopes = self.segments.iter().zip(&prepared.rows);
-        let scopes =
-            scopes.map(|(built, rows)| Scope { object: built.object, part: &built.part, rows });
+    ) -> (Vec<Candidate>, u64, [f64; 3]) {
+        let scopes = (0..).zip(&self.segments).zip(&prepared.rows);
+        let scopes = scopes.map(|((segment, built), rows)| Scope {
+            segment,
+            object: built.object,
+            part: &built.part,
+            rows,
+        });
         let group_of = |scope, number| prepared.case.group(&self.data, self.arrival(scope, number));
-        let search = Search {
-            query: &prepared.query.0,
-            query_error: prepared.query.1,
-            ceiling: f64::INFINITY,
-            metric: self.metric,
-            limit: self.limit,
-            exhaustive: false,
-            hubs,
+        let file: Arc<str> = "".into();
+        let address = |scope, number| Address {
+            file: file.clone(),
+            position: self.arrival(scope, number) as u64,
+        };
+        let segments = Segments {
+            scopes: &scopes.collect_vec(),
             group_of: prepared.case.groups.map(|_| &group_of as _),
+            addresses_of: &|scope, rows| Ok(rows.iter().map(|&row| address(scope, row)).collect()),
             will_need: &|_, _| {},
         };
-        vector::search(reads, &search, &scopes.collect_vec())
-    }
-
-    /// Recall, candidates, cells, and then a cold search's further waves, requests and megabytes.
-    fn measure(&self, prepared: &Prepared, hubs: &Hubs) -> [f64; 6] {
-        let (reads, mut cold) = (Reads::new(Arc::new(NoCache)), [0.0; 3]);
-        while self.search(&reads, prepared, hubs) == Err(Error::Pending) {
+        let (query, metric, limit) = (prepared.query.clone(), self.metric, self.limit);
+        let request = Request { query, metric, limit, ceiling: f64::INFINITY, exhaustive: false };
+        let mut search = Search::new(request, self.data.rows() as u64);
+        let (reads, mut cold) = (Reads::new(cache), [0.0; 3]);
+        while let Some(round) = search.round() {
+            if let Ok(found) = segments.run(&reads, search.request(), round) {
+                search.advance([found]);
+                continue;
+            }
             cold[0] += 1.0;
             for (object, range) in reads.take_wave() {
                 let bytes =
@@ -164,8 +188,15 @@ impl Index {
                 reads.supply(object, range.start, bytes);
             }
         }
-        let found = self.search(&Reads::new(self.cache.clone()), prepared, hubs).unwrap();
-        let rows = found.candidates.iter().map(|row| self.arrival(row.scope, row.row));
+        let cells = search.scanned_cells();
+        (search.finish(), cells, cold)
+    }
+
+    /// Recall, candidates, cells, and then a cold search's waves, requests and megabytes.
+    fn measure(&self, prepared: &Prepared, cold: bool) -> [f64; 6] {
+        let cache: Arc<dyn Cache> = if cold { Arc::new(NoCache) } else { self.cache.clone() };
+        let (candidates, cells, [waves, requests, megabytes]) = self.search(cache, prepared);
+        let rows = candidates.iter().map(|row| row.address.position as usize);
         let scored = rows.map(|row| {
             (self.exact_metric().distance(&prepared.case.query, self.data.row(row)), row)
         });
@@ -183,14 +214,7 @@ impl Index {
         } else {
             hits.iter().filter(is_right).count() as f64 / best.len() as f64
         };
-        [
-            recall,
-            found.candidates.len() as f64,
-            found.cells.into(),
-            (cold[0] > 1.0).into(),
-            cold[1],
-            cold[2],
-        ]
+        [recall, candidates.len() as f64, cells as f64, waves, requests, megabytes]
     }
 }
 
@@ -204,12 +228,22 @@ fn main() {
             options.queries,
             options.seed,
         ),
+        "reference" => {
+            Data::sandbox(Vectors::Gaussian, options.rows, options.dimensions, options.queries)
+        }
+        "curved" => {
+            Data::sandbox(Vectors::Curved, options.rows, options.dimensions, options.queries)
+        }
+        "stills" => Data::stills(options.rows, options.dimensions, options.noise, options.queries),
         "gaussian" => Data::gaussian(options.rows, options.dimensions, options.queries),
         "mixture" => {
             Data::mixture(options.rows, options.cluster_rows, options.dimensions, options.queries)
         }
         path => Data::npy(path, options.queries),
     };
+    if let Some(frames) = options.event_frames {
+        data.add_events(frames);
+    }
     if options.shuffle {
         data.shuffle();
     }
@@ -239,39 +273,34 @@ fn main() {
         Arc::new(UnboundedCache { disk: RwLock::new(objects), ..UnboundedCache::default() });
     let index = Index { data, segments, cache, metric: options.metric, limit: options.limit };
 
-    println!("{:24} recall candidates   cells warm ms | second wave requests      MB", "kind");
-    let is_wanted =
-        |kind: &&Kind| options.only.is_empty() || options.only.iter().any(|name| name == kind.name);
+    println!("{:24} recall candidates   cells warm ms | waves requests      MB", "kind");
+    let is_wanted = |kind: &&Kind| {
+        let needs_events = matches!(kind.source, Source::Event(_) | Source::LikeEvent(_));
+        (options.event_frames.is_some() || !needs_events)
+            && (options.only.is_empty() || options.only.iter().any(|name| name == kind.name))
+    };
     for kinds in KINDS.iter().filter(is_wanted).collect_vec().chunk_by(|a, b| a.source == b.source)
     {
         let cases = kinds::cases(&index.data, index.exact_metric(), index.limit, kinds);
         for (kind, cases) in kinds.iter().zip(cases) {
             let prepared: Vec<_> = cases.into_par_iter().map(|case| index.prepare(case)).collect();
-            report(&index, kind.name, &prepared);
+            report(&index, kind.name, &prepared, options.cold);
         }
     }
 }
 
-fn report(index: &Index, name: &str, cases: &[Prepared]) {
-    // Each search has the hubs that those before it found, as on a node that has just started.
-    let mut hubs = Hubs::default();
-    let search = |case| {
-        let before = hubs.clone();
-        let found = index.search(&Reads::new(index.cache.clone()), case, &before).unwrap();
-        found.hubs.iter().for_each(|found| hubs.learn(found));
-        (case, before)
-    };
-    let cases = cases.iter().map(search).collect_vec();
-    let measured: Vec<_> = cases.par_iter().map(|(case, hubs)| index.measure(case, hubs)).collect();
-
-    let start = Instant::now();
-    for (case, hubs) in &cases {
-        index.search(&Reads::new(index.cache.clone()), case, hubs).unwrap();
+fn report(index: &Index, name: &str, cases: &[Prepared], cold: bool) {
+    let measured: Vec<_> = cases.par_iter().map(|case| index.measure(case, cold)).collect();
+    let search_all = || cases.iter().for_each(|case| _ = index.search(index.cache.clone(), case));
+    if cold {
+        search_all();
     }
+    let start = Instant::now();
+    search_all();
     let warm_ms = start.elapsed().as_secs_f64() * 1e3 / cases.len() as f64;
     let mean = |column| measured.iter().map(|row| row[column]).sum::<f64>() / cases.len() as f64;
-    let [recall, candidates, cells, second, requests, megabytes] = std::array::from_fn(mean);
+    let [recall, candidates, cells, waves, requests, megabytes] = std::array::from_fn(mean);
     println!(
-        "{name:24} {recall:6.3} {candidates:10.1} {cells:7.0} {warm_ms:7.3} | {second:11.2} {requests:8.0} {megabytes:7.1}"
+        "{name:24} {recall:6.3} {candidates:10.1} {cells:7.0} {warm_ms:7.3} | {waves:5.1} {requests:8.0} {megabytes:7.1}"
     );
 }

@@ -67,35 +67,13 @@ pub(super) fn cells(points: &Points) -> Vec<Vec<u32>> {
     occupied.flat_map(split).collect()
 }
 
-/// The mean of each cell without its wild points, which would drag it away from all the others.
-pub(super) fn centroids(points: &Points, cells: &[Vec<u32>]) -> Points {
-    const MAX_TRIMS: usize = 16;
-    const WILD_SQUARED_RADII: f32 = 16.0;
-    let (mut centroids, mut scratch) = (points.select(0..0), Scratch::default());
-    for cell in cells {
-        let mut tame = cell.clone();
-        for trims in 0.. {
-            let (mean, members) = (points.means(&[&tame]), points.select(tame.iter().copied()));
-            let distances = mean.distances(0, &members, &mut scratch);
-            let most = WILD_SQUARED_RADII * median(distances.to_vec());
-            let mut is_tame = distances.iter().map(|&distance| distance <= most);
-            tame.retain(|_| is_tame.next() == Some(true));
-            if tame.len() == members.len() || trims == MAX_TRIMS {
-                centroids.push_from(&mean, 0);
-                break;
-            }
-        }
-    }
-    centroids
-}
-
 /// Small groups of near points. Frames of a video arrive in such groups, and need no splitting.
 fn clumps(points: &Points, all: &[u32]) -> Vec<Vec<u32>> {
     let (mut clumps, mut loose) = (Vec::new(), Vec::new());
     let is_step = |&point: &u32, &next: &u32| {
         let distant =
             point.checked_sub(RUN_LAG).unwrap_or((point + RUN_LAG).min(all.len() as u32 - 1));
-        let [step, leap] = points.distances_within(point, [next, distant]);
+        let [step, leap] = [next, distant].map(|other| points.distance(point, points, other));
         step < leap / 4.0
     };
     for run in all.chunk_by(is_step) {

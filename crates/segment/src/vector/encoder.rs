@@ -9,8 +9,9 @@ use lakepin_blocks::ObjectWriter;
 
 use super::clustering;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
-use super::floats::{add_bytes, product_with_bytes};
-use super::metric::norm;
+use super::entries::EntriesBuilder;
+use super::floats::add_bytes;
+use super::outliers;
 use super::part::{Cell, FINE_BLOCK_ROWS, Header};
 use super::points::Points;
 use super::rotation::{Rotation, width_for};
@@ -21,20 +22,15 @@ const MAX_BATCH_ROWS: usize = 1 << 20;
 const MAX_BATCH_VALUES: usize = 1 << 29;
 /// Where near rows arrive together, a larger batch than this gives no better cells.
 const ORDERED_BATCH_ROWS: usize = 1 << 15;
-const CELLS_A_PROBE: usize = 4;
-const MAX_PROBES: usize = 256;
-/// The header's `lean` is measured on one row in this many.
-const ONE_LEAN_IN: usize = 16;
 
 pub(super) struct Encoder {
     header: Header,
     rotation: Rotation,
     waiting: Waiting,
     batches: Vec<Batch>,
+    entries: EntriesBuilder,
     /// The arrival of each row of the finished batches, by cell.
     arrivals: Vec<u32>,
-    /// The sum of some squared cosines between a residual and its centroid, and their number.
-    leans: (f64, u32),
 }
 
 struct Batch {
@@ -51,8 +47,8 @@ impl Encoder {
             rotation: Rotation::new(dimensions),
             waiting: Waiting::new(width_for(dimensions)),
             batches: Vec::new(),
+            entries: EntriesBuilder::default(),
             arrivals: Vec::new(),
-            leans: (0.0, 0),
         }
     }
 
@@ -79,8 +75,11 @@ impl Encoder {
         let unit = self.waiting.typical_distance(&self.header.centre);
         let mut points = Points::with_capacity(self.waiting.width, self.waiting.arrivals.len());
         self.waiting.replay(&self.header.centre, |_, row| points.push(row, unit))?;
-        let cells = clustering::cells(&points);
-        let centroids = clustering::centroids(&points, &cells);
+        let (cells, ordinary) = outliers::set_apart(&points, clustering::cells(&points));
+        let centroids = points.means(&cells);
+        for (cell, rows) in (0..).zip(&cells) {
+            self.entries.push(&points, rows, centroids.get(cell), ordinary, unit);
+        }
         drop(points);
 
         let (codes, radii) = self.encode(&cells, &centroids, unit)?;
@@ -113,9 +112,6 @@ impl Encoder {
         self.waiting.replay(&self.header.centre, |index, row| {
             let (centroid, step) = centroids.get(cell_of[index]);
             add_bytes(row, centroid, -step * unit);
-            if index % ONE_LEAN_IN == 0 {
-                self.leans = (self.leans.0 + squared_cosine(row, centroid), self.leans.1 + 1);
-            }
             let (coarse, fine) = codes[index * stride..][..stride].split_at_mut(split);
             codes::encode(row, &mut levels, coarse, fine);
             radii.push(Coarse::of(coarse).radius);
@@ -128,18 +124,14 @@ impl Encoder {
         if !self.waiting.arrivals.is_empty() {
             self.finish_batch()?;
         }
-        let Self { mut header, waiting: Waiting { width, .. }, batches, arrivals, leans, .. } =
+        let Self { mut header, waiting: Waiting { width, .. }, batches, arrivals, entries, .. } =
             self;
-        (header.offset, header.lean) =
-            (out.position(), (leans.0 / f64::from(leans.1)).sqrt() as f32);
+        header.entries = entries.finish(width, out);
+        header.offset = out.position();
         let (split, stride) = (coarse_bytes(width), coarse_bytes(width) + fine_bytes(width));
-        let rows_a_probe =
-            arrivals.len().div_ceil((header.cells.len() / CELLS_A_PROBE).clamp(1, MAX_PROBES));
         let mut block = Vec::new();
         for Batch { codes, cells } in batches {
             let codes = Rows { bytes: &codes, stride };
-            let sampled = cells.iter().flatten().skip(rows_a_probe / 2).step_by(rows_a_probe);
-            header.probes.extend(sampled.flat_map(|&row| &codes.get(row)[..width / 8]));
             for members in &cells {
                 members.iter().for_each(|&row| prefetch(codes.get(row)));
                 let fine =
@@ -153,10 +145,4 @@ impl Encoder {
         }
         Ok((header, arrivals))
     }
-}
-
-fn squared_cosine(values: &[f32], bytes: &[i8]) -> f64 {
-    let length = norm(values).max(1e-35);
-    let squares: i32 = bytes.iter().map(|&byte| i32::from(byte).pow(2)).sum();
-    (product_with_bytes(values, bytes, length as f32) / length).powi(2) / f64::from(squares.max(1))
 }

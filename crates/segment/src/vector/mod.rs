@@ -1,40 +1,44 @@
 //! Nearest-neighbour search over cells of quantised vectors.
 //!
 //! Building: `rotation` turns each vector, `clustering` gathers the `points` into cells of about
-//! 128, and `codes` encodes what is left of each after its cell's centroid. `part` is the layout.
+//! 128, `outliers` gives the rows that stick out cells of their own, and `codes` encodes what is left
+//! of each row after its cell's centroid. `part` is the layout.
 //!
-//! Searching: `ranking` roughly orders the cells that hold matches, `frontier` picks from them until
-//! the `risk` of a better row in the others is small, and `scan` scores their rows. `search` ties
-//! these together, and starts a far query from the `hubs` that earlier ones found.
+//! Searching: one `search` decides for the whole table which cells are scanned, in `rounds`. In a
+//! round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
+//! a holder returns never depends on which other segments it has, so neither do the hits.
 
 mod builder;
+mod candidate;
 mod clustering;
 mod codes;
 mod encoder;
+mod entries;
 mod floats;
-mod frontier;
-mod hubs;
 mod metric;
+mod moments;
 mod order;
+mod outliers;
 mod part;
 mod points;
 mod query;
 mod ranking;
-mod risk;
 mod rotation;
+mod rounds;
 mod scan;
 mod search;
 mod shelf;
 mod shortlist;
+mod signs;
 mod simd;
-mod spread;
 #[cfg(test)]
 mod tests;
 mod waiting;
 
 pub use builder::VectorBuilder;
-pub use hubs::{Hub, Hubs};
+pub use candidate::Candidate;
 pub use metric::{Metric, values};
 pub use part::{Approximate, VectorPart};
-pub use search::{Candidate, Found, Scope, Search, search};
+pub use rounds::{CellId, Found, Request, Round, Scope, Segments};
+pub use search::Search;
 pub use shortlist::shortlist;

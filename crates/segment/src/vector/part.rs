@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
-use super::floats::add_bytes;
+use super::entries::BLOCK_CELLS;
+use super::floats::{add_bytes, median};
 use super::metric::norm;
 use super::order::Order;
 use super::query::ROUNDING;
@@ -23,6 +24,7 @@ use crate::{Partition, RowSet};
 /// With more, a sum of products of bytes could overflow.
 pub(super) const MAX_DIMENSIONS: usize = 1 << 16;
 pub(super) const FINE_BLOCK_ROWS: u32 = 16;
+const SAMPLED_ROWS: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Header {
@@ -33,14 +35,16 @@ pub(super) struct Header {
     pub cells: Vec<Cell>,
     /// Each cell's centroid, in its `step`s. Residuals are taken against exactly this.
     pub centroids: Vec<i8>,
-    /// The signs of a sample of residuals, which show how they spread in a query's direction.
-    pub probes: Vec<u8>,
-    /// The root mean square of the cosines between residuals and their centroids.
-    pub lean: f32,
+    /// A sample of residuals and a measure of them, which no search reads.
+    #[serde(skip_serializing, deserialize_with = "lakepin_blocks::only_in_format_1")]
+    pub _sample: (Vec<u8>, f32),
     /// Where the first cell starts.
     pub offset: u64,
     /// The permutation, if the segment's rows are not numbered in the order of these cells.
     pub order: Option<Block>,
+    /// The blocks of the cells' entries. Format 1 has none.
+    #[serde(deserialize_with = "lakepin_blocks::since_format_2")]
+    pub entries: Vec<Block>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -86,6 +90,8 @@ pub struct VectorPart {
     pub(super) header: Header,
     pub(super) width: usize,
     pub(super) centre_length: f64,
+    /// About how far rows lie from the centre.
+    pub(super) typical_length: f32,
     /// The places of each cell's rows.
     pub(super) partition: Partition,
     /// Where each cell starts in the object, and then where the last ends.
@@ -110,6 +116,7 @@ impl TryFrom<Header> for VectorPart {
             && header.centroids.len() == width * header.cells.len()
             && header.cells.len() < u32::MAX as usize / MAX_CELL_ROWS
             && header.cells.iter().all(Cell::is_valid)
+            && [0, header.cells.len().div_ceil(BLOCK_CELLS)].contains(&header.entries.len())
             && header.offset < u64::MAX / 2;
         is_valid.then(|| Self::new(header)).ok_or("a vector part's header contradicts itself")
     }
@@ -150,7 +157,16 @@ impl VectorPart {
             sketch.scales.push(Coarse::of(&code).scale);
             sketch.outer_radii.push(cell.outer);
         }
-        Self { centre_length: norm(&header.centre), header, width, partition, offsets, sketch }
+        let length_at = |place| {
+            let cell = partition.part_of(place) as usize;
+            sketch.lengths[cell].hypot(cells[cell].typical)
+        };
+        let sampled = (0..partition.rows()).step_by(partition.rows() as usize / SAMPLED_ROWS + 1);
+        let typical_length =
+            if cells.is_empty() { 0.0 } else { median(sampled.map(length_at).collect()) };
+        let typical_length = typical_length.max(1e-35);
+        let centre_length = norm(&header.centre);
+        Self { centre_length, typical_length, header, width, partition, offsets, sketch }
     }
 
     /// The length of its vectors, unless no row is rankable.
@@ -172,31 +188,6 @@ impl VectorPart {
     /// The rows that have a score.
     pub fn rankable(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
         Ok(self.order(reads, object)?.numbers_at(&RowSet::all(self.rankable_rows())))
-    }
-
-    /// Cuts those of `rows` that have a score into slices of whole cells, each with the bytes of its
-    /// cells. Only a slice of one cell takes more than `most_bytes`.
-    pub fn slices(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        rows: &RowSet,
-        most_bytes: u64,
-    ) -> Result<Vec<(RowSet, u64)>> {
-        let order = self.order(reads, object)?;
-        let places = order.places_of(rows);
-        let mut slices: Vec<(Range<u32>, u64)> = Vec::new();
-        for cell in self.partition.touched_by(&places) {
-            let cell_bytes = u64::from(self.whole_cell(cell).len);
-            match slices.last_mut() {
-                Some((range, bytes)) if *bytes + cell_bytes <= most_bytes => {
-                    (range.end, *bytes) = (self.places(cell).end, *bytes + cell_bytes);
-                }
-                _ => slices.push((self.places(cell), cell_bytes)),
-            }
-        }
-        let rows_at = |range| order.numbers_at(&RowSet::from_sorted(places.iter_range(range)));
-        Ok(slices.into_iter().map(|(range, bytes)| (rows_at(range), bytes)).collect())
     }
 
     /// A row's vector as its code gives it, unless it has no score.
@@ -252,15 +243,6 @@ impl VectorPart {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
         prefetch(&self.header.cells[cell as usize..][..1]);
         prefetch(self.partition.bounds(cell));
-    }
-
-    /// About how far rows lie from the centre.
-    pub(super) fn typical_length(&self) -> f32 {
-        let sampled = [1, 3, 5].map(|sixths| self.cells() * sixths / 6);
-        let mut lengths =
-            sampled.map(|cell| self.sketch.lengths[cell].max(self.header.cells[cell].typical));
-        lengths.sort_unstable_by(f32::total_cmp);
-        lengths[1]
     }
 
     /// No vector on the way to a residual of `cell` is longer than this.

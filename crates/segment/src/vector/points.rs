@@ -118,16 +118,13 @@ impl Points {
         &scratch.distances
     }
 
-    /// The squared distances from one point to two more.
-    pub fn distances_within(&self, point: u32, others: [u32; 2]) -> [f32; 2] {
-        let ((bytes, step), mut products) = (self.get(point), [0; 2]);
-        let rows = Rows { bytes: bytemuck::cast_slice(&self.bytes), stride: self.width };
-        byte_products(bytes, rows, &others, &mut products);
-        [0, 1].map(|index| {
-            let other = others[index] as usize;
-            let norms = self.squared_norms[point as usize] + self.squared_norms[other];
-            (norms - 2.0 * step * self.steps[other] * products[index] as f32).abs()
-        })
+    /// The squared distance from one point to one of `others`.
+    pub fn distance(&self, point: u32, others: &Self, other: u32) -> f32 {
+        let ((bytes, step), mut product) = (self.get(point), [0]);
+        let rows = Rows { bytes: bytemuck::cast_slice(&others.bytes), stride: self.width };
+        byte_products(bytes, rows, &[other], &mut product);
+        let norms = self.squared_norm(point) + others.squared_norm(other);
+        (norms - 2.0 * step * others.steps[other as usize] * product[0] as f32).abs()
     }
 
     /// The index of the nearest of `others` to one point, and its squared distance.

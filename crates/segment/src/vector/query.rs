@@ -12,40 +12,34 @@
 
 use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
 
+use super::candidate::{Estimate, WIDE};
 use super::floats::{add_bytes, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
 use super::order::Order;
 use super::part::VectorPart;
+use super::ranking::HOPED_COSINE;
 use super::rotation::{Rotation, SHRINK, width_for};
-use super::search::{Scope, Search};
+use super::rounds::{CellId, Request, Scope, Segments};
 use super::shortlist::Cuts;
+use super::simd::prefetch;
 use crate::RowSet;
 
 /// The most that rounding moves a vector on its way into a code, as a share of its length.
 pub(super) const ROUNDING: f64 = 5e-6;
 /// Rounding is seldom more than this share of its most.
 const USUAL_ROUNDING: f64 = 0.1;
-/// The mean square of a centroid value's rounding is a twelfth of a squared step, and seldom this much.
-const CENTROID_ROUNDING: f64 = 1.0 / 8.0;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
-/// A query is far when it lies this many times as far from the centre as rows do.
-const FAR_LENGTHS: f64 = 1.5;
-/// With fewer best rows than this, where they were found would say little about where others are.
-const MIN_TRACKED: usize = 8;
-
 pub(super) struct Query<'a> {
-    pub search: &'a Search<'a>,
-    /// How many of the best rows are tracked.
-    pub limit: usize,
+    pub request: &'a Request,
+    pub segments: &'a Segments<'a>,
     pub width: usize,
     pub is_dot: bool,
-    /// Whether it is far from the rows of most targets, as a text prompt is from images.
-    pub is_far: bool,
+    /// In ascending order of their segments.
     pub targets: Vec<Target<'a>>,
     rotated: Vec<f32>,
-    length: f64,
+    pub length: f64,
     /// How far the true query may lie from `rotated`.
     error: f64,
 }
@@ -53,6 +47,7 @@ pub(super) struct Query<'a> {
 /// A scope that has a rankable row.
 pub(super) struct Target<'a> {
     pub scope: usize,
+    pub segment: u32,
     pub object: ObjectId,
     pub part: &'a VectorPart,
     pub order: Order,
@@ -64,6 +59,29 @@ pub(super) struct Target<'a> {
     pub arm: Vec<f32>,
     pub arm_length: f64,
     pub base: f64,
+}
+
+impl Target<'_> {
+    pub fn cell_id(&self, cell: u32) -> CellId {
+        CellId { segment: self.segment, cell }
+    }
+
+    pub fn matching_cells(&self) -> impl Iterator<Item = CellId> {
+        self.part.partition.touched_by(&self.places).into_iter().map(|cell| self.cell_id(cell))
+    }
+
+    pub fn has_match(&self, cell: u32) -> bool {
+        self.matches_in(cell) > 0
+    }
+
+    fn matches_in(&self, cell: u32) -> u32 {
+        let places = self.part.places(cell);
+        if places.end <= self.all_below {
+            places.len() as u32
+        } else {
+            self.places.count_range(places)
+        }
+    }
 }
 
 /// What a cell fixes of its rows' scores.
@@ -81,63 +99,77 @@ impl Pivot {
     }
 }
 
-impl Target<'_> {
-    pub fn matches_in(&self, cell: u32) -> u32 {
-        let places = self.part.places(cell);
-        if places.end <= self.all_below {
-            places.len() as u32
-        } else {
-            self.places.count_range(places)
+/// A cell that holds a match, and what its header says of its rows' scores.
+pub(super) struct Visit<'a> {
+    pub target: &'a Target<'a>,
+    pub cell: u32,
+    pub matches: u32,
+    pub pivot: Pivot,
+    /// The greatest radius of its rows.
+    pub outer: f64,
+    /// How far the query's own error and rounding may move a score.
+    pub drift: f64,
+    /// The least score that a row may have.
+    pub bound: f64,
+    /// The least score that a row is likely to have.
+    pub hope: f64,
+}
+
+impl Visit<'_> {
+    pub fn id(&self) -> CellId {
+        self.target.cell_id(self.cell)
+    }
+
+    pub fn first_place(&self) -> u32 {
+        self.target.part.places(self.cell).start
+    }
+
+    /// Starts to bring what a scan of the cell's first `layer` needs into the processor's cache.
+    pub fn prefetch(&self, layer: &[u8]) {
+        const MOSTLY_MATCHING_ROWS: u32 = 32;
+        let Target { part, places, .. } = self.target;
+        part.prefetch(self.cell);
+        if self.matches > MOSTLY_MATCHING_ROWS {
+            return prefetch(layer);
         }
+        let (rows, first) = (part.coarse_rows(layer), self.first_place());
+        places.iter_range(part.places(self.cell)).for_each(|at| prefetch(rows.get(at - first)));
     }
 }
 
 impl<'a> Query<'a> {
-    pub fn new(reads: &Reads, search: &'a Search<'a>, scopes: &'a [Scope<'a>]) -> Result<Self> {
-        let (dimensions, is_dot) = (search.query.len(), search.metric == Metric::Dot);
-        let scale = search.metric.scale_of(search.query);
+    /// The query for some of the `scopes` of `segments`.
+    pub fn new(
+        reads: &Reads,
+        request: &'a Request,
+        segments: &'a Segments<'a>,
+        scopes: impl Iterator<Item = usize>,
+    ) -> Result<Self> {
+        let values = &request.query.values;
+        let scale = request.metric.scale_of(values);
         let scale = scale.ok_or_else(|| Error::corrupt("the query vector has no score"))?;
-        let mut rotated = vec![0.0; width_for(dimensions)];
-        Rotation::new(dimensions).apply(search.query, scale, &mut rotated);
+        let mut rotated = vec![0.0; width_for(values.len())];
+        Rotation::new(values.len()).apply(values, scale, &mut rotated);
         let mut query = Self {
-            search,
-            limit: search.limit.max(MIN_TRACKED),
+            request,
+            segments,
             width: rotated.len(),
-            is_dot,
-            is_far: false,
+            is_dot: request.metric == Metric::Dot,
             targets: Vec::new(),
-            length: norm(&rotated),
-            error: f64::from(search.query_error) * scale * SHRINK,
+            length: norm(&rotated).max(1e-300),
+            error: f64::from(request.query.error) * scale * SHRINK,
             rotated,
         };
-        let useful =
-            |(_, scope): &(usize, &Scope)| !scope.rows.is_empty() && scope.part.cells() > 0;
-        let scopes = scopes.iter().enumerate().filter(useful);
-        query.targets = all(scopes.map(|(index, scope)| query.target(reads, index, scope)))?;
-        let far = query.targets.iter().filter(|target| query.is_far_from(target));
-        query.is_far = far.count() * 2 > query.targets.len();
+        let useful = scopes.filter(|&index| {
+            let Scope { part, rows, .. } = segments.scopes[index];
+            !rows.is_empty() && part.dimensions() == Some(values.len())
+        });
+        query.targets = all(useful.map(|index| query.target(reads, index)))?;
         Ok(query)
     }
 
-    fn is_far_from(&self, target: &Target) -> bool {
-        let (spread, centre) = (f64::from(target.part.typical_length()), target.part.centre_length);
-        let mut squared_distance = target.base;
-        if self.is_dot {
-            // Only the query's direction matters, so it is taken to be as long as a row.
-            let length = spread.hypot(centre);
-            squared_distance =
-                length * (length + 2.0 * target.base / self.length) + centre * centre;
-        }
-        squared_distance > (FAR_LENGTHS * spread).powi(2)
-    }
-
-    fn target(&self, reads: &Reads, index: usize, scope: &Scope<'a>) -> Result<Target<'a>> {
-        let &Scope { object, part, rows } = scope;
-        let (expected, found) = (part.header.dimensions, self.search.query.len());
-        if found != expected {
-            let cause = format!("{object} has vectors of {expected} dimensions, not {found}");
-            return Err(Error::Corrupt(cause));
-        }
+    fn target(&self, reads: &Reads, scope: usize) -> Result<Target<'a>> {
+        let Scope { segment, object, part, rows } = self.segments.scopes[scope];
         let order = part.order(reads, object)?;
         let mut arm = self.rotated.clone();
         let (arm_length, base) = if self.is_dot {
@@ -149,7 +181,48 @@ impl<'a> Query<'a> {
         };
         let places = order.places_of(rows);
         let all_below = if places.len() == places.end() { places.len() } else { 0 };
-        Ok(Target { scope: index, object, part, order, places, all_below, arm, arm_length, base })
+        Ok(Target { scope, segment, object, part, order, places, all_below, arm, arm_length, base })
+    }
+
+    /// Those of `cells`, which are in ascending order, that hold a match.
+    pub fn visits(&self, mut cells: &[CellId]) -> Vec<Visit<'_>> {
+        const AHEAD: usize = 8;
+        let mut visits = Vec::with_capacity(cells.len());
+        for target in &self.targets {
+            cells = &cells[cells.partition_point(|cell| cell.segment < target.segment)..];
+            let own = &cells[..cells.partition_point(|cell| cell.segment == target.segment)];
+            own.iter().take(AHEAD).for_each(|next| target.part.prefetch(next.cell));
+            for (index, id) in own.iter().enumerate() {
+                own.get(index + AHEAD).inspect(|next| target.part.prefetch(next.cell));
+                visits.extend(self.visit(target, id.cell));
+            }
+        }
+        visits
+    }
+
+    fn visit<'b>(&self, target: &'b Target<'b>, cell: u32) -> Option<Visit<'b>> {
+        let matches = Some(target.matches_in(cell)).filter(|&matches| matches > 0)?;
+        let (pivot, stored) = (self.pivot(target, cell), &target.part.header.cells[cell as usize]);
+        let outer = f64::from(stored.outer);
+        let (through_product, beyond) =
+            self.drift(target, cell, (pivot.arm_length + outer).powi(2));
+        let share = if self.request.exhaustive { 1.0 } else { WIDE / (self.width as f64).sqrt() };
+        let drift = through_product * share + beyond;
+        let reach = outer * (1.0 + 10.0 * ROUNDING);
+        let nearest = match self.is_dot {
+            true => pivot.base - pivot.arm_length * reach,
+            false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
+        };
+        let (bound, hope) = (nearest - drift, self.hope(pivot, stored.inner, stored.outer));
+        Some(Visit { target, cell, matches, pivot, outer, drift, bound, hope })
+    }
+
+    /// The score of a row that leans to the query, at the best radius from `inner` to `outer`.
+    pub fn hope(&self, pivot: Pivot, inner: f32, outer: f32) -> f64 {
+        let pull = HOPED_COSINE * pivot.arm_length;
+        let wanted = if self.is_dot { f64::INFINITY } else { pull };
+        let radius = wanted.max(inner.into()).min(outer.into());
+        pivot.score(self.is_dot, radius, pull * radius)
     }
 
     /// A cell's pivot in single precision, whose base errs only on the low side.
@@ -167,10 +240,7 @@ impl<'a> Query<'a> {
         }
         let unit = (target.arm_length as f32).max(step).max(1e-35);
         let arm_length = distance_to_bytes(&target.arm, centroid, step, unit);
-        // The centroid's own rounding is in the arm and in every residual, so they lean together by
-        // its square. That decides which cells to scan when the rows lie closer than a step.
-        let lean = CENTROID_ROUNDING * self.width as f64 * f64::from(step).powi(2);
-        Pivot { base: arm_length * arm_length * (1.0 - rounding) - 2.0 * lean, arm_length }
+        Pivot { base: arm_length * arm_length * (1.0 - rounding), arm_length }
     }
 
     /// Writes a cell's arm.
@@ -199,7 +269,7 @@ impl<'a> Query<'a> {
 
     /// The group of the row at `place`, if the search has groups.
     pub fn group_at(&self, target: &Target, place: u32) -> Option<u64> {
-        self.search.group_of.map(|group_of| group_of(target.scope, target.order.number_at(place)))
+        self.segments.group_of.map(|group_of| group_of(target.scope, target.order.number_at(place)))
     }
 
     /// The factor of `arm·r` in a score.
@@ -213,10 +283,49 @@ impl<'a> Query<'a> {
         if self.is_dot { pivot.arm_length } else { pivot.arm_length.min(score.max(0.0).sqrt()) }
     }
 
+    /// The least score of a row whose code gives `score` and is up to `error` off along the arm.
+    pub fn floor(&self, pivot: Pivot, score: f64, error: f64) -> f64 {
+        let by_arm = score - self.leverage() * pivot.arm_length * error;
+        if self.is_dot || score <= 0.0 {
+            return by_arm;
+        }
+        by_arm.max(((score + error * error).sqrt() - error).powi(2))
+    }
+
+    /// What is known of a row of `radius` whose code gives `score` and is `error` off.
+    pub fn estimate(
+        &self,
+        visit: &Visit,
+        pivot: Pivot,
+        radius: f64,
+        error: f64,
+        score: f64,
+    ) -> Estimate {
+        let worst = ((score.max(0.0) + error * error).sqrt() + error).powi(2);
+        let coding = self.leverage() * self.exposed_length(pivot, worst) * error;
+        let (drift, beyond) = self.drift(visit.target, visit.cell, worst);
+        let lever = self.leverage() * pivot.arm_length + if self.is_dot { 0.0 } else { radius };
+        let certain = beyond + ROUNDING * radius * lever;
+        // Vectors that lost their digits, to underflow or beside a far longer centre, have equal
+        // codes without being copies.
+        let reach = visit.target.part.reach(visit.cell);
+        let is_tiny = reach.min(self.length) * ROUNDING < UNDERFLOW
+            || !self.is_dot && self.length + worst.sqrt() < reach / 100.0;
+        let (certain, deviation) = match self.request.exhaustive || is_tiny {
+            true => (certain + coding + drift, 0.0),
+            // The query's error moves near rows alike, so only part of it changes their order.
+            false => {
+                (certain, ((coding * coding + drift * drift / 2.0) / self.width as f64).sqrt())
+            }
+        };
+        let tells_copies = !(self.request.exhaustive || is_tiny);
+        Estimate { score, certain, deviation, floor: f64::NEG_INFINITY, tells_copies }
+    }
+
     /// What the query's own error and rounding do to a `score` in `cell`: the most that they move
     /// it through an inner product, and the most beyond that.
-    pub fn drift(&self, target: &Target, cell: u32, score: f64) -> (f64, f64) {
-        let rounding = if self.search.exhaustive { ROUNDING } else { ROUNDING * USUAL_ROUNDING };
+    fn drift(&self, target: &Target, cell: u32, score: f64) -> (f64, f64) {
+        let rounding = if self.request.exhaustive { ROUNDING } else { ROUNDING * USUAL_ROUNDING };
         let reach = target.part.reach(cell) + UNDERFLOW;
         if self.is_dot {
             let rounded = 2.0 * rounding * self.length * reach + UNDERFLOW * (self.length + reach);
@@ -226,28 +335,23 @@ impl<'a> Query<'a> {
         (2.0 * blur * score.max(0.0).sqrt(), 3.0 * blur * blur)
     }
 
-    /// The score that the single-precision steps must let through so that an exhaustive search
-    /// loses no row of `cell` whose true score is within `cut`.
-    pub fn widened(&self, target: &Target, cell: u32, pivot: Pivot, cut: f64) -> f64 {
-        if cut.is_infinite() {
-            return cut;
-        }
-        let outer = f64::from(target.part.header.cells[cell as usize].outer);
-        let (through_product, beyond) = self.drift(target, cell, cut);
-        let lever = self.leverage() * pivot.arm_length + if self.is_dot { 0.0 } else { outer };
-        cut + through_product + beyond + 10.0 * ROUNDING * lever * outer
+    /// A score in the API's units. The factor is a power of two, so nothing is rounded.
+    pub fn published(&self, score: f64) -> f64 {
+        let halved = if self.request.metric == Metric::Cosine { 0.5 } else { 1.0 };
+        score * halved / (SHRINK * SHRINK)
     }
 
-    /// A score in the API's units.
-    pub fn published(&self, score: f64) -> f64 {
-        let halved = if self.search.metric == Metric::Cosine { 0.5 } else { 1.0 };
-        score * halved / (SHRINK * SHRINK)
+    pub fn published_estimate(&self, estimate: Estimate) -> Estimate {
+        let Estimate { score, certain, deviation, floor, tells_copies } = estimate;
+        let [score, certain, deviation, floor] =
+            [score, certain, deviation, floor].map(|score| self.published(score));
+        Estimate { score, certain, deviation, floor, tells_copies }
     }
 
     /// The cuts that these scores make, with their groups.
     pub fn cuts(&self, scores: impl Iterator<Item = (f64, Option<u64>)>) -> Cuts {
-        let mut cuts = Cuts::of(scores, self.limit);
-        cuts.overall = cuts.overall.min(self.search.ceiling / self.published(1.0));
+        let mut cuts = Cuts::of(scores, self.request.limit);
+        cuts.overall = cuts.overall.min(self.request.ceiling / self.published(1.0));
         cuts
     }
 }

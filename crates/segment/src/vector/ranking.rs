@@ -1,107 +1,169 @@
-//! A rough order of all cells that may hold a match, from their centroids' signs alone.
+//! Finds the most promising cells among those that hold a match.
+//!
+//! A cell's *key* is the best score that it may be hoped to hold, as a length, so that single
+//! precision holds it for any table. The signs of all centroids give each key a floor. Only the cells
+//! with the lowest floors have their centroids compared, and no key lies below its floor.
 
-use std::ops::Range;
+use std::borrow::Cow;
+use std::cmp::Ordering;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
+use lakepin_blocks::{Reads, Result};
 
-use super::codes::SIGN_NOISE;
+use super::codes::{SIGN_NOISE, coarse_bytes};
+use super::entries::{self, Lifts};
 use super::floats::quantise;
 use super::query::{Query, Target};
+use super::rounds::CellId;
 use super::simd::{Rows, masked_sums, prefetch, vectorised};
-use super::spread::Spread;
 
+/// The best residual of a cell is hoped to point at the query with this cosine.
+pub(super) const HOPED_COSINE: f64 = 0.25;
+/// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems.
+const DOUBT_DEVIATIONS: f64 = 1.5;
 /// Cells are scored this many at a time, in room that stays in the processor's cache.
 const CHUNK: usize = 256;
-/// Probes beyond this many add little.
-const ENOUGH_PROBES: usize = 512;
-/// A cell ranks by the best score that a row would have at this many deviations of its cosine.
-const HOPE_DEVIATIONS: f64 = 3.0;
-const MAX_HOPED_COSINE: f64 = 0.5;
-/// A centroid is taken to be this many deviations of its sketch's error nearer than it seems.
-const DOUBT_DEVIATIONS: f64 = 1.0;
-const SAMPLED_KEYS: usize = 2048;
+/// Taking up a cell costs as much as scanning this many rows.
+const CELL_OVERHEAD_ROWS: u64 = 32;
+const SAMPLED_FLOORS: usize = 2048;
 
-/// The cells of one target that have keys.
-struct Listed {
-    keys: Range<u32>,
-    /// Absent if all have.
+/// The cells of one target that may hold a match.
+pub(super) struct Listed<'a> {
+    target: &'a Target<'a>,
+    /// Absent if so many do that it is cheaper to find out later.
     cells: Option<Vec<u32>>,
+    /// Present if the cells are ranked by their entries.
+    lifts: Option<Lifts>,
 }
 
-pub(super) struct Ranking {
-    /// How residuals spread along the query, as far as the headers tell.
-    pub spread: Spread,
-    listed: Vec<Listed>,
-    /// Smaller is better.
-    keys: Vec<f32>,
-    /// Some of the keys that are beyond `reached`.
-    sample: Vec<f32>,
-    /// The cells whose keys are within this were handed out.
-    reached: f32,
-}
-
-impl Ranking {
-    pub fn new(query: &Query) -> Self {
-        let mut bytes = vec![0; query.width];
-        let spread = probe(query, &mut bytes);
-        let listed = query.targets.iter().map(cells_with_matches).collect_vec();
-        let counts = query.targets.iter().zip(&listed);
-        let count =
-            counts.map(|(target, cells)| cells.as_ref().map_or(target.part.cells(), Vec::len));
-        let mut keys = Vec::with_capacity(count.sum());
-        let hoped_cosine = (HOPE_DEVIATIONS * spread.deviation()).min(MAX_HOPED_COSINE) as f32;
-        let mut scorer = Scorer::new(query, hoped_cosine);
-        let list = |(target, cells): (&Target, Option<Vec<u32>>)| {
-            let first = keys.len() as u32;
-            scorer.score(target, cells.as_deref(), &mut keys);
-            Listed { keys: first..keys.len() as u32, cells }
-        };
-        let listed = query.targets.iter().zip(listed).map(list).collect();
-        let sample = keys.iter().step_by(keys.len() / SAMPLED_KEYS + 1).copied().collect();
-        Self { spread, listed, keys, sample, reached: f32::NEG_INFINITY }
+impl<'a> Listed<'a> {
+    pub fn of(target: &'a Target<'a>) -> Self {
+        const SAMPLED_CELLS: usize = 32;
+        let Target { part, places, .. } = target;
+        let sampled = (0..part.cells() as u32).step_by(part.cells().div_ceil(SAMPLED_CELLS));
+        let is_dense = places.len() >= part.rankable_rows() / 2
+            || places.len() as usize >= part.cells() / 2
+                && part.cells() > 4 * SAMPLED_CELLS
+                && sampled.filter(|&cell| target.has_match(cell)).count() >= SAMPLED_CELLS / 2;
+        Self { target, cells: (!is_dense).then(|| part.partition.touched_by(places)), lifts: None }
     }
 
-    pub fn cells(&self) -> usize {
-        self.keys.len()
+    /// Has the cells ranked by their entries, which takes a wave.
+    pub fn by_entries(self, reads: &Reads, query: &Query) -> Result<Self> {
+        let all = || (0..self.target.part.cells() as u32).collect();
+        let cells: Cow<[u32]> = self.cells.as_deref().map_or_else(all, Cow::Borrowed);
+        let lifts = Some(entries::lifts(reads, self.target, query.is_dot, &cells)?);
+        Ok(Self { lifts, ..self })
     }
 
-    pub fn is_used_up(&self) -> bool {
-        self.reached == f32::INFINITY
+    /// The bytes of signs that a scan of all matches is worth.
+    pub fn scan_bytes(&self) -> u64 {
+        let rows = u64::from(self.target.places.len()) + CELL_OVERHEAD_ROWS * self.len();
+        rows * coarse_bytes(self.target.part.width) as u64
     }
 
-    /// About `count` of the best cells that it has not handed out yet, each after the index of its
-    /// target, ascending.
-    pub fn take(&mut self, count: usize) -> Vec<(u32, u32)> {
-        let rank = count / (self.keys.len() / SAMPLED_KEYS + 1);
-        let mut next = f32::INFINITY;
-        if rank < self.sample.len() {
-            next = *self.sample.select_nth_unstable_by(rank, f32::total_cmp).1;
-            self.sample.retain(|&key| key > next);
+    /// The bytes of the cells' entries, if the part has any.
+    pub fn entry_bytes(&self) -> Option<u64> {
+        let part = self.target.part;
+        let bytes: u64 = part.header.entries.iter().map(|block| u64::from(block.len)).sum();
+        (bytes > 0).then(|| bytes * self.len() / part.cells() as u64)
+    }
+
+    pub fn len(&self) -> u64 {
+        self.cells.as_ref().map_or(self.target.part.cells(), Vec::len) as u64
+    }
+
+    /// Those that do hold a match.
+    pub fn cells(&self) -> impl Iterator<Item = CellId> {
+        match &self.cells {
+            Some(cells) => Either::Left(cells.iter().map(|&cell| self.target.cell_id(cell))),
+            None => Either::Right(self.target.matching_cells()),
         }
-        let indexes = indexes_between(&self.keys, self.reached, next, 2 * count);
-        self.reached = next;
-        let mut target = 0;
-        let locate = |index: u32| {
-            while self.listed[target].keys.end <= index {
-                target += 1;
-            }
-            let Listed { keys, cells } = &self.listed[target];
-            let within = index - keys.start;
-            (target as u32, cells.as_ref().map_or(within, |cells| cells[within as usize]))
+    }
+}
+
+/// The order of a ranking.
+pub(super) fn by_key(a: &(f64, CellId), b: &(f64, CellId)) -> Ordering {
+    a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))
+}
+
+/// The `count` cells with the least keys, each after its key.
+pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Vec<(f64, CellId)> {
+    let mut floors = Vec::with_capacity(listed.iter().map(Listed::len).sum::<u64>() as usize);
+    let mut scorer = Scorer::new(query);
+    listed.iter().for_each(|listed| scorer.score(listed, &mut floors));
+    let stride = floors.len() / SAMPLED_FLOORS + 1;
+    let mut sample = floors.iter().step_by(stride).copied().collect_vec();
+
+    let (mut best, mut reached, mut wanted) = (Vec::new(), f32::NEG_INFINITY, count);
+    let mut last_key = f64::INFINITY;
+    while f64::from(reached) < last_key {
+        wanted = wanted.saturating_mul(2);
+        let next = match wanted / stride {
+            rank if rank < sample.len() => *sample.select_nth_unstable_by(rank, f32::total_cmp).1,
+            _ => f32::INFINITY,
         };
-        indexes.into_iter().map(locate).collect()
+        let next = next.min((last_key as f32).next_up());
+        add_keys(query, listed, &floors, &indexes_between(&floors, reached, next), &mut best);
+        reached = next;
+        if best.len() >= count {
+            last_key = best.select_nth_unstable_by(count - 1, by_key).1.0;
+            best.truncate(count);
+        }
+    }
+    best
+}
+
+/// Adds those of the cells at `indexes` among the `floors` that hold a match to `keys`.
+fn add_keys(
+    query: &Query,
+    listed: &[Listed],
+    floors: &[f32],
+    mut indexes: &[u32],
+    keys: &mut Vec<(f64, CellId)>,
+) {
+    let mut first = 0;
+    let mut cells = Vec::with_capacity(indexes.len());
+    for listed in listed {
+        let end = first + listed.len() as u32;
+        let own;
+        (own, indexes) = indexes.split_at(indexes.partition_point(|&index| index < end));
+        for &index in own {
+            let cell = match &listed.cells {
+                Some(cells) => cells[(index - first) as usize],
+                None if listed.target.has_match(index - first) => index - first,
+                None => continue,
+            };
+            cells.push((listed, (index - first) as usize, cell, floors[index as usize]));
+        }
+        first = end;
+    }
+    const AHEAD: usize = 8;
+    for (index, &(Listed { target, lifts, .. }, at, cell, floor)) in cells.iter().enumerate() {
+        cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
+        let (pivot, stored) = (query.pivot(target, cell), &target.part.header.cells[cell as usize]);
+        let hope = match lifts {
+            None => query.hope(pivot, stored.inner, stored.outer),
+            Some(Lifts { gains, radii }) => {
+                let unit = f64::from(target.part.typical_length);
+                let unit = unit * if query.is_dot { query.length } else { unit };
+                query.hope(pivot, 0.0, radii[at]) - f64::from(gains[at]) * unit
+            }
+        };
+        let key = if query.is_dot { hope / query.length } else { hope.abs().sqrt().copysign(hope) };
+        keys.push((key.max(floor.into()), target.cell_id(cell)));
     }
 }
 
 vectorised! {
-    fn indexes_between(keys: &[f32], above: f32, within: f32, likely_most: usize) -> Vec<u32> {
-        let is_between = |key: f32| (key > above) & (key <= within);
-        let (chunks, rest) = keys.as_chunks::<32>();
-        let mut indexes = Vec::with_capacity(likely_most.min(keys.len()));
+    fn indexes_between(floors: &[f32], above: f32, within: f32) -> Vec<u32> {
+        let is_between = |floor: f32| (floor > above) & (floor <= within);
+        let (chunks, rest) = floors.as_chunks::<32>();
+        let mut indexes = Vec::new();
         for (index, chunk) in chunks.iter().enumerate() {
             let mut hits = 0u32;
-            for (lane, &key) in chunk.iter().enumerate() {
-                hits |= u32::from(is_between(key)) << lane;
+            for (lane, &floor) in chunk.iter().enumerate() {
+                hits |= u32::from(is_between(floor)) << lane;
             }
             while hits != 0 {
                 indexes.push(index as u32 * 32 + hits.trailing_zeros());
@@ -109,151 +171,109 @@ vectorised! {
             }
         }
         let rest = (chunks.len() as u32 * 32..).zip(rest);
-        indexes.extend(rest.filter(|(_, key)| is_between(**key)).map(|(index, _)| index));
+        indexes.extend(rest.filter(|(_, floor)| is_between(**floor)).map(|(index, _)| index));
         indexes
     }
 }
 
-/// Measures the headers' sampled residuals against the query.
-fn probe(query: &Query, bytes: &mut [i8]) -> Spread {
-    let (mut spread, mut left) = (Spread::new(query.width), ENOUGH_PROBES);
-    let (stride, targets) = (query.width / 8, query.targets.len());
-    let picks = (0..ENOUGH_PROBES.div_ceil(targets.max(1)).max(8) as u32).collect_vec();
-    let mut sums = vec![0; picks.len()];
-    for target in query.targets.iter().step_by((targets / 64).max(1)) {
-        let probes = &target.part.header.probes;
-        let count = picks.len().min(probes.len() / stride).min(left);
-        let arm = quantise(&target.arm, bytes);
-        masked_sums(bytes, Rows { bytes: probes, stride }, &picks[..count], &mut sums[..count]);
-        spread.observe(arm, &sums[..count], count);
-        left -= count;
-    }
-    spread
-}
-
-/// The cells that hold a match, unless so many do that it is cheaper to find out later.
-fn cells_with_matches(target: &Target) -> Option<Vec<u32>> {
-    const SAMPLED_CELLS: usize = 32;
-    let Target { part, places, .. } = target;
-    let holds_match = |cell: usize| places.count_range(part.places(cell as u32)) > 0;
-    let sampled = (0..part.cells()).step_by(part.cells().div_ceil(SAMPLED_CELLS));
-    let is_dense = places.len() >= part.rankable_rows() / 2
-        || places.len() as usize >= part.cells() / 2
-            && part.cells() > 4 * SAMPLED_CELLS
-            && sampled.filter(|&cell| holds_match(cell)).count() >= SAMPLED_CELLS / 2;
-    (!is_dense).then(|| part.partition.touched_by(places))
-}
-
-/// Computes keys. They are scores in single precision, so it measures lengths in a typical one.
+/// Computes floors.
 struct Scorer {
+    is_dot: bool,
     bytes: Vec<i8>,
-    per_unit: f64,
-    /// Under dot, the score whose key is zero.
-    origin: f64,
-    terms: Terms,
     picks: [u32; CHUNK],
     sums: [i32; CHUNK],
     gathered: [[f32; CHUNK]; 3],
 }
 
-#[derive(Clone, Copy, Default)]
+/// What the floors of one target share. Lengths are measured in a typical `unit`.
+#[derive(Clone, Copy)]
 struct Terms {
     is_dot: bool,
-    hoped_cosine: f32,
     doubt: f32,
-    per_unit: f32,
+    unit: f32,
     base: f32,
     arm_length: f32,
     arm_step: f32,
     arm_sum: i32,
+    of_gain: f32,
 }
 
 impl Scorer {
-    fn new(query: &Query, hoped_cosine: f32) -> Self {
-        let (unit, origin) = query.targets.first().map_or((1.0, 0.0), |first| {
-            let typical = f64::from(first.part.typical_length());
-            (if query.is_dot { typical } else { typical + first.arm_length }, first.base)
-        });
-        let doubt = (DOUBT_DEVIATIONS * (SIGN_NOISE / query.width as f64).sqrt()) as f32;
-        let per_unit = 1.0 / unit.max(1e-35);
-        let terms = Terms {
-            is_dot: query.is_dot,
-            hoped_cosine,
-            doubt,
-            per_unit: per_unit as f32,
-            ..Terms::default()
-        };
-        let bytes = vec![0; query.width];
-        Self {
-            bytes,
-            per_unit,
-            origin,
-            terms,
-            picks: [0; _],
-            sums: [0; _],
-            gathered: [[0.0; _]; _],
+    fn new(query: &Query) -> Self {
+        let (is_dot, bytes) = (query.is_dot, vec![0; query.width]);
+        Self { is_dot, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
+    }
+
+    fn terms(&mut self, target: &Target) -> Terms {
+        let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
+        let unit =
+            (if self.is_dot { typical } else { typical + target.arm_length as f32 }).max(1e-35);
+        let arm_unit = if self.is_dot { target.arm_length.max(1e-300) } else { unit.into() };
+        Terms {
+            is_dot: self.is_dot,
+            doubt: (DOUBT_DEVIATIONS * (SIGN_NOISE / self.bytes.len() as f64).sqrt()) as f32,
+            unit,
+            base: (target.base / arm_unit / f64::from(unit)) as f32,
+            arm_length: (target.arm_length / arm_unit) as f32,
+            arm_step: (f64::from(arm.step) / arm_unit) as f32,
+            arm_sum: arm.sum,
+            of_gain: (typical / unit).powi(2),
         }
     }
 
-    fn score(&mut self, target: &Target, cells: Option<&[u32]>, keys: &mut Vec<f32>) {
-        let arm = quantise(&target.arm, &mut self.bytes);
-        let (per_arm_unit, base) = match self.terms.is_dot {
-            true => (1.0 / target.arm_length.max(1e-35), target.base - self.origin),
-            false => (self.per_unit, target.base),
-        };
-        let terms = Terms {
-            base: (base * per_arm_unit * self.per_unit) as f32,
-            arm_length: (target.arm_length * per_arm_unit) as f32,
-            arm_step: (f64::from(arm.step) * per_arm_unit) as f32,
-            arm_sum: arm.sum,
-            ..self.terms
-        };
-        let (sketch, total) =
-            (&target.part.sketch, cells.map_or(target.part.cells(), <[u32]>::len));
+    fn score(&mut self, listed: &Listed, floors: &mut Vec<f32>) {
+        let (terms, sketch) = (self.terms(listed.target), &listed.target.part.sketch);
         let signs = Rows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
         let columns = [&sketch.lengths, &sketch.scales, &sketch.outer_radii];
+        let total = listed.len() as usize;
         for first in (0..total).step_by(CHUNK) {
             let chunk = first..total.min(first + CHUNK);
-            let (picks, columns) = if let Some(cells) = cells {
+            let (picks, columns) = if let Some(cells) = &listed.cells {
                 cells[chunk.clone()].iter().for_each(|&cell| prefetch(signs.get(cell)));
                 for (gathered, column) in self.gathered.iter_mut().zip(columns) {
                     let pairs = gathered.iter_mut().zip(&cells[chunk.clone()]);
                     pairs.for_each(|(gathered, &cell)| *gathered = column[cell as usize]);
                 }
-                (&cells[chunk], self.gathered.each_ref().map(|column| &column[..]))
+                (&cells[chunk.clone()], self.gathered.each_ref().map(|column| &column[..]))
             } else {
-                self.picks
-                    .iter_mut()
-                    .zip(chunk.clone())
-                    .for_each(|(pick, cell)| *pick = cell as u32);
+                let pairs = self.picks.iter_mut().zip(chunk.clone());
+                pairs.for_each(|(pick, cell)| *pick = cell as u32);
                 (&self.picks[..chunk.len()], columns.map(|column| &column[chunk.clone()]))
             };
-            let (sums, start) = (&mut self.sums[..picks.len()], keys.len());
+            let [lengths, scales, radii] = columns;
+            let columns = match &listed.lifts {
+                None => [lengths, scales, radii, &[0.0; CHUNK]],
+                Some(Lifts { gains, radii }) => {
+                    [lengths, scales, &radii[chunk.clone()], &gains[chunk]]
+                }
+            };
+            let (sums, start) = (&mut self.sums[..picks.len()], floors.len());
             masked_sums(&self.bytes, signs, picks, sums);
-            keys.resize(start + picks.len(), 0.0);
-            write_keys(terms, sums, columns, &mut keys[start..]);
+            floors.resize(start + picks.len(), 0.0);
+            write_floors(terms, sums, columns, &mut floors[start..]);
         }
     }
 }
 
 vectorised! {
-    fn write_keys(terms: Terms, sums: &[i32], columns: [&[f32]; 3], keys: &mut [f32]) {
-        let Terms { is_dot, hoped_cosine, doubt, per_unit, base, arm_length, arm_step, arm_sum } = terms;
-        let [lengths, scales, radii] = columns;
-        for (key, &sum, length, scale, radius) in itertools::izip!(keys, sums, lengths, scales, radii) {
+    fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 4], floors: &mut [f32]) {
+        let Terms { is_dot, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain } = terms;
+        let ([lengths, scales, radii, gains], per_unit) = (columns, 1.0 / unit);
+        for (floor, &sum, length, scale, radius, gain) in itertools::izip!(floors, sums, lengths, scales, radii, gains) {
             let (length, radius) = (length * per_unit, radius * per_unit);
             let signed_sum = sum.wrapping_mul(2).wrapping_sub(arm_sum) as f32;
             let product = signed_sum * arm_step * (scale * per_unit) + doubt * arm_length * length;
-            let score = if is_dot {
-                base - product - hoped_cosine * arm_length * radius
+            let key = if is_dot {
+                base - base.abs() * 1e-6 - product - HOPED_COSINE as f32 * radius - gain
             } else {
-                let squared = base + length * length - 2.0 * product;
-                let pull = hoped_cosine * squared.abs().sqrt();
+                let squared = base * (1.0 - 1e-6) + length * length - 2.0 * product;
+                let pull = HOPED_COSINE as f32 * squared.abs().sqrt();
                 let radius = if radius < pull { radius } else { pull };
-                squared + radius * (radius - 2.0 * pull)
-            };
-            // A cell whose score is not a number comes first, and gets a closer look.
-            *key = if score > f32::MIN { score } else { f32::MIN };
+                let hope = squared + radius * (radius - 2.0 * pull) - gain * of_gain;
+                hope.abs().sqrt().copysign(hope)
+            } * unit;
+            // A cell whose floor is not a finite number comes first, and gets a closer look.
+            *floor = if key.abs() < f32::MAX { key } else { f32::MIN };
         }
     }
 }

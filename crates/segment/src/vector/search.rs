@@ -1,249 +1,215 @@
-//! One search over all of a node's segments.
+//! Decides which cells of the whole table a search scans.
 //!
-//! The scan runs in rounds, and what each round finds chooses the next. That is the same whatever
-//! is cached. When a block is missing, the search asks for all the cells that it may still come to,
-//! so that a cold search takes one wave.
+//! | The search | Scans |
+//! |---|---|
+//! | Its matches take about a millisecond | All of them |
+//! | It is exhaustive | All that the cells' radii do not rule out |
+//! | Any other | The best cells, until the last ones add almost nothing to the best rows |
+//!
+//! Cells are ranked by their centroids. If the best rows turn out to be weak, the cells are ranked
+//! again by their entries, and segments that have none are scanned whole.
 
-use std::ops::Range;
-
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use lakepin_blocks::{Error, ObjectId, Reads, Result};
 
-use super::frontier::{Frontier, Near, Outlook};
-use super::query::Query;
-use super::scan::Scan;
-use super::shortlist::Cuts;
+use super::Metric;
+use super::candidate::Candidate;
+use super::metric::norm;
+use super::rotation::SHRINK;
+use super::rounds::{CellId, Found, Open, Request, Round, Yield};
 
-use super::{Hub, Hubs, Metric, VectorPart};
-use crate::RowSet;
+/// The first scan takes this many cells, and each further one makes them [`GROWTH`] times as many.
+const FIRST_CELLS: usize = 256;
+const GROWTH: usize = 4;
+/// The cells with the best rows show where in the ranking good rows lie. So many are looked at,
+/// beside those of the candidates.
+const WITNESSES: usize = 16;
+/// A search ends once at most these shares came from the last growth: of that many witnesses, which
+/// mostly lie below the best rows, and of any further ones, which hold best rows themselves.
+const LATE_SHARES: (f64, f64) = (0.125, 0.02);
+/// The best rows are weak if their squared distance from the query is over this share of that
+/// between two rows. Then the query is like nothing in the table, and what a row gains from its own
+/// residual can outweigh all that sets the centroids apart.
+const WEAK_SHARE: f64 = 2.0 / 3.0;
 
-/// The first round scans this many cells, those with the best centroids.
-const FIRST_CELLS: usize = 12;
-/// With no more cells than this that hold a match, it scans them all.
-const FEW_CELLS: usize = 32;
-/// The cut is brought up to date after this many cells, and sooner at first.
-const MAX_STEP_CELLS: usize = 64;
-/// The spread that the headers suggest counts for this many scanned rows.
-const EXPECTED_WEIGHT: f64 = 32.0;
-
-/// The share of the best rows that a search may expect to miss: at first, and after many cells.
-const TOLERANCE: (f64, f64) = (0.005, 0.025);
-/// After this many cells, the tolerance has gone half of the way.
-const HALF_TOLERANCE_CELLS: f64 = 64.0;
-/// A wave holds three times the cells that seem needed, with spare ones between these numbers.
-const SPARE_CELLS: (usize, usize) = (192, 1536);
-/// The more cells the headers alone foresee, the more they overstate the need. So a wave that only
-/// they chose holds this many times the root of that number, which is counted up to a limit.
-const BLIND_CELLS_A_ROOT: usize = 26;
-const MAX_FORESEEN_CELLS: usize = 8192;
-/// They overstate it less as they rule out fewer cells, and not at all once they foresee this share.
-const TRUE_FROM_SHARE: f64 = 0.4;
-/// A wave holds all cells with a match, within that limit, if one in this many seems needed.
-const ALL_FROM_ONE_IN: usize = 3;
-/// Among mixed cells, a search goes on to so many or an eighth of all, if they would be needed at
-/// this many times the deviation.
-const MIXED_CELLS: usize = 384;
-const MIXED_DEVIATIONS: f64 = 2.0;
-/// Every wave holds this many that would be needed if residuals pointed along few directions.
-const WILD_CELLS: usize = 128;
-
-/// What to look for.
+/// Limits on work, in bytes of signs.
 #[derive(Clone, Copy)]
-pub struct Search<'a> {
-    /// A rankable vector with the parts' dimensions.
-    pub query: &'a [f32],
-    /// How far the true query may lie from `query`. The candidates' bounds cover that.
-    pub query_error: f32,
-    /// The metric that the parts were built for.
-    pub metric: Metric,
-    /// Rows that score above this may be left out, even if fewer than `limit` remain.
-    pub ceiling: f64,
-    /// How many rows are wanted.
-    pub limit: usize,
-    /// Whether the candidates must hold the best rows for certain, and not only nearly always.
-    pub exhaustive: bool,
-    /// What earlier searches of the column found.
-    pub hubs: &'a Hubs,
-    /// The group of a scope's row, if only the best row of each group counts.
-    pub group_of: Option<&'a dyn Fn(usize, u32) -> u64>,
-    /// Hears of a scope's rows that may become candidates after a wave, so that the caller can add
-    /// what it needs of them to that wave.
-    pub will_need: &'a dyn Fn(usize, Range<u32>),
+pub(super) struct Budget {
+    /// Up to this, all matches are scanned.
+    pub quick: u64,
+    /// Up to this, a search whose best rows are weak looks at all entries.
+    pub weak: u64,
 }
 
-/// Where to look.
-#[derive(Clone, Copy)]
-pub struct Scope<'a> {
-    /// The segment.
-    pub object: ObjectId,
-    /// Its vector part.
-    pub part: &'a VectorPart,
-    /// The rows that may hit. Those that have no score are passed over.
-    pub rows: &'a RowSet,
+/// These take about a millisecond and a tenth of a second.
+const BUDGET: Budget = Budget { quick: 6 << 20, weak: 512 << 20 };
+
+/// One search of a table. It does no I/O: the caller carries out each [`Search::round`] on the
+/// [`Search::segments`], and hands over what was found.
+pub struct Search {
+    request: Request,
+    budget: Budget,
+    round: Option<Round>,
+    /// The segments that the round concerns, unless that is all.
+    segments: Option<Vec<u32>>,
+    candidates: Vec<Candidate>,
+    open: Open,
+    /// Where in the ranking each cell stands that was handed out to be scanned.
+    ranks: HashMap<CellId, usize>,
+    /// How many cells the last ranking was for, and whether it went by entries.
+    ranked: (usize, bool),
+    yields: Vec<Yield>,
+    scanned: u64,
 }
 
-/// A row that may be among the best. Identical vectors that were clustered together have one estimate.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub struct Candidate {
-    /// The index of its scope.
-    pub scope: usize,
-    /// Its number.
-    pub row: u32,
-    /// Its likely score.
-    pub estimate: f64,
-    /// Its least score: for certain in an exhaustive search, and otherwise about nine times in ten.
-    pub lower: f64,
-    /// Its greatest score, likewise.
-    pub upper: f64,
-    /// How much further each bound must lie if other searches find many rows that nearly tie with it.
-    pub spare: f64,
-    /// Its group, if the search has groups.
-    pub group: Option<u64>,
-}
-
-/// The outcome of a search.
-#[derive(Debug, Clone, Default, PartialEq)]
-pub struct Found {
-    /// By ascending estimate. There are at least `limit` rows or groups, if that many match.
-    pub candidates: Vec<Candidate>,
-    /// The cells that were scanned.
-    pub cells: u32,
-    /// For [`Hubs::learn`], if the query was far from the rows.
-    pub hubs: Option<Vec<Hub>>,
-}
-
-/// Finds the rows of `scopes` that may be nearest to the query.
-pub fn search(reads: &Reads, search: &Search, scopes: &[Scope]) -> Result<Found> {
-    if search.limit == 0 {
-        return Ok(Found::default());
+impl Search {
+    /// A search of segments that have `table_rows` in all.
+    pub fn new(request: Request, table_rows: u64) -> Self {
+        Self::within(BUDGET, request, table_rows)
     }
-    let query = Query::new(reads, search, scopes)?;
-    let (mut frontier, mut scan) = (Frontier::new(&query), Scan::new(reads, &query));
-    let first_cells = if frontier.cells.len() <= FEW_CELLS { FEW_CELLS } else { FIRST_CELLS };
-    let mut round = frontier.nearest(first_cells, query.limit.saturating_mul(2));
-    scan.spread = frontier.expected_spread().at_most(EXPECTED_WEIGHT);
-    scan.least_telling_arm =
-        round.last().map_or(0.0, |&last| 0.75 * frontier.prospect(last).0.arm_length);
-    let mixed_cells = match frontier.are_mixed(&round) {
-        true => MIXED_CELLS.min(frontier.ranked() / 8),
-        false => 0,
-    };
-    round.extend((0..frontier.hubs).filter(|hub| !round.contains(hub)).collect_vec());
-    let mut measured_deviation = None;
-    while !round.is_empty() {
-        let outcome = scan_round(&mut scan, &frontier, &round);
-        if outcome == Err(Error::Pending) {
-            round.extend(foresee(
-                &query,
-                &mut frontier,
-                &scan.cuts,
-                measured_deviation,
-                mixed_cells,
-            ));
-            round.extend(frontier.scanned_cells());
-            ask_for(
-                reads,
-                &query,
-                round.iter().sorted_unstable().dedup().map(|&index| frontier.cells[index]),
-            );
+
+    pub(super) fn within(budget: Budget, request: Request, table_rows: u64) -> Self {
+        let quick_bytes_a_row = budget.quick as f64 / table_rows as f64;
+        let needed = if request.ceiling.is_finite() { 0 } else { request.limit };
+        let first =
+            Round::Rank { cells: FIRST_CELLS.max(needed), quick_bytes_a_row, by_entries: false };
+        Self {
+            round: (request.limit > 0).then_some(first),
+            request,
+            budget,
+            segments: None,
+            candidates: Vec::new(),
+            open: Open::default(),
+            ranks: HashMap::default(),
+            ranked: (0, false),
+            yields: Vec::new(),
+            scanned: 0,
         }
-        outcome?;
-        frontier.mark_scanned(&round);
-        let scanned_deviation = scan.spread.deviation().max(frontier.least_deviation());
-        let deviation =
-            frontier.explaining(&scan.winning_cells(), scan.cuts.overall, scanned_deviation);
-        let tolerance = tolerance(&query, scan.cuts.contenders, frontier.scanned);
-        let outlook = |deviation| Outlook { cuts: &scan.cuts, deviation, tolerance };
-        round = frontier.needed(outlook(deviation), frontier.scanned);
-        if round.is_empty() && frontier.scanned < mixed_cells {
-            let count = frontier.scanned.min(mixed_cells - frontier.scanned);
-            round = frontier.needed(outlook(MIXED_DEVIATIONS * deviation), count);
+    }
+
+    /// The request, with the ceiling that the rounds so far have set.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// The round that is due, unless the search has ended.
+    pub fn round(&self) -> Option<&Round> {
+        self.round.as_ref()
+    }
+
+    /// The segments that the round concerns, in ascending order. `None` means all.
+    pub fn segments(&self) -> Option<&[u32]> {
+        self.segments.as_deref()
+    }
+
+    /// How many cells' signs were scanned so far.
+    pub fn scanned_cells(&self) -> u64 {
+        self.scanned
+    }
+
+    /// Ends the round with what each holder of its segments found.
+    pub fn advance(&mut self, replies: impl IntoIterator<Item = Found>) {
+        let mut found =
+            Found { candidates: std::mem::take(&mut self.candidates), ..Found::default() };
+        let name = |row: &Candidate| (row.cell.segment, row.row);
+        let known: HashSet<_> = found.candidates.iter().map(name).collect();
+        for mut reply in replies {
+            reply.candidates.retain(|row| !known.contains(&name(row)));
+            found.add(reply, &mut self.request);
         }
-        measured_deviation = Some(deviation);
-        // The next cells are more like the last than like the first.
-        scan.spread = scan.spread.scaled(0.5);
+        self.candidates = found.candidates;
+        self.yields.extend(found.yields);
+        self.scanned += found.scanned;
+        self.round = match self.round.take() {
+            Some(Round::Rank { cells, by_entries, .. }) => {
+                (self.open, self.ranked) = (found.open, (cells, by_entries));
+                self.open.segments.sort_unstable();
+                self.after_ranking(found.ranked)
+            }
+            Some(Round::Scan(_)) => self.after_scan(),
+            Some(Round::ScanAll) | None => None,
+        };
+        self.segments = Some(match &self.round {
+            Some(Round::Scan(cells)) => cells.iter().map(|cell| cell.segment).dedup().collect(),
+            _ => self.open.segments.clone(),
+        });
     }
-    let hubs = query.is_far.then(|| frontier.hubs_among(&scan.winning_cells(), scan.cuts.overall));
-    Ok(Found { cells: frontier.scanned as u32, hubs, candidates: scan.finish() })
-}
 
-fn scan_round(scan: &mut Scan, frontier: &Frontier, mut cells: &[usize]) -> Result<()> {
-    let mut scanned = frontier.scanned;
-    while !cells.is_empty() {
-        let (step, rest) = cells.split_at(scanned.clamp(2, MAX_STEP_CELLS).min(cells.len()));
-        scan.scan(frontier, step)?;
-        (cells, scanned) = (rest, scanned + step.len());
+    /// The rows that may be among the best, by ascending estimate. They are at least `limit` rows
+    /// or groups, if that many match.
+    pub fn finish(mut self) -> Vec<Candidate> {
+        self.candidates.retain(|row| row.bounds().0 <= self.request.ceiling);
+        Candidate::narrow(&mut self.candidates, self.request.limit);
+        self.candidates
     }
-    Ok(())
-}
 
-/// The number of better rows that a search may expect to miss. Recall is cheap while few cells
-/// were scanned, so it is held higher then.
-fn tolerance(query: &Query, contenders: usize, scanned: usize) -> f64 {
-    if query.search.exhaustive {
-        return 0.0;
+    fn after_ranking(&mut self, ranked: Vec<(f64, CellId)>) -> Option<Round> {
+        let (wanted, _) = self.ranked;
+        if self.open.segments.is_empty() {
+            return None;
+        }
+        if self.open.bytes <= self.budget.quick || ranked.len() < wanted {
+            return Some(Round::ScanAll);
+        }
+        let best = ranked.into_iter().k_smallest_relaxed_by(wanted, super::ranking::by_key);
+        let mut new = Vec::new();
+        self.ranks.values_mut().for_each(|rank| *rank = wanted);
+        for (rank, (_, cell)) in best.enumerate() {
+            new.extend(self.ranks.insert(cell, rank).is_none().then_some(cell));
+        }
+        new.sort_unstable();
+        if new.is_empty() { self.after_scan() } else { Some(Round::Scan(new)) }
     }
-    let effort = scanned as f64 / (scanned as f64 + HALF_TOLERANCE_CELLS);
-    (TOLERANCE.0 + (TOLERANCE.1 - TOLERANCE.0) * effort) * contenders.min(query.limit) as f64
-}
 
-/// The cells that later rounds may come to. Before the first round ends, only the headers tell.
-fn foresee(
-    query: &Query,
-    frontier: &mut Frontier,
-    cuts: &Cuts,
-    measured_deviation: Option<f64>,
-    mixed_cells: usize,
-) -> Vec<usize> {
-    let deviation = measured_deviation
-        .unwrap_or_else(|| frontier.expected_deviation().max(frontier.least_deviation()));
-    let is_blind = measured_deviation.is_none();
-    let mut cuts = cuts.clone();
-    if is_blind {
-        cuts.overall = cuts.overall.min(frontier.expected_cut(deviation));
-        cuts.contenders = query.limit;
+    fn after_scan(&self) -> Option<Round> {
+        let (cells, by_entries) = self.ranked;
+        let rank = |cells, by_entries| Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries };
+        if self.request.exhaustive {
+            return Some(Round::ScanAll);
+        }
+        if !by_entries && self.open.entry_bytes <= self.budget.weak && self.is_weak() {
+            return Some(rank(cells * GROWTH, true));
+        }
+        if self.is_settled() {
+            return None;
+        }
+        // Ranking most of the cells would cost more than it saves.
+        let is_most = (cells * GROWTH * 2) as u64 >= self.open.cells;
+        Some(if is_most { Round::ScanAll } else { rank(cells * GROWTH, by_entries) })
     }
-    let tolerance = tolerance(query, cuts.contenders, SPARE_CELLS.0);
-    let outlook = |deviation| Outlook { cuts: &cuts, deviation, tolerance };
-    // With fewer groups than the limit there is no cut, and every cell seems needed.
-    let is_guess = is_blind || cuts.overall.is_infinite() && !query.search.exhaustive;
-    let mut cells =
-        frontier.needed(outlook(deviation), if is_guess { MAX_FORESEEN_CELLS } else { usize::MAX });
-    // Where the centroids rule out so little, the scan tends to need more than they foresee.
-    if frontier.ranked() <= MAX_FORESEEN_CELLS.min(ALL_FROM_ONE_IN * cells.len()) {
-        return frontier.all().collect();
-    }
-    let mut count = cells.len() + (SPARE_CELLS.0 + 2 * cells.len()).min(SPARE_CELLS.1);
-    if is_guess {
-        count = count.min(believed(query, cells.len(), frontier.ranked()).max(query.limit));
-        cells.truncate(count);
-    }
-    cells.extend(frontier.needed(outlook(1.3 * deviation), count));
-    cells.extend(frontier.needed(outlook(0.4), WILD_CELLS.max(2 * mixed_cells)));
-    cells.sort_unstable();
-    cells.dedup();
-    // Reads that are near each other are joined, so a third of the cells cost about as much as all.
-    let total: usize = query.targets.iter().map(|target| target.part.cells()).sum();
-    if total <= 3 * cells.len() && (!is_guess || total <= MAX_FORESEEN_CELLS) {
-        cells.extend(frontier.all());
-    }
-    cells
-}
 
-/// The cells to ask for when the headers alone point to `foreseen` of the `ranked` ones.
-fn believed(query: &Query, foreseen: usize, ranked: usize) -> usize {
-    let usually = SPARE_CELLS.0 + BLIND_CELLS_A_ROOT * foreseen.isqrt();
-    // From a far query all centroids are about as far, however well they fit their rows.
-    let share = if query.is_far { 0.0 } else { foreseen as f64 / ranked as f64 };
-    usually.max((foreseen as f64 * share / TRUE_FROM_SHARE) as usize).min(MAX_FORESEEN_CELLS)
-}
+    fn is_weak(&self) -> bool {
+        let (cut, moments) = (self.request.ceiling * SHRINK * SHRINK, &self.open.moments);
+        let squared_distance = match self.request.metric {
+            Metric::L2 => cut,
+            Metric::Cosine => 2.0 * cut,
+            // Only the query's direction matters, so it is taken to be as long as a row.
+            Metric::Dot => {
+                let (row, query) =
+                    (moments.squared_length().sqrt(), norm(&self.request.query.values));
+                2.0 * row * (row + cut / (query * SHRINK))
+            }
+        };
+        squared_distance > WEAK_SHARE * moments.squared_distance()
+    }
 
-/// Puts both layers of `cells` in the next wave, unless they are at hand.
-fn ask_for(reads: &Reads, query: &Query, cells: impl Iterator<Item = Near>) {
-    for Near { target, cell, .. } in cells {
-        let target = &query.targets[target as usize];
-        reads.hint(target.object, target.part.whole_cell(cell));
-        let will_need = |rows| (query.search.will_need)(target.scope, rows);
-        target.order.cover(&target.places, target.part.places(cell), will_need);
+    /// Whether the best rows came early in the ranking. That assumes nothing of how rows are spread:
+    /// where the centroids say little, good rows keep coming, and the search goes on.
+    fn is_settled(&self) -> bool {
+        let cut = self.request.ceiling;
+        let is_open = |cell: &CellId| self.open.segments.binary_search(&cell.segment).is_ok();
+        let rank =
+            |cell: &CellId| self.ranks.get(cell).filter(|_| is_open(cell)).map_or(0, |at| *at);
+        let possible = self.yields.iter().filter(|cell| cell.bound <= cut);
+        let best = possible.k_smallest_relaxed_by(WITNESSES, |a, b| {
+            a.best.total_cmp(&b.best).then(rank(&b.cell).cmp(&rank(&a.cell)))
+        });
+        let winners = self.candidates.iter().map(|row| row.cell);
+        let witnesses: HashSet<CellId> = best.map(|cell| cell.cell).chain(winners).collect();
+        let late = witnesses.iter().filter(|cell| rank(cell) * GROWTH >= self.ranked.0);
+        let (few, further) =
+            (witnesses.len().min(WITNESSES), witnesses.len().saturating_sub(WITNESSES));
+        let allowed = LATE_SHARES.0 * few as f64 + LATE_SHARES.1 * further as f64;
+        cut.is_finite() && late.count() as f64 <= allowed
     }
 }

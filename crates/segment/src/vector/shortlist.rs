@@ -23,8 +23,6 @@ pub fn shortlist<T>(
 pub(super) struct Cuts {
     /// The last of the best scores, or infinity while there are too few.
     pub overall: f64,
-    /// The rows or groups that have a score.
-    pub contenders: usize,
     by_group: HashMap<u64, f64>,
 }
 
@@ -47,7 +45,7 @@ impl Cuts {
             _ if limit > contenders.len() => f64::INFINITY,
             _ => *contenders.select_nth_unstable_by(limit - 1, f64::total_cmp).1,
         };
-        Self { overall, contenders: contenders.len(), by_group }
+        Self { overall, by_group }
     }
 
     pub fn for_group(&self, group: Option<u64>) -> f64 {

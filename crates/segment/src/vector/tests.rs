@@ -1,6 +1,7 @@
 //! Whole searches against a scan of the true vectors.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, FixedSizeListArray, Int32Array, LargeListArray, ListArray};
@@ -9,12 +10,15 @@ use bytes::Bytes;
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{
-    Error, NoCache, ObjectId, ObjectWriter, Reads, from_bytes, run_in_memory, to_bytes,
+    Error, NoCache, ObjectId, ObjectWriter, Reads, all, from_bytes, run_in_memory, to_bytes,
 };
 
+use super::search::Budget;
 use super::*;
-use crate::{Numbering, RowSet};
+use crate::{Address, Numbering, RowSet};
 
+/// With this, a small table is searched as one that is far too large to scan.
+const NO_BUDGET: Budget = Budget { quick: 0, weak: 0 };
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 
 fn bell(rng: &mut Rng, dimensions: usize, size: f32) -> Vec<f32> {
@@ -68,6 +72,65 @@ struct Segment {
     vectors: Vec<Vec<f32>>,
 }
 
+/// A request, and how it is carried out.
+struct Ask<'a> {
+    request: Request,
+    group_of: Option<&'a dyn Fn(usize, u32) -> u64>,
+    budget: Budget,
+    /// The segments are dealt out to so many.
+    holders: usize,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    candidates: Vec<Candidate>,
+    cells: u64,
+}
+
+impl Ask<'_> {
+    fn run(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        will_need: &dyn Fn(usize, Range<u32>),
+    ) -> lakepin_blocks::Result<Outcome> {
+        let rows = scopes.iter().map(|scope| u64::from(scope.part.rankable_rows())).sum();
+        let mut search = Search::within(self.budget, self.request.clone(), rows);
+        while let Some(round) = search.round() {
+            let is_asked = |scope: &&Scope| {
+                search.segments().is_none_or(|asked| asked.contains(&scope.segment))
+            };
+            let replies = all((0..self.holders).map(|holder| {
+                let held = scopes.iter().skip(holder).step_by(self.holders);
+                let held = held.filter(is_asked).copied().collect_vec();
+                let segment = |scope: usize| held[scope].segment as usize;
+                let group_of = self.group_of.map(|of| move |scope, row| of(segment(scope), row));
+                let address = |scope, row: &u32| Address {
+                    file: segment(scope).to_string().into(),
+                    position: (*row).into(),
+                };
+                let segments = Segments {
+                    scopes: &held,
+                    group_of: group_of.as_ref().map(|group_of| group_of as _),
+                    addresses_of: &|scope, rows| {
+                        Ok(rows.iter().map(|row| address(scope, row)).collect())
+                    },
+                    will_need: &|scope, rows| will_need(segment(scope), rows),
+                };
+                let round =
+                    round.for_segments(&held.iter().map(|scope| scope.segment).collect_vec());
+                segments.run(reads, search.request(), &round)
+            }))?;
+            search.advance(replies);
+        }
+        Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish() })
+    }
+}
+
+fn row_of(candidate: &Candidate) -> (usize, u32) {
+    (candidate.cell.segment as usize, candidate.row)
+}
+
 struct Table {
     metric: Metric,
     segments: Vec<Segment>,
@@ -109,30 +172,25 @@ impl Table {
         self.segments.iter().map(rows).collect()
     }
 
-    fn request<'a>(&self, query: &'a [f32], limit: usize) -> Search<'a> {
-        let metric = self.metric;
-        Search {
-            query,
-            query_error: 0.0,
-            ceiling: f64::INFINITY,
-            metric,
-            limit,
-            exhaustive: false,
-            hubs: Hubs::NONE,
-            group_of: None,
-            will_need: &|_, _| {},
-        }
+    fn ask<'a>(&self, query: &[f32], limit: usize) -> Ask<'a> {
+        let (query, metric) = (Approximate { values: query.to_vec(), error: 0.0 }, self.metric);
+        let request = Request { query, metric, limit, ceiling: f64::INFINITY, exhaustive: false };
+        Ask { request, group_of: None, budget: NO_BUDGET, holders: 1 }
     }
 
     fn scopes<'a>(&'a self, rows: &'a [RowSet]) -> Vec<Scope<'a>> {
-        let pairs = self.segments.iter().zip(rows);
-        pairs
-            .map(|(segment, rows)| Scope { object: segment.object, part: &segment.part, rows })
-            .collect()
+        let all = (0..).zip(&self.segments).zip(rows);
+        all.map(|((segment, Segment { object, part, .. }), rows)| Scope {
+            segment,
+            object: *object,
+            part,
+            rows,
+        })
+        .collect()
     }
 
-    fn search(&self, request: &Search, rows: &[RowSet]) -> Found {
-        search(&Reads::of_objects(self.objects()), request, &self.scopes(rows)).unwrap()
+    fn search(&self, ask: &Ask, rows: &[RowSet]) -> Outcome {
+        ask.run(&Reads::of_objects(self.objects()), &self.scopes(rows), &|_, _| {}).unwrap()
     }
 
     fn score(&self, query: &[f32], scope: usize, row: u32) -> f64 {
@@ -143,7 +201,7 @@ impl Table {
     fn best(
         &self,
         query: &[f32],
-        request: &Search,
+        request: &Ask,
         rows: impl Iterator<Item = (usize, u32)>,
     ) -> Vec<f64> {
         let rankable = rows.filter(|&(scope, row)| {
@@ -154,18 +212,18 @@ impl Table {
         let scored =
             rankable.map(|(scope, row)| (self.score(query, scope, row), group(scope, row)));
         let sorted = scored.sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, group)| *group);
-        sorted.map(|(score, _)| score).take(request.limit).collect()
+        sorted.map(|(score, _)| score).take(request.request.limit).collect()
     }
 
     /// The best scores among the candidates, and among all matches.
     fn compare(
         &self,
         query: &[f32],
-        request: &Search,
+        request: &Ask,
         rows: &[RowSet],
-        found: &Found,
+        found: &Outcome,
     ) -> [Vec<f64>; 2] {
-        let candidates = found.candidates.iter().map(|found| (found.scope, found.row));
+        let candidates = found.candidates.iter().map(row_of);
         assert!(candidates.clone().all_unique());
         assert!(candidates.clone().all(|(scope, row)| rows[scope].contains(row)));
         let matches = rows
@@ -177,7 +235,7 @@ impl Table {
         both
     }
 
-    fn recall(&self, query: &[f32], request: &Search, rows: &[RowSet]) -> f64 {
+    fn recall(&self, query: &[f32], request: &Ask, rows: &[RowSet]) -> f64 {
         let [hits, best] = self.compare(query, request, rows, &self.search(request, rows));
         let missed = hits.iter().filter(|&hit| Some(hit) > best.last()).count();
         1.0 - missed as f64 / best.len().max(1) as f64
@@ -203,27 +261,27 @@ fn an_exhaustive_search_equals_a_scan_and_its_bounds_hold() {
             let Some(code) = table.approximate(scope, row) else { continue };
             let query = &table.segments[scope].vectors[row as usize];
             let group_of = |scope: usize, row: u32| (row as u64 / 9 + scope as u64) % 23;
-            let mut request = table.request(query, *rng.choice(&[1, 10, 2000]).unwrap());
-            request.exhaustive = true;
+            let mut request = table.ask(query, *rng.choice(&[1, 10, 2000]).unwrap());
+            request.request.exhaustive = true;
             request.group_of = (round % 3 == 0).then_some(&group_of);
             if round % 2 == 0 && metric.can_rank(&code.values) {
-                (request.query, request.query_error) = (&code.values, code.error);
+                request.request.query = code;
             }
             let share = *rng.choice(&[1.0, 0.3, 0.01]).unwrap();
             let matches = table.filter(|_| rng.f32() < share);
             let found = table.search(&request, &matches);
             let case = format!("shape {shape}, {metric}, {dimensions} dimensions, round {round}");
             for candidate in &found.candidates {
-                let score = table.score(query, candidate.scope, candidate.row);
+                let score = table.score(query, row_of(candidate).0, candidate.row);
                 assert!(
-                    (candidate.lower..=candidate.upper).contains(&score),
+                    (candidate.bounds().0..=candidate.bounds().1).contains(&score),
                     "{case}: {score} {candidate:?}"
                 );
             }
             let [hits, best] = table.compare(query, &request, &matches, &found);
             assert_eq!(hits, best, "{case}");
 
-            request.ceiling = best.last().copied().unwrap_or(f64::INFINITY);
+            request.request.ceiling = best.last().copied().unwrap_or(f64::INFINITY);
             let found = table.search(&request, &matches);
             let [hits, best] = table.compare(query, &request, &matches, &found);
             assert_eq!(hits, best, "{case}, under the last score");
@@ -237,12 +295,12 @@ fn recall_holds_on_awkward_data() {
     for ((shape, metric), dimensions) in
         (0..SHAPES).cartesian_product(METRICS).cartesian_product([1, 3, 48])
     {
-        let mut rows = awkward(&mut rng, shape, 12_000, dimensions);
+        let mut rows = awkward(&mut rng, shape, 48_000, dimensions);
         let queries = (0..30).map(|_| rows.swap_remove(rng.usize(..rows.len()))).collect_vec();
-        let table = Table::new(metric, &rows, 8000);
+        let table = Table::new(metric, &rows, 32_000);
         let recall_of = |query: &Vec<f32>| {
             let share = *rng.choice(&[1.0, 0.05]).unwrap();
-            table.recall(query, &table.request(query, 10), &table.filter(|_| rng.f32() < share))
+            table.recall(query, &table.ask(query, 10), &table.filter(|_| rng.f32() < share))
         };
         let recalls =
             queries.iter().filter(|query| metric.can_rank(query)).map(recall_of).collect_vec();
@@ -254,14 +312,14 @@ fn recall_holds_on_awkward_data() {
 #[test]
 fn recall_holds_for_each_kind_of_query_with_few_cells_and_candidates() {
     let mut rng = Rng::with_seed(3);
-    let mut rows = walks(&mut rng, 60_000, 96);
-    rng.shuffle(&mut rows[30_000..]);
-    let table = Table::new(Metric::L2, &rows, 15_000);
+    let mut rows = walks(&mut rng, 600_000, 96);
+    rng.shuffle(&mut rows[570_000..]);
+    let table = Table::new(Metric::L2, &rows, 150_000);
     let cells: usize = table.segments.iter().map(|segment| segment.part.cells()).sum();
     for kind in ["near", "like", "far", "rare", "anti-correlated", "distinct"] {
         let (mut recall, mut scanned, mut candidates) = (0.0, 0, 0);
         for _ in 0..25 {
-            let (scope, row) = (rng.usize(..4), rng.u32(..15_000));
+            let (scope, row) = (rng.usize(..4), rng.u32(..150_000));
             let (example, code) = (
                 &table.segments[scope].vectors[row as usize],
                 table.approximate(scope, row).unwrap(),
@@ -275,10 +333,10 @@ fn recall_holds_for_each_kind_of_query_with_few_cells_and_candidates() {
             let group_of = |scope: usize, row: u32| {
                 table.segments[scope].vectors[row as usize][0].mul_add(9.0, 99.0) as u64
             };
-            let mut request = table.request(&query, 10);
+            let mut request = table.ask(&query, 10);
             request.group_of = (kind == "distinct").then_some(&group_of);
             if kind == "like" {
-                (request.query, request.query_error) = (&code.values, code.error);
+                request.request.query = code;
             }
             let matches = table.filter(|vector| match kind {
                 "rare" => rng.f32() < 0.005,
@@ -291,7 +349,9 @@ fn recall_holds_for_each_kind_of_query_with_few_cells_and_candidates() {
                 (scanned + found.cells as usize, candidates + found.candidates.len());
         }
         assert!(recall >= 0.96, "{kind}: recall {recall}");
-        assert!(scanned / 25 < cells / 4, "{kind}: {} of {cells} cells", scanned / 25);
+        // That filter removes the near rows of the best cells, so their centroids mislead.
+        let most_cells = cells / if kind == "anti-correlated" { 2 } else { 4 };
+        assert!(scanned / 25 < most_cells, "{kind}: {} of {cells} cells", scanned / 25);
         assert!(candidates / 25 <= 17, "{kind}: {} candidates", candidates / 25);
     }
 }
@@ -306,47 +366,98 @@ fn a_cluster_that_is_scattered_over_many_segments_is_found_whole() {
     for limit in [1, 10] {
         let queries = (0..40).map(|_| member());
         let recall = queries
-            .map(|query| table.recall(&query, &table.request(&query, limit), &matches))
+            .map(|query| table.recall(&query, &table.ask(&query, limit), &matches))
             .sum::<f64>()
             / 40.0;
         assert!(recall >= 0.95, "limit {limit}: {recall}");
     }
 }
 
-#[test]
-fn rows_that_lean_towards_all_prompts_are_found_once_any_search_has() {
-    const DIMENSIONS: usize = 256;
-    for metric in METRICS {
-        let mut rng = Rng::with_seed(11);
-        let (mut rows, gap) =
-            (walks(&mut rng, 30_000, DIMENSIONS), bell(&mut rng, DIMENSIONS, 6.0));
-        let lean = gap.iter().map(|value| value / 18.0).collect_vec();
-        rows.iter_mut().skip(700).step_by(8_000).for_each(|row| *row = plus(row, &lean));
-        rows.iter_mut().flatten().for_each(|value| *value += 2.0);
-        let table = Table::new(metric, &rows, 10_000);
-        let matches = table.filter(|_| true);
-        let prompts = (0..21).map(|_| plus(&gap, &bell(&mut rng, DIMENSIONS, 0.3))).collect_vec();
-        let recall = |hubs: &Hubs| {
-            let of = |query: &Vec<f32>| {
-                table.recall(query, &Search { hubs, ..table.request(query, 10) }, &matches)
-            };
-            prompts[1..].iter().map(of).sum::<f64>() / 20.0
-        };
-        let mut hubs = Hubs::default();
-        while hubs.is_time_to_explore() {
-            hubs.learn(&[]);
-        }
-        assert!(recall(&hubs) < 0.9, "{metric}: the headers alone lead to the hubs");
+/// Still episodes of 150 rows, in a few of which each of some `events` shows for so many `frames`.
+fn stills_with(rng: &mut Rng, events: &[Vec<f32>], frames: usize, noise: f32) -> Vec<Vec<f32>> {
+    let dimensions = events[0].len();
+    let scenes = (0..1500).map(|_| bell(rng, dimensions, 1.0)).collect_vec();
+    let frames_of = scenes.iter().flat_map(|scene| std::iter::repeat_n(scene, 150));
+    let mut rows = frames_of.map(|scene| plus(scene, &bell(rng, dimensions, noise))).collect_vec();
+    for event in events.iter().flat_map(|event| [event; 12]) {
+        let start = rng.usize(..rows.len() - frames);
+        rows[start..start + frames].iter_mut().for_each(|row| *row = plus(row, event));
+    }
+    rows
+}
 
-        let exact = Search { exhaustive: true, ..table.request(&prompts[0], 10) };
-        hubs.learn(&table.search(&exact, &matches).hubs.expect("a prompt is far"));
-        assert!(!hubs.is_time_to_explore());
-        assert!(recall(&hubs) >= 0.95, "{metric}: {}", recall(&hubs));
-        let near = Search { hubs: &hubs, ..table.request(&rows[5], 10) };
-        assert_eq!(
-            table.search(&near, &matches),
-            table.search(&table.request(&rows[5], 10), &matches)
-        );
+#[test]
+fn rows_that_stick_out_are_found_in_few_cells() {
+    let mut rng = Rng::with_seed(11);
+    for (metric, frames, strength) in
+        [(Metric::Cosine, 1, 0.5), (Metric::L2, 6, 0.7), (Metric::Dot, 40, 2.0)]
+    {
+        let events = (0..20).map(|_| bell(&mut rng, 128, strength)).collect_vec();
+        let table = Table::new(metric, &stills_with(&mut rng, &events, frames, 0.3), 80_000);
+        let matches = table.filter(|_| true);
+        let (mut recall, mut cells) = (0.0, 0);
+        for event in &events {
+            let prompt = event.iter().map(|value| value * 10.0).collect_vec();
+            let ask = table.ask(&prompt, 10);
+            recall += table.recall(&prompt, &ask, &matches) / 20.0;
+            cells += table.search(&ask, &matches).cells / 20;
+        }
+        assert!(recall >= 0.97 && cells < 400, "{metric}: {recall} in {cells} cells");
+    }
+}
+
+#[test]
+fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
+    let mut rng = Rng::with_seed(12);
+    let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
+    let rows = stills_with(&mut rng, &events, 1, 0.7);
+    let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
+    for metric in [Metric::Cosine, Metric::Dot] {
+        let table = Table::new(metric, &rows, 80_000);
+        let (matches, budget) = (table.filter(|_| true), Budget { quick: 0, weak: u64::MAX });
+        let ask = |query| Ask { budget, ..table.ask(query, 10) };
+        let recall: f64 =
+            events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
+        assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
+        assert!(table.search(&ask(&rows[5]), &matches).cells <= 256, "{metric}");
+    }
+}
+
+#[test]
+fn the_candidates_do_not_depend_on_how_the_segments_are_dealt_out() {
+    let mut rng = Rng::with_seed(13);
+    for metric in METRICS {
+        let mut rows = walks(&mut rng, 200_000, 40);
+        rng.shuffle(&mut rows[150_000..]);
+        let table = Table::new(metric, &rows, 17_000);
+        for round in 0..40 {
+            let noise = *rng.choice(&[0.05, 0.5, 3.0]).unwrap();
+            let query = plus(&rows[rng.usize(..rows.len())], &bell(&mut rng, 40, noise));
+            let group_of = |scope: usize, row: u32| (u64::from(row) / 500 + scope as u64) % 50;
+            let mut ask = table.ask(&query, *rng.choice(&[1, 10, 300]).unwrap());
+            ask.group_of = (round % 4 == 0).then_some(&group_of);
+            ask.budget = Budget { quick: rng.u64(..400_000), weak: rng.u64(..2) << 40 };
+            let share = *rng.choice(&[1.0, 0.05, 0.005]).unwrap();
+            let matches = table.filter(|_| rng.f32() < share);
+            let alone = table.search(&ask, &matches).candidates;
+            ask.holders = rng.usize(2..=12);
+            assert_eq!(table.search(&ask, &matches).candidates, alone, "{metric}, round {round}");
+        }
+    }
+}
+
+#[test]
+fn vectors_too_tiny_for_their_codes_are_not_taken_for_copies() {
+    let mut rng = Rng::with_seed(14);
+    for (metric, size) in
+        [Metric::L2, Metric::Dot].into_iter().cartesian_product([1e-39, 1e-41, 1e-43])
+    {
+        let rows = (0..5000).map(|_| bell(&mut rng, 64, size)).collect_vec();
+        let table = Table::new(metric, &rows, 5000);
+        for query in [bell(&mut rng, 64, size), bell(&mut rng, 64, 1.0)] {
+            let recall = table.recall(&query, &table.ask(&query, 10), &table.filter(|_| true));
+            assert_eq!(recall, 1.0, "{metric}, {size}");
+        }
     }
 }
 
@@ -360,32 +471,30 @@ fn frames_in_order_are_encoded_in_several_batches() {
         let (vector, code) =
             (&table.segments[0].vectors[row], table.approximate(0, row as u32).unwrap());
         assert!(Metric::L2.distance(vector, &code.values).sqrt() <= f64::from(code.error));
-        assert_eq!(table.search(&table.request(vector, 1), &matches).candidates[0].row, row as u32);
+        assert_eq!(table.search(&table.ask(vector, 1), &matches).candidates[0].row, row as u32);
     }
 }
 
 #[test]
-fn a_cold_search_takes_one_wave_that_names_its_rows_and_agrees_with_a_warm_one() {
+fn a_cold_scan_takes_one_wave_that_names_its_rows_and_agrees_with_a_warm_one() {
     let mut rng = Rng::with_seed(4);
     let table = Table::new(Metric::Cosine, &walks(&mut rng, 40_000, 64), 10_000);
     for share in [1.0, 0.1, 0.002].repeat(10) {
         let (query, matches) = (bell(&mut rng, 64, 1.0), table.filter(|_| rng.f32() < share));
         let named = RefCell::new(Vec::new());
         let will_need = |scope, rows| named.borrow_mut().push((scope, rows));
-        let request = Search { will_need: &will_need, ..table.request(&query, 10) };
-        let (cold, waves) = run_in_memory(&table.objects(), |reads| {
-            search(reads, &request, &table.scopes(&matches))
-        })
-        .unwrap();
+        let request = Ask { budget: Budget { quick: u64::MAX, weak: 0 }, ..table.ask(&query, 10) };
+        let search = |reads: &Reads| request.run(reads, &table.scopes(&matches), &will_need);
+        let (cold, waves) = run_in_memory(&table.objects(), search).unwrap();
         // The first wave is that of the permutations, which `hint` puts with the postings.
         assert_eq!(waves, 2);
-        assert_eq!(cold, table.search(&request, &matches));
+        assert_eq!(cold.candidates, table.search(&request, &matches).candidates);
         for found in cold.candidates {
             assert!(
                 named
                     .borrow()
                     .iter()
-                    .any(|(scope, rows)| *scope == found.scope && rows.contains(&found.row))
+                    .any(|(scope, rows)| *scope == row_of(&found).0 && rows.contains(&found.row))
             );
         }
     }
@@ -401,20 +510,17 @@ fn a_handful_of_far_matches_are_all_found() {
     rows.iter_mut().step_by(850).for_each(|row| row[0] = 100.0);
     let table = Table::new(Metric::L2, &rows, 10_000);
     let matches = table.filter(|vector| vector[0] == 100.0);
-    assert_eq!(table.recall(&rows[1], &table.request(&rows[1], 10), &matches), 1.0);
-    assert_eq!(table.search(&table.request(&rows[1], 20), &matches).candidates.len(), 12);
+    assert_eq!(table.recall(&rows[1], &table.ask(&rows[1], 10), &matches), 1.0);
+    assert_eq!(table.search(&table.ask(&rows[1], 20), &matches).candidates.len(), 12);
+    assert_eq!(table.search(&table.ask(&rows[1], 20), &table.filter(|_| false)).candidates, []);
     assert_eq!(
-        table.search(&table.request(&rows[1], 20), &table.filter(|_| false)),
-        Found::default()
-    );
-    assert_eq!(
-        table.search(&table.request(&rows[1], 10_000), &table.filter(|_| true)).candidates.len(),
+        table.search(&table.ask(&rows[1], 10_000), &table.filter(|_| true)).candidates.len(),
         10_000
     );
 }
 
 #[test]
-fn identical_vectors_all_come_back_with_one_estimate() {
+fn of_identical_vectors_the_first_come_back_or_all_if_exhaustive() {
     let mut rng = Rng::with_seed(6);
     let mut rows = walks(&mut rng, 20_000, 40);
     let twin = bell(&mut rng, 40, 1.0);
@@ -422,9 +528,16 @@ fn identical_vectors_all_come_back_with_one_estimate() {
     for metric in [Metric::Cosine, Metric::L2] {
         let table = Table::new(metric, &rows, 20_000);
         for query in [twin.clone(), plus(&twin, &bell(&mut rng, 40, 0.1))] {
-            let found = table.search(&table.request(&query, 10), &table.filter(|_| true));
-            assert_eq!(found.candidates.len(), 5_000);
-            assert!(found.candidates.iter().map(|row| row.estimate).all_equal());
+            let (mut ask, twins) = (table.ask(&query, 10), table.filter(|row| row == twin));
+            let found = table.search(&ask, &table.filter(|_| true)).candidates;
+            assert_eq!(
+                found.iter().map(|row| row.row).collect_vec(),
+                twins[0].iter().take(10).collect_vec()
+            );
+            ask.request.exhaustive = true;
+            let found = table.search(&ask, &table.filter(|_| true)).candidates;
+            assert_eq!(found.len(), 5_000);
+            assert!(found.iter().map(Candidate::score).all_equal());
         }
     }
 }
@@ -451,9 +564,9 @@ fn vectors_without_a_score_keep_a_number_and_never_hit() {
         let expected: RowSet = expected.map(|row| numbering.number_of[row]).collect();
         assert_eq!(part.rankable(&reads, object).unwrap(), expected);
         assert_eq!(part.approximate(&reads, object, numbering.number_of[4]), Ok(None));
-        let request = Table { metric, segments: vec![] }.request(&[1.0, 1.0], 5000);
-        let found =
-            search(&reads, &request, &[Scope { object, part: &part, rows: &RowSet::all(1000) }]);
+        let request = Table { metric, segments: vec![] }.ask(&[1.0, 1.0], 5000);
+        let scope = Scope { segment: 0, object, part: &part, rows: &RowSet::all(1000) };
+        let found = request.run(&reads, &[scope], &|_, _| {});
         assert_eq!(
             found.unwrap().candidates.iter().map(|found| found.row).collect::<RowSet>(),
             expected
@@ -467,10 +580,7 @@ fn vectors_without_a_score_keep_a_number_and_never_hit() {
 fn a_column_without_vectors_finds_nothing() {
     let table = Table::new(Metric::Cosine, &vec![vec![0.0; 4]; 10], 5);
     assert_eq!(table.segments[0].part.dimensions(), None);
-    assert_eq!(
-        table.search(&table.request(&[1.0; 4], 3), &table.filter(|_| true)),
-        Found::default()
-    );
+    assert_eq!(table.search(&table.ask(&[1.0; 4], 3), &table.filter(|_| true)).candidates, []);
 }
 
 #[test]
@@ -502,26 +612,11 @@ fn a_damaged_header_never_panics() {
             continue;
         };
         table.segments[0].part = part;
-        let request = table.request(&[0.5; 8], 1200);
+        let request = table.ask(&[0.5; 8], 1200);
         let found = run_in_memory(&table.objects(), |reads| {
-            search(reads, &request, &table.scopes(&matches))
+            request.run(reads, &table.scopes(&matches), &|_, _| {})
         });
         corrupt += usize::from(matches!(found, Err(Error::Corrupt(_))));
     }
     assert!(refused > 0 && corrupt > 0);
-}
-
-#[test]
-fn slices_hold_each_row_once_and_keep_to_their_size() {
-    let mut rng = Rng::with_seed(1);
-    let table = Table::new(Metric::L2, &walks(&mut rng, 6000, 32), 3000);
-    let reads = Reads::of_objects(table.objects());
-    for (Segment { object, part, .. }, rows) in
-        table.segments.iter().zip(table.filter(|_| rng.bool()))
-    {
-        let slices = part.slices(&reads, *object, &rows, 30_000).unwrap();
-        assert!(slices.len() > 1 && slices.iter().all(|(_, bytes)| *bytes <= 30_000));
-        let sliced = slices.iter().flat_map(|(rows, _)| rows.iter()).sorted();
-        assert_eq!(sliced.collect_vec(), rows.iter().collect_vec());
-    }
 }

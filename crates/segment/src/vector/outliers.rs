@@ -1,0 +1,100 @@
+//! Gives the rows that stick out of their cells new cells of their own.
+//!
+//! A search judges a cell by its centroid, so that must stand for every row in it. A few frames in
+//! which something rare happens would hardly move the centroid of their episode.
+
+use itertools::Itertools;
+
+use super::floats::median;
+use super::points::{Points, Scratch};
+
+/// A row sticks out if its squared radius is this many median absolute deviations above the median
+/// of its cell. On a bell curve, that is four standard deviations.
+const OUTLYING_DEVIATIONS: f32 = 6.0;
+/// It also does at this many times the squared radius that nine rows in ten are within, which
+/// catches a cell that holds nothing but outliers.
+const OUTLYING_FACTOR: f32 = 2.0;
+/// A cell gives rise to at most one new cell for this many of its rows.
+const ROWS_A_NEW_CELL: usize = 6;
+
+/// The `cells`, each followed by those that were split from it, and the squared radius that an
+/// ordinary row is within.
+pub(super) fn set_apart(points: &Points, cells: Vec<Vec<u32>>) -> (Vec<Vec<u32>>, f32) {
+    let mut scratch = Scratch::default();
+    let cells = cells.into_iter().map(|rows| Cell::new(points, rows, &mut scratch)).collect_vec();
+    let limits = Limits::of(&cells);
+    let mut done = Vec::new();
+    for cell in cells {
+        let most_pieces = 1 + cell.rows.len().div_ceil(ROWS_A_NEW_CELL);
+        let mut pieces = vec![cell];
+        let mut index = 0;
+        while index < pieces.len() && pieces.len() < most_pieces {
+            match pieces[index].split(points, &limits, &mut scratch) {
+                Some([rest, outliers]) => {
+                    pieces[index] = rest;
+                    pieces.push(outliers);
+                }
+                None => index += 1,
+            }
+        }
+        done.extend(pieces.into_iter().map(|piece| piece.rows));
+    }
+    (done, limits.ordinary)
+}
+
+struct Cell {
+    rows: Vec<u32>,
+    /// Each row's squared distance from their mean.
+    squared_radii: Vec<f32>,
+}
+
+impl Cell {
+    fn new(points: &Points, rows: Vec<u32>, scratch: &mut Scratch) -> Self {
+        let members = points.select(rows.iter().copied());
+        let squared_radii = points.means(&[&rows]).distances(0, &members, scratch).to_vec();
+        Self { rows, squared_radii }
+    }
+
+    /// If the farthest row sticks out, parts the rows that are nearer to it from the rest.
+    fn split(&self, points: &Points, limits: &Limits, scratch: &mut Scratch) -> Option<[Self; 2]> {
+        let farthest = self.squared_radii.iter().position_max_by(|a, b| a.total_cmp(b))?;
+        if !limits.are_exceeded(self.squared_radii[farthest], &self.squared_radii) {
+            return None;
+        }
+        let members = points.select(self.rows.iter().copied());
+        let from_farthest = members.distances(farthest as u32, &members, scratch);
+        let (mut rest, mut outliers) = (Vec::new(), Vec::new());
+        for (index, &row) in self.rows.iter().enumerate() {
+            let follows = index == farthest || from_farthest[index] < self.squared_radii[index];
+            if follows { outliers.push(row) } else { rest.push(row) }
+        }
+        (!rest.is_empty()).then(|| [rest, outliers].map(|rows| Self::new(points, rows, scratch)))
+    }
+}
+
+/// Squared radii that decide without a look at the row's own cell.
+struct Limits {
+    /// Up to here a row is like most, even in a cell whose other rows are all the same.
+    ordinary: f32,
+    outlying: f32,
+}
+
+impl Limits {
+    fn of(cells: &[Cell]) -> Self {
+        let mut all = cells.iter().flat_map(|cell| &cell.squared_radii).copied().collect_vec();
+        let mut percentile = |percent: usize| {
+            let rank = all.len() * percent / 100;
+            *all.select_nth_unstable_by(rank, f32::total_cmp).1
+        };
+        Self { ordinary: percentile(75), outlying: OUTLYING_FACTOR * percentile(90) }
+    }
+
+    fn are_exceeded(&self, squared_radius: f32, of_cell: &[f32]) -> bool {
+        if squared_radius <= self.ordinary {
+            return false;
+        }
+        let middle = median(of_cell.to_vec());
+        let deviation = median(of_cell.iter().map(|other| (other - middle).abs()).collect());
+        squared_radius > self.outlying.min(middle + OUTLYING_DEVIATIONS * deviation)
+    }
+}

@@ -1,0 +1,269 @@
+//! One round of a search, as the holder of some segments carries it out.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, Reads, Result, all};
+use serde::{Deserialize, Serialize};
+
+use super::candidate::Candidate;
+use super::moments::Moments;
+use super::part::Approximate;
+use super::query::{Query, Target};
+use super::{Metric, VectorPart, ranking, scan};
+use crate::{Address, RowSet};
+
+/// The cells of one pass take at most about this much memory when they come from the store.
+const PASS_BYTES: u64 = 64 << 20;
+
+/// What to look for.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// A rankable vector. The candidates' bounds cover its error.
+    pub query: Approximate,
+    /// The metric that the parts were built for.
+    pub metric: Metric,
+    /// How many rows or groups are wanted.
+    pub limit: usize,
+    /// Rows that score above this may be left out, even if fewer than `limit` remain.
+    pub ceiling: f64,
+    /// Whether the candidates must hold the best rows for certain, and not only nearly always.
+    pub exhaustive: bool,
+}
+
+/// Names a cell within one version of an index.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CellId {
+    /// The segment's index in the version.
+    pub segment: u32,
+    /// The cell's index in the segment.
+    pub cell: u32,
+}
+
+/// What a search asks of the segments.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Round {
+    /// The best `cells` that hold a match. A segment with few matches is scanned instead.
+    Rank {
+        /// How many are wanted.
+        cells: usize,
+        /// The cost up to which a segment is scanned, in bytes of signs for each of its rows.
+        quick_bytes_a_row: f64,
+        /// Whether the cells' entries rank them, and not only their centroids.
+        by_entries: bool,
+    },
+    /// The best rows of these cells, which are in ascending order.
+    Scan(Vec<CellId>),
+    /// The best rows of all cells.
+    ScanAll,
+}
+
+impl Round {
+    /// Whether it takes about a millisecond on the segments of one node.
+    pub fn is_short(&self) -> bool {
+        const SHORT_CELLS: usize = 1024;
+        match self {
+            Self::Rank { cells, by_entries, .. } => *cells <= SHORT_CELLS && !by_entries,
+            Self::Scan(cells) => cells.len() <= SHORT_CELLS,
+            Self::ScanAll => false,
+        }
+    }
+
+    /// The part of it that concerns `segments`.
+    pub fn for_segments(&self, segments: &[u32]) -> Self {
+        let Self::Scan(cells) = self else { return self.clone() };
+        let of_segment = |&segment: &u32| {
+            let from = &cells[cells.partition_point(|cell| cell.segment < segment)..];
+            from.iter().take_while(move |cell| cell.segment == segment)
+        };
+        Self::Scan(segments.iter().sorted_unstable().flat_map(of_segment).copied().collect())
+    }
+}
+
+/// What a round found.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    /// Every scanned row that may be among the best.
+    pub(super) candidates: Vec<Candidate>,
+    /// Cells that are still to be scanned, each after its key. Smaller keys are better.
+    pub(super) ranked: Vec<(f64, CellId)>,
+    /// The segments whose cells were ranked and not scanned.
+    pub(super) open: Open,
+    /// What each cell of a [`Round::Scan`] held, unless its radius ruled it out.
+    pub(super) yields: Vec<Yield>,
+    /// How many cells' signs were scanned.
+    pub(super) scanned: u64,
+}
+
+/// Segments that have matches which were not scanned.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Open {
+    pub segments: Vec<u32>,
+    /// No more of their cells hold a match.
+    pub cells: u64,
+    /// The cost of scanning all their matches, in bytes of signs.
+    pub bytes: u64,
+    /// That of looking at their entries, or at the matches where that is less.
+    pub entry_bytes: u64,
+    pub moments: Moments,
+}
+
+/// What a scanned cell held.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Yield {
+    pub cell: CellId,
+    /// The best score that its rows' signs suggest.
+    pub best: f64,
+    /// The least score that its radius allows.
+    pub bound: f64,
+}
+
+impl Found {
+    /// Whether it ranked cells that a later round may scan.
+    pub fn leaves_cells(&self) -> bool {
+        !self.open.segments.is_empty()
+    }
+
+    /// Takes in what another pass or another holder found, and lowers the ceiling of `request` to
+    /// what the best rows are now sure to reach.
+    pub fn add(&mut self, other: Self, request: &mut Request) {
+        self.ranked.extend(other.ranked);
+        self.open.segments.extend(other.open.segments);
+        self.open.cells += other.open.cells;
+        self.open.bytes += other.open.bytes;
+        self.open.entry_bytes += other.open.entry_bytes;
+        self.open.moments.add_all(other.open.moments);
+        self.yields.extend(other.yields);
+        self.scanned += other.scanned;
+        if !other.candidates.is_empty() {
+            self.candidates.extend(other.candidates);
+            let cut = Candidate::keep_best(&mut self.candidates, request.limit);
+            request.ceiling = request.ceiling.min(cut);
+        }
+    }
+}
+
+/// The rows of one segment that may hit. Those that have no score are passed over.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    /// The segment's index in the version.
+    pub segment: u32,
+    /// The segment's object.
+    pub object: ObjectId,
+    /// Its vector part.
+    pub part: &'a VectorPart,
+    /// The rows.
+    pub rows: &'a RowSet,
+}
+
+type AddressesOf<'a> = dyn Fn(usize, &[u32]) -> Result<Vec<Address>> + 'a;
+
+/// The segments of one holder. Its functions name a scope by its index in `scopes`.
+#[derive(Clone, Copy)]
+pub struct Segments<'a> {
+    /// In ascending order of their segments.
+    pub scopes: &'a [Scope<'a>],
+    /// The group of a row, if only the best row of each group counts.
+    pub group_of: Option<&'a dyn Fn(usize, u32) -> u64>,
+    /// The addresses of some rows, which are in ascending order.
+    pub addresses_of: &'a AddressesOf<'a>,
+    /// Hears of rows whose addresses may be asked for after the next wave.
+    pub will_need: &'a dyn Fn(usize, Range<u32>),
+}
+
+impl Segments<'_> {
+    /// Begins a round. It reads no cells, but returns those to [`Segments::scan`], cut into passes.
+    pub fn begin(
+        &self,
+        reads: &Reads,
+        request: &Request,
+        round: &Round,
+    ) -> Result<(Found, Vec<Vec<CellId>>)> {
+        let mut found = Found::default();
+        let cells = match round {
+            Round::Scan(cells) => cells.clone(),
+            Round::ScanAll => {
+                let query = Query::new(reads, request, self, 0..self.scopes.len())?;
+                query.targets.iter().flat_map(Target::matching_cells).collect()
+            }
+            &Round::Rank { cells, quick_bytes_a_row, by_entries } => {
+                let query = Query::new(reads, request, self, 0..self.scopes.len())?;
+                let (mut quick, mut open) = (Vec::new(), Vec::new());
+                for target in &query.targets {
+                    let listed = ranking::Listed::of(target);
+                    let bytes = listed.scan_bytes();
+                    let entry_bytes = listed.entry_bytes().unwrap_or(bytes).min(bytes);
+                    let quick_bytes = quick_bytes_a_row * f64::from(target.part.rankable_rows());
+                    if bytes as f64 <= quick_bytes || by_entries && bytes == entry_bytes {
+                        quick.extend(listed.cells());
+                        continue;
+                    }
+                    found.open.segments.push(target.segment);
+                    found.open.cells += listed.len();
+                    found.open.bytes += bytes;
+                    found.open.entry_bytes += entry_bytes;
+                    found.open.moments.add_part(target.part);
+                    open.push(listed);
+                }
+                if by_entries {
+                    open = all(open.into_iter().map(|listed| listed.by_entries(reads, &query)))?;
+                }
+                found.ranked = ranking::best_cells(&query, &open, cells);
+                quick
+            }
+        };
+        Ok((found, self.passes(&cells)))
+    }
+
+    /// Scans the cells of one pass of `round`, in one wave.
+    pub fn scan(
+        &self,
+        reads: &Reads,
+        request: &Request,
+        round: &Round,
+        cells: &[CellId],
+    ) -> Result<Found> {
+        let segments = cells.iter().map(|cell| cell.segment).dedup();
+        let scopes = segments.filter_map(|segment| self.scope_of(segment));
+        let query = Query::new(reads, request, self, scopes)?;
+        let mut found = scan::scan(reads, &query, cells)?;
+        if !matches!(round, Round::Scan(_)) {
+            found.yields.clear();
+        }
+        Ok(found)
+    }
+
+    /// Carries out a whole round. Under a cold cache, all its passes stay in memory.
+    pub fn run(&self, reads: &Reads, request: &Request, round: &Round) -> Result<Found> {
+        let (mut found, passes) = self.begin(reads, request, round)?;
+        let mut request = request.clone();
+        for cells in passes {
+            let more = self.scan(reads, &request, round, &cells)?;
+            found.add(more, &mut request);
+        }
+        Ok(found)
+    }
+
+    fn scope_of(&self, segment: u32) -> Option<usize> {
+        self.scopes.binary_search_by_key(&segment, |scope| scope.segment).ok()
+    }
+
+    /// Leaves out the cells that these segments do not have.
+    fn passes(&self, cells: &[CellId]) -> Vec<Vec<CellId>> {
+        let (mut passes, mut pass, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for cells in cells.chunk_by(|a, b| a.segment == b.segment) {
+            let Some(scope) = self.scope_of(cells[0].segment) else { continue };
+            let part = self.scopes[scope].part;
+            for &cell in cells.iter().filter(|cell| (cell.cell as usize) < part.cells()) {
+                pass.push(cell);
+                bytes += u64::from(part.whole_cell(cell.cell).len);
+                if bytes >= PASS_BYTES {
+                    passes.push(std::mem::take(&mut pass));
+                    bytes = 0;
+                }
+            }
+        }
+        passes.extend((!pass.is_empty()).then_some(pass));
+        passes
+    }
+}

@@ -1,0 +1,129 @@
+//! Estimates the scores of a cell's matching rows from their signs. Long searches spend their time here.
+
+use super::codes::Coarse;
+use super::floats::quantise;
+use super::query::{Query, ROUNDING, Visit};
+use super::simd::{Rows, masked_sums, vectorised};
+
+/// A row's floor lies this many deviations of its signs' error below its estimate.
+const SIGN_DEVIATIONS: f64 = 2.3;
+
+/// Room to work in, with one value for each matching row.
+pub(super) struct Signs {
+    arm: Vec<f32>,
+    arm_bytes: Vec<i8>,
+    picks: Vec<u32>,
+    sums: Vec<i32>,
+    /// First the radius, and then what the residual adds to the cell's base.
+    gains: Vec<f32>,
+    /// First the scale, and then the length of the signs' error.
+    errors: Vec<f32>,
+}
+
+/// The factors of one cell. Lengths are measured in its radius, so that single precision holds them.
+#[derive(Clone, Copy)]
+struct Terms {
+    per_unit: f32,
+    width: f32,
+    of_squared_radius: f32,
+    of_product: f32,
+    of_error: f32,
+    arm_sum: i32,
+}
+
+impl Signs {
+    pub fn new(width: usize) -> Self {
+        let (arm, arm_bytes) = (vec![0.0; width], vec![0; width]);
+        Self { arm, arm_bytes, picks: vec![], sums: vec![], gains: vec![], errors: vec![] }
+    }
+
+    /// Shows `survive` the index and the floor of each matching row whose floor may be within `cut`.
+    /// Returns the best estimate of all.
+    pub fn scan(
+        &mut self,
+        query: &Query,
+        visit: &Visit,
+        layer: &[u8],
+        cut: f64,
+        mut survive: impl FnMut(u32, f64),
+    ) -> f64 {
+        let &Visit { target, cell, pivot, outer, drift, bound, .. } = visit;
+        let rows = target.part.coarse_rows(layer);
+        query.arm(target, cell, &mut self.arm);
+        let arm = quantise(&self.arm, &mut self.arm_bytes);
+        self.pick(visit, rows);
+        masked_sums(&self.arm_bytes, rows, &self.picks, &mut self.sums);
+
+        let (width, step, leverage) = (query.width as f64, f64::from(arm.step), query.leverage());
+        let unit = outer.max(1e-35);
+        let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
+        // The arm's bytes are each up to half a step off, and a scale is at most the radius.
+        let (deviations, rounded) = match query.request.exhaustive {
+            true => (1.0, 0.51 * step * width * outer),
+            false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
+        };
+        let base = pivot.base - leverage * rounded - 10.0 * ROUNDING * lever * outer;
+        let reach = leverage * deviations * query.exposed_length(pivot, cut + drift);
+        let terms = Terms {
+            per_unit: (1.0 / unit) as f32,
+            width: width as f32,
+            of_squared_radius: if query.is_dot { 0.0 } else { (unit / lever) as f32 },
+            of_product: (leverage * step / lever) as f32,
+            of_error: (reach / lever) as f32,
+            arm_sum: arm.sum,
+        };
+        let [best, lowest] = estimate(terms, &self.sums, &mut self.gains, &mut self.errors);
+        let bar = ((cut + drift - base) / (lever * unit)) as f32 + 1e-5;
+        if lowest <= bar {
+            for (&index, &gain, &error) in itertools::izip!(&self.picks, &self.gains, &self.errors)
+            {
+                if gain - terms.of_error * error <= bar {
+                    let score = base + f64::from(gain) * lever * unit;
+                    let floor = query.floor(pivot, score, f64::from(error) * unit * deviations);
+                    survive(index, (floor - drift).max(bound));
+                }
+            }
+        }
+        pivot.base + f64::from(best) * lever * unit
+    }
+
+    fn pick(&mut self, visit: &Visit, rows: Rows) {
+        let places = visit.target.part.places(visit.cell);
+        self.picks.clear();
+        if visit.matches as usize == places.len() {
+            self.picks.extend(0..visit.matches);
+        } else {
+            let matching = visit.target.places.iter_range(places.clone());
+            matching.for_each(|place| self.picks.push(place - places.start));
+        }
+        let count = self.picks.len();
+        self.sums.resize(count, 0);
+        self.gains.resize(count, 0.0);
+        self.errors.resize(count, 0.0);
+        for (&pick, gain, error) in itertools::izip!(&self.picks, &mut self.gains, &mut self.errors)
+        {
+            Coarse { radius: *gain, scale: *error } = Coarse::of(rows.get(pick));
+        }
+    }
+}
+
+vectorised! {
+    /// Returns the least gain, and the least that a gain may be within its error.
+    fn estimate(terms: Terms, sums: &[i32], gains: &mut [f32], errors: &mut [f32]) -> [f32; 2] {
+        // Floats in an order that integers keep, since the least of those takes no branch.
+        let ordered = |value: f32| {
+            let bits = value.to_bits() as i32;
+            bits ^ ((bits >> 31) as u32 >> 1) as i32
+        };
+        let (mut best, mut lowest) = (i32::MAX, i32::MAX);
+        for (&sum, gain, error) in itertools::izip!(sums, gains, errors) {
+            let (radius, scale) = (*gain * terms.per_unit, *error * terms.per_unit);
+            let signed_sum = sum.wrapping_mul(2).wrapping_sub(terms.arm_sum) as f32;
+            *gain = radius * radius * terms.of_squared_radius - signed_sum * scale * terms.of_product;
+            *error = (terms.width * scale * scale - radius * radius).abs().sqrt();
+            best = best.min(ordered(*gain));
+            lowest = lowest.min(ordered(*gain - terms.of_error * *error));
+        }
+        [best, lowest].map(|bits| f32::from_bits(ordered(f32::from_bits(bits as u32)) as u32))
+    }
+}
