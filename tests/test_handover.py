@@ -5,6 +5,7 @@ import signal
 
 import numpy as np
 import pytest
+import requests
 from harness import FRAME_INDEX, Lake, Refused, Service, frames
 from harness.processes import eventually
 
@@ -42,9 +43,17 @@ def await_quiet(lake):
     eventually(lambda: counts.append(reads(lake)) or counts[-3:] == [counts[-1]] * 3, every=1)
 
 
-def bytes_read(service, node):
+def metric(service, node, name):
     metrics = service.http.get(f"{service.urls[node]}/metrics").text
-    return sum(map(int, re.findall(r"^lakepin_index_read_bytes_total (\d+)", metrics, re.M)))
+    return sum(map(int, re.findall(rf"^lakepin_{name}\S* (\d+)", metrics, re.M)))
+
+
+def bytes_read(service, node):
+    return metric(service, node, "index_read_bytes_total")
+
+
+def is_ready(service, node):
+    return requests.get(f"{service.urls[node]}/readyz").ok
 
 
 def stall_copies(lake):
@@ -78,6 +87,50 @@ def test_second_owners_have_the_narrow_columns_of_a_failed_node(service):
     service.nodes[4].wait()
     rows = stages(service, vector=None, select=["frame_id", "model"], limit=8000)["rows"]
     assert rows["store_requests"] == 0
+
+
+def test_a_node_that_the_store_refuses_is_not_ready_and_holds_up_nobody(service):
+    service.nodes[4].terminate()
+    service.nodes[4].wait()
+    service.start_node(4, AWS_ACCESS_KEY_ID="stale")
+    eventually(lambda: is_ready(service, 4) and stages(service)["rank"]["nodes"] == 5)
+
+    service.lake.store("faults", json=[{"fault": "forbidden", "client": "stale"}])
+    table = service.lake.catalog.load_table(TABLE)
+    table.append(frames(8000, 2000))
+    service.catch_up(table)
+    eventually(lambda: not is_ready(service, 4))
+    for node in range(5):
+        answer = service.search(TABLE, node=node, select=["frame_id"], limit=10_000)
+        assert len({hit["row"]["frame_id"] for hit in answer["hits"]}) == 10_000
+        assert stages(service, node)["rank"]["nodes"] <= 4
+        assert is_ready(service, node) == (node != 4)
+
+    service.lake.store("faults", json=[])
+    eventually(lambda: is_ready(service, 4) and stages(service)["rank"]["nodes"] == 5)
+
+
+def test_when_the_store_refuses_all_nodes_they_answer_what_they_hold(service):
+    service.lake.store("faults", json=[{"fault": "forbidden", "client": "service"}])
+    for node in range(5):
+        with pytest.raises(Refused, match="store_unavailable"):
+            stages(service, node, select=["embedding"], vector=None, limit=8000)
+    for node in range(5):
+        assert service.search(TABLE, node=node, limit=0, count=True)["count"] == 8000
+        assert is_ready(service, node)
+
+
+def test_a_node_unmounts_what_other_nodes_take_over(service):
+    def mounted():
+        return metric(service, 0, "mounted_headers")
+
+    for node in range(1, 5):
+        service.nodes[node].terminate()
+        service.nodes[node].wait()
+    eventually(lambda: mounted() > SEGMENTS)
+    for node in range(1, 5):
+        service.start_node(node)
+    eventually(lambda: mounted() < SEGMENTS * 0.6)
 
 
 def test_in_a_large_cluster_no_coordinator_stands_in_for_silent_owners(module_folder):

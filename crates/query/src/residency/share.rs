@@ -19,7 +19,7 @@ use crate::protocol::FileRows;
 pub struct Share {
     pub(super) objects: Arc<Objects>,
     pub(super) versions: Mutex<Versions>,
-    /// The parts that this node has taken calls for while it lacked them, or did not own them first.
+    /// The parts that this node has lately taken calls for. It keeps them even if their owners change.
     asked: Mutex<HashMap<ObjectId, Asked>>,
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
@@ -108,7 +108,7 @@ impl Share {
         indexes: &[u32],
         may_decline: bool,
     ) -> Result<()> {
-        let Objects { peers, ranges, .. } = &*self.objects;
+        let ranges = &self.objects.ranges;
         let is_cold = |index: &u32| {
             let object = version.part(kind, *index)?.main();
             Ok((object.id, !ranges.has_copy(object)))
@@ -117,18 +117,11 @@ impl Share {
         if may_decline {
             self.decline(parts.iter().map(|(_, is_cold)| *is_cold))?;
         }
-        let (placement, me) = (version.placement(kind), peers.cluster.me());
-        let is_news = |(index, (_, is_cold)): &(&u32, (ObjectId, bool))| {
-            *is_cold || placement.owners(**index).next() != Some(me)
-        };
-        let mut news = indexes.iter().zip(parts).filter(is_news).peekable();
-        if news.peek().is_some() {
-            let (mut asked, at) = (self.asked.lock(), Instant::now());
-            for (_, (id, was_cold)) in news {
-                let earlier = asked.insert(id, Asked { at, was_cold });
-                if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
-                    self.replan.notify_one();
-                }
+        let (mut asked, at) = (self.asked.lock(), Instant::now());
+        for (id, was_cold) in parts {
+            let earlier = asked.insert(id, Asked { at, was_cold });
+            if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
+                self.replan.notify_one();
             }
         }
         Ok(())

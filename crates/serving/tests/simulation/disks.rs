@@ -17,8 +17,7 @@ const OBJECT_BYTES_PER_US: u64 = 1000;
 pub struct Disk {
     held: BTreeMap<u32, u64>,
     protected: BTreeSet<u32>,
-    /// When it last took a call for each segment that it lacked or does not own first, and whether
-    /// it lacked it.
+    /// When it last took a call for each segment, and whether it lacked it then.
     asked: BTreeMap<u32, (Time, bool)>,
     backlog: Backlog<u32>,
     settling: Settling,

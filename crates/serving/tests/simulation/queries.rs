@@ -445,15 +445,10 @@ impl World {
         if call.may_decline && would_decline {
             return Request { step: Step::Declining, ..request };
         }
-        let is_news = |item: &&u32| {
-            request.stage == 1 && query.layout.placement.nodes(**item).next() != Some(id(node))
-        };
-        let stood_in_for =
-            call.items.iter().filter(is_news).map(|item| query.layout.segments[*item as usize]);
-        for segment in stood_in_for.filter(|segment| !self.is_cold(node, *segment)).collect_vec() {
-            self.note_asked(node, segment, false);
+        let items = call.items.iter().filter(|_| request.stage == 1);
+        for segment in items.map(|item| query.layout.segments[*item as usize]).collect_vec() {
+            self.note_asked(node, segment, self.is_cold(node, segment));
         }
-        cold.iter().for_each(|(_, segment)| self.note_asked(node, *segment, true));
         let step =
             if request.stage == 2 || !cold.is_empty() { Step::Reading } else { Step::Answering };
         Request { step, ..request }
