@@ -1,10 +1,22 @@
 """The main job on the clouds' catalogs and stores, each through a stand-in on loopback."""
 
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import pytest
+from azure.storage.blob import generate_container_sas
 from harness import FRAME_INDEX, Lake, Service, frames
-from harness.clouds import AZURE_LAKE, azurite, glue_lake, google_variables, hive, moto
+from harness.clouds import (
+    AZURE_ACCOUNT,
+    AZURE_KEY,
+    AZURE_LAKE,
+    azure_lake,
+    azurite,
+    glue_lake,
+    google_variables,
+    hive,
+    moto,
+)
 from harness.job import behind_rest, go_on_writing, start_the_job
 from harness.queries import check_queries
 
@@ -84,17 +96,41 @@ def test_rest_with_sigv4_and_a_token(tmp_path):
 
 
 def test_azure(tmp_path):
-    with azurite() as connection:
-        settings = {
-            "adls.connection-string": connection,
-            "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO",
-        }
-        variables = {"AZURE_STORAGE_CONNECTION_STRING": connection}
-        warehouse = f"{AZURE_LAKE}/tables"
-        with Lake(tmp_path, warehouse=warehouse, settings=settings, variables=variables) as lake:
-            go_on_writing(*start_the_job(lake))
-            lake.lakepin("verify", "robots.frames")
+    with azurite() as connection, azure_lake(tmp_path, connection) as lake:
+        go_on_writing(*start_the_job(lake))
+        lake.lakepin("verify", "robots.frames")
+        lake.lakepin("index", "drop", "robots.frames")
+
+
+def test_azure_with_only_a_signature_that_the_catalog_vends(tmp_path):
+    with azurite() as connection, azure_lake(tmp_path, connection) as lake:
+        del lake.environment["AZURE_STORAGE_CONNECTION_STRING"]
+        expiry = datetime.now(UTC) + timedelta(hours=1)
+        signature = generate_container_sas(
+            AZURE_ACCOUNT, "lake", AZURE_KEY, permission="racwdl", expiry=expiry
+        )
+        vended = {f"adls.sas-token.{AZURE_ACCOUNT}.dfs.core.windows.net": signature}
+        endpoint = {"adls.endpoint": connection.partition("BlobEndpoint=")[2]}
+        lake.environment["LAKEPIN_INDEX_LOCATION"] = f"{AZURE_LAKE}/tables/robots/frames/index"
+        with behind_rest(lake, vended=vended, config=endpoint):
+            start_the_job(lake)
             lake.lakepin("index", "drop", "robots.frames")
+
+
+def test_a_table_with_odd_names(tmp_path, aws):
+    """Its keys hold `//`, its name has a dot, and its manifests are packed with bzip2."""
+    settings = {"py-io-impl": "harness.clouds.LiteralKeys"}
+    with Lake(tmp_path, endpoint=aws, settings=settings) as lake:
+        name, location = ("robots", "frames.v2"), "s3://lake/robots.db//frames"
+        lake.catalog.create_namespace("robots")
+        rows, packed = frames(0, 1000), {"write.avro.compression-codec": "bzip2"}
+        table = lake.catalog.create_table(name, rows.schema, location, properties=packed)
+        table.append(rows)
+        service = Service(lake)
+        service.index(table, *FRAME_INDEX)
+        table.refresh().delete("model = 'v6'")
+        check_queries(service, table, seed=1, total=30)
+        lake.lakepin("index", "drop", "robots.frames.v2")
 
 
 def test_google_cloud_storage(tmp_path, aws):

@@ -1,12 +1,14 @@
 """Stand-ins for the clouds' services, each on a loopback port."""
 
 import base64
+import io
 import json
 import os
 import socket
 import sys
 import tempfile
 from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 
 import boto3
@@ -15,6 +17,7 @@ import requests
 from azure.storage.blob import ContainerClient
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
+from pyiceberg.io import FileIO, InputFile, OutputFile
 from pyiceberg.io.pyarrow import PyArrowFileIO
 
 from .lake import ACCESS_KEY, REGION, SECRET_KEY, Lake
@@ -42,14 +45,19 @@ def server(name, command, **variables):
         yield port
 
 
+@cache
+def s3_client(endpoint):
+    keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
+    return boto3.client("s3", REGION, endpoint_url=endpoint, **keys)
+
+
 @contextmanager
 def moto():
     """The endpoint of Glue, STS, and a store with a bucket `lake` that is S3 and Google's."""
     script = [sys.executable, HERE / "moto_server.py"]
     with server("moto", lambda _, port: [*script, port], AWS_EC2_METADATA_DISABLED="true") as port:
         endpoint = f"http://127.0.0.1:{port}"
-        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
-        boto3.client("s3", REGION, endpoint_url=endpoint, **keys).create_bucket(Bucket="lake")
+        s3_client(endpoint).create_bucket(Bucket="lake")
         yield endpoint
 
 
@@ -86,6 +94,47 @@ class GoogleThroughS3(PyArrowFileIO):
         return self._initialize_s3_fs(None)
 
 
+class LiteralKeys(FileIO):
+    """Lets PyIceberg reach keys that hold `//`, which pyarrow refuses."""
+
+    def new_input(self, location):
+        return LiteralObject(location, self.properties["s3.endpoint"])
+
+    new_output = new_input
+
+    def delete(self, location):
+        raise NotImplementedError
+
+
+class LiteralObject(InputFile, OutputFile):
+    def __init__(self, location, endpoint):
+        super().__init__(location)
+        self.s3, self.key = s3_client(endpoint), location.removeprefix("s3://lake/")
+
+    def open(self, seekable=True):
+        return io.BytesIO(self.s3.get_object(Bucket="lake", Key=self.key)["Body"].read())
+
+    def create(self, overwrite=False):
+        s3, key = self.s3, self.key
+
+        class Upload(io.BytesIO):
+            def close(self):
+                if not self.closed:
+                    s3.put_object(Bucket="lake", Key=key, Body=self.getvalue())
+                super().close()
+
+        return Upload()
+
+    def __len__(self):
+        return len(self.open().getvalue())
+
+    def exists(self):
+        return False
+
+    def to_input_file(self):
+        return self
+
+
 @contextmanager
 def azurite():
     """The connection string of an Azure account that has a container `lake`."""
@@ -97,6 +146,16 @@ def azurite():
         connection = f"AccountName={AZURE_ACCOUNT};AccountKey={AZURE_KEY};{endpoint}"
         ContainerClient.from_connection_string(connection, "lake").create_container()
         yield connection
+
+
+def azure_lake(folder, connection):
+    """A `Lake` whose tables lie in the account of a connection string."""
+    settings = {
+        "adls.connection-string": connection,
+        "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO",
+    }
+    variables = {"AZURE_STORAGE_CONNECTION_STRING": connection}
+    return Lake(folder, warehouse=f"{AZURE_LAKE}/tables", settings=settings, variables=variables)
 
 
 @contextmanager

@@ -9,6 +9,7 @@ mod confinement;
 mod deletes;
 mod inventories;
 mod old_tables;
+mod other_clouds;
 mod pyiceberg;
 mod rest;
 mod s3_servers;

@@ -7,8 +7,9 @@ use object_store::azure::{AzureCredential, MicrosoftAzureBuilder};
 use object_store::{ObjectStore, StaticCredentialProvider};
 use percent_encoding::percent_decode_str;
 
+use super::azure_deletes::SingleDeletes;
 use super::{Cloud, Provider, RETRIES, Target, bad_settings};
-use crate::renewing::Lease;
+use crate::renewing::{Lease, Renewing};
 use crate::storage::location::Bucket;
 use crate::storage::settings::{first, overlay};
 use crate::{Error, Properties, Result};
@@ -30,6 +31,8 @@ const SERVICE_PRINCIPAL: [(&str, Key); 3] = [
 
 pub(super) struct Azure {
     builder: MicrosoftAzureBuilder,
+    account: String,
+    endpoint: String,
     /// Why the process's own credentials must not be sent to this account.
     mismatch: Option<Error>,
 }
@@ -61,12 +64,12 @@ impl Cloud for Azure {
             builder = service_principal(&settings, builder.get_config_value(&Key::AuthorityHost))?;
         }
         let builder = builder
-            .with_account(account)
+            .with_account(&account)
             .with_container_name(&target.bucket.name)
-            .with_endpoint(endpoint)
+            .with_endpoint(endpoint.clone())
             .with_retry(RETRIES)
             .with_http_connector(target.transport.clone());
-        Ok(Self { builder, mismatch })
+        Ok(Self { builder, account, endpoint, mismatch })
     }
 
     fn vended(grant: &Properties, bucket: &Bucket) -> Result<Option<Lease<AzureCredential>>> {
@@ -90,18 +93,29 @@ impl Cloud for Azure {
     fn own_credentials(&self) -> Result<Provider<AzureCredential>> {
         if let Some(mismatch) = self.mismatch.clone() {
             let refuse = move || std::future::ready(Err(mismatch.clone()));
-            return Ok(Arc::new(crate::renewing::Renewing::new(None, refuse)));
+            return Ok(Arc::new(Renewing::new(None, refuse)));
         }
         Ok(self.builder.clone().build().map_err(bad_settings)?.credentials().clone())
     }
 
     fn client(
         self,
-        _: &Target,
+        target: &Target,
         vended: Option<Provider<AzureCredential>>,
     ) -> Result<Arc<dyn ObjectStore>> {
         let credentials = vended.map_or_else(|| self.own_credentials(), Ok)?;
-        Ok(Arc::new(self.builder.with_credentials(credentials).build().map_err(bad_settings)?))
+        let client = self.builder.with_credentials(credentials).build().map_err(bad_settings)?;
+        Ok(Arc::new(SingleDeletes {
+            client: Arc::new(client),
+            transport: target.transport.clone(),
+            account: self.account.into(),
+            container_url: format!(
+                "{}/{}",
+                self.endpoint.trim_end_matches('/'),
+                target.bucket.name
+            )
+            .into(),
+        }))
     }
 }
 
@@ -159,5 +173,6 @@ fn service_principal(
         let missing = || Error::Config(format!("adls.client-secret needs {name}"));
         builder = builder.with_config(key, settings.get(name).ok_or_else(missing)?);
     }
+    let authority_host = settings.get("adls.authority-host").cloned().or(authority_host);
     Ok(authority_host.into_iter().fold(builder, MicrosoftAzureBuilder::with_authority_host))
 }

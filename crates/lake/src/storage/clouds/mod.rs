@@ -2,6 +2,7 @@
 //! module knows which it has.
 
 mod azure;
+mod azure_deletes;
 mod gcs;
 mod s3;
 mod s3_quirks;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::{BackoffConfig, CredentialProvider, ObjectStore, RetryConfig};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 pub(super) use self::s3_quirks::OnMove;
 use super::Properties;
@@ -31,6 +33,11 @@ const RETRIES: RetryConfig = RetryConfig {
     max_retries: 7,
     retry_timeout: Duration::from_secs(15),
 };
+
+/// For a store that takes one request for each.
+const PARALLEL_DELETES: usize = 32;
+const ESCAPED_IN_KEYS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
 type Provider<C> = Arc<dyn CredentialProvider<Credential = C>>;
 
@@ -96,6 +103,11 @@ impl Target<'_> {
         }
         cloud.client(self, None)
     }
+}
+
+/// A key as part of a URL.
+pub(super) fn escaped(key: &str) -> percent_encoding::PercentEncode<'_> {
+    utf8_percent_encode(key, ESCAPED_IN_KEYS)
 }
 
 /// The error for settings that a client's builder refuses.

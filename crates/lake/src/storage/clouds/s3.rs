@@ -6,8 +6,8 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
 
-use super::s3_quirks::{Quirks, escaped};
-use super::{Cloud, Provider, RETRIES, Target, bad_settings};
+use super::s3_quirks::Quirks;
+use super::{Cloud, Provider, RETRIES, Target, bad_settings, escaped};
 use crate::aws::{self, Aws};
 use crate::renewing::Lease;
 use crate::storage::direct::{Direct, Signer};

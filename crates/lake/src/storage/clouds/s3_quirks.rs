@@ -15,16 +15,11 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpService,
 };
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 
-use super::Target;
 use super::s3::Address;
+use super::{PARALLEL_DELETES, Target, escaped};
 use crate::storage::http::Transport;
-
-const ESCAPED_IN_KEYS: &AsciiSet =
-    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
-const PARALLEL_DELETES: usize = 32;
 
 /// Is told the region that a bucket turns out to be in, so that later clients start there.
 pub type OnMove = Arc<dyn Fn(&str) + Send + Sync>;
@@ -38,11 +33,6 @@ pub(super) struct Quirks {
     credentials: AwsCredentialProvider,
     on_move: OnMove,
     deletes_singly: Arc<AtomicBool>,
-}
-
-/// A key as part of a URL.
-pub(super) fn escaped(key: &str) -> impl fmt::Display {
-    utf8_percent_encode(key, ESCAPED_IN_KEYS)
 }
 
 fn failed(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {

@@ -8,13 +8,11 @@ use hyper::Uri;
 use object_store::aws::AwsCredential;
 use object_store::path::Path;
 use parking_lot::RwLock;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use ring::{digest, hmac};
 
+use crate::storage::clouds::escaped;
 use crate::storage::http::USER_AGENT;
 
-const ESCAPED_IN_KEYS: &AsciiSet =
-    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 const HASH_OF_NO_BODY: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 
 /// Signs for one bucket.
@@ -105,7 +103,7 @@ impl Stamp {
 
     fn get(&self, bucket_path: &str, path: &Path, range: &Range<u64>) -> String {
         let mut target = [bucket_path.trim_end_matches('/'), "/"].concat();
-        target.extend(utf8_percent_encode(path.as_ref(), ESCAPED_IN_KEYS));
+        target.extend(escaped(path.as_ref()));
         let canonical = ["GET\n", &target, &self.canonical_end].concat();
         let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
         let signed = [&*self.signed_start, &hash].concat();
