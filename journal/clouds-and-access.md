@@ -1,0 +1,49 @@
+# More catalogs and stores, and whom to trust
+
+## The problem
+
+Only S3 and REST or SQL catalogs worked, and one token read every table. Worse, a table's writer could set `s3.endpoint`, and every process
+then sent signed requests there. The same trust ran through every location in a table.
+
+## Libraries
+
+| Need | Options | Choice |
+|---|---|---|
+| AWS credentials | `object_store`'s chain lacks profiles, roles and single sign-on. `aws-config` has them, for about 30 more crates | `aws-config`, on the `ring` that we already build. Development builds do not optimise its clients |
+| Glue | `aws-sdk-glue` is 43 MB of source, for the seven calls that we make. Its build was not timed | JSON requests, signed by `aws-sigv4`. The REST catalog shares that signer |
+| Hive | `hive_metastore` is 11 MB of generated source, and brings an RPC framework | The `thrift` crate, which `parquet` already builds, with untyped values. An update replaces the whole table, so a generated type would also drop the fields of newer metastores |
+| Google and Azure | `object_store` has both | One small trait: read the settings, read a vended grant, build the client |
+| Tokens | `jsonwebtoken` needs either a C library or RustCrypto | RustCrypto, with a cache of verified tokens |
+
+`object_store` 0.13 cannot follow a bucket to its region, delete on a server without `DeleteObjects`, or name a key with `//`. The first two are
+handled in the HTTP layer beneath it, so that no caller knows. For the third, a client's endpoint includes the key up to its last `//`.
+
+## Where a table may point
+
+| Rule | Stops | Breaks |
+|---|---|---|
+| Ignore only `s3.endpoint` | One setting. A region is part of a host's name too, and so is a bucket | Nothing |
+| The same scheme as the table | Reads of a node's disk | Little, but an index could be written to anybody's bucket |
+| The bucket of the metadata file | That too | Tables and indexes that span buckets, until the operator names them |
+| The table's folder | Also one table showing another's rows | Every table with imported files or its own data path |
+
+The default is the bucket, since with one token everybody reads every table anyway. With an access policy it is the folder. The limit comes from the
+metadata file that the catalog names, because the `location` inside that file is the writer's to choose. The check lives in the storage, so
+that no caller can forget it. Keys in a table's properties still work: they take nothing of ours anywhere.
+
+## Wrong guesses
+
+- **A commit to Hive could prepare its file first, and lock only for the swap.** PyIceberg holds the lock for its whole commit. Against
+  one busy writer, `keep` lost eight races in a row and an indexer's commit took 9.9 s. Now the lock is kept after a lost race, so the second try wins.
+- **moto could stand in for Glue as it is.** It ignores `VersionId`, so no test of racing commits would mean anything. The tests add that check.
+- **A `+` in a query is harmless.** botocore signs it as it stands, and the Rust signer as a space. Signed requests now send `%20`.
+
+## `doctor` makes real commits
+
+A commit with a requirement that must fail would change nothing, and 403 against 409 would tell whether we may commit. But it cannot show that a catalog
+silently drops tags, and Hive has no such request. So for a table with no index, `doctor` sets a property and a tag and removes them again.
+
+## Signing in on the page
+
+A cookie would need its own defence against other sites, and can be too small for a token with many groups. A token in the address lands in the
+browser's history. So the page keeps the flow's state in its tab, and the node only builds the provider's address and exchanges the code.
