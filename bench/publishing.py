@@ -13,8 +13,9 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +26,7 @@ from pyiceberg.exceptions import CommitFailedException
 
 import runner
 from bulk_table import Commit
-from deployment import Json, call, say
+from deployment import TABLE, Json, call, say
 from large_lake import Lake, repeating
 from rest_catalog import RestCatalog
 
@@ -111,11 +112,11 @@ def starvation(lakepin: Path, args: argparse.Namespace) -> Json:
     }
 
 
-def pyiceberg_appends(lake: SharedLake) -> Json:
+def pyiceberg_appends(uri: str, store_url: str, seconds: int, dimensions: int) -> Json:
     """Appends with PyIceberg as fast as it can."""
-    settings = {"s3.endpoint": lake.store_url, "s3.region": "us-east-1"}
+    settings = {"s3.endpoint": store_url, "s3.region": "us-east-1"}
     settings |= {"s3.access-key-id": "writer", "s3.secret-access-key": "dummy"}
-    catalog = load_catalog("default", uri=lake.catalog_uri("writer"), **settings)
+    catalog = load_catalog("default", uri=uri, **settings)
     commit, counts = catalog.commit_table, {"appends": 0, "lost_races": 0}
 
     def counted(*arguments: Any) -> Any:
@@ -127,8 +128,8 @@ def pyiceberg_appends(lake: SharedLake) -> Json:
 
     setattr(catalog, commit.__name__, counted)
     logging.disable(logging.WARNING)
-    table, until = catalog.load_table(lake.name), time.monotonic() + lake.args.seconds
-    row = {"id": 1, "label": 1, "notes": "cup", "embedding": [1.0] * lake.args.dimensions}
+    table, until = catalog.load_table(TABLE), time.monotonic() + seconds
+    row = {"id": 1, "label": 1, "notes": "cup", "embedding": [1.0] * dimensions}
     while time.monotonic() < until:
         table.append(pa.Table.from_pylist([row], table.schema().as_arrow()))
         counts["appends"] += 1
@@ -136,13 +137,18 @@ def pyiceberg_appends(lake: SharedLake) -> Json:
 
 
 def writers(lakepin: Path, args: argparse.Namespace) -> Json:
-    with new_lake(lakepin, args) as lake:
-        lake.start_store(1)
-        alone = pyiceberg_appends(lake)
-    with new_lake(lakepin, args) as lake:
-        lake.start_service()
+    """Both writers run at the same time, so that the machine's other work slows them alike."""
+    with new_lake(lakepin, args) as unindexed, new_lake(lakepin, args) as indexed:
+        unindexed.start_store(1)
+        indexed.start_service()
         time.sleep(5)
-        beside = pyiceberg_appends(lake)
+        with ProcessPoolExecutor(2, get_context("spawn")) as pool:
+            shape = (args.seconds, args.dimensions)
+            runs = [
+                pool.submit(pyiceberg_appends, lake.catalog_uri("writer"), lake.store_url, *shape)
+                for lake in (unindexed, indexed)
+            ]
+            alone, beside = (run.result() for run in runs)
     share = round(beside["appends"] / alone["appends"], 3)
     return {"alone": alone, "beside": beside, "share": share}
 

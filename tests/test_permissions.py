@@ -59,3 +59,17 @@ def test_each_role_does_its_work_with_the_least_permissions(lake):
         lake.environment |= indexer
         lake.lakepin("index", "drop", "robots.frames")
         eventually(lambda: not nodes.http.get(f"{nodes.urls[0]}/v1/tables").json()["tables"])
+
+
+def test_an_indexer_that_may_only_read_the_catalog_leaves_the_table_alone(lake):
+    table = lake.create_table("robots.frames", frames(0, 500), location="s3://lake/robots/frames")
+    query, indexer = variables_of("query", lake), variables_of("indexer", lake)
+    lake.environment |= indexer | {"LAKEPIN_CATALOG": query["LAKEPIN_CATALOG"]}
+    with Service(lake, nodes=0), Service(lake, nodes=2, indexers=0, **query) as nodes:
+        nodes.index(table, *FRAME_INDEX)
+        table.delete("frame_id < 100")
+        written = table.metadata_location
+        nodes.catch_up(table)
+        assert nodes.search(table, count=True)["count"] == 400
+        lake.lakepin("index", "drop", "robots.frames")
+        assert table.refresh().metadata_location == written and list(table.refs()) == ["main"]

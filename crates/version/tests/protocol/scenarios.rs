@@ -587,8 +587,7 @@ async fn create_names_what_is_wrong() {
     }
     let at = |location| catalog.clone().with_index_location(Some(location));
     assert!(at("here").err().unwrap().to_string().contains("relative"));
-    let error = create(&at("hdfs://x/y").unwrap(), &name(), &spec(&[])).await.unwrap_err();
-    assert!(error.to_string().contains("s3://"), "{error}");
+    assert!(at("hdfs://x/y").err().unwrap().to_string().contains("s3://"));
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
     let definition = create(&catalog, &name(), &text("notes")).await.unwrap();
     assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
