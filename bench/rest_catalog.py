@@ -55,7 +55,7 @@ class RestCatalog:
                 pass
 
         class Server(ThreadingHTTPServer):
-            request_queue_size = 256
+            request_queue_size, daemon_threads = 256, False
 
             def handle_error(self, *_: Any) -> None:
                 """Clients are killed while they wait."""
