@@ -12,6 +12,10 @@ use crate::placement::OWNERS;
 
 /// The delay that is expected of a node that has to read an item from the store: two waves.
 pub(super) const COLD: Duration = Duration::from_millis(250);
+/// A cold call takes this many times the work of a warm one, and so feels a queue this many times over.
+pub(super) const COLD_WORK: u32 = 8;
+/// A node whose queue was this long when it last replied may be silent only because it is busy.
+const BUSY: Duration = Duration::from_millis(25);
 /// How much quicker a node must be to take over from one that is earlier on a route. Each round draws
 /// its margin from this range, so a node sheds more rounds the longer its queue is. It sheds whole
 /// rounds and not some items of each, since a query is as slow as its slowest call.
@@ -29,7 +33,11 @@ pub struct View<'a> {
 
 impl View<'_> {
     pub(super) fn delay(&self, node: NodeId) -> Duration {
-        if (self.is_silent)(node) { ABSENT } else { self.router.delay(node, self.now) }
+        match self.router.delay(node, self.now) {
+            queue if !(self.is_silent)(node) => queue,
+            queue if queue > BUSY => queue.max(COLD),
+            _ => ABSENT,
+        }
     }
 }
 
@@ -85,7 +93,7 @@ impl<'a> Chooser<'a> {
                 continue;
             }
             let queue = *self.delays.entry(node).or_insert_with(|| view.delay(node));
-            let delay = if is_cold { queue + COLD } else { queue };
+            let delay = if is_cold { COLD + COLD_WORK * queue } else { queue };
             if to_beat.is_none_or(|to_beat| delay + queue + margin < to_beat) {
                 let is_alone = routes.nodes(item).nth(1).is_none();
                 let insist = is_cold || is_alone || limits.declined.contains(&node);

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use lakepin_cluster::NodeId;
 
 use super::Routes;
-use super::choice::{COLD, Choice, Chooser, Limits, View};
+use super::choice::{COLD, COLD_WORK, Choice, Chooser, Limits, View};
 
 /// How often to call [`Round::check`] while a round lasts.
 pub const CHECK_EVERY: Duration = Duration::from_millis(40);
@@ -277,7 +277,8 @@ impl<R: Routes> Round<R> {
         for item in items {
             shares.entry(chooser.choose(&self.routes, *item)?).or_default().push(*item);
         }
-        let extra_calls = shares.keys().filter(|choice| extra || choice.stands_in).count();
+        let cost = |choice: &Choice| if choice.stands_in { COLD_WORK } else { extra.into() };
+        let extra_calls = shares.keys().map(cost).sum();
         if extra_calls == 0 || view.router.spend(extra_calls, view.now) {
             return Some(
                 shares.into_iter().sorted_unstable_by_key(|(_, items)| items[0]).collect(),

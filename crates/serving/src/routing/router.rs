@@ -10,10 +10,10 @@ use lakepin_cluster::NodeId;
 pub(super) const ABSENT: Duration = Duration::from_secs(2);
 /// What a reply told is remembered for about this long, so a node that was avoided is tried again.
 const MEMORY: Duration = Duration::from_secs(1);
-/// A reply moves a node's expected delay by this part of the difference, if it is longer or shorter.
-/// A queue is thus left soon after it forms, and one lucky call does not bring the load back.
-const WEIGHT_OF_LONGER: f64 = 0.5;
-const WEIGHT_OF_SHORTER: f64 = 0.1;
+/// A reply moves an expected delay by one of these parts of the difference. A node's rises quickly and
+/// falls slowly, so a queue is left soon after it forms, and one lucky call brings no load back.
+const QUICKLY: f64 = 0.5;
+const SLOWLY: f64 = 0.1;
 
 /// Each ordinary call earns this part of an extra one.
 const EXTRA_PER_CALL: f64 = 0.2;
@@ -27,6 +27,9 @@ pub struct Router {
     pub(super) me: NodeId,
     /// How long calls to each node have lately waited in queues, in seconds.
     delays: HashMap<NodeId, Fading>,
+    /// The delay of the quickest peers. It includes the queues of this node, which its calls to
+    /// itself mostly skip, and it stands for the nodes that have not been asked lately.
+    least_delay: Fading,
     /// When each node said that it lacks a copy of an item.
     cold: HashMap<(NodeId, ObjectId), Instant>,
     swept_at: Instant,
@@ -42,6 +45,12 @@ struct Fading {
 }
 
 impl Fading {
+    fn move_towards(&mut self, sample: f64, now: Instant, [up, down]: [f64; 2]) {
+        let value = self.at(now, MEMORY);
+        let weight = if sample > value { up } else { down };
+        *self = Self { value: value + weight * (sample - value), since: now };
+    }
+
     fn at(self, now: Instant, lifetime: Duration) -> f64 {
         self.value * (-now.duration_since(self.since).div_duration_f64(lifetime)).exp()
     }
@@ -50,22 +59,24 @@ impl Fading {
 impl Router {
     /// The router of the node `me`, which knows nothing yet.
     pub fn new(me: NodeId, now: Instant) -> Self {
-        let savings = Fading { value: 0.0, since: now };
-        Self { me, delays: HashMap::default(), cold: HashMap::default(), swept_at: now, savings }
+        let (nothing, (delays, cold)) = (Fading { value: 0.0, since: now }, Default::default());
+        Self { me, delays, least_delay: nothing, cold, swept_at: now, savings: nothing }
     }
 
     /// How long a call to `node` is expected to wait in queues.
     pub fn delay(&self, node: NodeId, now: Instant) -> Duration {
-        Duration::from_secs_f64(self.delays.get(&node).map_or(0.0, |delay| delay.at(now, MEMORY)))
+        let own = self.delays.get(&node).map_or(0.0, |delay| delay.at(now, MEMORY));
+        Duration::from_secs_f64(own.max(self.least_delay.at(now, MEMORY)))
     }
 
     /// Notes that a call to `node` waited in queues for so long.
     pub fn note_delay(&mut self, node: NodeId, queued: Duration, now: Instant) {
-        let expected = self.delay(node, now).as_secs_f64();
-        let surprise = queued.min(ABSENT).as_secs_f64() - expected;
-        let value =
-            expected + surprise * if surprise > 0.0 { WEIGHT_OF_LONGER } else { WEIGHT_OF_SHORTER };
-        self.delays.insert(node, Fading { value, since: now });
+        let queued = queued.min(ABSENT).as_secs_f64();
+        let delay = self.delays.entry(node).or_insert(Fading { value: 0.0, since: now });
+        delay.move_towards(queued, now, [QUICKLY, SLOWLY]);
+        if node != self.me {
+            self.least_delay.move_towards(queued, now, [SLOWLY, QUICKLY]);
+        }
     }
 
     pub(super) fn note_absence(&mut self, node: NodeId, now: Instant) {
@@ -93,8 +104,8 @@ impl Router {
 
     /// Pays for some extra calls, if all of them can be afforded. Retries, hedges and reads in an
     /// owner's stead all pay here, so that together they add little to the load that caused them.
-    pub(super) fn spend(&mut self, calls: usize, now: Instant) -> bool {
-        let value = self.savings.at(now, SAVINGS_LAST) - calls as f64;
+    pub(super) fn spend(&mut self, calls: u32, now: Instant) -> bool {
+        let value = self.savings.at(now, SAVINGS_LAST) - f64::from(calls);
         let can_afford = value >= -EXTRA_PER_SECOND * SAVINGS_LAST.as_secs_f64();
         if can_afford {
             self.savings = Fading { value, since: now };

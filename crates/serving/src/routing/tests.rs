@@ -117,6 +117,19 @@ fn the_coordinator_stands_in_for_a_route_that_has_failed_but_not_for_a_silent_on
 }
 
 #[test]
+fn when_all_are_busy_neither_a_longer_queue_nor_silence_sends_a_call_to_a_cold_node() {
+    let only_owners_are_warm =
+        |sent: &Sent| if sent.0 <= 2 { answer(sent) } else { all_cold(sent) };
+    for silent in [vec![], vec![1, 2]] {
+        let mut rig = Rig { silent, ..Rig::new() };
+        for (port, ms) in (0..60).flat_map(|_| [(1, 600), (2, 500), (3, 80)]) {
+            rig.router.note_delay(node(port), Duration::from_millis(ms), rig.now);
+        }
+        assert_eq!(rig.run(LIGHT, only_owners_are_warm).1, [1]);
+    }
+}
+
+#[test]
 fn a_node_without_the_store_is_passed_over_until_it_may_have_it_again() {
     let mut rig = Rig::new();
     let refused = |sent: &Sent| if sent.0 == 1 { Some(Verdict::NoStore) } else { answer(sent) };

@@ -109,6 +109,11 @@ impl Record {
         (failures(&queries), p99_ms(&queries, |it| it.latency))
     }
 
+    /// How many of the queries that were due in these `seconds` were answered.
+    pub fn answered_in(&self, seconds: Range<usize>) -> usize {
+        self.seconds[seconds].iter().flatten().filter(|query| query.latency.is_some()).count()
+    }
+
     /// The bounds that the run broke.
     pub fn violations(&self) -> Vec<String> {
         let broken = self.figures().into_iter().filter(|(_, value, bound)| value > bound);

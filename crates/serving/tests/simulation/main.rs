@@ -66,6 +66,18 @@ fn at_half_of_the_peak_the_trouble_of_one_of_four_nodes_fails_no_query_on_the_ot
 }
 
 #[test]
+fn at_twice_the_peak_most_of_the_peak_is_answered() {
+    let cases = [3, 4, 12, 40].into_iter().cartesian_product([1.7, 2.3]);
+    cases.collect_vec().into_par_iter().for_each(|(nodes, disk_shares)| {
+        let crowded = Schedule::with_faults(nodes, &[(Trouble::Crowded, 0..nodes)]);
+        let record = run(&Schedule { disk_shares, ..crowded });
+        let share_of_peak =
+            0.8 * record.answered_in(3..8) as f64 / record.answered_in(16..21) as f64;
+        assert!(share_of_peak > 0.9, "{nodes} nodes, disks of {disk_shares}: {share_of_peak:.2}");
+    });
+}
+
+#[test]
 fn a_seed_replays() {
     for schedule in (0..4).map(Schedule::new) {
         assert!(run(&schedule) == run(&schedule));

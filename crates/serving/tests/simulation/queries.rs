@@ -25,7 +25,7 @@ const DECLINE_CPU: Time = 20;
 const ROWS_CPU: Time = 100;
 /// A cold search reads this much of a segment, and decoding it takes this many times the CPU.
 const COLD_BYTES: u64 = 2 << 20;
-const COLD_CPU_FACTOR: u64 = 3;
+const COLD_CPU_FACTOR: u64 = 6;
 const ROOM_BYTES: u64 = 1 << 30;
 const SILENT_AFTER: Time = 110 * MS;
 
@@ -123,7 +123,8 @@ impl Load {
 /// The coordinator's side.
 impl World {
     pub fn receive_query(&mut self) {
-        let gap = -(1.0 - self.random.f64()).ln() / self.load.per_second;
+        let crowding = if self.nodes[0].has(Trouble::Crowded) { 2.5 } else { 1.0 };
+        let gap = -(1.0 - self.random.f64()).ln() / self.load.per_second / crowding;
         self.at(self.now + (gap * SECOND as f64) as Time, Event::QueryDue);
         let draws = [(); 8].map(|()| self.random.usize(..self.nodes.len()));
         let Some(node) = draws.into_iter().find(|node| self.is_ready(*node)) else {
@@ -270,7 +271,7 @@ impl World {
         self.advance(number, round);
     }
 
-    /// In a large cluster a node hears from a peer so seldom that a long queue there seems silence.
+    /// A long queue on a peer delays its pings too, and so seems silence.
     fn with_view<T>(&mut self, node: usize, act: impl FnOnce(&mut View) -> T) -> T {
         let now = if self.has_bug(Bug::NeverForgets) { self.epoch } else { self.instant() };
         let mut router =
@@ -280,8 +281,7 @@ impl World {
         }
         let is_silent = &|peer: NodeId| {
             let (peer, owed_since) = (index(peer), &self.nodes[node].owed_since);
-            let is_swamped =
-                self.nodes.len() > 16 && self.nodes[peer].core_backlog > 3 * SILENT_AFTER;
+            let is_swamped = self.nodes[peer].core_backlog > SILENT_AFTER;
             peer != node
                 && (is_swamped
                     || owed_since.get(&peer).is_some_and(|at| self.now >= at + SILENT_AFTER))
@@ -376,7 +376,9 @@ impl World {
         let (queued, worked) = (call.queued, Duration::from_micros(request.cpu.into()));
         query.verdict =
             query.verdict.max(admission::Verdict::of(Duration::from_micros(queued), worked));
-        self.take_reply(request.query, request.call as usize, verdict, Some(queued));
+        // A node's calls to itself skip most of the queues that the others pass through.
+        let seen = if caller == node { queued / 4 } else { queued };
+        self.take_reply(request.query, request.call as usize, verdict, Some(seen));
     }
 
     /// None if the caller has given the call up.

@@ -47,6 +47,8 @@ pub enum Trouble {
     LosesPeers,
     /// Its file system takes only half of the cache, which the node does not know.
     DiskShrinks,
+    /// The whole cluster gets two and a half times its load, which is twice its peak.
+    Crowded,
 }
 
 /// A mistake in how the policies are wired together, which the judge has to notice.
@@ -83,9 +85,10 @@ impl Schedule {
         let segments = nodes * if nodes > 100 { random.usize(2..=4) } else { random.usize(4..=10) };
         let disk_shares = [1.7, 2.3, 2.3, 3.5][random.usize(..4)];
         let faults = (0..random.usize(1..=3)).map(|_| {
-            let troubles = [Dies, Pauses, Slows, LosesStore, LosesPeers, DiskShrinks];
+            let troubles = [Dies, Pauses, Slows, LosesStore, LosesPeers, DiskShrinks, Crowded];
             let trouble = troubles[random.usize(..troubles.len())];
             let count = match trouble {
+                Crowded => nodes,
                 LosesStore | Slows if random.u8(..8) == 0 => nodes,
                 _ => random.usize(1..=nodes.div_ceil(10)),
             };
