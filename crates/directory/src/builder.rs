@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use iceberg::spec::Schema;
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
 use lakepin_segment::Segment;
 use lakepin_segment::text::TextOutline;
@@ -87,15 +88,19 @@ impl RunBuilder {
     }
 
     /// Lays out the run as two new objects.
-    pub fn finish(self) -> BuiltRun {
+    pub fn finish(mut self) -> BuiltRun {
         let (mut out, count) = (ObjectWriter::default(), self.segments.len() as u32);
+        let hashes =
+            self.columns.values_mut().map(|it| it.write_hashes(count, &mut out)).collect_vec();
+        let lists_start = out.position();
         let texts = self.texts.into_iter().map(|(field, it)| (field, it.finish(count, &mut out)));
         let texts = texts.collect();
+        let columns = self.columns.into_iter().zip(hashes);
         let columns =
-            self.columns.into_iter().map(|(field, it)| (field, it.finish(count, &mut out)));
-        let columns = columns.collect();
+            columns.map(|((field, it), hashes)| (field, it.finish(count, hashes, &mut out)));
+        let (columns, lists) = (columns.collect(), lists_start..out.position());
         let body = out.finish(&BodyHeader::default());
-        let run = Run { body: body.0, segments: self.segments, texts, columns };
+        let run = Run { body: body.0, lists, segments: self.segments, texts, columns };
         BuiltRun { outline: ObjectWriter::default().finish(&run), body, segments: run.segments }
     }
 }

@@ -203,11 +203,14 @@ impl ColumnBuilder {
         self.segments.resize(segments as usize, (Extent::NULL, Detail::None));
     }
 
-    pub fn finish(mut self, segments: u32, out: &mut ObjectWriter) -> Column {
+    pub fn write_hashes(&mut self, segments: u32, out: &mut ObjectWriter) -> Hashes {
+        Hashes::write(std::mem::take(&mut self.hashes), segments, out)
+    }
+
+    pub fn finish(mut self, segments: u32, hashes: Hashes, out: &mut ObjectWriter) -> Column {
         self.fill_to(segments);
         let held = self.values.iter().filter(|(_, holders)| !holders.is_empty());
         let values = FilterPart::of_postings(segments, held.map(|(key, it)| (key, &it[..])), out);
-        let hashes = Hashes::write(self.hashes, segments, out);
         Column { is_list: self.is_list, segments: self.segments, values, hashes }
     }
 }

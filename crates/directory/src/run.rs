@@ -3,6 +3,8 @@
 //! It has two objects. The *outline* is small and is mounted by every node. It holds the bounds of
 //! each column in each segment, and locates the blocks of the *body*, which its owners keep on disk.
 
+use std::ops::Range;
+
 use lakepin_blocks::{Error, ObjectId, ObjectRef, Reads, Result};
 use lakepin_segment::filter::{Predicate, Test};
 use lakepin_segment::text::{Term, TextQuery};
@@ -16,6 +18,8 @@ use crate::terms::Terms;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Run {
     pub(crate) body: ObjectRef,
+    /// The blocks of the body that list terms and values.
+    pub(crate) lists: Range<u64>,
     pub(crate) segments: Vec<ObjectId>,
     /// Each part comes with its column's field id. A column without one is null throughout.
     pub(crate) texts: Vec<(i32, Terms)>,
@@ -52,6 +56,12 @@ impl Run {
     /// The object that holds its blocks.
     pub fn body(&self) -> ObjectRef {
         self.body
+    }
+
+    /// The part of the body that lists terms and values. Most queries need some of it before they can
+    /// read anything else, and it takes a byte a row or much less.
+    pub fn lists(&self) -> Range<u64> {
+        self.lists.clone()
     }
 
     /// The segments that it covers, by number.

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use itertools::Itertools;
 use lakepin_cluster::{Cluster, Handler, NodeCache, NodeId};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
@@ -133,6 +134,21 @@ impl Node {
                 table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?;
                 let search = self.search_segments(&version, segments, &step);
                 version.objects.store_health.observe(search).await
+            }
+            Call::RunBlocks { version, blocks, may_decline } => {
+                let (table, version) = self.version_named(&version, may_decline).await?;
+                let runs = blocks.iter().map(|(run, _)| *run).dedup().collect_vec();
+                table.share.take_parts(&version, Kind::Run, &runs, may_decline)?;
+                version.objects.store_health.observe(self.read_runs(&version, &blocks)).await
+            }
+            Call::LowestAddresses { version, segments, may_decline } => {
+                let (table, version) = self.version_named(&version, may_decline).await?;
+                table.share.take_parts(&version, Kind::Segment, &segments, may_decline)?;
+                version
+                    .objects
+                    .store_health
+                    .observe(self.lowest_addresses(&version, &segments))
+                    .await
             }
             Call::Rows { version, columns, files, most_bytes, may_decline } => {
                 let (table, version) = self.version_named(&version, may_decline).await?;

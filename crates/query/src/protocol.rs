@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use lakepin_blocks::ObjectRef;
+use lakepin_blocks::{Block, ObjectRef};
 use lakepin_segment::Address;
 use lakepin_segment::filter::{Count, Expression, Key, Predicate};
 use lakepin_segment::text::{Statistics, TextQuery};
@@ -34,6 +34,10 @@ pub enum Call {
     Prepare { version: VersionName, generation: u64 },
     /// A [`Reply`] with the outcome of `step` on some of the version's segments.
     Search { version: VersionName, segments: Vec<u32>, step: Arc<Step>, may_decline: bool },
+    /// A [`Reply`] with the stored bytes of `blocks`, each of the version's run at that index.
+    RunBlocks { version: VersionName, blocks: Vec<(u32, Block)>, may_decline: bool },
+    /// A [`Reply`] with the lowest [`Address`] in each of `segments`, if it has one.
+    LowestAddresses { version: VersionName, segments: Vec<u32>, may_decline: bool },
     /// A [`Reply`] with an Arrow stream: one batch, with the rows in the order asked.
     Rows {
         version: VersionName,
@@ -95,10 +99,14 @@ impl Step {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// For each of the `filters`, up to two [`Example`]s that it picks.
-    Example { filters: Vec<Predicate>, field: i32 },
-    /// The live [`Statistics`] of each of the matching text's columns.
-    Statistics,
+    /// For each of the `filters`, up to two [`Example`]s that it picks. Without `reads_store`, there
+    /// is no answer unless all that it needs is at hand.
+    Example { filters: Vec<Predicate>, field: i32, reads_store: bool },
+    /// Nothing, once the session has the matching rows for a search of this vector column.
+    Prefetch { field: i32 },
+    /// For each segment, its index and the live [`Statistics`] of the matching text's columns. If it
+    /// `looks_ahead`, the session gets the matching rows in the same wave.
+    Statistics { looks_ahead: bool },
     /// What one `round` of a vector search finds in the column `field`.
     Nearest { field: i32, request: Request, round: Round, distinct_by: Option<i32> },
     /// The [`Ranked`] rows in a `window` of the ranking.
@@ -116,7 +124,7 @@ impl Task {
             Self::Example { filters, .. } => {
                 filters.len() <= LIGHT_EXAMPLES && !filters.iter().any(Predicate::scans_keys)
             }
-            Self::Statistics => true,
+            Self::Prefetch { .. } | Self::Statistics { .. } => true,
             Self::Nearest { request, round, distinct_by, .. } => {
                 request.limit <= LIGHT_DEPTH && distinct_by.is_none() && round.is_short()
             }
@@ -141,7 +149,8 @@ impl Task {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Example { .. } => "example",
-            Self::Statistics => "statistics",
+            Self::Prefetch { .. } => "prefetch",
+            Self::Statistics { .. } => "statistics",
             Self::Nearest { round: Round::Scan(_) | Round::ScanAll, .. } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Tally(_) => "tally",
@@ -160,6 +169,13 @@ pub struct Matching {
     pub either: bool,
     /// The example rows.
     pub except: Vec<RowId>,
+}
+
+impl Matching {
+    /// The text, if no row matches without it.
+    pub fn required_text(&self) -> Option<&TextQuery> {
+        self.text.as_ref().filter(|_| !self.either)
+    }
 }
 
 /// A stretch of an exact ranking: its first `depth` rows beyond `after`.
@@ -274,7 +290,7 @@ pub struct Counting {
 }
 
 /// How many rows match, in all and by each value of each facet.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Tally {
     pub all: Count,
     pub facets: Vec<BTreeMap<Option<Key>, Count>>,

@@ -8,6 +8,7 @@ mod dictionary;
 pub mod filter;
 mod inlined;
 mod mask;
+mod nested;
 mod packed;
 mod row_map;
 mod rows;

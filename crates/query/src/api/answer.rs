@@ -135,6 +135,8 @@ pub struct Explain {
     pub plan: String,
     /// The segments of the index version.
     pub segments: usize,
+    /// Those of them that were searched. The directory ruled out the others.
+    pub segments_visited: usize,
     /// The nodes that worked on it.
     pub nodes: usize,
     /// Rounds of store reads that each waited for the one before.
@@ -152,7 +154,7 @@ pub struct Explain {
 /// One step of a query: a round of calls to the nodes.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
-    /// `example`, `statistics`, `rank` or `rows`.
+    /// `directory`, `example`, `prefetch`, `statistics`, `addresses`, `rank`, `scan`, `tally` or `rows`.
     pub name: String,
     /// When it began, from the query's arrival.
     pub start_ms: f64,
@@ -160,6 +162,8 @@ pub struct Stage {
     pub elapsed_ms: f64,
     /// The nodes that answered.
     pub nodes: usize,
+    /// The segments, runs or data files that they were asked about.
+    pub parts: usize,
     /// The most waves that any of them needed.
     pub waves: u32,
     /// Requests to the object store.

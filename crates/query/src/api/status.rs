@@ -29,6 +29,8 @@ pub struct TableStatus {
     pub rows: u64,
     /// The served version's segments.
     pub segments: usize,
+    /// Those of them that no run of the directory covers yet, so that every query asks them.
+    pub uncovered_segments: usize,
     /// The size of all of the served version's index files.
     pub index_bytes: u64,
     /// The query nodes that this node knows.

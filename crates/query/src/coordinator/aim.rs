@@ -1,6 +1,9 @@
 //! The vector that a search aims at: the one given, or one that is made from example rows.
 
+use futures::future::join_all;
 use itertools::Itertools;
+use lakepin_segment::RowSet;
+use lakepin_segment::filter::Predicate;
 use lakepin_segment::vector::{self, Approximate, Metric};
 use lakepin_segment::{Address, VectorColumn};
 
@@ -8,7 +11,7 @@ use super::plan::{VectorPlan, bad};
 use super::query::Query;
 use super::rows::Rows;
 use crate::failure::Result;
-use crate::protocol::{Example, RowId, Task};
+use crate::protocol::{Example, Matching, RowId, Task};
 
 /// What a vector search aims at.
 pub struct Aim {
@@ -37,7 +40,7 @@ impl Aim {
 }
 
 impl Query<'_> {
-    /// Finds the example rows, if there are any. Their owners start on the postings meanwhile.
+    /// Finds the example rows, if there are any.
     pub async fn aim(&self, plan: &VectorPlan) -> Result<Aim> {
         let (session, column) = (fastrand::u64(..), plan.column);
         let (ceiling, exhaustive) = (f64::INFINITY, self.request.exact);
@@ -62,12 +65,8 @@ impl Query<'_> {
     async fn examples(&self, session: u64, plan: &VectorPlan) -> Result<Vec<Example>> {
         let filters = plan.like.iter().chain(&plan.unlike).cloned().collect_vec();
         let mut picked = filters.iter().map(|_| Vec::new()).collect_vec();
-        if !filters.is_empty() {
-            let task = Task::Example { filters, field: plan.column.field };
-            let matching = self.vector_matching(&[]);
-            for of_node in self.on_segments::<Vec<Vec<Example>>>(session, matching, task).await? {
-                picked.iter_mut().zip(of_node).for_each(|(rows, more)| rows.extend(more));
-            }
+        for of_node in self.find_examples(session, filters, plan.column.field).await? {
+            picked.iter_mut().zip(of_node).for_each(|(rows, more)| rows.extend(more));
         }
         let only_row = |(index, rows): (usize, Vec<Example>)| {
             let cause = match rows.into_iter().at_most_one() {
@@ -83,6 +82,31 @@ impl Query<'_> {
             Err(bad(&part, cause).into())
         };
         picked.into_iter().enumerate().map(only_row).collect()
+    }
+
+    /// What each node finds for each of `filters`. If that takes reads from the store, the search's
+    /// own postings are likely to as well, and are read meanwhile.
+    async fn find_examples(
+        &self,
+        session: u64,
+        filters: Vec<Predicate>,
+        field: i32,
+    ) -> Result<Vec<Vec<Vec<Example>>>> {
+        let holders =
+            join_all(filters.iter().map(|like| self.segments_with(Some(like), None))).await;
+        let holders = RowSet::union(&holders);
+        let find = async |reads_store| {
+            let task = Task::Example { filters: filters.clone(), field, reads_store };
+            let found = self.ask::<Option<_>>(session, &holders, Matching::default(), task).await?;
+            Result::Ok(found.into_iter().map(|(_, found)| found).collect::<Option<Vec<_>>>())
+        };
+        if let Some(found) = find(false).await? {
+            return Ok(found);
+        }
+        let prefetch =
+            self.on_segments::<()>(session, self.vector_matching(&[]), Task::Prefetch { field });
+        let (found, _) = tokio::try_join!(find(true), prefetch)?;
+        Ok(found.unwrap_or_default())
     }
 
     async fn vector_of_examples(&self, plan: &VectorPlan, picked: &[Example]) -> Result<Vec<f32>> {

@@ -11,7 +11,7 @@ use super::query::Query;
 use crate::api::{ErrorCode, Facet};
 use crate::failure::Result;
 use crate::limits::{FACET_VALUES, GROUPS};
-use crate::protocol::{Counting, Matching, RowId, Tally, Task};
+use crate::protocol::{Counting, Matching, RowId, Tally};
 
 /// Those of an answer's counts that its request asks for.
 pub struct Counted {
@@ -31,10 +31,10 @@ impl Query<'_> {
         let mut sum = Tally::empty(&counting);
         if request.count || !facets.is_empty() {
             let matching = Matching { except: except.to_vec(), ..self.plan.matching.clone() };
-            let tallies =
-                self.on_segments(fastrand::u64(..), matching, Task::Tally(counting)).await?;
+            let shares = self.shares(matching, counting).await?;
+            let tallies = shares.iter().map(|share| share.tally.clone());
             let is_light = self.plan.distinct_by.is_none();
-            self.node.compute(is_light, || tallies.into_iter().for_each(|more| sum += more)).await;
+            self.node.compute(is_light, || tallies.for_each(|more| sum += more)).await;
         }
         if sum.groups() > GROUPS {
             let cause = format!(

@@ -5,6 +5,7 @@
 
 mod aim;
 mod cursor;
+mod directory;
 mod facets;
 mod fusion;
 mod nearest;
@@ -13,8 +14,11 @@ mod pin;
 mod plan;
 mod query;
 mod recall;
+mod rounds;
 mod rows;
 mod scatter;
+mod statistics;
+mod tallies;
 mod trace;
 
 use std::ops::Range;

@@ -5,16 +5,12 @@
 //! too. The cursor lists the first groups that were returned. Past those, the segments are asked
 //! which groups have a row on an earlier page.
 
-use std::sync::Arc;
-
 use foldhash::HashSet;
 use itertools::Itertools;
-use lakepin_blocks::{Cache, ObjectId};
-use lakepin_segment::text::{ScoredColumn, Statistics, Term};
 
 use super::query::{Page, Query, Rest, hit};
 use crate::failure::Result;
-use crate::protocol::{GroupChoice, Matching, Order, Ranked, Task, Window};
+use crate::protocol::{GroupChoice, Matching, Order, Ranked, Window};
 
 /// The most groups that one round checks against the earlier pages.
 const GROUPS_A_ROUND: usize = 1 << 17;
@@ -51,45 +47,12 @@ impl Query<'_> {
         order: Option<&Order>,
         window: Window,
     ) -> Result<Vec<Ranked>> {
-        let (session, depth) = (fastrand::u64(..), window.depth);
+        let session = fastrand::u64(..);
         let order = match order {
             Some(order) => order.clone(),
             None => Order::Bm25(self.statistics(session, &matching).await?),
         };
-        let task = Task::First { order: order.clone(), window };
-        let found = self.on_segments::<Vec<_>>(session, matching, task).await?;
-        let mut ranked = found.into_iter().flatten().collect();
-        order.keep_first(&mut ranked, depth);
-        Ok(ranked)
-    }
-
-    /// The statistics of the matching text over all live rows, kept for each version and term.
-    async fn statistics(&self, session: u64, matching: &Matching) -> Result<Vec<Statistics>> {
-        let query = matching.text.as_ref().expect("BM25 ranks only queries with text");
-        let cache = &self.node.cache;
-        let key = |field: i32, term: Option<&Term>| {
-            (ObjectId::derived((self.version.name.root, field, term)), 0)
-        };
-        let kept = |field, term| cache.value(key(field, term))?.downcast_ref::<[u64; 2]>().copied();
-        let kept_columns = query.columns().iter().map(|&ScoredColumn { field, ref terms }| {
-            let [rows, tokens] = kept(field, None)?;
-            let rows_with = terms.iter().map(|term| Some(kept(field, Some(term))?[0]));
-            Some(Statistics { rows, tokens, rows_with: rows_with.collect::<Option<_>>()? })
-        });
-        if let Some(statistics) = kept_columns.collect() {
-            return Ok(statistics);
-        }
-        let mut sums = Vec::new();
-        let parts = self.on_segments::<Vec<_>>(session, matching.clone(), Task::Statistics).await?;
-        parts.iter().for_each(|part| Statistics::add_columns(&mut sums, part));
-        for (ScoredColumn { field, terms }, sum) in query.columns().iter().zip(&sums) {
-            let keep = |term, counts: [u64; 2]| {
-                cache.keep_value(key(*field, term), Arc::new(counts), size_of_val(&counts))
-            };
-            keep(None, [sum.rows, sum.tokens]);
-            terms.iter().zip(&sum.rows_with).for_each(|(term, rows)| keep(Some(term), [*rows, 0]));
-        }
-        Ok(sums)
+        self.first_in_rounds(session, matching, order, window).await
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use itertools::Itertools;
-use lakepin_segment::Address;
+use lakepin_blocks::Reads;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
+use lakepin_segment::{Address, RowSet};
 use lakepin_serving::routing::Routes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -38,6 +39,8 @@ pub struct Query<'a> {
     pub plan: Plan,
     pub progress: &'a Progress,
     pub deadline: Instant,
+    /// The blocks of the directory that it has fetched.
+    pub directory_reads: Reads,
     trace: Mutex<Trace>,
     skipped: Mutex<Vec<Skipped>>,
 }
@@ -88,6 +91,7 @@ impl<'a> Query<'a> {
             plan,
             progress,
             deadline: time.end,
+            directory_reads: Reads::new(node.cache.clone()),
             trace,
             skipped,
         })
@@ -141,15 +145,20 @@ impl<'a> Query<'a> {
         self.request.allow_partial && !matches!(self.plan.ranking, Ranking::Fusion(_))
     }
 
-    /// Runs a step on every segment, and returns what each of their owners found.
+    /// Whether any of its calls so far has waited for the store.
+    pub fn has_read_store(&self) -> bool {
+        self.trace.lock().waves() > 0
+    }
+
+    /// Runs a step on every segment that may have a matching row, and returns what each of their owners found.
     pub async fn on_segments<T: DeserializeOwned + Send>(
         &self,
         session: u64,
         matching: Matching,
         task: Task,
     ) -> Result<Vec<T>> {
-        let all = (0..self.version.root.segments.len() as u32).collect_vec();
-        self.on_these_segments(&all, session, matching, task).await
+        let segments = self.segments_matching(&matching).await.iter().collect_vec();
+        self.on_these_segments(&segments, session, matching, task).await
     }
 
     /// The same for some `segments`, which are in ascending order.
@@ -160,6 +169,22 @@ impl<'a> Query<'a> {
         matching: Matching,
         task: Task,
     ) -> Result<Vec<T>> {
+        let found = self.ask(session, &segments.iter().copied().collect(), matching, task).await?;
+        Ok(found.into_iter().map(|(_, value)| value).collect())
+    }
+
+    /// Runs a step on `segments`, and gives each reply with the segments that it is for.
+    pub async fn ask<T: DeserializeOwned + Send>(
+        &self,
+        session: u64,
+        segments: &RowSet,
+        matching: Matching,
+        task: Task,
+    ) -> Result<Vec<(Vec<u32>, T)>> {
+        if segments.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.trace.lock().visit(segments);
         let partial = self.may_skip() && task.may_be_partial();
         let reserve = ROW_FETCH_RESERVE.min((self.deadline - Instant::now()) / 2);
         let light = task.is_light()
@@ -185,8 +210,7 @@ impl<'a> Query<'a> {
             |segment: u32| self.version.root.segments[segment as usize].segment.id.to_string();
         let skip = |segment, reason| Skipped { segment: Some(name(segment)), file: None, reason };
         let routes = self.version.placement(Kind::Segment);
-        let found = self.gather(stage, &*routes, segments, call, skip).await?;
-        Ok(found.into_iter().map(|(_, value)| value).collect())
+        self.gather(stage, &*routes, &segments.iter().collect_vec(), call, skip).await
     }
 
     /// Asks the nodes on the `routes` of `items`, and gives each reply with the items that it is for.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use lakepin_cluster::NodeId;
+use lakepin_segment::RowSet;
 use tokio::time::Instant;
 
 use super::plan::Plan;
@@ -15,12 +16,15 @@ use crate::protocol::Cost;
 pub struct Trace {
     arrived: Instant,
     rounds: Vec<Round>,
+    /// The segments that were searched.
+    visited: RowSet,
 }
 
 struct Round {
     name: &'static str,
     time: Range<Instant>,
     nodes: Vec<NodeId>,
+    parts: usize,
     cost: Cost,
     /// Its waves, and those of the longest chain of rounds that it waited for.
     waves_so_far: u32,
@@ -28,7 +32,16 @@ struct Round {
 
 impl Trace {
     pub fn new(arrived: Instant) -> Self {
-        Self { arrived, rounds: Vec::new() }
+        Self { arrived, rounds: Vec::new(), visited: RowSet::empty() }
+    }
+
+    pub fn visit(&mut self, segments: &RowSet) {
+        self.visited = self.visited.or(segments);
+    }
+
+    /// The longest chain of waves so far.
+    pub fn waves(&self) -> u32 {
+        self.rounds.iter().map(|round| round.waves_so_far).max().unwrap_or(0)
     }
 
     pub fn record<T>(&mut self, name: &'static str, started: Instant, outcomes: &[Outcome<T>]) {
@@ -37,16 +50,25 @@ impl Trace {
         let earlier = self.rounds.iter().filter(|round| round.time.end <= started);
         let waves_so_far = earlier.map(|round| round.waves_so_far).max().unwrap_or(0) + cost.waves;
         let nodes = outcomes.iter().map(|outcome| outcome.node).collect();
-        self.rounds.push(Round { name, time: started..Instant::now(), nodes, cost, waves_so_far });
+        let parts = outcomes.iter().map(|outcome| outcome.items.len()).sum();
+        self.rounds.push(Round {
+            name,
+            time: started..Instant::now(),
+            nodes,
+            parts,
+            cost,
+            waves_so_far,
+        });
     }
 
     pub fn explain(self, plan: &Plan, version: &Version) -> Explain {
         let ms = |time: Range<Instant>| (time.end - time.start).as_micros() as f64 / 1e3;
-        let stage = |Round { name, time, nodes, cost, .. }: &Round| Stage {
+        let stage = |Round { name, time, nodes, parts, cost, .. }: &Round| Stage {
             name: name.to_string(),
             start_ms: ms(self.arrived..time.start),
             elapsed_ms: ms(time.clone()),
             nodes: nodes.iter().unique().count(),
+            parts: *parts,
             waves: cost.waves,
             store_requests: cost.requests,
             store_bytes: cost.bytes,
@@ -56,8 +78,9 @@ impl Trace {
         Explain {
             plan: plan.describe(),
             segments: version.root.segments.len(),
+            segments_visited: self.visited.len() as usize,
             nodes: rounds.clone().flat_map(|round| &round.nodes).unique().count(),
-            waves: rounds.clone().map(|round| round.waves_so_far).max().unwrap_or(0),
+            waves: self.waves(),
             store_requests: rounds.clone().map(|round| round.cost.requests).sum(),
             store_bytes: rounds.clone().map(|round| round.cost.bytes).sum(),
             elapsed_ms: ms(self.arrived..Instant::now()),

@@ -12,6 +12,9 @@ use super::{LIGHT_SEGMENTS, Scope};
 use crate::mount::MountedSegment;
 use crate::protocol::{Order, RowId, Step, Task};
 
+/// The whole row map of such a segment takes one short read.
+const SMALL_SEGMENT_ROWS: u32 = 1 << 16;
+
 /// The matching rows of each segment that a session was asked about, as far as they are known.
 #[derive(Default)]
 pub(super) struct Matches(HashMap<u32, Progress>);
@@ -126,16 +129,20 @@ fn matching_rows(
 fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
     let segment = &mounted.segment;
     let part = match &step.task {
-        Task::Example { field, .. } | Task::Nearest { field, .. } => segment.vector(*field),
+        Task::Prefetch { field } | Task::Nearest { field, .. } => segment.vector(*field),
         _ => None,
     };
     if let Some(part) = part {
         part.hint(reads, segment.id());
     }
-    if let Task::Statistics | Task::First { order: Order::Bm25(_), .. } = step.task
+    if let Task::Statistics { .. } | Task::First { order: Order::Bm25(_), .. } = step.task
         && let Some(query) = &step.matching.text
     {
         segment.texts().hint(reads, query);
+    }
+    // A ranking may take a second round, so each round finds its addresses in the same wave.
+    if matches!(step.task, Task::First { .. }) && segment.rows() <= SMALL_SEGMENT_ROWS {
+        mounted.row_map.hint(reads, 0..segment.rows());
     }
     // Any error but a miss comes again when these are needed.
     if let Task::First { order: Order::Column { field, descending }, ref window } = step.task

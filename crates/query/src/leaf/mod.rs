@@ -4,6 +4,7 @@ mod first;
 mod matching;
 mod nearest;
 mod rows;
+mod runs;
 mod session;
 mod tally;
 
@@ -63,15 +64,24 @@ impl Node {
         let leaf = Leaf { node: self, version, step, segments };
         let matching = &step.matching;
         match &step.task {
-            Task::Example { filters, field } => {
-                let pick =
-                    |reads: &Reads, like| nearest::examples(reads, &leaf.segments, like, *field);
-                leaf.example(|reads| all(filters.iter().map(|like| pick(reads, like)))).await
+            Task::Example { filters, field, reads_store } => {
+                let session = Session::new(self);
+                let pick = |like| nearest::examples(&session.reads, &leaf.segments, like, *field);
+                let find = || match all(filters.iter().map(pick)) {
+                    Err(lakepin_blocks::Error::Pending) if !reads_store => Ok(None),
+                    found => found.map(Some),
+                };
+                let value = leaf.drive(&session, find, drop).await?;
+                Ok(reply(Reply { value, cost: session.take_cost() }))
             }
-            Task::Statistics => {
-                let session = leaf.resume();
-                let value = leaf.look_ahead(&session, |reads| leaf.statistics(reads)).await?;
-                Ok(reply(Reply { value, cost: leaf.suspend(session) }))
+            Task::Prefetch { .. } => leaf.look_ahead(|_| Ok(())).await,
+            Task::Statistics { looks_ahead: true } => {
+                leaf.look_ahead(|reads| leaf.statistics(reads)).await
+            }
+            Task::Statistics { looks_ahead: false } => {
+                let session = Session::new(self);
+                let value = leaf.drive(&session, || leaf.statistics(&session.reads), drop).await?;
+                Ok(reply(Reply { value, cost: session.take_cost() }))
             }
             &Task::Nearest { field, ref request, ref round, distinct_by } => {
                 leaf.nearest(field, request.clone(), round, distinct_by).await
@@ -92,37 +102,22 @@ impl Node {
 }
 
 impl Leaf<'_> {
-    /// Finds the example rows. Their few reads wait for none of those that find the matching rows.
-    async fn example<T: Serialize>(
-        &self,
-        find: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
-    ) -> Result<Bytes> {
-        let (finding, matching) = (Session::new(self.node), self.resume());
-        let (value, ()) = tokio::try_join!(
-            biased;
-            self.drive(&finding, || find(&finding.reads), drop),
-            self.look_ahead(&matching, |_| Ok(())),
-        )?;
-        let mut cost = self.suspend(matching);
-        cost += finding.take_cost();
-        Ok(reply(Reply { value, cost }))
-    }
-
     /// Runs a step that another will follow. The matching rows are found in the same wave.
-    async fn look_ahead<T>(
+    async fn look_ahead<T: Serialize>(
         &self,
-        session: &Session,
         compute: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
-    ) -> Result<T> {
-        self.drive_matching(session, |scopes| {
+    ) -> Result<Bytes> {
+        let session = self.resume();
+        let with_matches = |scopes: lakepin_blocks::Result<Vec<Scope>>| {
             let value = compute(&session.reads);
             let scopes = scopes?;
             if let Some(field) = self.step.grouped {
                 matching::Groups::of(&session.reads, &scopes, field)?;
             }
             value
-        })
-        .await
+        };
+        let value = self.drive_matching(&session, with_matches).await?;
+        Ok(reply(Reply { value, cost: self.suspend(session) }))
     }
 
     /// Runs a session's last step, on the matching rows.
@@ -205,14 +200,11 @@ impl Leaf<'_> {
         reads.run(in_turn, fetch).await.inspect_err(|_| objects.note_damage(reads))
     }
 
-    fn statistics(&self, reads: &Reads) -> lakepin_blocks::Result<Vec<Statistics>> {
+    fn statistics(&self, reads: &Reads) -> lakepin_blocks::Result<Vec<(u32, Vec<Statistics>)>> {
         let Some(query) = &self.step.matching.text else { return Ok(Vec::new()) };
-        let of_segments = all(self.segments.iter().map(|(_, mounted)| {
-            mounted.segment.texts().statistics(reads, query, mounted.mask.as_deref())
-        }))?;
-        let mut sums = Vec::new();
-        of_segments.iter().for_each(|more| Statistics::add_columns(&mut sums, more));
-        Ok(sums)
+        all(self.segments.iter().map(|(index, mounted)| {
+            Ok((*index, mounted.segment.texts().statistics(reads, query, mounted.mask.as_deref())?))
+        }))
     }
 
     fn session_key(&self) -> ObjectId {

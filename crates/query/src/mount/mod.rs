@@ -1,10 +1,12 @@
 //! An index version on one node: its root, and all that locates the bytes of the parts in use.
 
 mod files;
+mod lowest;
 mod mounts;
 mod objects;
 mod parts;
 mod ranges;
+mod runs;
 mod store_health;
 
 use std::collections::VecDeque;
@@ -15,13 +17,17 @@ use futures::future::try_join_all;
 use iceberg::spec::{PrimitiveType, Schema, Type};
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
+use lakepin_directory::Directory;
 use lakepin_pages::Projection;
+use lakepin_segment::RowSet;
 use lakepin_serving::placement::{OWNERS, Placement};
 use lakepin_version::{FileEntry, Root, is_vector};
 use parking_lot::Mutex;
 use strum::{EnumCount, VariantArray};
+use tokio::sync::OnceCell;
 
 pub use files::{Files, OpenFile, file_route};
+pub use lowest::LowestAddresses;
 pub use mounts::Pin;
 pub use objects::Objects;
 pub use parts::{Kind, MountedSegment, Part};
@@ -42,6 +48,10 @@ pub struct Version {
     pub root: Arc<Root>,
     pub objects: Arc<Objects>,
     pub file_lists: Vec<Arc<Files>>,
+    pub directory: Directory,
+    /// The segments that have dead rows.
+    pub masked: RowSet,
+    lowest_addresses: OnceCell<Arc<LowestAddresses>>,
     parts: [Parts; Kind::COUNT],
     projections: Mutex<HashMap<Selection, Projection>>,
     /// Ancestors too old for the root to name, which queries have asked about.
@@ -52,9 +62,15 @@ impl Version {
     pub async fn open(objects: &Arc<Objects>, name: VersionName) -> Result<Arc<Self>> {
         let root = objects.open_relayed(name.root, Root::open).await?;
         let lists = root.file_lists.iter().map(|list| objects.open_relayed(*list, Files::open));
+        let (file_lists, directory) =
+            tokio::join!(try_join_all(lists), runs::directory(objects, &root));
+        let masked = (0..).zip(&root.segments).filter(|(_, entry)| entry.mask.is_some());
         Ok(Arc::new(Self {
             name,
-            file_lists: try_join_all(lists).await?,
+            file_lists: file_lists?,
+            directory,
+            masked: RowSet::from_sorted(masked.map(|(index, _)| index)),
+            lowest_addresses: OnceCell::new(),
             parts: std::array::from_fn(|kind| Parts::of(&root, Kind::VARIANTS[kind])),
             root,
             objects: objects.clone(),

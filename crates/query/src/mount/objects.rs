@@ -18,6 +18,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use super::LowestAddresses;
 use super::mounts::Mounts;
 use super::parts::LatestPlacements;
 use super::ranges::Ranges;
@@ -43,6 +44,8 @@ pub struct Objects {
     pub mounts: Arc<Mounts>,
     pub store_health: StoreHealth,
     pub(super) latest_placements: LatestPlacements,
+    /// Those of the version that needed them last.
+    pub(super) lowest_addresses: Mutex<Arc<LowestAddresses>>,
     /// The headers that are held elsewhere, and that others may share.
     opened: Mutex<HashMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
     relayed: Mutex<HashMap<ObjectRef, Relayed>>,
@@ -66,6 +69,7 @@ impl Objects {
             mounts: Arc::default(),
             store_health: StoreHealth::default(),
             latest_placements: LatestPlacements::default(),
+            lowest_addresses: Mutex::default(),
             opened: Mutex::default(),
             relayed: Mutex::default(),
             damaged: watch::Sender::default(),
@@ -211,7 +215,7 @@ impl Objects {
         reads.damaged().into_iter().for_each(|object| self.note_damaged(object));
     }
 
-    fn note_loss(&self, object: ObjectId, failure: &Failure) {
+    pub(super) fn note_loss(&self, object: ObjectId, failure: &Failure) {
         if let Failure::IndexLost(_) = failure {
             self.note_damaged(object);
         }

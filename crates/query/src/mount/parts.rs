@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use strum::{EnumCount, VariantArray};
 
 use super::Objects;
+use super::runs::MountedRun;
 use crate::failure::Result;
 
 /// A list of a version's parts. Each list is spread over the nodes on its own.
@@ -22,12 +23,15 @@ pub enum Kind {
     Segment,
     /// The segments as they will be after the merges that the root announces, if it announces any.
     AfterMerges,
+    /// The runs of the root's directory.
+    Run,
 }
 
 /// Something that its owners mount and copy to their disks.
 #[derive(Clone, Copy)]
 pub enum Part {
     Segment(SegmentEntry),
+    Run { outline: ObjectRef, body: ObjectRef },
 }
 
 /// A segment as one version sees it.
@@ -63,6 +67,11 @@ impl Parts {
     pub fn of(root: &Root, kind: Kind) -> Self {
         let list = match kind {
             Kind::Segment => root.segments.iter().copied().map(Part::Segment).collect(),
+            Kind::Run => root
+                .runs
+                .iter()
+                .map(|it| Part::Run { outline: it.outline, body: it.body })
+                .collect(),
             Kind::AfterMerges if root.coming.is_empty() => Vec::new(),
             Kind::AfterMerges => {
                 let mut segments = root.segments.clone();
@@ -93,6 +102,7 @@ impl Part {
     pub fn main(&self) -> ObjectRef {
         match self {
             Self::Segment(entry) => entry.segment,
+            Self::Run { body, .. } => *body,
         }
     }
 
@@ -100,6 +110,7 @@ impl Part {
     pub fn copied(&self) -> Vec<ObjectRef> {
         match self {
             Self::Segment(entry) => vec![entry.row_map, entry.segment],
+            Self::Run { body, .. } => vec![*body],
         }
     }
 
@@ -107,6 +118,7 @@ impl Part {
     pub fn weight(&self) -> u64 {
         match self {
             Self::Segment(entry) => entry.rows.into(),
+            Self::Run { body, .. } => body.size(),
         }
     }
 
@@ -118,12 +130,16 @@ impl Part {
                 let key = objects.fold(0, |key, object| key ^ u128::from_le_bytes(object.id.0));
                 ObjectId(key.to_le_bytes())
             }
+            Self::Run { body, .. } => body.id,
         }
     }
 
     pub async fn mount(&self, objects: &Arc<Objects>) -> Result<()> {
         match self {
             Self::Segment(entry) => MountedSegment::mount(objects, entry).await.map(drop),
+            Self::Run { outline, body } => {
+                MountedRun::mount(objects, *outline, *body).await.map(drop)
+            }
         }
     }
 }

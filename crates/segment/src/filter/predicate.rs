@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::expression::KeyTest;
 use super::ranges::KeyRanges;
 use super::{FilterError, Now, sql};
+use crate::nested::nested;
 
 /// The most tests that a filter may keep once those on one column are merged.
 const MAX_TESTS: usize = 20_000;
@@ -58,21 +59,6 @@ pub(super) enum Condition {
     Joined(Join, #[serde(deserialize_with = "nested")] Vec<Condition>),
     /// A key is within the ranges, and passes the test too.
     Scanned(Within, KeyTest),
-}
-
-/// Bounds the depth of a condition from a peer, since running out of stack ends the process.
-fn nested<'de, T: Deserialize<'de>, D: serde::Deserializer<'de>>(from: D) -> Result<T, D::Error> {
-    /// More than SQL within its own limit can give.
-    const MAX_DEPTH: usize = 1024;
-    thread_local!(static DEPTH: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
-    let depth = DEPTH.get();
-    if depth == MAX_DEPTH {
-        return Err(serde::de::Error::custom("a condition is nested too deeply"));
-    }
-    DEPTH.set(depth + 1);
-    let inner = T::deserialize(from);
-    DEPTH.set(depth);
-    inner
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -142,6 +142,12 @@ impl RowMap {
         &self.header.files
     }
 
+    /// An address that none of its rows lies before, unless it maps no row.
+    pub fn lowest(&self) -> Option<Address> {
+        let first = &self.header.blocks[*self.by_lowest.first()? as usize];
+        self.address(first.ordinals.start).ok()
+    }
+
     /// Puts the addresses of `rows` into the next wave, should there be one.
     pub fn hint(&self, reads: &Reads, rows: Range<u32>) {
         let indexes = rows.start / BLOCK_ROWS..rows.end.min(self.rows()).div_ceil(BLOCK_ROWS);

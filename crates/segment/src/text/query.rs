@@ -7,6 +7,7 @@ use super::Analyzer;
 use super::analyzer::MAX_WORD_BYTES;
 use super::syntax::{self, Typed};
 use crate::TextColumn;
+use crate::nested::nested;
 
 /// The most tokens that one query may hold.
 pub const MAX_QUERY_TOKENS: usize = 128;
@@ -55,15 +56,16 @@ pub struct ScoredColumn {
 
 /// What a row must hold. Every `NOT` has been pushed down to the words.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(bound(deserialize = "L: Deserialize<'de>"))]
 pub enum Condition<L = Vec<Phrase>> {
     /// The row holds a word or a phrase. It has a [`Phrase`] for each column, and one is enough.
     Has(L),
     /// The row has a text, and does not hold this.
     Lacks(L),
     /// All of these hold.
-    All(Vec<Self>),
+    All(#[serde(deserialize_with = "nested")] Vec<Self>),
     /// One of these holds.
-    Any(Vec<Self>),
+    Any(#[serde(deserialize_with = "nested")] Vec<Self>),
 }
 
 /// One or more terms that follow each other in one column.

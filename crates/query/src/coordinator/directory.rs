@@ -1,0 +1,110 @@
+//! Asks the directory which segments a query needs.
+//!
+//! The search runs on the coordinator, which has every run's outline. The few blocks that it needs
+//! beyond those come from the runs' owners, and are kept in memory. The directory only saves work, so
+//! a query that cannot read it goes on without it.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use lakepin_blocks::{Block, Error, Reads};
+use lakepin_directory::Effort;
+use lakepin_segment::RowSet;
+use lakepin_segment::filter::Predicate;
+use lakepin_segment::text::TextQuery;
+use tokio::time::Instant;
+
+use super::query::{Query, is_short};
+use super::scatter::Stage;
+use crate::api::Skipped;
+use crate::failure::Result;
+use crate::mount::Kind;
+use crate::protocol::{Call, Matching};
+
+/// To ask this many segments costs less than to wait for a block of the directory, or for a second
+/// round of calls, when nothing is cached.
+pub const FEW_SEGMENTS: u32 = 32;
+
+impl Query<'_> {
+    /// The segments that may have a row that is `matching`.
+    pub async fn segments_matching(&self, matching: &Matching) -> RowSet {
+        self.segments_with(matching.filter.as_ref(), matching.required_text()).await
+    }
+
+    /// The segments in which a row may pass `filter` and match `text`.
+    pub async fn segments_with(
+        &self,
+        filter: Option<&Predicate>,
+        text: Option<&TextQuery>,
+    ) -> RowSet {
+        let directory = &self.version.directory;
+        let search = |effort| self.consult(move |it| directory.may_match(it, filter, text, effort));
+        let all = || RowSet::all(self.version.root.segments.len() as u32);
+        let bounded = search(Effort::Bounds).await.unwrap_or_else(all);
+        let effort = match bounded.len() - directory.uncovered().len() {
+            0 | 1 => return bounded,
+            ..=FEW_SEGMENTS if filter.is_none() => return bounded,
+            ..=FEW_SEGMENTS => Effort::Keys,
+            _ => Effort::Everything,
+        };
+        search(effort).await.unwrap_or(bounded)
+    }
+
+    /// What `search` finds in the directory, unless a block that it needs cannot be had.
+    pub async fn consult<T>(
+        &self,
+        search: impl Fn(&Reads) -> lakepin_blocks::Result<T>,
+    ) -> Option<T> {
+        let reads = &self.directory_reads;
+        let is_light = is_short(self.request);
+        loop {
+            let attempt = || (search(reads), reads.take_wanted());
+            let failure = match self.node.compute(is_light, attempt).await {
+                (Ok(found), _) => return Some(found),
+                (Err(Error::Pending), wanted) => match self.fetch_from_runs(wanted).await {
+                    Ok(()) => continue,
+                    Err(failure) => failure,
+                },
+                (Err(error), _) => error.into(),
+            };
+            tracing::debug!(%failure, "a query goes on without the directory");
+            metrics::counter!("lakepin_directory_failures_total").increment(1);
+            return None;
+        }
+    }
+
+    /// A stage that the query can do without, and so gives only part of its time.
+    pub fn optional_stage(&self, name: &'static str) -> Stage {
+        let now = Instant::now();
+        let until = now + self.deadline.saturating_duration_since(now) / 2;
+        Stage { name, light: true, partial: false, until, seed: fastrand::u64(..) }
+    }
+
+    async fn fetch_from_runs(&self, wanted: Vec<(lakepin_blocks::ObjectId, Block)>) -> Result<()> {
+        let runs = &self.version.root.runs;
+        let blocks_of = |run: u32| {
+            let body = runs[run as usize].body.id;
+            wanted.iter().filter(move |(object, _)| *object == body).map(move |it| (run, it.1))
+        };
+        let asked = (0..runs.len() as u32).filter(|run| blocks_of(*run).next().is_some());
+        let call = |runs: &[u32], may_decline| Call::RunBlocks {
+            version: self.version.name.clone(),
+            blocks: runs.iter().flat_map(|run| blocks_of(*run)).collect(),
+            may_decline,
+        };
+        let (stage, routes) = (self.optional_stage("directory"), self.version.placement(Kind::Run));
+        let never_skipped = |_, reason| Skipped { segment: None, file: None, reason };
+        let asked = asked.collect_vec();
+        let replies =
+            self.gather::<Vec<Bytes>>(stage, &*routes, &asked, call, never_skipped).await?;
+        for (asked, stored) in replies {
+            let blocks = asked.iter().flat_map(|run| blocks_of(*run)).collect_vec();
+            if !blocks.iter().map(|it| it.1.len as usize).eq(stored.iter().map(Bytes::len)) {
+                return Err(Error::corrupt("a peer sent other blocks than it was asked for").into());
+            }
+            for ((run, block), bytes) in blocks.into_iter().zip(stored) {
+                self.directory_reads.supply(runs[run as usize].body.id, block.offset, bytes);
+            }
+        }
+        Ok(())
+    }
+}

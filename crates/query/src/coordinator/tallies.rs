@@ -1,0 +1,82 @@
+//! Keeps what the segments answered to a count, so that asking again costs only what has changed.
+//!
+//! A *share* is one reply: the tally of the segments that one node was asked about. It stays true
+//! while the table has all those segments, with the same masks.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use lakepin_blocks::{Cache, ObjectId, to_bytes};
+use lakepin_segment::RowSet;
+
+use super::query::Query;
+use crate::failure::Result;
+use crate::protocol::{Counting, Matching, Tally, Task};
+
+/// The tally of some segments.
+pub struct Share {
+    /// Each by [`lakepin_version::SegmentEntry::live_rows_id`].
+    segments: Vec<ObjectId>,
+    pub tally: Tally,
+}
+
+type Shares = Vec<Arc<Share>>;
+
+impl Query<'_> {
+    /// Shares that together count every `matching` row once.
+    pub async fn shares(&self, matching: Matching, counting: Counting) -> Result<Shares> {
+        let (cache, entries) = (&self.node.cache, &self.version.root.segments);
+        let id_of = |segment: u32| entries[segment as usize].live_rows_id();
+        let question = to_bytes(&(&self.version.name.table, &matching, &counting));
+        // An example row is named by its segment's index, which holds in one version only.
+        let key = matching.except.is_empty().then(|| (ObjectId::derived(question), 0));
+        let kept = key.and_then(|key| cache.value(key)?.downcast::<Shares>().ok());
+
+        let mut uncounted: HashMap<ObjectId, u32> = HashMap::default();
+        uncounted.extend((0..entries.len() as u32).map(|segment| (id_of(segment), segment)));
+        let (mut shares, outdated): (Shares, Shares) =
+            (kept.iter().flat_map(|it| it.iter().cloned()))
+                .partition(|share| share.segments.iter().all(|id| uncounted.contains_key(id)));
+        shares.iter().flat_map(|share| &share.segments).for_each(|id| _ = uncounted.remove(id));
+        let matches = self.segments_matching(&matching).await;
+        uncounted.retain(|_, segment| matches.contains(*segment));
+        if uncounted.is_empty() {
+            return Ok(shares);
+        }
+
+        // Segments that have changed are apt to change again, so they get shares of their own.
+        let settled: HashSet<_> = outdated.iter().flat_map(|share| &share.segments).collect();
+        let ask = |is_settled: bool| {
+            let chosen = uncounted.iter().filter(|(id, _)| settled.contains(id) == is_settled);
+            let segments: RowSet = chosen.map(|(_, segment)| *segment).collect();
+            let (matching, task) = (matching.clone(), Task::Tally(counting.clone()));
+            async move { self.ask(fastrand::u64(..), &segments, matching, task).await }
+        };
+        let replies = tokio::try_join!(ask(true), ask(false))?;
+        shares.extend(replies.0.into_iter().chain(replies.1).map(|(segments, tally)| {
+            Arc::new(Share { segments: segments.into_iter().map(id_of).collect_vec(), tally })
+        }));
+        if let Some(key) = key {
+            let bytes = shares.iter().map(|share| share.bytes()).sum();
+            cache.keep_value(key, Arc::new(shares.clone()), bytes);
+        }
+        Ok(shares)
+    }
+}
+
+impl Share {
+    /// An estimate of its memory.
+    fn bytes(&self) -> usize {
+        const VALUE_BYTES: usize = 160;
+        let values = self.tally.facets.iter().flat_map(|facet| facet.keys().flatten());
+        let value_bytes = values.map(|value| match value {
+            lakepin_segment::filter::Key::Bytes(bytes) => VALUE_BYTES + bytes.len(),
+            lakepin_segment::filter::Key::Number(_) => VALUE_BYTES,
+        });
+        size_of::<Self>()
+            + size_of_val(&self.segments[..])
+            + value_bytes.sum::<usize>()
+            + self.tally.groups() * 2 * size_of::<u64>()
+    }
+}

@@ -1,0 +1,54 @@
+//! What a node tells a coordinator that is choosing segments: blocks of its runs, and lowest addresses.
+
+use std::future::ready;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use lakepin_blocks::{Block, all};
+
+use super::session::Session;
+use crate::api::ErrorCode;
+use crate::failure::Result;
+use crate::mount::{Kind, Version};
+use crate::node::{Node, reply};
+use crate::protocol::{Cost, Reply};
+
+impl Node {
+    /// The stored bytes of `blocks`, each of the run that it comes with.
+    pub(crate) async fn read_runs(
+        &self,
+        version: &Version,
+        blocks: &[(u32, Block)],
+    ) -> Result<Bytes> {
+        let located = |&(run, block): &(u32, Block)| {
+            let body = version.part(Kind::Run, run)?.main();
+            if block.range().end > body.size() {
+                return Err(ErrorCode::BadRequest.because("a block lies beyond its run").into());
+            }
+            Result::Ok((body.id, block))
+        };
+        let (session, objects) = (Session::new(self), &version.objects);
+        let reads = &session.reads;
+        let runs = blocks.iter().map(|(run, _)| *run).dedup();
+        runs.filter_map(|run| version.mounted_run(run)).for_each(|run| run.supply(reads));
+        let blocks: Vec<_> = blocks.iter().map(located).try_collect()?;
+        let read = || ready(all(blocks.iter().map(|(body, block)| reads.stored(*body, *block))));
+        let fetch = async |wave| {
+            session.admit(&wave)?;
+            objects.fetch_wave(reads, wave, drop).await
+        };
+        let value = reads.run(read, fetch).await.inspect_err(|_| objects.note_damage(reads))?;
+        Ok(reply(Reply { value, cost: session.take_cost() }))
+    }
+
+    /// For each of `segments`, an address that none of its rows lies before.
+    pub(crate) async fn lowest_addresses(
+        &self,
+        version: &Version,
+        segments: &[u32],
+    ) -> Result<Bytes> {
+        let segments = version.segments(segments).await?;
+        let value = segments.iter().map(|(_, mounted)| mounted.row_map.lowest()).collect_vec();
+        Ok(reply(Reply { value, cost: Cost::default() }))
+    }
+}
