@@ -79,6 +79,7 @@ fn roots_and_file_lists() {
         rows: 9,
         live: 8,
         text_bytes: 700,
+        is_format_2: true,
     };
     let root = Root {
         definition: object.id,
@@ -94,6 +95,7 @@ fn roots_and_file_lists() {
         file_lists: vec![object],
         coming: Default::default(),
         index_bytes: 100,
+        strays: Default::default(),
         ledger: vec![object],
         runs: vec![lakepin_version::RunEntry {
             outline: object,

@@ -27,6 +27,7 @@ mod resolve;
 mod root;
 mod state;
 mod store;
+mod strays;
 mod tags;
 
 pub use admin::{alter, create, drop_index, indexed_tables};
@@ -44,4 +45,5 @@ pub use resolve::{Resolution, Wanted, resolve};
 pub use root::{Coming, FileEntry, FileList, Root, RunEntry, SegmentEntry, SnapshotInfo, as_json};
 pub use state::{Entry, IndexState, IndexerError};
 pub use store::IndexStore;
+pub use strays::{Strays, Vectors};
 pub use tags::{Tag, may_tag, tags};

@@ -11,7 +11,7 @@ use lakepin_pages::FileFacts;
 use lakepin_segment::Columns;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Definition, Entry, Error, Result};
+use crate::{Definition, Entry, Error, Result, Strays};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -37,7 +37,7 @@ pub struct Root {
     pub name_mapping: Option<NameMapping>,
     /// The indexed columns.
     pub columns: Columns,
-    /// The length of each vector column's vectors, once one has been seen.
+    /// The length of most vectors in each vector column, once one has been seen.
     pub dimensions: BTreeMap<i32, usize>,
     /// Oldest first.
     pub segments: Vec<SegmentEntry>,
@@ -57,6 +57,9 @@ pub struct Root {
     /// The runs of the directory. No segment is in two of them, and some segments may be in none.
     #[serde(deserialize_with = "since_format_2")]
     pub runs: Vec<RunEntry>,
+    /// The segments whose vectors have other lengths than `dimensions`.
+    #[serde(deserialize_with = "since_format_2")]
+    pub strays: Strays,
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -108,6 +111,9 @@ pub struct SegmentEntry {
     /// An estimate of the memory that building its text parts took, which a merge will take again.
     #[serde(deserialize_with = "since_format_2")]
     pub text_bytes: u64,
+    /// False if it was built in format 1, whose vector parts find outlying rows less surely.
+    #[serde(deserialize_with = "since_format_2")]
+    pub is_format_2: bool,
 }
 
 /// A run of the directory, which tells which of its segments a query may need.
@@ -207,6 +213,7 @@ impl Root {
             coming: Vec::new(),
             ledger: Vec::new(),
             key_runs: Vec::new(),
+            strays: Strays::new(),
             runs: Vec::new(),
         })
     }
@@ -254,7 +261,16 @@ impl SegmentEntry {
 
     /// Every object that it names. Clean-up keeps only these.
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> + use<> {
-        let Self { segment, row_map, mask, fingerprints, rows: _, live: _, text_bytes: _ } = *self;
+        let Self {
+            segment,
+            row_map,
+            mask,
+            fingerprints,
+            rows: _,
+            live: _,
+            text_bytes: _,
+            is_format_2: _,
+        } = *self;
         [segment, row_map, fingerprints].into_iter().chain(mask)
     }
 }

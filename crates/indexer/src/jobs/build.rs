@@ -7,8 +7,9 @@ use arrow::array::ArrayRef;
 use futures::TryStreamExt;
 use lakepin_blocks::{ObjectRef, Reads};
 use lakepin_lake::LiveFile;
-use lakepin_segment::{RowMap, Segment, SegmentBuilder};
-use lakepin_version::SegmentEntry;
+use lakepin_segment::vector::VectorBuilder;
+use lakepin_segment::{Columns, RowMap, Segment, SegmentBuilder};
+use lakepin_version::{SegmentEntry, Strays, Vectors};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +17,6 @@ use super::Context;
 use super::layout::Layout;
 use super::scan::{Piece, open_all};
 use crate::fingerprint::{self, Fingerprint};
-use crate::plan::contents::Dimensions;
 use crate::plan::matching::Place;
 use crate::{Error, Result};
 
@@ -36,8 +36,8 @@ pub struct Build {
 pub struct Built {
     /// The new segments.
     pub segments: Vec<SegmentEntry>,
-    /// The lengths of their vectors.
-    pub dimensions: Dimensions,
+    /// The vectors of each, by column.
+    pub vectors: Strays,
     /// For each piece, its file, how many of its rows are live, and any page map that it asked for.
     pub pieces: Vec<(Arc<str>, u64, Option<ObjectRef>)>,
 }
@@ -47,38 +47,85 @@ impl Build {
         let files: Vec<Arc<str>> = self.pieces.iter().map(|p| p.file.location.clone()).collect();
         let mut readers = std::pin::pin!(open_all(context, &self.pieces));
         let mut built = Built::default();
-        let mut draft = Draft::new(context)?;
+        // One for each length of vectors, of which there is nearly always one.
+        let mut drafts: Vec<Draft> = Vec::new();
         while let Some(mut reader) = readers.try_next().await? {
             let file = built.pieces.len();
             let in_file = |error| Error::Refused(format!("data file {}: {error}", files[file]));
             while let Some((positions, columns)) = reader.next().await? {
+                let lengths = lengths_of(&context.shape.columns, &columns);
                 let mut taken = 0;
                 while taken < positions.len() {
+                    let index = draft_for(&mut drafts, &lengths, taken, context)?;
+                    let draft = &mut drafts[index];
                     let room = self.segment_rows as usize - draft.places.len();
-                    let rows = room.min(positions.len() - taken);
+                    let left = (taken..positions.len()).take(room);
+                    let rows = left.take_while(|row| draft.admit(&lengths, *row)).count();
                     let columns: Vec<_> = columns.iter().map(|c| c.slice(taken, rows)).collect();
                     draft
                         .push(file as u32, &positions[taken..][..rows], &columns)
                         .map_err(in_file)?;
                     taken += rows;
                     if rows == room || draft.builder.text_memory_bytes() >= self.text_bytes {
-                        let full = std::mem::replace(&mut draft, Draft::new(context)?);
-                        full.finish(context, &files, &mut built).await?;
+                        drafts.remove(index).finish(context, &files, &mut built).await?;
                     }
                 }
             }
             let live = reader.live.len();
             built.pieces.push((files[file].clone(), live, reader.finish(context).await?));
         }
-        if !draft.places.is_empty() {
+        for draft in drafts {
             draft.finish(context, &files, &mut built).await?;
         }
         Ok(built)
     }
 }
 
+/// For each vector column, the length of each row's vector, if that has a score.
+type Lengths = Vec<Vec<Option<usize>>>;
+
+fn lengths_of(indexed: &Columns, columns: &[ArrayRef]) -> Lengths {
+    let fields = indexed.fields();
+    let of_column = |column: &lakepin_segment::VectorColumn| {
+        let index = fields.iter().position(|field| *field == column.field).expect("it is indexed");
+        VectorBuilder::lengths(column.metric, &columns[index])
+    };
+    indexed.vectors.iter().map(of_column).collect()
+}
+
+/// The index of the largest of `drafts` that can take a row, which may be a new one.
+fn draft_for(
+    drafts: &mut Vec<Draft>,
+    lengths: &Lengths,
+    row: usize,
+    context: &Context<'_>,
+) -> Result<usize> {
+    let fitting = (0..drafts.len()).filter(|index| drafts[*index].fits(lengths, row));
+    if let Some(index) = fitting.max_by_key(|index| drafts[*index].places.len()) {
+        return Ok(index);
+    }
+    drafts.push(Draft::new(context)?);
+    Ok(drafts.len() - 1)
+}
+
+/// The vectors of a stored segment, by column.
+pub fn vectors_of(
+    reads: &Reads,
+    object: ObjectRef,
+) -> lakepin_blocks::Result<BTreeMap<i32, Vectors>> {
+    let (segment, mut vectors) = (Segment::open(reads, object)?, BTreeMap::new());
+    for (field, part) in segment.fields().filter_map(|field| Some((field, segment.vector(field)?)))
+    {
+        let count = part.rankable(reads, object.id)?.len();
+        vectors.extend(part.dimensions().map(|dimensions| (field, Vectors { dimensions, count })));
+    }
+    Ok(vectors)
+}
+
 /// A segment that still takes rows.
 struct Draft {
+    /// The length of its vectors in each vector column, once it has one.
+    lengths: Vec<Option<usize>>,
     fields: Vec<i32>,
     builder: SegmentBuilder,
     /// In order of arrival, as are the fingerprints.
@@ -90,7 +137,22 @@ impl Draft {
     fn new(context: &Context<'_>) -> Result<Self> {
         let columns = &context.shape.columns;
         let builder = SegmentBuilder::new(columns, &context.shape.schema)?;
-        Ok(Self { fields: columns.fields(), builder, places: Vec::new(), fingerprints: Vec::new() })
+        let (lengths, fields) = (vec![None; columns.vectors.len()], columns.fields());
+        Ok(Self { lengths, fields, builder, places: Vec::new(), fingerprints: Vec::new() })
+    }
+
+    fn fits(&self, lengths: &Lengths, row: usize) -> bool {
+        let mut pairs = self.lengths.iter().zip(lengths);
+        pairs.all(|(own, rows)| own.zip(rows[row]).is_none_or(|(own, new)| own == new))
+    }
+
+    /// Says whether a row fits, and if so takes on its lengths.
+    fn admit(&mut self, lengths: &Lengths, row: usize) -> bool {
+        let fits = self.fits(lengths, row);
+        for (own, rows) in self.lengths.iter_mut().zip(lengths).filter(|_| fits) {
+            *own = own.or(rows[row]);
+        }
+        fits
     }
 
     fn push(&mut self, file: u32, positions: &[u64], columns: &[ArrayRef]) -> Result<()> {
@@ -109,10 +171,7 @@ impl Draft {
         let text_bytes = self.builder.text_memory_bytes();
         let segment = context.pool.install(|| self.builder.finish())?;
         let reads = Reads::of_objects([(segment.object.id, segment.bytes.clone())]);
-        let opened = Segment::open(&reads, segment.object)?;
-        let dimensions = Dimensions::of(&opened, &context.shape.columns);
-        let last_file = self.places.last().map_or("", |(file, _)| &files[*file as usize]);
-        built.dimensions.add(&dimensions, last_file, context.shape)?;
+        built.vectors.insert(segment.object.id, vectors_of(&reads, segment.object)?);
         let object = context.put((segment.object, segment.bytes)).await?;
 
         let arrivals = || segment.numbering.arrival_of.iter().map(|arrival| *arrival as usize);
@@ -126,6 +185,7 @@ impl Draft {
             rows: places.len() as u32,
             live: places.len() as u32,
             text_bytes,
+            is_format_2: true,
         });
         Ok(())
     }

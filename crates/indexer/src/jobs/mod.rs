@@ -10,7 +10,7 @@ mod remap;
 mod sample;
 mod scan;
 
-pub use build::{Build, Built, Merge};
+pub use build::{Build, Built, Merge, vectors_of};
 pub use cover::Cover;
 pub use keys::{BuildKeys, MergeKeys};
 pub use layout::Layout;

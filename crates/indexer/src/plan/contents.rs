@@ -6,44 +6,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Diff, Inventory};
-use lakepin_segment::{Columns, Segment};
-use lakepin_version::{FileEntry, RunEntry, SegmentEntry};
+use lakepin_segment::Columns;
+use lakepin_version::{FileEntry, RunEntry, SegmentEntry, Strays};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Files, StoredList};
 use super::ledger::{Ledger, Record};
-use super::shape::Shape;
 use crate::{Error, Result};
 
 /// Assumed of a vector column before any of it has been read.
 const UNKNOWN_DIMENSIONS: usize = 768;
 
-/// The length of the vectors in each column that has any.
+/// The length of most vectors in each column that has any.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dimensions(pub BTreeMap<i32, usize>);
 
 impl Dimensions {
-    /// Those of a segment.
-    pub fn of(segment: &Segment, columns: &Columns) -> Self {
-        let of_field = |field| Some((field, segment.vector(field)?.dimensions()?));
-        Self(columns.vectors.iter().filter_map(|column| of_field(column.field)).collect())
-    }
-
-    /// Takes in the dimensions of further rows, which must agree. `file` has some of them.
-    pub fn add(&mut self, other: &Self, file: &str, shape: &Shape) -> Result<()> {
-        for (&field, &new) in &other.0 {
-            let known = *self.0.entry(field).or_insert(new);
-            if known != new {
-                let name = shape.schema.name_by_field_id(field).unwrap_or_default();
-                return Err(Error::Refused(format!(
-                    "column {name} holds vectors of {known} dimensions, and of {new} in {file}; \
-                     delete or rewrite the rows of one kind"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// The total over the vector `columns`, for estimates of memory.
     pub fn estimate(&self, columns: &Columns) -> u64 {
         let of_field = |field| self.0.get(field).copied().unwrap_or(UNKNOWN_DIMENSIONS) as u64;
@@ -60,6 +38,8 @@ pub struct Contents {
     pub runs: Vec<RunEntry>,
     /// The lengths of the segments' vectors.
     pub dimensions: Dimensions,
+    /// The segments whose vectors have other lengths.
+    pub strays: Strays,
     /// The files of its snapshot. The segments' masks reflect all the deletes among them.
     pub inventory: Inventory,
     files: Files,

@@ -208,6 +208,7 @@ impl Planner {
         contents.segments = root.segments.iter().copied().filter(is_whole).collect();
         contents.runs =
             root.runs.iter().filter(|run| run.objects().all(is_sound)).cloned().collect();
+        contents.strays = root.strays.clone();
         contents.dimensions = Dimensions(root.dimensions.clone());
         let mut distrusted = Vec::new();
         if !damaged.is_empty() {

@@ -60,7 +60,24 @@ impl Merger {
         let dimensions = sizing.dimensions.estimate(&sizing.shape.columns);
         let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
         let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, dimensions, memory_bytes);
-        let groups = sizes::merges(&free.iter().map(size).collect_vec(), most_rows);
+        // A segment's vectors have one length.
+        let lengths = |index: &usize| {
+            let columns = contents.strays.get(&free[*index].segment.id).into_iter().flatten();
+            columns.map(|(field, vectors)| (*field, vectors.dimensions)).collect_vec()
+        };
+        let mut groups = Vec::new();
+        for alike in (0..free.len()).into_group_map_by(lengths).into_values() {
+            let sizes = alike.iter().map(|index| size(&free[*index])).collect_vec();
+            let merges = sizes::merges(&sizes, most_rows).into_iter();
+            groups.extend(merges.map(|group| group.into_iter().map(|at| alike[at]).collect_vec()));
+        }
+        // Segments of format 1 are rewritten one at a time.
+        let is_old =
+            |entry: &SegmentEntry| !entry.is_format_2 && !sizing.shape.columns.vectors.is_empty();
+        let mut busy = contents.segments.iter().filter(|entry| !is_free(entry));
+        if groups.is_empty() && !busy.any(is_old) {
+            groups.extend(free.iter().position(|entry| is_old(entry)).map(|index| vec![index]));
+        }
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.running.len())) {
             let inputs = group.into_iter().map(|index| *free[index]).collect_vec();
             let (seen, tasks) = (contents.clone(), new_tasks());
@@ -126,6 +143,13 @@ impl Merger {
         }
         let mut next = Contents::clone(contents);
         coming.replace_inputs(&mut next.segments);
+        if inputs.iter().any(|entry| contents.strays.contains_key(&entry.segment.id)) {
+            let vectors = finished.tasks.vectors_of(&merged).await?;
+            finished
+                .tasks
+                .settle_dimensions(&mut next, [(merged.segment.id, vectors)].into())
+                .await?;
+        }
         if next.live_rows() != contents.live_rows() {
             return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
         }

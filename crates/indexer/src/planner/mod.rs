@@ -8,6 +8,7 @@ mod alter;
 mod backfill;
 mod base;
 mod coverer;
+mod dimensions;
 mod keys;
 mod masks;
 mod merger;
@@ -20,14 +21,14 @@ mod tasks;
 mod upkeep;
 mod version;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_segment::{RowFinder, RowMap};
-use lakepin_version::{Progress, Publisher, Root, SegmentEntry};
+use lakepin_version::{Progress, Publisher, Root, SegmentEntry, Vectors};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -48,6 +49,8 @@ pub struct Planner {
     publisher: Publisher,
     /// By row map, the files that it names and the way from those to its rows.
     row_finders: Mutex<HashMap<ObjectId, Arc<RowFinder>>>,
+    /// The vectors, by column, of the few segments whose headers had to be read.
+    vectors: Mutex<HashMap<ObjectId, BTreeMap<i32, Vectors>>>,
     /// The version that was last read or written. The next is read as its difference from this one.
     nearby: Mutex<Arc<Contents>>,
     /// The roots of older versions that name a damaged object or lack a column.
@@ -62,6 +65,7 @@ impl Planner {
             publisher: Publisher::new(site.follower.clone(), site.timing),
             site,
             row_finders: Mutex::default(),
+            vectors: Mutex::default(),
             nearby: Mutex::default(),
             spoiled_roots: Mutex::default(),
         })

@@ -7,10 +7,11 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
 use itertools::Itertools;
 use lakepin_lake::{LiveFile, Table};
-use lakepin_version::{Entry, Versions};
+use lakepin_version::{Entry, SegmentEntry, Versions};
 
 use super::Planner;
 use super::tasks::Tasks;
@@ -20,6 +21,7 @@ use crate::plan::contents::Contents;
 
 /// The property of a snapshot's summary that names the one that it was cherry-picked from.
 const SOURCE_SNAPSHOT: &str = "source-snapshot-id";
+const PARALLEL_HEADERS: usize = 32;
 
 impl Planner {
     /// The published versions of any of `snapshots`.
@@ -104,6 +106,10 @@ impl Tasks {
         if held != pieces.iter().map(|(_, rows, _)| rows).sum::<u64>() {
             return Ok(Built::default());
         }
-        Ok(Built { segments, dimensions: staged.dimensions.clone(), pieces })
+        let read = async |entry: SegmentEntry| {
+            self.vectors_of(&entry).await.map(|v| (entry.segment.id, v))
+        };
+        let vectors = stream::iter(segments.clone()).map(read).buffered(PARALLEL_HEADERS);
+        Ok(Built { vectors: vectors.try_collect().await?, segments, pieces })
     }
 }

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_lake::{Diff, Inventory, LiveFile, Manifest, Table};
-use lakepin_version::{FileEntry, SegmentEntry};
+use lakepin_version::{FileEntry, SegmentEntry, Strays};
 use roaring::RoaringTreemap;
 
 use super::keys::{Keys, Positions};
 use super::tasks::Tasks;
 use crate::jobs::{Built, Piece, Remap, Surveyed};
-use crate::plan::contents::{Contents, Dimensions};
+use crate::plan::contents::Contents;
 use crate::{Error, Result};
 
 /// A rewrite of more rows than this is sampled. If it keeps none of them, as when every vector is
@@ -252,18 +252,10 @@ fn rounds(
 }
 
 async fn add_segments(contents: &mut Contents, built: Vec<Built>, tasks: &Tasks) -> Result<()> {
-    let with_new = |mut dimensions: Dimensions| -> Result<Dimensions> {
-        for built in &built {
-            let file = built.pieces.last().map_or("", |(location, ..)| location);
-            dimensions.add(&built.dimensions, file, &tasks.shape)?;
-        }
-        Ok(dimensions)
-    };
-    contents.dimensions = match with_new(contents.dimensions.clone()) {
-        Ok(dimensions) if !contents.segments.is_empty() => dimensions,
-        // The vectors of the old length may all have been deleted.
-        _ => with_new(tasks.dimensions_of(&contents.segments).await?)?,
-    };
-    contents.segments.extend(built.into_iter().flat_map(|built| built.segments));
-    Ok(())
+    let mut new = Strays::new();
+    for Built { segments, vectors, .. } in built {
+        contents.segments.extend(segments);
+        new.extend(vectors);
+    }
+    tasks.settle_dimensions(contents, new).await
 }

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, all};
+use lakepin_blocks::ObjectRef;
 use lakepin_lake::LiveFile;
 use lakepin_pages::{Scan, ScanOptions};
-use lakepin_segment::Segment;
 use lakepin_version::SegmentEntry;
 use roaring::RoaringTreemap;
 use serde::de::DeserializeOwned;
@@ -183,19 +182,6 @@ impl Tasks {
         };
         let jobs = groups(&donors, |donor| donor.live.into(), KILL_TASK_ROWS).map(job);
         Ok(self.run_all::<bool>(jobs.collect_vec()).await?.contains(&true))
-    }
-
-    /// The lengths of the vectors in `segments`, read from their headers.
-    pub async fn dimensions_of(&self, segments: &[SegmentEntry]) -> Result<Dimensions> {
-        let of_segment = |reads: &_, entry: &SegmentEntry| {
-            Ok(Dimensions::of(&Segment::open(reads, entry.segment)?, &self.shape.columns))
-        };
-        let store = &self.planner.site.store;
-        let mut dimensions = Dimensions::default();
-        for one in store.run(|reads| all(segments.iter().map(|s| of_segment(reads, s)))).await? {
-            dimensions.add(&one, "files that are indexed", &self.shape)?;
-        }
-        Ok(dimensions)
     }
 
     /// Runs `whole`. Where its donors cost much more than what arrives, they are shared among tasks,

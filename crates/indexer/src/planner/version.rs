@@ -77,6 +77,7 @@ impl Version {
         let stored = AbortOnDropHandle::new(tokio::spawn(async move { batch.put(objects).await }));
         let (contents, files) = (&self.contents, self.contents.files());
         let mut root = Root {
+            strays: contents.strays.clone(),
             dimensions: contents.dimensions.0.clone(),
             segments: contents.segments.clone(),
             runs: contents.runs.clone(),

@@ -30,22 +30,43 @@ async fn a_corrupt_file_stops_only_its_own_table_and_only_until_it_is_removed() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn vectors_of_two_lengths_are_refused_until_one_kind_is_gone() {
+async fn a_column_has_the_length_of_most_of_its_vectors() {
     let lake = Lake::new().await;
     let (mut writer, _indexer) = (lake.table("t").await, lake.indexer().await);
-    let first = writer.append(0..10).await;
-    writer.checked_head().await;
-    let longer = || vec![Content::Data(vec![Row { dimensions: 16, ..Row::new(20) }])];
-    writer.commit(|_| true, longer()).await;
-    let error = writer.recorded_error().await;
-    assert!(error.contains("embedding holds vectors of 8 dimensions, and of 16 in"), "{error}");
+    let rows = |ids: std::ops::Range<i64>, dimensions| {
+        ids.map(move |id| Row { dimensions, ..Row::new(id) })
+    };
+    let expect = async |writer: &Writer, dimensions: usize, strays: u32| {
+        let root = writer.checked_head().await;
+        let lengths = root.dimensions.values().copied().collect::<Vec<_>>();
+        let stray = root.segments.iter().filter(|s| root.strays.contains_key(&s.segment.id));
+        assert_eq!((lengths, stray.map(|s| s.live).sum()), (vec![dimensions], strays));
+        root
+    };
+    writer.commit(|_| true, vec![Content::Data(rows(0..1, 3).collect())]).await;
+    expect(&writer, 3, 0).await;
+    let mixed = rows(1..2, 16).chain(rows(2..20, 8)).chain(rows(20..21, 0)).chain(rows(21..22, 16));
+    writer.commit(|_| true, vec![Content::Data(mixed.collect())]).await;
+    let root = expect(&writer, 8, 3).await;
+    let store = Index::of(&lake.catalog, &writer.name).await.store;
+    let [found] = &root.describe_strays(&store).await.unwrap()[..] else { panic!() };
+    let first_file = writer.state().0[0].listed.file_path().to_owned();
+    assert!(found.contains("but 3 of its vectors") && found.ends_with(&first_file), "{found}");
 
-    writer.roll_back(first).await;
-    let is_clear =
-        async || Index::of(&lake.catalog, &writer.name).await.state.error.is_none().then_some(());
-    eventually("the error to go", is_clear).await;
-    writer.commit(|_| false, longer()).await;
-    assert_eq!(writer.checked_head().await.dimensions.into_values().collect::<Vec<_>>(), [16]);
+    // Segments of one length merge, and in the end the new length is that of most.
+    for commit in 0..7 {
+        writer
+            .commit(|_| true, vec![Content::Data(rows(30 + commit..31 + commit, 16).collect())])
+            .await;
+        expect(&writer, 8, 4 + commit as u32).await;
+    }
+    let is_merged = async || (writer.checked_head().await.segments.len() == 3).then_some(());
+    eventually("a merge", is_merged).await;
+    expect(&writer, 8, 10).await;
+    writer.commit(|_| true, vec![Content::Ids((2..15).collect())]).await;
+    expect(&writer, 16, 7).await;
+    writer.commit(|_| false, vec![Content::Data(rows(50..51, 4).collect())]).await;
+    expect(&writer, 4, 0).await;
 }
 
 /// A table whose first two segments share a file, and whose first has a mask.

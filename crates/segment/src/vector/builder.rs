@@ -27,6 +27,16 @@ impl VectorBuilder {
         Self { metric, rows: 0, unrankable: Vec::new(), encoder: None }
     }
 
+    /// The length of each row's vector, if that has a score. A builder takes only one length.
+    pub fn lengths(metric: Metric, array: &dyn Array) -> Vec<Option<usize>> {
+        let (lists, mut converted) = (Lists::of(array), Vec::new());
+        let length = |row| {
+            let vector = lists.as_ref()?.get(row, &mut converted)?;
+            metric.scale_of(vector).map(|_| vector.len())
+        };
+        (0..array.len()).map(length).collect()
+    }
+
     /// Adds the next rows, from a list of floats or doubles.
     pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
         let lists = Lists::of(array).ok_or_else(|| {

@@ -106,6 +106,7 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         rows: 1,
         live: 1,
         text_bytes: 0,
+        is_format_2: true,
     };
     Ok((entry, store.keep(FileList::write(&[file])).await?))
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use indicatif::HumanDuration;
 use lakepin_lake::Table;
-use lakepin_version::{IndexState, IndexStore};
+use lakepin_version::{IndexState, IndexStore, Root};
 
 use super::{Check, Finding};
 use crate::commands::index::progress;
@@ -20,8 +20,20 @@ pub async fn check(table: &Table, state: Option<&IndexState>) -> Vec<Finding> {
         let remedy = format!("lakepin index create {name} --vector … --text … --filter …");
         return vec![Check("indexer").warning("the table has no index", remedy)];
     };
-    let is_at_work = progress(&IndexStore::new(table, &state.definition)).await.is_some();
-    vec![indexer(table, state, is_at_work), location(table, &state.definition.location)]
+    let store = IndexStore::new(table, &state.definition);
+    let is_at_work = progress(&store).await.is_some();
+    let mut findings =
+        vec![indexer(table, state, is_at_work), location(table, &state.definition.location)];
+    let remedy = "rewrite or delete those rows";
+    let strays = strays(state, &store).await.unwrap_or_default().into_iter();
+    findings.extend(strays.map(|found| Check("vectors").warning(found, remedy)));
+    findings
+}
+
+/// Other checks name the trouble if the version cannot be read.
+async fn strays(state: &IndexState, store: &IndexStore) -> Option<Vec<String>> {
+    let root: Root = store.header(state.current?.root).await.ok()?;
+    root.describe_strays(store).await.ok()
 }
 
 fn indexer(table: &Table, state: &IndexState, is_at_work: bool) -> Finding {

@@ -29,6 +29,8 @@ struct Status {
     /// Rows done and rows in all, of the work in hand.
     progress: Option<[u64; 2]>,
     error: Option<String>,
+    /// What is indexed, but probably not as its writer meant.
+    warnings: Vec<String>,
 }
 
 pub async fn print(
@@ -74,7 +76,12 @@ impl Status {
         let head = table.metadata.current_snapshot_id();
         let is_current = state.is_caught_up(table);
         let is_settled = is_current && state.pending.is_none();
+        let warnings = match &root {
+            Some(root) => root.describe_strays(&store).await?,
+            None => Vec::new(),
+        };
         Ok(Self {
+            warnings,
             name: table.name.to_string(),
             state: match state.current {
                 _ if state.error.is_some() => "failing",
@@ -107,6 +114,7 @@ impl Status {
             ("table", Some(self.name.clone())),
             ("state", Some(self.state.to_owned())),
             ("error", self.error.clone()),
+            ("warning", (!self.warnings.is_empty()).then(|| self.warnings.join("; "))),
             ("index", Some(describe(&self.index))),
             ("becoming", self.pending.as_ref().map(describe)),
             (
