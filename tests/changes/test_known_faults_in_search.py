@@ -56,6 +56,26 @@ def test_null_and_broken_vectors_ruin_the_index(lake, service, stages, name):
         assert refusal(service, table, vector=vector).code == "bad_request"
 
 
+def test_a_vector_of_another_length_stops_the_index(lake, service, name):
+    def rows(first, lengths):
+        vectors = pa.array([[1.0 + row] * length for row, length in enumerate(lengths)], FLOATS)
+        return noted(first, ["cup"] * len(lengths)).append_column("embedding", [vectors])
+
+    table = lake.create_table(name, rows(0, [3] + [8] * 20))
+    service.index(table, "--vector=embedding", "--text=notes", "--filter=frame_id")
+    table.append(rows(21, [16]))
+    service.catch_up(table)
+    answer = service.search(table, vector=near(1, 8), limit=100, count=True)
+    assert (sorted(ids(answer)), answer["count"]) == (list(range(1, 21)), 20)
+    assert service.search(table, **saying("cup"), count=True)["count"] == 22
+    for vector in [{"like": "frame_id = 0"}, {"like": "frame_id = 21"}, near(1, 16)]:
+        assert refusal(service, table, vector=vector).code == "bad_request"
+    files = [task.file.file_path for task in table.scan().plan_files()]
+    for command in [("index", "status"), ("doctor",)]:
+        said = lake.lakepin(*command, ".".join(table.name()), check=False).stdout
+        assert "2 of its vectors" in said and any(file in said for file in files), said
+
+
 def test_text_scores_shift_with_the_filter_or_the_segments(lake, service, stages, name):
     table = lake.create_table(
         name, noted(0, ["lid", "a towel", "spoon", "red bowl", "cup slipped"])

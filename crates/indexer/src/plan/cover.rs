@@ -145,7 +145,16 @@ mod tests {
     fn segment(rows: u32) -> SegmentEntry {
         let (segment, mask) = (object(0), None);
         let (row_map, fingerprints) = (segment, segment);
-        SegmentEntry { segment, row_map, mask, fingerprints, rows, live: rows, text_bytes: 0 }
+        SegmentEntry {
+            segment,
+            row_map,
+            mask,
+            fingerprints,
+            rows,
+            live: rows,
+            text_bytes: 0,
+            is_format_2: true,
+        }
     }
 
     /// Runs jobs until none is left, and returns how many segments they wrote.

@@ -8,7 +8,7 @@ use lakepin_segment::RowSet;
 use lakepin_segment::filter::Column;
 use rayon::prelude::*;
 
-use super::{LIGHT_SEGMENTS, Scope};
+use super::{LIGHT_SEGMENTS, Leaf, Scope};
 use crate::mount::MountedSegment;
 use crate::protocol::{Order, RowId, Step, Task};
 
@@ -46,24 +46,20 @@ impl Matches {
         reads: &Reads,
         segment: u32,
         mounted: &MountedSegment,
-        step: &Step,
+        leaf: &Leaf,
     ) -> Result<RowSet> {
         let Progress { filtered, matching } = &self.0[&segment];
         once(matching, || {
-            let filter = step.matching.filter.as_ref();
+            let filter = leaf.step.matching.filter.as_ref();
             let filtered = filter.map(|filter| once(filtered, || mounted.filter(reads, filter)));
-            matching_rows(reads, mounted, step, filtered)
+            matching_rows(reads, mounted, leaf, filtered)
         })
     }
 
-    /// Those of each of `segments` that has any.
-    pub fn scopes(
-        &self,
-        reads: &Reads,
-        segments: &[(u32, Arc<MountedSegment>)],
-        step: &Step,
-    ) -> Result<Vec<Scope>> {
-        let of = |(index, mounted): &(_, Arc<_>)| self.of(reads, *index, mounted, step);
+    /// Those of each of the leaf's segments that has any.
+    pub fn scopes(&self, reads: &Reads, leaf: &Leaf) -> Result<Vec<Scope>> {
+        let (segments, step) = (&leaf.segments, leaf.step);
+        let of = |(index, mounted): &(_, Arc<_>)| self.of(reads, *index, mounted, leaf);
         let unknown = segments.iter().filter(|(index, _)| self.0[index].matching.get().is_none());
         // No read goes out before this pass ends, so the cores share a long one.
         let matching: Vec<_> = if unknown.count() > LIGHT_SEGMENTS {
@@ -98,15 +94,15 @@ pub(super) fn leave_out(scopes: &mut [Scope], examples: &[RowId]) {
 fn matching_rows(
     reads: &Reads,
     mounted: &MountedSegment,
-    step: &Step,
+    leaf: &Leaf,
     filtered: Option<Result<RowSet>>,
 ) -> Result<RowSet> {
-    let (segment, matching) = (&mounted.segment, &step.matching);
+    let (segment, matching) = (&mounted.segment, &leaf.step.matching);
     if filtered.as_ref().is_some_and(|rows| rows.as_ref().is_ok_and(RowSet::is_empty)) {
         return Ok(RowSet::empty());
     }
     let worded = matching.text.as_ref().map(|query| segment.texts().matches(reads, query));
-    let rankable = matching.vector.map(|field| match segment.vector(field) {
+    let rankable = matching.vector.map(|field| match leaf.vector_part(mounted, field) {
         Some(part) => part.rankable(reads, segment.id()),
         None => Ok(RowSet::empty()),
     });

@@ -66,7 +66,7 @@ impl Node {
         match &step.task {
             Task::Example { filters, field, reads_store } => {
                 let session = Session::new(self);
-                let pick = |like| nearest::examples(&session.reads, &leaf.segments, like, *field);
+                let pick = |like| leaf.examples(&session.reads, like, *field);
                 let find = || match all(filters.iter().map(pick)) {
                     Err(lakepin_blocks::Error::Pending) if !reads_store => Ok(None),
                     found => found.map(Some),
@@ -173,11 +173,10 @@ impl Leaf<'_> {
                 && let Some((index, mounted)) = by_object.get(&object)
             {
                 // An error shows again when the rows are needed.
-                _ = session.timed(|| matches.of(reads, *index, mounted, self.step));
+                _ = session.timed(|| matches.of(reads, *index, mounted, self));
             }
         };
-        self.drive(session, || compute(matches.scopes(reads, &self.segments, self.step)), arrived)
-            .await
+        self.drive(session, || compute(matches.scopes(reads, self)), arrived).await
     }
 
     /// Runs `compute` until the session has fetched all that it needs.

@@ -1,11 +1,9 @@
 //! Vector search on a node's segments.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::filter::Predicate;
-use lakepin_segment::vector::{self, Request, Round, Segments};
+use lakepin_segment::vector::{self, Request, Round, Segments, VectorPart};
 
 use super::matching::Groups;
 use super::{Leaf, Scope};
@@ -14,6 +12,42 @@ use crate::node::reply;
 use crate::protocol::{Example, Reply, RowId};
 
 impl Leaf<'_> {
+    /// A segment's part for a vector column, unless its vectors have another length than the column's.
+    pub(super) fn vector_part<'a>(
+        &self,
+        mounted: &'a MountedSegment,
+        field: i32,
+    ) -> Option<&'a VectorPart> {
+        let usual = self.version.root.dimensions.get(&field).copied();
+        mounted.segment.vector(field).filter(|part| part.dimensions() == usual)
+    }
+
+    /// The live rows that `like` picks, with their stored codes. Two show that it picks too many.
+    pub(super) fn examples(
+        &self,
+        reads: &Reads,
+        like: &Predicate,
+        field: i32,
+    ) -> Result<Vec<Example>> {
+        let segments = &self.segments;
+        let picked = all(segments
+            .iter()
+            .map(|(_, mounted)| Ok(mounted.live(mounted.filter(reads, like)?))))?;
+        let rows = (segments.iter().zip(&picked))
+            .flat_map(|(segment, rows)| rows.iter().map(move |number| (segment, number)));
+        all(rows.take(2).map(|((index, mounted), number)| {
+            let address = mounted.row_map.addresses(reads, &[number]);
+            let vector = self
+                .vector_part(mounted, field)
+                .map(|part| part.approximate(reads, mounted.id(), number));
+            Ok(Example {
+                row: RowId { segment: *index, number },
+                vector: vector.transpose()?.flatten(),
+                address: address?.swap_remove(0),
+            })
+        }))
+    }
+
     /// Carries out one round of a vector search.
     pub(super) async fn nearest(
         &self,
@@ -69,27 +103,4 @@ fn with_segments<T>(
         addresses_of: &|scope, rows| row_map(scope).addresses(reads, rows),
         will_need: &|scope, rows| row_map(scope).hint(reads, rows),
     })
-}
-
-/// The live rows that `like` picks, with their stored codes. Two show that it picks too many.
-pub(super) fn examples(
-    reads: &Reads,
-    segments: &[(u32, Arc<MountedSegment>)],
-    like: &Predicate,
-    field: i32,
-) -> Result<Vec<Example>> {
-    let picked =
-        all(segments.iter().map(|(_, mounted)| Ok(mounted.live(mounted.filter(reads, like)?))))?;
-    let rows = (segments.iter().zip(&picked))
-        .flat_map(|(segment, rows)| rows.iter().map(move |number| (segment, number)));
-    all(rows.take(2).map(|((index, mounted), number)| {
-        let address = mounted.row_map.addresses(reads, &[number]);
-        let vector =
-            mounted.segment.vector(field).map(|part| part.approximate(reads, mounted.id(), number));
-        Ok(Example {
-            row: RowId { segment: *index, number },
-            vector: vector.transpose()?.flatten(),
-            address: address?.swap_remove(0),
-        })
-    }))
 }
