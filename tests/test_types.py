@@ -6,6 +6,7 @@ from decimal import Decimal
 from uuid import UUID
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -190,3 +191,19 @@ def test_filters_give_what_duckdb_gives(service, table, oracle, name):
     assert len(oracle.where(filters[0])) == 1
     for sql in filters:
         assert ids(service.search(table, filter=sql, select=["id"])) == oracle.where(sql), sql
+
+
+@pytest.mark.parametrize("kind", [pa.int8(), pa.uint8(), pa.int64()], ids=str)
+def test_a_list_of_integers_can_be_a_vector(lake, service, kind):
+    values = np.random.default_rng(1).integers(0, 128, (2000, 32))
+    lists = pa.array(values.tolist(), pa.list_(kind))
+    rows = pa.table({"id": range(len(values)), "codes": lists, "labels": lists})
+    table = lake.create_table(f"types.vectors_{kind}", rows)
+    service.index(table, "--vector=codes", "--metric=l2", "--filter=id")
+    distances = ((values - values[7]) ** 2).sum(axis=1)
+    for vector, skipped in [({"like": "id = 7"}, 1), ({"values": values[7].tolist()}, 0)]:
+        hits = service.search(table, vector=vector, exact=True)["hits"]
+        assert [hit["score"] for hit in hits] == sorted(distances)[skipped : skipped + 10]
+        assert all(hit["score"] == distances[hit["row"]["id"]] for hit in hits)
+        assert set(hits[0]["row"]) == {"id", "labels"}
+    lake.lakepin("verify", f"types.vectors_{kind}")

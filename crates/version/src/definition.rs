@@ -185,7 +185,11 @@ impl IndexSpec {
         };
         let mut columns = Columns::default();
         for &(ref name, metric) in &self.vectors {
-            let field = field(name, is_vector, "a vector column is a list of floats or doubles")?;
+            let field = field(
+                name,
+                can_be_vector,
+                "a vector column is a list of floats, doubles or integers",
+            )?;
             columns.vectors.push(VectorColumn { field, metric });
         }
         for &(ref name, analyzer) in &self.texts {
@@ -217,6 +221,14 @@ impl IndexSpec {
 pub fn is_vector(found: &Type) -> bool {
     use PrimitiveType::{Double, Float};
     matches!(found, Type::List(list) if matches!(*list.element_field.field_type, Type::Primitive(Float | Double)))
+}
+
+/// A list of integers holds vectors only if it is indexed as such. Others are ids or labels.
+fn can_be_vector(found: &Type) -> bool {
+    use PrimitiveType::{Int, Long};
+    let is_integer = |element: &Type| matches!(element, Type::Primitive(Int | Long));
+    is_vector(found)
+        || matches!(found, Type::List(list) if is_integer(&list.element_field.field_type))
 }
 
 fn is_text(found: &Type) -> bool {

@@ -1,7 +1,7 @@
 //! The distances that vectors are ranked by, and how vectors are read from Arrow.
 
 use arrow::array::{Array, AsArray};
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, Int32Type, Int64Type};
 use serde::{Deserialize, Serialize};
 
 use super::floats::{LANES, add_lanes};
@@ -64,14 +64,14 @@ impl std::str::FromStr for Metric {
     }
 }
 
-/// The vector in `row` of a list of floats or doubles, in single precision. It is `None` where the
+/// The vector in `row` of a list of floats, doubles or integers, in single precision. It is `None` where the
 /// list is null or holds a null, and for an array of any other type.
 pub fn values(array: &dyn Array, row: usize) -> Option<Vec<f32>> {
     let mut converted = Vec::new();
     Lists::of(array)?.get(row, &mut converted).map(<[f32]>::to_vec)
 }
 
-/// An Arrow array of lists of floats or doubles.
+/// An Arrow array of lists of floats, doubles or integers.
 pub(super) struct Lists<'a> {
     lists: &'a dyn Array,
     elements: &'a dyn Array,
@@ -85,11 +85,14 @@ impl<'a> Lists<'a> {
             DataType::FixedSizeList(..) => lists.as_fixed_size_list().values(),
             _ => return None,
         };
-        matches!(elements.data_type(), DataType::Float32 | DataType::Float64)
-            .then_some(Self { lists, elements })
+        matches!(
+            elements.data_type(),
+            DataType::Float32 | DataType::Float64 | DataType::Int32 | DataType::Int64
+        )
+        .then_some(Self { lists, elements })
     }
 
-    /// The vector in `row`, unless it is null or holds a null. Doubles pass through `converted`.
+    /// The vector in `row`, unless it is null or holds a null. Other types pass through `converted`.
     pub fn get<'b>(&'b self, row: usize, converted: &'b mut Vec<f32>) -> Option<&'b [f32]> {
         if self.lists.is_null(row) {
             return None;
@@ -109,9 +112,16 @@ impl<'a> Lists<'a> {
         if let Some(floats) = self.elements.as_primitive_opt::<Float32Type>() {
             return Some(&floats.values()[start..start + len]);
         }
-        let doubles = &self.elements.as_primitive::<Float64Type>().values()[start..start + len];
+        let (elements, range) = (self.elements, start..start + len);
         converted.clear();
-        converted.extend(doubles.iter().map(|&value| value as f32));
+        if let Some(ints) = elements.as_primitive_opt::<Int32Type>() {
+            converted.extend(ints.values()[range].iter().map(|&value| value as f32));
+        } else if let Some(longs) = elements.as_primitive_opt::<Int64Type>() {
+            converted.extend(longs.values()[range].iter().map(|&value| value as f32));
+        } else {
+            let doubles = elements.as_primitive::<Float64Type>();
+            converted.extend(doubles.values()[range].iter().map(|&value| value as f32));
+        }
         Some(converted)
     }
 }

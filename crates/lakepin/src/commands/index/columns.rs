@@ -13,7 +13,7 @@ use crate::exit;
 /// An empty value, as in `--text ''`, stands for no columns.
 #[derive(clap::Args)]
 pub struct ColumnFlags {
-    /// A list of floats, to search by distance. May repeat
+    /// A list of numbers, to search by distance. May repeat
     #[arg(long, value_name = "COL")]
     vector: Option<Vec<ColumnList>>,
     /// cosine, l2 or dot: once for all vector columns, or once for each [default: cosine]
