@@ -27,11 +27,13 @@ use crate::renewing::{Lease, Renewing};
 use crate::{Error, Properties, Result};
 
 const DEFAULT_REGION: &str = "us-east-1";
+const KEPT_SESSIONS: usize = 64;
 
 /// The settings for one AWS service.
+#[derive(Clone)]
 pub(crate) struct Aws {
     sdk: SdkConfig,
-    role: Option<Role>,
+    credentials: Renewing<AwsCredential>,
     /// Whether anything named the region.
     has_region: bool,
 }
@@ -62,7 +64,9 @@ impl Aws {
         let load = load(setting("region"), setting("profile-name"), keys);
         // Loading waits only for two local files. Tokio's budget must not suspend it on this thread.
         let (sdk, has_region) = futures::executor::block_on(tokio::task::unconstrained(load));
-        Ok(Self { sdk, role, has_region })
+        let signing_in = sdk.clone();
+        let credentials = Renewing::new(None, move || sign_in(signing_in.clone(), role.clone()));
+        Ok(Self { sdk, credentials, has_region })
     }
 
     pub fn region(&self) -> &str {
@@ -91,8 +95,7 @@ impl Aws {
 
     /// The credentials, with the role assumed if there is one.
     pub fn credentials(&self) -> Renewing<AwsCredential> {
-        let (sdk, role) = (self.sdk.clone(), self.role.clone());
-        Renewing::new(None, move || sign_in(sdk.clone(), role.clone()))
+        self.credentials.clone()
     }
 }
 
@@ -149,6 +152,22 @@ impl RequestSigner {
             request.headers_mut().insert(header.name(), value);
         }
         Ok(())
+    }
+}
+
+/// S3's settings and credentials, shared by all tables that have the same properties. Otherwise a
+/// catalog of a thousand tables would sign in a thousand times.
+pub(crate) struct Sessions(quick_cache::sync::Cache<Properties, Aws>);
+
+impl Default for Sessions {
+    fn default() -> Self {
+        Self(quick_cache::sync::Cache::new(KEPT_SESSIONS))
+    }
+}
+
+impl Sessions {
+    pub fn for_s3(&self, settings: &Properties) -> Result<Aws> {
+        self.0.get_or_insert_with(settings, || Aws::new(settings, "s3"))
     }
 }
 

@@ -123,6 +123,12 @@ impl<T: Send + Sync + 'static> CredentialProvider for Renewing<T> {
     }
 }
 
+impl<T> Clone for Renewing<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
 impl<T> fmt::Debug for Renewing<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Renewing").finish_non_exhaustive()

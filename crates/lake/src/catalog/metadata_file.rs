@@ -106,7 +106,7 @@ async fn store(
     let is_readable = !property_is(table, "s3.sse.type", "custom");
     let encryption = table.properties().iter().filter(|(key, _)| is_readable && is_encryption(key));
     storage
-        .with_properties(encryption)
+        .with_table_properties(encryption)
         .put_or(&location, stored, Error::of_store_or_denied)
         .await?;
     Ok(Loaded { location, json, storage: storage.clone(), etag: None })

@@ -12,6 +12,7 @@ use super::http::Transport;
 use super::location::{Bucket, Location, Service};
 use super::scope::{Allowed, Scope};
 use super::{Properties, settings};
+use crate::aws::Sessions;
 use crate::error::with_causes;
 use crate::{Error, Result};
 
@@ -23,6 +24,7 @@ pub(super) struct Access {
     /// None for a storage that is no table's.
     scope: Option<Arc<Scope>>,
     transport: Arc<Mutex<Option<Transport>>>,
+    aws: Arc<Sessions>,
     clients: Arc<Mutex<HashMap<Bucket, Clients>>>,
 }
 
@@ -63,6 +65,18 @@ impl Access {
             return self.clone();
         }
         Self { settings: Arc::new(merged), clients: Arc::default(), ..self.clone() }
+    }
+
+    /// This, with those of a table's own `properties` that are followed. Its writers may ask for
+    /// encryption only where the operator and the catalog have not.
+    pub fn with_table_properties<'a>(
+        &self,
+        properties: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Self {
+        let is_encrypted = self.settings.keys().any(|key| settings::is_encryption(key));
+        self.with_properties(properties.into_iter().filter(|(key, _)| {
+            settings::is_for_tables(key) && !(is_encrypted && settings::is_encryption(key))
+        }))
     }
 
     pub fn with_grants(&self, grants: &Grants, renew: &Renew) -> Self {
@@ -122,6 +136,7 @@ impl Access {
             region: known.and_then(|known| known.region.clone()),
             on_move: self.on_move(bucket.clone()),
             transport: self.transport()?,
+            aws: &self.aws,
         };
         let client = target
             .connect()

@@ -10,7 +10,6 @@ use uuid::Uuid;
 use super::Storage;
 use super::access::Access;
 use super::scope::Allowed;
-use super::settings::is_for_tables;
 use crate::{Loaded, TableName};
 
 type InUse = HashMap<(TableName, Uuid), Weak<RwLock<Access>>>;
@@ -42,8 +41,7 @@ impl TableStorages {
     /// The table's storage. From now on it has the settings that came with `loaded`, and on top of
     /// them those that a table may have.
     pub fn update(&self, name: &TableName, table: &TableMetadata, loaded: &Loaded) -> Storage {
-        let own = table.properties().iter().filter(|(key, _)| is_for_tables(key));
-        let newest = self.confine(loaded, table.location()).with_properties(own);
+        let newest = self.confine(loaded, table.location()).with_table_properties(table.properties());
         let (mut in_use, key) = (self.in_use.lock(), (name.clone(), table.uuid()));
         let Some(access) = in_use.get(&key).and_then(Weak::upgrade) else {
             in_use.retain(|_, access| access.strong_count() > 0);

@@ -75,6 +75,14 @@ impl Storage {
         self.with_access(self.access.read().with_properties(properties))
     }
 
+    /// This storage with those of a table's own `properties` that its writers may decide.
+    pub(crate) fn with_table_properties<'a>(
+        &self,
+        properties: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Self {
+        self.with_access(self.access.read().with_table_properties(properties))
+    }
+
     /// A storage in which `store` stands for the S3 bucket named `bucket`.
     pub fn with_bucket(bucket: &str, store: Arc<dyn ObjectStore>) -> Self {
         Self::default().with_access(Access::with_bucket(bucket, store))

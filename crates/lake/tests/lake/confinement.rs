@@ -15,6 +15,8 @@ use crate::catalogs::set;
 use crate::writer::creation;
 use crate::{s3_settings, serve};
 
+const KMS_KEY_HEADER: &str = "x-amz-server-side-encryption-aws-kms-key-id";
+
 type Requests = Arc<Mutex<Vec<String>>>;
 
 /// An S3 server that notes each request as its method, its path and its keys.
@@ -25,7 +27,8 @@ async fn store() -> (String, Requests) {
             let key = text("authorization").split(['=', '/']).nth(1).unwrap_or("anonymous");
             let deleted = str::from_utf8(&body).unwrap().split("<Key>").nth(1).unwrap_or_default();
             let path = format!("{}{deleted}", uri.path());
-            seen.lock().push(format!("{method} {path} as {key}:{}", text("x-amz-security-token")));
+            let (token, kms) = (text("x-amz-security-token"), text(KMS_KEY_HEADER));
+            seen.lock().push(format!("{method} {path} as {key}:{token}{kms}"));
             ([("etag", "1")], "<DeleteResult><Deleted><Key/></Deleted></DeleteResult>")
         };
     let requests = Requests::default();
@@ -44,7 +47,7 @@ async fn lake(config: CatalogConfig, properties: &[(&str, &str)]) -> Lake {
     let ((url, requests), folder) = (store().await, tempfile::tempdir().unwrap());
     let config = CatalogConfig {
         uri: format!("sqlite:///{}/catalog.db", folder.path().display()),
-        properties: s3_settings(&url, "ours").into_iter().collect(),
+        properties: s3_settings(&url, "ours").into_iter().chain(config.properties).collect(),
         create: true,
         ..config
     };
@@ -123,6 +126,21 @@ async fn credentials_come_whole_from_one_source() {
             (Err(error), Err(cause)) => assert!(error.to_string().contains(cause), "{error}"),
             other => panic!("{properties:?}: {other:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn a_table_chooses_its_encryption_only_if_the_operator_has_not() {
+    let kms = |key| [("s3.sse.type", "kms"), ("s3.sse.key", key)];
+    for (operators, tables, used) in [
+        (&[][..], &kms("+its")[..], "its"),
+        (&kms("+ours"), &kms("+its"), "ours"),
+        (&kms("+ours"), &[("s3.sse.type", "none")], "ours"),
+    ] {
+        let properties = operators.iter().map(|&(key, value)| (key.into(), value.into())).collect();
+        let lake = lake(CatalogConfig { properties, ..CatalogConfig::default() }, tables).await;
+        lake.table.storage.put("s3://lake/db/t/a", "bytes".into()).await.unwrap();
+        assert_eq!(*lake.requests.lock(), [format!("PUT /lake/db/t/a as ours:hush-session+{used}")]);
     }
 }
 

@@ -19,6 +19,7 @@ use super::Properties;
 use super::grant::Grant;
 use super::http::Transport;
 use super::location::{Bucket, Service};
+use crate::aws::Sessions;
 use crate::renewing::{Lease, Renewing};
 use crate::{Error, Result};
 
@@ -55,6 +56,7 @@ pub(super) struct Target<'a> {
     pub region: Option<String>,
     pub on_move: OnMove,
     pub transport: Transport,
+    pub aws: &'a Sessions,
 }
 
 /// One kind of store, set up for one bucket.

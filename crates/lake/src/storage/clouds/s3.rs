@@ -55,7 +55,7 @@ impl Cloud for S3 {
     type Credential = AwsCredential;
 
     fn new(target: &Target) -> Result<Self> {
-        Aws::new(target.settings, "s3").map(Self)
+        target.aws.for_s3(target.settings).map(Self)
     }
 
     fn vended(grant: &Properties, _: &Bucket) -> Result<Option<Lease<AwsCredential>>> {
@@ -83,7 +83,7 @@ impl Cloud for S3 {
         let endpoint = settings.get("s3.endpoint").cloned().or_else(|| aws.endpoint("S3"));
         let address = Address {
             bucket: target.bucket.name.clone(),
-            endpoint: endpoint.or_else(|| builder.get_config_value(&Key::Endpoint)),
+            endpoint: endpoint.or_else(|| builder.get_config_value(&Key::Endpoint)).filter(|url| !url.is_empty()),
             is_virtual_hosted: flag(settings, "s3.force-virtual-addressing")
                 .or(flag(settings, "s3.path-style-access").map(|path_style| !path_style))
                 .unwrap_or_else(|| is_set("virtual_hosted_style_request")),
