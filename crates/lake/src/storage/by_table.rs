@@ -41,7 +41,8 @@ impl TableStorages {
     /// The table's storage. From now on it has the settings that came with `loaded`, and on top of
     /// them those that a table may have.
     pub fn update(&self, name: &TableName, table: &TableMetadata, loaded: &Loaded) -> Storage {
-        let newest = self.confine(loaded, table.location()).with_table_properties(table.properties());
+        let newest =
+            self.confine(loaded, table.location()).with_table_properties(table.properties());
         let (mut in_use, key) = (self.in_use.lock(), (name.clone(), table.uuid()));
         let Some(access) = in_use.get(&key).and_then(Weak::upgrade) else {
             in_use.retain(|_, access| access.strong_count() > 0);

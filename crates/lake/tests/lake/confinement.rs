@@ -140,7 +140,10 @@ async fn a_table_chooses_its_encryption_only_if_the_operator_has_not() {
         let properties = operators.iter().map(|&(key, value)| (key.into(), value.into())).collect();
         let lake = lake(CatalogConfig { properties, ..CatalogConfig::default() }, tables).await;
         lake.table.storage.put("s3://lake/db/t/a", "bytes".into()).await.unwrap();
-        assert_eq!(*lake.requests.lock(), [format!("PUT /lake/db/t/a as ours:hush-session+{used}")]);
+        assert_eq!(
+            *lake.requests.lock(),
+            [format!("PUT /lake/db/t/a as ours:hush-session+{used}")]
+        );
     }
 }
 

@@ -96,6 +96,7 @@ impl Version {
         columns
             .filter(|column| !is_vector(&column.field_type) && !is_binary(&column.field_type))
             .map(|column| column.id)
+            .filter(|field| self.root.columns.vectors.iter().all(|vector| vector.field != *field))
             .collect()
     }
 

@@ -83,7 +83,9 @@ impl Cloud for S3 {
         let endpoint = settings.get("s3.endpoint").cloned().or_else(|| aws.endpoint("S3"));
         let address = Address {
             bucket: target.bucket.name.clone(),
-            endpoint: endpoint.or_else(|| builder.get_config_value(&Key::Endpoint)).filter(|url| !url.is_empty()),
+            endpoint: endpoint
+                .or_else(|| builder.get_config_value(&Key::Endpoint))
+                .filter(|url| !url.is_empty()),
             is_virtual_hosted: flag(settings, "s3.force-virtual-addressing")
                 .or(flag(settings, "s3.path-style-access").map(|path_style| !path_style))
                 .unwrap_or_else(|| is_set("virtual_hosted_style_request")),
