@@ -42,6 +42,7 @@ def summary(folder, report):
         "table changes": Counter(event["kind"] for event in events if event["event"] == "change"),
         "recall": {kind: round(recall, 4) for kind, recall in sorted(report.recalls().items())},
         "outcomes": dict(report.outcomes.most_common()),
+        "owed an answer": dict(report.owed.most_common()),
         "queries": report.outcomes.total() + report.violations.total(),
         "faults": len(faults),
         "snapshots that answered": len(report.snapshots),

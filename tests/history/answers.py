@@ -14,6 +14,8 @@ EXACT = "3. equal to a full scan"
 COVERED = "4. every file covered"
 WHOLE = "5. never silently partial"
 ERRORS = "only documented errors"
+DEADLINES = "deadlines hold"
+AVAILABLE = "few refusals"
 RESUMES = "service resumes"
 
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from .answers import (
+    AVAILABLE,
     COVERED,
     ERRORS,
     EXACT,
@@ -17,6 +18,7 @@ from .answers import (
     check_answer,
     require,
 )
+from .owed import Owed
 from .record import Timeline, read
 from .rig import FULL_HOLD_SECONDS, SPAWN
 from .scan import Archive
@@ -24,6 +26,9 @@ from .scan import Archive
 FRESH_SECONDS, LEAST_RECALL, EXAMPLES_KEPT = 60, 0.95, 3
 # Recall is a mean. A kind with fewer answers than this is judged as if the rest were perfect.
 RECALL_SAMPLE = 20
+# Of the queries that are owed an answer. Fewer than the sample are judged as if the rest got one.
+MOST_REFUSED, OWED_SAMPLE = 0.01, 300
+WORTH_A_RETRY = {429, 503, 504}
 STATUSES = {
     "bad_request": 400,
     "not_found": 404,
@@ -49,6 +54,8 @@ class Report:
     resumed: set = field(default_factory=set)
     snapshots: set = field(default_factory=set)
     oldest_seconds: float = 0
+    # The outcomes of the queries that were owed an answer: "answered", or a code worth a retry.
+    owed: Counter = field(default_factory=Counter)
 
     def note(self, violation, example):
         self.violations[str(violation)] += 1
@@ -58,6 +65,7 @@ class Report:
     def add(self, other):
         for name in ["outcomes", "violations", "examples", "recall_sums", "recall_counts"]:
             getattr(self, name).update(getattr(other, name))
+        self.owed += other.owed
         self.resumed |= other.resumed
         self.snapshots |= other.snapshots
         self.oldest_seconds = max(self.oldest_seconds, other.oldest_seconds)
@@ -70,6 +78,10 @@ class Report:
         padding = max(RECALL_SAMPLE - count, 0)
         return (self.recall_sums[kind] + padding) / (count + padding) < LEAST_RECALL
 
+    def refuses_too_much(self):
+        refused = self.owed.total() - self.owed["answered"]
+        return refused > MOST_REFUSED * max(self.owed.total(), OWED_SAMPLE)
+
 
 class Checker:
     def __init__(self, folder):
@@ -78,6 +90,7 @@ class Checker:
         for event in read(folder / "events.zst"):
             self.events[event["event"]].append(event)
         [self.launch] = self.events["launch"]
+        self.owed = Owed(self.events, self.launch["indexers"])
         self.calm_at = min((event["at"] for event in self.events["calm"]), default=math.inf)
 
     def exchanges(self, exchanges):
@@ -95,6 +108,10 @@ class Checker:
         """Raises `Violation`, or returns the kind of outcome."""
         if exchange["status"] is None:
             return self.silence(exchange)
+        self.owed.check_deadline(exchange)
+        if self.owed.answer(exchange):
+            is_refused = exchange["status"] in WORTH_A_RETRY
+            report.owed[exchange["answer"]["error"]["code"] if is_refused else "answered"] += 1
         if exchange["status"] != 200:
             return self.refusal(exchange)
         named = exchange["answer"]["snapshot"]
@@ -174,14 +191,7 @@ class Checker:
         return code
 
     def silence(self, exchange):
-        sent, done = span_of(exchange)
-        excuses = (
-            away["process"] == f"node-{exchange['node']}"
-            and away["start"] <= done
-            and sent <= away["end"]
-            for away in self.events["away"]
-        )
-        require(any(excuses), ERRORS, "no reply from a node that was up")
+        require(not self.owed.reply(exchange), ERRORS, "no reply from a node that was up")
         return "no reply from a node that was down"
 
     def conclude(self, report):
@@ -194,6 +204,9 @@ class Checker:
         failed += [
             (Violation(RESUMES, "a process crashed"), event) for event in self.events["crash"]
         ]
+        # A run without a schedule makes its own faults, which the record does not show.
+        if self.events["fault"] and report.refuses_too_much():
+            failed.append((Violation(AVAILABLE, "too many refusals in good health"), report.owed))
         if self.events["calm"]:
             last, nodes = self.timeline.states[-1], range(self.launch["nodes"])
             behind = [node for node in nodes if (node, last["head"]) not in report.resumed]

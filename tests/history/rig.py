@@ -48,7 +48,8 @@ class Rig(ExitStack):
         self.nodes = [f"node-{node}" for node in range(nodes)]
         self.indexers = [f"indexer-{indexer}" for indexer in range(indexers)]
         self.hold_seconds, self.caches = hold_seconds, caches or {}
-        self.events.write({"event": "launch", "nodes": nodes, "hold_seconds": hold_seconds})
+        sizes = {"nodes": nodes, "indexers": indexers, "hold_seconds": hold_seconds}
+        self.events.write({"event": "launch"} | sizes)
         ports = [free_ports() for _ in range(2 * nodes + 2)]
         self.network = network.Network(SPAWN, ports[:nodes], ports[nodes:-2])
         self.urls = [f"http://127.0.0.1:{port}" for port in ports[:nodes]]

@@ -4,8 +4,19 @@ import copy
 
 import pytest
 
-from history.answers import COVERED, ERRORS, EXACT, FRESH, RESUMES, SNAPSHOT, WHOLE
-from history.check import RECALL_SAMPLE, Checker, exchanges_in
+from history.answers import (
+    AVAILABLE,
+    COVERED,
+    DEADLINES,
+    ERRORS,
+    EXACT,
+    FRESH,
+    RESUMES,
+    SNAPSHOT,
+    WHOLE,
+)
+from history.check import MOST_REFUSED, OWED_SAMPLE, RECALL_SAMPLE, Checker, exchanges_in
+from history.owed import RECOVERY_SECONDS
 from history.run import Settings, record
 
 
@@ -210,6 +221,18 @@ def a_query_that_hangs(plot):
     plot.exchange |= {"status": None, "answer": "TimeoutError()"}
 
 
+@bug("text", DEADLINES, "a reply long after the deadline")
+def an_answer_whose_encoding_ignores_the_deadline(plot):
+    plot.request["deadline_ms"] = 100
+    plot.exchange["done"] += 3
+
+
+@bug("text", DEADLINES, "deadline_exceeded before the deadline")
+def a_timeout_that_is_not_the_querys(plot):
+    plot.exchange["done"] = plot.exchange["sent"] + 1
+    plot.refuse(504, "deadline_exceeded")
+
+
 @pytest.mark.parametrize(("kind", "plant", "violation"), BUGS)
 def test_a_planted_bug_is_caught(checker, exchanges, kind, plant, violation):
     plot = Plot(checker, exchanges, kind)
@@ -225,6 +248,18 @@ def test_low_recall_in_one_kind_is_caught(checker, exchanges, answers):
     del plot.hits[0]
     report = checker.conclude(checker.exchanges(exchanges + [plot.exchange] * answers))
     assert list(report.violations) == [f"{EXACT}: the recall of `rare` is too low"]
+
+
+@pytest.mark.parametrize("has_excuse", [False, True])
+def test_refusals_are_caught_unless_a_fault_explains_them(checker, exchanges, has_excuse):
+    plot = Plot(checker, exchanges, "text")
+    del plot.request["snapshot"]
+    plot.refuse(429, "overloaded")
+    fault = next(fault for fault in checker.events["fault"] if fault["target"] is None)
+    plot.shift(fault["start"] - plot.exchange["sent"] if has_excuse else RECOVERY_SECONDS)
+    report = checker.exchanges([plot.exchange] * int(MOST_REFUSED * OWED_SAMPLE + 1))
+    violation = f"{AVAILABLE}: too many refusals in good health"
+    assert (violation in checker.conclude(report).violations) != has_excuse
 
 
 def test_a_node_that_never_recovers_is_caught(checker, exchanges):

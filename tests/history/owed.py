@@ -1,0 +1,52 @@
+"""When a node owes its clients an answer, and by when it owes them some reply."""
+
+from .answers import DEADLINES, require
+
+DEFAULT_DEADLINE_MS = 5000
+# What a busy machine may add between a client and a node.
+LATE_SECONDS = 2
+# A partial answer keeps back up to a tenth of its time to be encoded.
+EARLIEST_SHARE = 0.9
+# A fault is felt for one second longer than it lasted, and for this long at most.
+RECOVERY_SECONDS = 10
+
+
+def deadline_of(exchange):
+    return exchange["request"].get("deadline_ms", DEFAULT_DEADLINE_MS) / 1000
+
+
+def overlapping(spans, exchange):
+    return [it for it in spans if it["start"] <= exchange["done"] and exchange["sent"] <= it["end"]]
+
+
+class Owed:
+    def __init__(self, events, indexers):
+        self.away, self.indexers = events["away"], indexers
+        self.felt = [
+            fault | {"end": fault["end"] + min(fault["end"] - fault["start"] + 1, RECOVERY_SECONDS)}
+            for fault in events["fault"]
+        ]
+
+    def reply(self, exchange):
+        """Whether the node was running from the request to its end."""
+        away = overlapping(self.away, exchange)
+        return all(span["process"] != f"node-{exchange['node']}" for span in away)
+
+    def answer(self, exchange):
+        """Whether the node, all its peers but one, an indexer, the store and the catalog were well.
+        A query that names a snapshot or has little time may be refused even then."""
+        if "snapshot" in exchange["request"] or deadline_of(exchange) < DEFAULT_DEADLINE_MS / 1000:
+            return False
+        victims = {fault["target"] for fault in overlapping(self.felt, exchange)}
+        return (
+            not victims & {None, "store", f"node-{exchange['node']}"}
+            and sum(victim.startswith("node") for victim in victims) <= 1
+            and sum(victim.startswith("indexer") for victim in victims) < self.indexers
+        )
+
+    def check_deadline(self, exchange):
+        took, deadline = exchange["done"] - exchange["sent"], deadline_of(exchange)
+        is_in_time = took <= deadline + LATE_SECONDS or not self.reply(exchange)
+        require(is_in_time, DEADLINES, "a reply long after the deadline")
+        is_early = exchange["status"] == 504 and took < deadline * EARLIEST_SHARE
+        require(not is_early, DEADLINES, "deadline_exceeded before the deadline")
