@@ -13,7 +13,6 @@ mod error;
 mod excerpt;
 mod fetch;
 mod format;
-mod hedge;
 mod map;
 mod project;
 mod scan;
@@ -21,7 +20,6 @@ mod source;
 
 pub use error::{Error, Result};
 pub use fetch::{Cost, Fetched, Fetcher, MappedFile};
-pub use hedge::Hedges;
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, UUID_EXTENSION};
 pub use scan::{Scan, ScanOptions};

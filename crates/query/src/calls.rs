@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use foldhash::HashMap;
 use lakepin_blocks::to_bytes;
 use lakepin_cluster::{Cluster, NodeId};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -23,6 +25,8 @@ use crate::protocol::Call;
 const PROMPT_MESSAGE_BYTES: usize = 256 << 10;
 /// A decoded call takes up to this many times its size.
 const DECODED_REQUEST_COPIES: usize = 16;
+/// How much of a distance each reply forgets, so that a route that has grown longer is noticed.
+const DISTANCE_DRIFT: Duration = Duration::from_micros(1);
 /// How long the callee held the call, and how much of that it queued and worked, in microseconds.
 const TRAILER_BYTES: usize = 3 * size_of::<u32>();
 
@@ -30,9 +34,15 @@ const TRAILER_BYTES: usize = 3 * size_of::<u32>();
 #[derive(Clone)]
 pub struct Peers {
     pub cluster: Arc<Cluster>,
+    /// The shortest recent round trip to each node, which is the network's and not a queue's.
+    distances: Arc<Mutex<HashMap<NodeId, Duration>>>,
 }
 
 impl Peers {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, distances: Arc::default() }
+    }
+
     /// Asks `peer` for the reply that `call` names, at the priority of the running query.
     pub async fn call<T: DeserializeOwned>(&self, peer: NodeId, call: &Call) -> Result<T> {
         self.call_timed(peer, call).await.0
@@ -58,11 +68,19 @@ impl Peers {
         let [held, mut queued, worked] =
             std::array::from_fn(|_| Duration::from_micros(trailer.get_u32_le().into()));
         if request_bytes + body.len() <= PROMPT_MESSAGE_BYTES {
-            queued += sent_at.elapsed().saturating_sub(held);
+            let in_transit = sent_at.elapsed().saturating_sub(held);
+            queued += in_transit - self.distance(peer, in_transit);
         }
         let timing = Timing { queued, worked };
         meter::charge_call(timing);
         (decode::<Result<T>>(body).flatten(), Some(timing))
+    }
+
+    fn distance(&self, peer: NodeId, in_transit: Duration) -> Duration {
+        let mut distances = self.distances.lock();
+        let distance = distances.entry(peer).or_insert(in_transit);
+        *distance = in_transit.min(*distance + DISTANCE_DRIFT);
+        *distance
     }
 
     async fn send(&self, peer: NodeId, request: Bytes, is_poll: bool) -> Result<Bytes> {

@@ -23,7 +23,6 @@ mod mount;
 mod node;
 mod protocol;
 mod residency;
-mod room;
 mod storage_settings;
 mod watchers;
 

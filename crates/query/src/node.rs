@@ -16,7 +16,7 @@ use lakepin_serving::routing::Router;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Lane, cores};
 use crate::api::{QueryError, TableStatus};
 pub(crate) use crate::calls::reply;
 use crate::calls::{self, Peers};
@@ -27,21 +27,19 @@ use crate::leaf::Sessions;
 use crate::mount::Kind;
 use crate::protocol::Call;
 use crate::residency::Residency;
-use crate::room::Room;
 
 /// One stateless query node.
 pub struct Node {
     pub(crate) catalog: Catalog,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) cache: Arc<NodeCache>,
-    pub(crate) fetcher: Fetcher,
+    /// One for each [`Lane`].
+    pub(crate) fetchers: [Fetcher; 3],
     pub(crate) admission: Arc<Admission>,
     pub(crate) peers: Peers,
     pub(crate) router: Mutex<Router>,
     pub(crate) residency: Residency,
     pub(crate) sessions: Arc<Sessions>,
-    pub(crate) index_room: Room,
-    pub(crate) row_room: Room,
     pub(crate) recall: RecallSampler,
     /// The indexed tables, by name.
     pub(crate) tables: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
@@ -54,18 +52,20 @@ impl Node {
     /// runtime, and lasts as long as that does.
     pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
         let fetcher = Fetcher::new(cache.clone());
+        let fetcher_of = |lane| match cores::threads_of(lane) {
+            Some(threads) => fetcher.in_background(threads.clone()),
+            None => fetcher.clone(),
+        };
         let node = Arc::new(Self {
             admission: Admission::start(),
-            peers: Peers { cluster: cluster.clone() },
+            peers: Peers::new(cluster.clone()),
             router: Mutex::new(Router::new(cluster.me(), Instant::now())),
             residency: Residency::start(cluster.clone(), cache.clone(), fetcher.clone()),
             catalog,
             cluster,
-            fetcher,
+            fetchers: Lane::ALL.map(fetcher_of),
             cache,
             sessions: Sessions::start(),
-            index_room: Room::new("uncached index: retry, or give the nodes more cache"),
-            row_room: Room::new("rows: retry, or `select` fewer columns"),
             recall: RecallSampler::default(),
             tables: RwLock::default(),
             listed: AtomicBool::new(false),

@@ -4,9 +4,8 @@
 
 use std::panic::resume_unwind;
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
@@ -56,11 +55,11 @@ pub async fn run<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> T {
     let Some(threads) = threads_of(meter.priority.lane) else {
-        return meter.measure(None, work).await;
+        return meter.measure(work).await;
     };
     let (runtime, abandoned) = (Handle::current(), CancellationToken::new());
     let _abandon = abandoned.drop_guard_ref();
-    let work = Box::pin(meter.measure(Some(thread_time), work).in_current_span());
+    let work = Box::pin(meter.measure(work).in_current_span());
     let work = abandoned.clone().run_until_cancelled_owned(work);
     // Sockets, timers and spawned tasks stay with the node's runtime, since other queries share them.
     match threads.spawn_blocking(move || runtime.block_on(work)).await {
@@ -85,10 +84,6 @@ fn threads(name: &str, niceness: i32) -> Runtime {
     let mut threads = Builder::new_current_thread();
     threads.thread_name(name).max_blocking_threads(MOST_THREADS).on_thread_start(lower_priority);
     threads.build().expect("a runtime without drivers needs nothing from the system")
-}
-
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::Priority;
 use crate::api::{ErrorCode, QueryError};
@@ -18,11 +19,16 @@ const HELD_PER_FREE: u64 = 3;
 
 /// What the queries on a node may hold together.
 #[derive(Debug, Clone)]
-pub struct Memory(Arc<Mutex<Ledger>>);
+pub struct Memory(Arc<Pool>);
+
+#[derive(Debug)]
+struct Pool {
+    ledger: Mutex<Ledger>,
+    freed: Notify,
+}
 
 #[derive(Debug)]
 struct Ledger {
-    size: u64,
     free: u64,
     held: HashMap<Priority, u64>,
 }
@@ -49,7 +55,20 @@ pub enum Use {
 impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
-        Self(Arc::new(Mutex::new(Ledger { size: bytes, free: bytes, held: HashMap::default() })))
+        let ledger = Mutex::new(Ledger { free: bytes, held: HashMap::default() });
+        Self(Arc::new(Pool { ledger, freed: Notify::new() }))
+    }
+
+    /// Waits for memory, which only a query that holds none may do. It takes no more than is left
+    /// free, so that the queries that are under way can go on.
+    pub async fn reserve_first(&self, holder: Priority, bytes: u64) -> Reservation {
+        loop {
+            let freed = self.0.freed.notified();
+            match self.take(holder, bytes, 1) {
+                Some(reservation) => return reservation,
+                None => freed.await,
+            }
+        }
     }
 
     /// It never waits, since the query may hold a part already.
@@ -59,28 +78,23 @@ impl Memory {
         purpose: Use,
         bytes: u64,
     ) -> Result<Reservation, QueryError> {
-        let ledger = &mut *self.0.lock();
+        self.take(holder, bytes, HELD_PER_FREE).ok_or_else(|| purpose.refusal(bytes))
+    }
+
+    fn take(&self, holder: Priority, bytes: u64, held_per_free: u64) -> Option<Reservation> {
+        let ledger = &mut *self.0.ledger.lock();
         let held = ledger.held.get(&holder).copied().unwrap_or(0).saturating_add(bytes);
-        let Some(free) = ledger.free.checked_sub(bytes).filter(|free| held <= HELD_PER_FREE * free)
-        else {
-            return Err(purpose.refusal(bytes, ledger.size / (HELD_PER_FREE + 1) * HELD_PER_FREE));
-        };
+        let free = ledger.free.checked_sub(bytes).filter(|free| held <= held_per_free * free)?;
         ledger.free = free;
         ledger.held.insert(holder, held);
         metrics::gauge!("lakepin_query_memory_bytes").increment(bytes as f64);
-        Ok(Reservation { memory: self.clone(), holder, bytes })
+        Some(Reservation { memory: self.clone(), holder, bytes })
     }
 }
 
 impl Use {
-    fn refusal(self, bytes: u64, most_bytes: u64) -> QueryError {
+    fn refusal(self, bytes: u64) -> QueryError {
         let remedy = match self {
-            Self::Request if bytes > most_bytes => {
-                return ErrorCode::TooLarge.because(format!(
-                    "the request would take over {} MiB once it is parsed: split it into several",
-                    most_bytes >> 20
-                ));
-            }
             Self::Request => "large requests: retry, or send fewer at once",
             Self::Index => "uncached index: retry, or give the nodes more cache",
             Self::Rows => "rows: retry, or `select` fewer columns",
@@ -90,18 +104,30 @@ impl Use {
     }
 }
 
+impl Reservation {
+    /// Gives back all but this share.
+    pub fn keep_share(mut self, share: f64) -> Self {
+        let bytes = (self.bytes as f64 * share) as u64;
+        self.bytes -= bytes;
+        Self { memory: self.memory.clone(), holder: self.holder, bytes }
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let ledger = &mut *self.memory.0.lock();
+        let ledger = &mut *self.memory.0.ledger.lock();
         ledger.free += self.bytes;
         let held = ledger.held.remove(&self.holder).unwrap_or(0) - self.bytes;
         ledger.held.extend((held > 0).then_some((self.holder, held)));
         metrics::gauge!("lakepin_query_memory_bytes").decrement(self.bytes as f64);
+        self.memory.0.freed.notify_waiters();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::super::{ClientId, Lane};
     use super::*;
 
@@ -116,10 +142,11 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [300, 75, 18]);
         let error = memory.reserve(Priority::default(), Use::Index, u64::MAX).unwrap_err();
         assert_eq!(error.status(), 429);
-        let error = memory.reserve(Priority::default(), Use::Request, 3001).unwrap_err();
-        assert_eq!(error.status(), 413);
+        let mut waiting = Box::pin(memory.reserve_first(Priority::default(), 2000));
+        assert!((&mut waiting).now_or_never().is_none());
         drop(held);
+        assert!(waiting.now_or_never().is_some());
         assert_eq!(fill(4).len(), 300);
-        assert!(memory.0.lock().held.is_empty());
+        assert!(memory.0.ledger.lock().held.is_empty());
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use lakepin_serving::admission::{Priority, Verdict};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::estimate::Usage;
 
@@ -45,19 +46,18 @@ impl Meter {
         *self.reading.lock()
     }
 
-    /// Runs `work` on this account. Its working time is read from `clock`, and whatever else a poll
-    /// takes counts as queued.
-    pub(super) async fn measure<T>(
-        self: Arc<Self>,
-        clock: Option<fn() -> Duration>,
-        work: impl Future<Output = T>,
-    ) -> T {
+    /// Notes that some node had no memory for the query, which counts as a queue does.
+    pub(super) fn note_full(&self) {
+        self.reading.lock().has_met_queue = true;
+    }
+
+    /// Runs `work` on this account. Whatever a poll takes beyond its CPU time counts as queued.
+    pub(super) async fn measure<T>(self: Arc<Self>, work: impl Future<Output = T>) -> T {
         let mut work = pin!(METER.scope(self.clone(), work));
         std::future::poll_fn(|context| {
-            let (began, clock_began) = (Instant::now(), clock.map(|clock| (clock, clock())));
+            let (began, cpu_before) = (Instant::now(), thread_time());
             let outcome = work.as_mut().poll(context);
-            let elapsed = began.elapsed();
-            let worked = clock_began.map_or(elapsed, |(clock, began)| clock() - began);
+            let (worked, elapsed) = (thread_time() - cpu_before, began.elapsed());
             let own = &mut self.reading.lock().own;
             own.worked += worked;
             own.queued += elapsed.saturating_sub(worked);
@@ -100,4 +100,8 @@ pub(super) fn note_queued(queued: Duration) {
 
 fn update(change: impl FnOnce(&mut Reading)) {
     _ = METER.try_with(|meter| change(&mut meter.reading.lock()));
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

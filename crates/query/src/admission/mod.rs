@@ -21,13 +21,14 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{ErrorCode, QueryError, SearchRequest};
+use crate::failure::Failure;
 use cores::Cores;
 use estimate::{Estimate, Estimates, Shape, expression_bytes, expressions};
 pub use memory::{Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::Meter;
 
 /// What the queries on a node may hold together.
-const MEMORY_BYTES: u64 = 2 << 30;
+const MEMORY_BYTES: u64 = 1536 << 20;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 
 /// What a node's queries share.
@@ -100,20 +101,20 @@ impl Admission {
         self.memory.reserve(meter::priority(), purpose, bytes as u64)
     }
 
-    /// Reserves what it takes to parse a request's filters and words, and to send them to other nodes.
-    pub fn reserve_to_plan(
-        &self,
-        request: &SearchRequest,
-    ) -> Result<Option<Reservation>, QueryError> {
-        /// The parser keeps a token and a node of its tree for each value and each operator.
-        const BYTES_A_TOKEN: usize = 256;
+    /// Waits for the memory that it takes to parse a request's filters and words.
+    pub async fn reserve_to_plan(&self, request: &SearchRequest) -> Option<Reservation> {
+        /// The parser keeps two tokens and a few copies of each value of a list.
+        const BYTES_A_MARK: usize = 500;
+        /// A filter with more marks is refused before it is parsed.
+        const MOST_MARKS: usize = 1_000_000;
         let bytes = expression_bytes(request);
         if bytes <= SMALL_REQUEST_BYTES {
-            return Ok(None);
+            return None;
         }
-        let tokens =
-            expressions(request).flat_map(str::bytes).filter(|it| !it.is_ascii_alphanumeric());
-        self.reserve(Use::Request, BYTES_A_TOKEN * tokens.count() + 8 * bytes).map(Some)
+        let outside_strings = expressions(request).flat_map(|text| text.split('\'').step_by(2));
+        let marks = outside_strings.flat_map(str::chars).filter(|it| !it.is_alphanumeric());
+        let needed = BYTES_A_MARK * marks.take(MOST_MARKS).count() + 8 * bytes;
+        Some(self.memory.reserve_first(meter::priority(), needed as u64).await)
     }
 
     /// Whether many of this node's recent light queries met a queue.
@@ -171,14 +172,17 @@ impl State {
 impl Ticket {
     /// Runs the query. It counts as running until `work` has really stopped, even if its caller gives
     /// up before that.
-    pub async fn run<T: Send + 'static, E: Send + 'static>(
+    pub async fn run<T: Send + 'static>(
         self,
-        work: impl Future<Output = Result<T, E>> + Send + 'static,
-    ) -> Result<T, E> {
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
         // The ticket comes back with the outcome, so that it leaves after the last poll is counted.
         let (outcome, mut ticket) =
             cores::run(self.meter.clone(), async { (work.await, self) }).await;
         ticket.is_answered = outcome.is_ok();
+        if matches!(&outcome, Err(Failure::Query(error)) if error.code == ErrorCode::Overloaded) {
+            ticket.meter.note_full();
+        }
         outcome
     }
 }

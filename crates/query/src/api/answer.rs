@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::{ErrorCode, JsonRows, QueryError, SnapshotId};
-use crate::room::Taken;
+use crate::admission::Reservation;
 
 /// An answer before it is encoded.
 #[derive(Debug)]
@@ -24,7 +24,7 @@ pub struct Answer {
     /// The selected columns, a row for each hit.
     pub rows: RecordBatch,
     /// The share of the node's memory that large rows take.
-    pub(crate) room: Vec<Taken>,
+    pub(crate) memory: Vec<Reservation>,
 }
 
 /// An answer as JSON.
@@ -180,7 +180,7 @@ impl Answer {
         let (rows, mut bytes) = (JsonRows::new(&self.rows).map_err(unwritable)?, Vec::new());
         let mut serializer = serde_json::Serializer::with_formatter(&mut bytes, rows);
         self.body.serialize(&mut serializer).map_err(unwritable)?;
-        Ok(Bytes::from_owner(Encoded { bytes, _room: self.room }))
+        Ok(Bytes::from_owner(Encoded { bytes, _memory: self.memory }))
     }
 
     /// The hits as an Arrow stream: the selected columns, then `_score`, `_file` and `_position`.
@@ -212,14 +212,14 @@ impl Answer {
         let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
         let batch = RecordBatch::try_new(schema, columns).map_err(unwritable)?;
         let bytes = arrow_stream(&batch).map_err(unwritable)?;
-        Ok(Bytes::from_owner(Encoded { bytes, _room: self.room }))
+        Ok(Bytes::from_owner(Encoded { bytes, _memory: self.memory }))
     }
 }
 
-/// An answer keeps its room until it has been sent, however slowly its client reads.
+/// An answer keeps its memory until it has been sent, however slowly its client reads.
 struct Encoded {
     bytes: Vec<u8>,
-    _room: Vec<Taken>,
+    _memory: Vec<Reservation>,
 }
 
 impl AsRef<[u8]> for Encoded {
@@ -244,17 +244,18 @@ fn unwritable(cause: impl std::fmt::Display) -> QueryError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::room::Room;
+    use crate::admission::{Memory, Priority, Use};
 
     #[test]
-    fn an_encoded_answer_keeps_its_room_until_it_is_dropped() {
+    fn an_encoded_answer_keeps_its_memory_until_it_is_dropped() {
         for encode in [Answer::to_json, Answer::to_arrow] {
-            let (room, rows) = (Room::new("rows"), RecordBatch::new_empty(Schema::empty().into()));
-            let taken = vec![room.take(600 << 20).unwrap()];
-            let bytes = encode(Answer { body: AnswerBody::default(), rows, room: taken }).unwrap();
-            assert!(room.take(600 << 20).is_err());
+            let (pool, rows) = (Memory::new(1000), RecordBatch::new_empty(Schema::empty().into()));
+            let reserve = || pool.reserve(Priority::default(), Use::Rows, 600);
+            let memory = vec![reserve().unwrap()];
+            let bytes = encode(Answer { body: AnswerBody::default(), rows, memory }).unwrap();
+            assert!(reserve().is_err());
             drop(bytes);
-            assert!(room.take(600 << 20).is_ok());
+            assert!(reserve().is_ok());
         }
     }
 }

@@ -40,6 +40,8 @@ pub use recall::RecallSampler;
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
 /// How much of its time a partial answer keeps back to be encoded and still be on time.
 const ENCODING_RESERVE: Duration = Duration::from_millis(50);
+/// A plan and the calls that carry it take at most this share of the memory that parsing it did.
+const PLAN_SHARE: f64 = 0.5;
 /// An answer with more hits is not brief to encode.
 const BRIEF_HITS: usize = 200;
 
@@ -153,9 +155,11 @@ impl Attempt {
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
     ) -> Result<T, Failure> {
         let Self { node, version, request, as_written, progress, time } = self;
-        let _memory = node.admission.reserve_to_plan(&request)?;
+        let memory = node.admission.reserve_to_plan(&request).await;
         let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
-        let answer = node.compute(is_short(&request), plan).await?.answer().await?;
+        let query = node.compute(is_short(&request), plan).await?;
+        let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
+        let answer = query.answer().await?;
         node.recall.offer(&version, &request, as_written, &answer.body);
         Ok(node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?)
     }

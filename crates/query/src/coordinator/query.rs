@@ -20,13 +20,13 @@ use super::cursor::{Cursor, Progress};
 use super::plan::{Plan, Ranking};
 use super::scatter::{Outcome, Stage, scatter};
 use super::trace::Trace;
+use crate::admission::Reservation;
 use crate::api::{Answer, AnswerBody, Hit, QueryError, SearchRequest, Skipped};
 use crate::failure::Result;
 use crate::limits;
 use crate::mount::{Kind, Version};
 use crate::node::Node;
 use crate::protocol::{Call, Matching, Step, Task};
-use crate::room::Taken;
 
 /// What a partial answer keeps back from its deadline to fetch the rows that it did find.
 const ROW_FETCH_RESERVE: Duration = Duration::from_millis(300);
@@ -49,7 +49,7 @@ pub struct Query<'a> {
 pub struct Page {
     pub hits: Vec<Hit>,
     pub rows: RecordBatch,
-    pub room: Vec<Taken>,
+    pub memory: Vec<Reservation>,
     pub rest: Rest,
 }
 
@@ -111,7 +111,7 @@ impl<'a> Query<'a> {
                 _ => self.ordered_page(None).await,
             }
         };
-        let (Page { hits, rows, room, rest }, counted) =
+        let (Page { hits, rows, memory, rest }, counted) =
             tokio::try_join!(page, self.count_and_facets(except))?;
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
@@ -137,7 +137,7 @@ impl<'a> Query<'a> {
             },
             explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
         };
-        Ok(Answer { body, rows, room })
+        Ok(Answer { body, rows, memory })
     }
 
     /// A fused score follows from the ranks of all rows, so leaving any out would falsify it.

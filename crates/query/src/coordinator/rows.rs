@@ -16,12 +16,12 @@ use lakepin_segment::Address;
 
 use super::query::{Page, Query, Rest};
 use super::scatter::Stage;
+use crate::admission::{Admission, Reservation, Use};
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
 use crate::limits::{ROW_BYTES, ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::file_route;
 use crate::protocol::{Call, FileRows, Selection};
-use crate::room::{Room, Taken};
 
 /// These bound the size of a reply, and the store reads that one query has under way.
 const ROWS_PER_ROUND: usize = 1024;
@@ -35,7 +35,7 @@ pub struct Rows {
     batches: Vec<RecordBatch>,
     places: HashMap<Address, (usize, usize)>,
     bytes: usize,
-    taken: Vec<Taken>,
+    memory: Vec<Reservation>,
 }
 
 impl Query<'_> {
@@ -53,7 +53,7 @@ impl Query<'_> {
             batches: Vec::new(),
             places: HashMap::default(),
             bytes: 0,
-            taken: Vec::new(),
+            memory: Vec::new(),
         };
         if columns.fields.is_empty() {
             rows.places.extend(addresses.into_iter().map(|address| (address, (0, 0))));
@@ -75,12 +75,12 @@ impl Query<'_> {
                 {
                     large.push(addresses);
                 }
-                replies => rows.add(replies?, &self.node.row_room)?,
+                replies => rows.add(replies?, &self.node.admission)?,
             }
         }
         for addresses in large {
             let replies = self.fetch_round(addresses, &columns, ROW_BYTES - rows.bytes).await?;
-            rows.add(replies, &self.node.row_room)?;
+            rows.add(replies, &self.node.admission)?;
         }
         Ok(rows)
     }
@@ -129,12 +129,12 @@ impl Query<'_> {
 }
 
 impl Rows {
-    fn add(&mut self, replies: Vec<(Vec<Address>, Bytes)>, room: &Room) -> Result<()> {
+    fn add(&mut self, replies: Vec<(Vec<Address>, Bytes)>, admission: &Admission) -> Result<()> {
         for (addresses, stream) in replies {
             self.bytes += stream.len();
             check_row_bytes(self.bytes, ROW_BYTES)?;
             if self.bytes > SMALL_ROW_BYTES {
-                self.taken.push(room.take((stream.len() * ROW_COPIES) as u64)?);
+                self.memory.push(admission.reserve(Use::Rows, stream.len() * ROW_COPIES)?);
             }
             self.add_batch(addresses, stream)?;
         }
@@ -197,7 +197,7 @@ impl Rows {
         Ok(Page {
             hits,
             rows: RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)?,
-            room: self.taken,
+            memory: self.memory,
             rest,
         })
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
+use crate::admission::{Lane, meter};
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::Peers;
 use crate::failure::{Failure, Result};
@@ -64,6 +65,8 @@ pub async fn scatter<T: DeserializeOwned>(
         tokio::select! {
             biased;
             Some((id, node, (reply, timing))) = under_way.next() => {
+                // The other lanes are meant to wait, so their delays say nothing of a node.
+                let timing = timing.filter(|_| meter::priority().lane == Lane::Light);
                 with_view(peers, router, |view| {
                     timing.inspect(|timing| view.router.note_delay(node, timing.queued, view.now));
                     round.end_call(id, verdict(&reply), view);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use crate::admission::{Use, meter};
 use crate::api::arrow_stream;
 use crate::failure::Result;
 use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
@@ -24,19 +25,20 @@ impl Node {
         most_bytes: usize,
     ) -> Result<Bytes> {
         let projection = version.projection(columns)?;
+        let fetcher = &self.fetchers[meter::priority().lane as usize];
         let held = Mutex::new((0, Vec::new()));
         let meter = |more: usize| -> Result<()> {
             let (bytes, taken) = &mut *held.lock();
             *bytes += more;
             check_row_bytes(*bytes, most_bytes)?;
             if *bytes > SMALL_ROW_BYTES {
-                taken.push(self.row_room.take((more * ROW_COPIES) as u64)?);
+                taken.push(self.admission.reserve(Use::Rows, more * ROW_COPIES)?);
             }
             Ok(())
         };
         let fetched = try_join_all(files.iter().map(async |rows| {
             let file = version.file(&rows.file).await?;
-            self.fetcher.fetch_metered(file.mapped(), &projection, &rows.positions, &meter).await
+            fetcher.fetch_metered(file.mapped(), &projection, &rows.positions, &meter).await
         }))
         .await?;
         let mut cost = Cost::default();

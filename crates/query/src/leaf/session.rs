@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::matching::Matches;
+use crate::admission::{Admission, Reservation, Use};
 use crate::failure::Result;
 use crate::node::Node;
 use crate::protocol::Cost;
-use crate::room::{Room, Taken};
 
 /// A step that comes later than this reads again.
 const KEPT_FOR: Duration = Duration::from_secs(1);
@@ -21,8 +21,8 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub struct Session {
     pub(super) reads: Reads,
     pub(super) matches: Matches,
-    room: Room,
-    taken: Mutex<Vec<Taken>>,
+    admission: Arc<Admission>,
+    memory: Mutex<Vec<Reservation>>,
     cost: Mutex<Cost>,
 }
 
@@ -31,17 +31,17 @@ impl Session {
         Self {
             reads: Reads::new(node.cache.clone()),
             matches: Matches::default(),
-            room: node.index_room.clone(),
-            taken: Mutex::default(),
+            admission: node.admission.clone(),
+            memory: Mutex::default(),
             cost: Mutex::default(),
         }
     }
 
-    /// Takes room for a wave, and counts it.
+    /// Reserves memory for a wave, and counts it.
     pub fn admit(&self, wave: &Wave) -> Result<()> {
         let bytes: u64 = wave.iter().map(|(_, range)| range.end - range.start).sum();
-        let taken = self.room.take(bytes)?;
-        self.taken.lock().push(taken);
+        let reserved = self.admission.reserve(Use::Index, bytes as usize)?;
+        self.memory.lock().push(reserved);
         let mut cost = self.cost.lock();
         cost.waves += 1;
         cost.requests += wave.len() as u64;
@@ -52,7 +52,7 @@ impl Session {
     /// Frees the blocks that were fetched.
     pub fn let_go(&mut self, node: &Node) {
         self.reads = Reads::new(node.cache.clone());
-        self.taken.get_mut().clear();
+        self.memory.get_mut().clear();
     }
 
     /// Counts the time of `compute` as searching.

@@ -14,8 +14,9 @@ use super::priority::{ClientId, Lane, Priority};
 
 /// A query waits in up to six queues, one after another.
 const TOLERATED_DELAY: Duration = Duration::from_millis(25);
-/// A quiet lane's window for each core: enough to fill it with queries that take this long.
-const RESTING_WINDOW: Duration = Duration::from_millis(250);
+/// A quiet lane's window for each core: enough to fill it with queries that wait for one wave of reads.
+/// With more, the queues of a sudden overload would make busy nodes look silent to their peers.
+const RESTING_WINDOW: Duration = Duration::from_millis(125);
 /// Queues that other programs cause do not go away, however little is admitted.
 const SMALLEST_WINDOW: Duration = Duration::from_millis(25);
 /// A lane is congested while more than this share of its recent queries were late.
@@ -24,8 +25,6 @@ const CONGESTED_SHARE: f64 = 0.125;
 const MEMORY_IN_WINDOWS: usize = 4;
 /// This many queries of a lane may always run, whatever they cost.
 const FEWEST_RUNNING: usize = 2;
-/// A line is refused nothing until it is this long, so a few threads that take turns never fail.
-const FEWEST_WAITING: usize = 64;
 /// A line of this length counts as congested, whatever holds it up.
 const MOST_WAITING: usize = 2048;
 
@@ -63,7 +62,7 @@ pub struct Gate {
 struct Line {
     window: Duration,
     cores: u32,
-    most_running: usize,
+    lane: Lane,
     late_share: f64,
     running: Total,
     waiting: Total,
@@ -89,7 +88,7 @@ struct Share {
 impl Gate {
     /// The gate of a node with this many cores.
     pub fn new(cores: usize) -> Self {
-        let line = |lane: Lane| Line::new(cores as u32, lane.most_running());
+        let line = |lane| Line::new(cores as u32, lane);
         Self { lines: Lane::ALL.map(line), queries: HashMap::default() }
     }
 
@@ -105,7 +104,7 @@ impl Gate {
         let yields = self.must_yield(lane);
         let line = &mut self.lines[lane as usize];
         let is_stuck = lane != Lane::Bulk && (yields || line.is_congested());
-        let longest = if is_stuck { FEWEST_WAITING } else { MOST_WAITING };
+        let longest = if is_stuck { lane.fewest_waiting() } else { MOST_WAITING };
         if line.waiting.queries >= longest && !line.has_room_for(client, cost) {
             return Err(Refused);
         }
@@ -145,11 +144,11 @@ impl Gate {
 }
 
 impl Line {
-    fn new(cores: u32, most_running: usize) -> Self {
+    fn new(cores: u32, lane: Lane) -> Self {
         Self {
             window: RESTING_WINDOW * cores,
             cores,
-            most_running,
+            lane,
             late_share: 0.0,
             running: Total::default(),
             waiting: Total::default(),
@@ -169,7 +168,7 @@ impl Line {
         let (own_queries, own_cost) =
             share.map_or((0, Duration::ZERO), |share| (share.waiting.len(), share.waiting_cost));
         self.waiting.cost < self.window
-            || own_queries < FEWEST_WAITING / clients
+            || own_queries < self.lane.fewest_waiting() / clients
             || own_cost + cost <= self.window / clients as u32
     }
 
@@ -192,7 +191,7 @@ impl Line {
         let fits = self.running.queries < FEWEST_RUNNING
             || self.running.cost < self.window
             || own + cost <= self.window / self.clients.len() as u32;
-        if !fits || self.running.queries >= self.most_running {
+        if !fits || self.running.queries >= self.lane.most_running() {
             return None;
         }
         self.waiting.remove(cost);
@@ -284,7 +283,7 @@ mod tests {
         per_second: f64,
     }
 
-    /// What a client saw after the first five seconds.
+    /// What a client saw after the first eight seconds.
     #[derive(Debug, Default, Clone)]
     struct Seen {
         cores: f64,
@@ -303,7 +302,7 @@ mod tests {
         let (mut gate, mut seen) = (Gate::new(CORES as usize), vec![Seen::default(); loads.len()]);
         let mut queries = Vec::new();
         let mut ends = BinaryHeap::<Reverse<(Duration, QueryId, Verdict)>>::new();
-        let (mut free_at, warm) = (Duration::ZERO, Duration::from_secs(5));
+        let (mut free_at, warm) = (Duration::ZERO, Duration::from_secs(8));
         let cost = |load: usize| Duration::from_secs_f64(loads[load].cost_ms / 1e3);
         for now in (0..u64::from(SECONDS) * 20_000).map(|tick| Duration::from_micros(tick * 50)) {
             for (index, load) in loads.iter().enumerate() {
@@ -318,7 +317,7 @@ mod tests {
                 gate.leave(id, Some(verdict));
                 let (index, arrived) = queries[id as usize];
                 if now > warm {
-                    seen[index].cores += cost(index).as_secs_f64() / f64::from(SECONDS - 5);
+                    seen[index].cores += cost(index).as_secs_f64() / f64::from(SECONDS - 8);
                     seen[index].slowest = seen[index].slowest.max(now - arrived);
                 }
             }

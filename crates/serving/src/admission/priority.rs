@@ -31,6 +31,14 @@ impl Lane {
     /// The most urgent first.
     pub const ALL: [Self; 3] = [Self::Light, Self::Heavy, Self::Bulk];
 
+    /// A line refuses nothing until it is this long, so a few threads that take turns never fail.
+    pub const fn fewest_waiting(self) -> usize {
+        match self {
+            Self::Light => 16,
+            Self::Heavy | Self::Bulk => 64,
+        }
+    }
+
     /// The most queries that a node coordinates at once, however little they cost.
     pub const fn most_running(self) -> usize {
         match self {

@@ -12,6 +12,7 @@ use sqlparser::ast::{BinaryOperator, Expr, Function, InTarget, UnaryOperator};
 use super::comparison::Comparison;
 use super::function::{Now, plain_arguments};
 use super::literal::{Kind, Literal};
+use super::long_lists::LongLists;
 use super::operand::{Operand, Shape, Subject, is_condition};
 use super::{MAX_DEPTH, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
@@ -29,6 +30,7 @@ pub(super) struct Binder<'a> {
     pub now: &'a Now,
     /// How many patterns it has compiled.
     pub patterns: Cell<usize>,
+    pub lists: LongLists,
 }
 
 impl Binder<'_> {
@@ -162,7 +164,16 @@ impl Binder<'_> {
         list: impl Iterator<Item = &'e Expr>,
         outcome: bool,
     ) -> Bound {
-        let literals: Vec<_> = list.map(|expr| self.literal(expr)).try_collect()?;
+        let mut literals = Vec::new();
+        for item in list {
+            let Some(values) = self.lists.behind(item) else {
+                literals.push(self.literal(item)?);
+                continue;
+            };
+            for value in values {
+                literals.push(self.literal(&value)?);
+            }
+        }
         let (subject, equal) = subject.equal_ranges(&literals)?;
         let keys = KeyRanges::new(equal.into_iter().flatten().map(closed));
         Ok(match subject {

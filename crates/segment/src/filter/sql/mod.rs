@@ -5,6 +5,7 @@ mod comparison;
 mod function;
 mod like;
 mod literal;
+mod long_lists;
 mod number;
 mod operand;
 mod temporal;
@@ -22,6 +23,7 @@ use super::predicate::Condition;
 use super::{Expression, FilterError, excerpt};
 use bind::Binder;
 pub use function::Now;
+use long_lists::LongLists;
 
 const MAX_BYTES: usize = 8 << 20;
 /// Spaces, commas and other marks outside strings. They bound the tokens before any is made.
@@ -44,8 +46,9 @@ pub(super) fn condition(
     indexed: &[i32],
     now: &Now,
 ) -> Result<Condition, FilterError> {
-    let binder = Binder { schema, indexed, now, patterns: Cell::new(0) };
-    parsed(sql, |expr| binder.when(expr, true, 0))
+    let binder =
+        Binder { schema, indexed, now, patterns: Cell::new(0), lists: LongLists::default() };
+    parsed(sql, |expr, lists| Binder { lists, ..binder }.when(expr, true, 0))
 }
 
 impl Expression {
@@ -57,11 +60,12 @@ impl Expression {
         indexed: &[i32],
         now: &Now,
     ) -> Result<(Self, Type), FilterError> {
-        let binder = Binder { schema, indexed, now, patterns: Cell::new(0) };
+        let binder =
+            Binder { schema, indexed, now, patterns: Cell::new(0), lists: LongLists::default() };
         match super::resolve_column(sql, schema) {
             Ok(field) => binder.column_of(field)?.counted(),
             Err(unknown) if !sql.contains(['(', '[', ':', '%']) => Err(unknown),
-            Err(_) => parsed(sql, |expr| match binder.operand(expr)? {
+            Err(_) => parsed(sql, |expr, _| match binder.operand(expr)? {
                 operand::Operand::Column(column) => column.counted(),
                 operand::Operand::Literal(_) => Err(unsupported(expr, "name a filter column")),
             }),
@@ -72,18 +76,13 @@ impl Expression {
 /// What `bind` makes of the one expression in `sql`.
 fn parsed<T>(
     sql: &str,
-    bind: impl FnOnce(&Expr) -> Result<T, FilterError>,
+    bind: impl FnOnce(&Expr, LongLists) -> Result<T, FilterError>,
 ) -> Result<T, FilterError> {
     let mut tokens = tokenize(sql)?;
     free_column_names(&mut tokens);
-    // A comma and the value after it make a list longer, and no tree deeper.
-    let is_listed = |pair: &&[TokenWithSpan]| {
-        pair[0] == Token::Comma
-            && matches!(pair[1].token, Token::Number(..) | Token::SingleQuotedString(_))
-    };
-    let nested = tokens.len() - 2 * tokens.windows(2).filter(is_listed).count();
+    let lists = LongLists::take_from(&mut tokens);
     let stack_bytes =
-        nested * STACK_BYTES_PER_TOKEN + nested.min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
+        tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         let parser = Parser::new(&DuckDbDialect).with_recursion_limit(4 * MAX_DEPTH);
         let mut parser = parser.with_tokens_with_locations(tokens);
@@ -97,7 +96,7 @@ fn parsed<T>(
                 span.start
             )));
         }
-        bind(&expr)
+        bind(&expr, lists)
     })
 }
 
