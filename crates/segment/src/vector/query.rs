@@ -17,7 +17,6 @@ use super::floats::{add_bytes, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
 use super::order::Order;
 use super::part::VectorPart;
-use super::ranking::HOPED_COSINE;
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::{CellId, Request, Scope, Segments};
 use super::shortlist::Cuts;
@@ -28,6 +27,9 @@ use crate::RowSet;
 pub(super) const ROUNDING: f64 = 5e-6;
 /// Rounding is seldom more than this share of its most.
 const USUAL_ROUNDING: f64 = 0.1;
+/// The best residual of a cell is hoped to point at the query with a cosine of this many times that
+/// of two random directions, and of the second number at least.
+const HOPE: (f64, f64) = (4.0, 0.25);
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
@@ -36,6 +38,7 @@ pub(super) struct Query<'a> {
     pub segments: &'a Segments<'a>,
     pub width: usize,
     pub is_dot: bool,
+    pub hoped_cosine: f64,
     /// In ascending order of their segments.
     pub targets: Vec<Target<'a>>,
     rotated: Vec<f32>,
@@ -155,6 +158,7 @@ impl<'a> Query<'a> {
             segments,
             width: rotated.len(),
             is_dot: request.metric == Metric::Dot,
+            hoped_cosine: (HOPE.0 / (values.len() as f64).sqrt()).clamp(HOPE.1, 1.0),
             targets: Vec::new(),
             length: norm(&rotated).max(1e-300),
             error: f64::from(request.query.error) * scale * SHRINK,
@@ -219,7 +223,7 @@ impl<'a> Query<'a> {
 
     /// The score of a row that leans to the query, at the best radius from `inner` to `outer`.
     pub fn hope(&self, pivot: Pivot, inner: f32, outer: f32) -> f64 {
-        let pull = HOPED_COSINE * pivot.arm_length;
+        let pull = self.hoped_cosine * pivot.arm_length;
         let wanted = if self.is_dot { f64::INFINITY } else { pull };
         let radius = wanted.max(inner.into()).min(outer.into());
         pivot.score(self.is_dot, radius, pull * radius)
@@ -306,11 +310,11 @@ impl<'a> Query<'a> {
         let (drift, beyond) = self.drift(visit.target, visit.cell, worst);
         let lever = self.leverage() * pivot.arm_length + if self.is_dot { 0.0 } else { radius };
         let certain = beyond + ROUNDING * radius * lever;
-        // Vectors that lost their digits, to underflow or beside a far longer centre, have equal
+        // Vectors that lost their digits, to underflow or beside a far longer centroid, have equal
         // codes without being copies.
         let reach = visit.target.part.reach(visit.cell);
         let is_tiny = reach.min(self.length) * ROUNDING < UNDERFLOW
-            || !self.is_dot && self.length + worst.sqrt() < reach / 100.0;
+            || !self.is_dot && self.length < reach / 100.0;
         let (certain, deviation) = match self.request.exhaustive || is_tiny {
             true => (certain + coding + drift, 0.0),
             // The query's error moves near rows alike, so only part of it changes their order.

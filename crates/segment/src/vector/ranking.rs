@@ -17,14 +17,12 @@ use super::query::{Query, Target};
 use super::rounds::CellId;
 use super::simd::{Rows, masked_sums, prefetch, vectorised};
 
-/// The best residual of a cell is hoped to point at the query with this cosine.
-pub(super) const HOPED_COSINE: f64 = 0.25;
 /// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems.
 const DOUBT_DEVIATIONS: f64 = 1.5;
 /// Cells are scored this many at a time, in room that stays in the processor's cache.
 const CHUNK: usize = 256;
 /// Taking up a cell costs as much as scanning this many rows.
-const CELL_OVERHEAD_ROWS: u64 = 32;
+const CELL_OVERHEAD_ROWS: u64 = 96;
 const SAMPLED_FLOORS: usize = 2048;
 
 /// The cells of one target that may hold a match.
@@ -179,6 +177,7 @@ vectorised! {
 /// Computes floors.
 struct Scorer {
     is_dot: bool,
+    hoped_cosine: f32,
     bytes: Vec<i8>,
     picks: [u32; CHUNK],
     sums: [i32; CHUNK],
@@ -189,6 +188,7 @@ struct Scorer {
 #[derive(Clone, Copy)]
 struct Terms {
     is_dot: bool,
+    hoped_cosine: f32,
     doubt: f32,
     unit: f32,
     base: f32,
@@ -201,7 +201,8 @@ struct Terms {
 impl Scorer {
     fn new(query: &Query) -> Self {
         let (is_dot, bytes) = (query.is_dot, vec![0; query.width]);
-        Self { is_dot, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
+        let hoped_cosine = query.hoped_cosine as f32;
+        Self { is_dot, hoped_cosine, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
     }
 
     fn terms(&mut self, target: &Target) -> Terms {
@@ -211,6 +212,7 @@ impl Scorer {
         let arm_unit = if self.is_dot { target.arm_length.max(1e-300) } else { unit.into() };
         Terms {
             is_dot: self.is_dot,
+            hoped_cosine: self.hoped_cosine,
             doubt: (DOUBT_DEVIATIONS * (SIGN_NOISE / self.bytes.len() as f64).sqrt()) as f32,
             unit,
             base: (target.base / arm_unit / f64::from(unit)) as f32,
@@ -257,17 +259,17 @@ impl Scorer {
 
 vectorised! {
     fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 4], floors: &mut [f32]) {
-        let Terms { is_dot, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain } = terms;
+        let Terms { is_dot, hoped_cosine, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain } = terms;
         let ([lengths, scales, radii, gains], per_unit) = (columns, 1.0 / unit);
         for (floor, &sum, length, scale, radius, gain) in itertools::izip!(floors, sums, lengths, scales, radii, gains) {
             let (length, radius) = (length * per_unit, radius * per_unit);
             let signed_sum = sum.wrapping_mul(2).wrapping_sub(arm_sum) as f32;
             let product = signed_sum * arm_step * (scale * per_unit) + doubt * arm_length * length;
             let key = if is_dot {
-                base - base.abs() * 1e-6 - product - HOPED_COSINE as f32 * radius - gain
+                base - base.abs() * 1e-6 - product - hoped_cosine * radius - gain
             } else {
                 let squared = base * (1.0 - 1e-6) + length * length - 2.0 * product;
-                let pull = HOPED_COSINE as f32 * squared.abs().sqrt();
+                let pull = hoped_cosine * squared.abs().sqrt();
                 let radius = if radius < pull { radius } else { pull };
                 let hope = squared + radius * (radius - 2.0 * pull) - gain * of_gain;
                 hope.abs().sqrt().copysign(hope)

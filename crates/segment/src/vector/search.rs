@@ -42,7 +42,7 @@ pub(super) struct Budget {
 }
 
 /// These take about a millisecond and a tenth of a second.
-const BUDGET: Budget = Budget { quick: 6 << 20, weak: 512 << 20 };
+const BUDGET: Budget = Budget { quick: 8 << 20, weak: 512 << 20 };
 
 /// One search of a table. It does no I/O: the caller carries out each [`Search::round`] on the
 /// [`Search::segments`], and hands over what was found.
