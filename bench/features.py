@@ -48,6 +48,23 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     def wide_range() -> Json:
         return {"filter": table.share_of_rows(rng, 0.5)}
 
+    def examples(count: int) -> list[str]:
+        return [like()["like"] for _ in range(count)]
+
+    def within(hits: int) -> Json:
+        """A distance that holds about this many rows, if they are no more than 10,000."""
+        query = like()
+        found = client.search(**query, limit=hits, select=[], **PATIENT).to_arrow()["_score"]
+        return query | {"max_distance": found[-1].as_py()}
+
+    def counted(where: str) -> Json:
+        return {"filter": where, "count": True}
+
+    latest = client.search(order_by=f"{table.time} DESC", limit=1, **PATIENT).to_list()
+    now, by_day = latest[0][table.time], f"date_trunc('day', {table.time})"
+    tallies = {"count": True, "facets": table.facets}
+    groups = {"distinct_by": table.group}
+
     return {
         "key": lambda: {"filter": like()["like"]},
         "vector": like,
@@ -75,6 +92,25 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
         "10,000 vectors": lambda: wide_range() | {"limit": 10_000, "select": [VECTOR]},
         "vector, page 20": lambda: like() | {"limit": 100, "page": 20},
         "BM25, page 20": lambda: words(2) | {"limit": 100, "page": 20},
+        "groups, page 20": lambda: words(1) | groups | {"limit": 100, "page": 20},
+        "groups, page 4 of 5,000": lambda: wide_range() | groups | {"limit": 5000, "page": 4},
+        "examples, 5 and 5": lambda: {"like": examples(5), "unlike": examples(5)},
+        "examples, 100 and 100": lambda: {"like": examples(100), "unlike": examples(100)},
+        "within, 10 of 200": lambda: within(200),
+        "within, facets of 200": lambda: within(200) | tallies,
+        "within, facets of 10,000": lambda: within(10_000) | tallies | groups,
+        "groups, count": lambda: wide_range() | groups | {"count": True},
+        "groups, facets": lambda: wide_range() | groups | tallies,
+        "facets by day": lambda: wide_range() | {"facets": [by_day]},
+        "facets by day, groups": lambda: wide_range() | groups | {"facets": [by_day]},
+        "filter, ILIKE": lambda: counted(f"{table.name_column} ILIKE '%{rng.randrange(99)}%'"),
+        "filter, %": lambda: counted(f"{table.number} % {rng.randrange(7, 999)} = 0"),
+        "filter, now()": lambda: (
+            counted(f"{table.time} > now() - INTERVAL {rng.randrange(9999)} MINUTE") | {"now": now}
+        ),
+        "filter, ::DATE": lambda: (
+            counted(f"{table.time}::DATE = today() - {rng.randrange(3)}") | {"now": now}
+        ),
     }
 
 

@@ -10,6 +10,7 @@ from deployment import Deployment
 class Frames(Deployment):
     key, label, group, time = "frame_id", "model", "episode_id", "captured_at"
     facets, wide_column = ["model", "site", "robot_id"], "thumbnail"
+    name_column, number = "model", "frame_id"
     common_words = ["the", "cup", "gripper", "towel", "drawer", "arm", "blue", "shelf", "left"]
     phrases = ["pick up the", "on the shelf", "in the drawer", "blue cup", "near the sink"]
 

@@ -56,6 +56,7 @@ class Reviews(Frames):
     filters = ["review_id", "product_id", "stars", "country", "price", "posted_at"]
     key, label, group, time = "review_id", "stars", "product_id", "posted_at"
     facets, wide_column = ["stars", "country"], VECTOR
+    name_column, number = "review_id", "product_id"
     common_words = [f"w{rank}" for rank in range(20)]
     phrases = [f"w{first} w{second}" for first in range(4) for second in range(4)]
 

@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from harness import FRAME_INDEX, Oracle, Refused, frames, vectors
 
@@ -101,3 +102,49 @@ def test_now_is_fixed_for_all_pages_and_can_be_repeated(service, table):
     assert sum(len(page["hits"]) for page in pages) == pages[0]["count"] > 1000
     assert service.search(table, **request, now=pages[0]["now"])["count"] == pages[0]["count"]
     assert "now" not in service.search(table, filter="reviewed")
+
+
+@pytest.mark.parametrize("distinct_by", [None, "episode_id"])
+@pytest.mark.parametrize("max_distance", [-1, 0.07, 0.6, 1.0])
+def test_a_distance_limit_bounds_hits_counts_and_facets(
+    service, table, oracle, max_distance, distinct_by
+):
+    found = matching = 0
+    for like in picking(oracle, np.random.default_rng(2), 8):
+        request = {"vector": {"like": like, "max_distance": max_distance}, "filter": "reviewed"}
+        request |= {"distinct_by": distinct_by} if distinct_by else {}
+        counted = request | {"count": True, "facets": FACETS[:2]}
+        for exact in (request | {"exact": True}, counted | {"exact": True}):
+            oracle.check(exact, whole := service.search(table, **exact))
+        answer = service.search(table, **counted)
+        assert all(hit["score"] <= max_distance for hit in answer["hits"])
+        assert len(answer["hits"]) == min(10, answer.get("groups", answer["count"]))
+        assert sum(entry["count"] for entry in answer["facets"]["model"]) == answer["count"]
+        assert answer["count"] <= whole["count"]
+        found, matching = found + answer["count"], matching + whole["count"]
+    assert found >= 0.95 * matching and (matching > 0) == (max_distance > 0)
+
+
+def test_a_row_at_exactly_the_distance_limit_matches(service, table):
+    vector = {"like": "frame_id = 4"}
+    fifth = service.search(table, vector=vector, exact=True)["hits"][4]["score"]
+    for counted in (True, False):
+        request = {"vector": vector | {"max_distance": fifth}, "exact": True, "count": counted}
+        answer = service.search(table, **request, limit=5)
+        assert len(answer["hits"]) == answer.get("count", 5) == 5 and "next_cursor" not in answer
+
+
+def test_a_maps_values_are_filtered_and_counted_by_key(lake, service):
+    entries = [None, [], [("grasp", None)], [("grasp", "Failed"), ("arm", "left")], [("arm", "ok")]]
+    labels = pa.array(entries * 200, pa.map_(pa.string(), pa.string()))
+    table = lake.create_table("robots.labelled", pa.table({"id": range(1000), "labels": labels}))
+    service.index(table, "--filter=id,labels")
+    oracle = Oracle.of(table, key="id")
+    for where in [
+        "labels['grasp'] ILIKE '%fail%'",
+        "labels['arm'] <> 'ok'",
+        "labels['arm'] IS NULL",
+    ]:
+        request = {"filter": where, "count": True, "facets": ["labels['grasp']"]}
+        oracle.check(request, answer := service.search(table, **request))
+        assert answer["count"] > 0

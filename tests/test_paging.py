@@ -142,3 +142,22 @@ def test_an_export_that_would_be_cut_off_fails(lake, service, table, tmp_path):
     assert handle.export(path, like="id = 1", limit=10_000).rows == 10_000
     lake.lakepin(*search, "--all", "--filter=id < 9000")
     assert len(pq.read_table(path)) == 8999
+
+
+@pytest.mark.parametrize("exact", [True, False])
+@pytest.mark.parametrize("distinct_by", [{}, {"distinct_by": "many"}], ids=len)
+def test_pages_within_a_distance_go_past_10000(service, table, oracle, distinct_by, exact):
+    request = distinct_by | {"vector": {"like": "id = 1", "max_distance": 38}, "exact": exact}
+    request |= {"select": ["id", "many"], "limit": 3700}
+    values, ids = (oracle.rows[distinct_by.get("distinct_by", "id")].to_pylist(), oracle.rows["id"])
+    leaders = {}
+    for row, _ in oracle.ranking(request):
+        leaders.setdefault(values[row], ids[row].as_py())
+    pages = list(service.pages(table, **request))
+    hits = [hit["row"] for hit in hits_of(pages)]
+    assert len({row[distinct_by.get("distinct_by", "id")] for row in hits}) == len(hits) > 11_100
+    assert not any(page.get("truncated") for page in pages)
+    assert all(hit["score"] <= 38 for hit in hits_of(pages))
+    if exact:
+        assert [row["id"] for row in hits] == list(leaders.values())
+    assert 0.95 * len(leaders) <= len(hits) <= len(leaders)

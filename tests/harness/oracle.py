@@ -148,6 +148,7 @@ class Oracle:
                 lengths = np.linalg.norm(vectors, axis=1) * np.linalg.norm(query)
                 scores = 1 - vectors @ query / lengths
         scores[like + unlike] = np.nan
+        scores[scores > search.get("max_distance", np.inf)] = np.nan
         return scores
 
     def _examples(self, filters):

@@ -14,7 +14,7 @@ mod reads;
 
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
 pub use format::{FORMAT_VERSION, format_being_read, only_in_format_1, since_format_2};
-pub use join::{JOINED_GAP_BYTES, join};
+pub use join::Joining;
 pub use object::{Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};
 pub use reads::{Reads, Wave, all, run_in_memory};
 

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
 use crate::format::parse_header_payload;
-use crate::{Block, Cache, CacheKey, Error, NoCache, ObjectId, ObjectRef, Result, Weight, join};
+use crate::{Block, Cache, CacheKey, Error, Joining, NoCache, ObjectId, ObjectRef, Result, Weight};
 
 /// Ranges to fetch side by side, in the order of their objects.
 pub type Wave = Vec<(ObjectId, Range<u64>)>;
@@ -117,7 +117,7 @@ impl Reads {
         let wanted = self.take_wanted();
         let requests = |blocks: &[(ObjectId, Block)]| {
             let (object, ranges) = (blocks[0].0, blocks.iter().map(|(_, block)| block.range()));
-            join(ranges.collect()).into_iter().map(move |range| (object, range))
+            Joining::PROMPT.join(ranges.collect()).into_iter().map(move |range| (object, range))
         };
         wanted.chunk_by(|a, b| a.0 == b.0).flat_map(requests).collect()
     }

@@ -2,6 +2,12 @@
 
 /// Hits in one answer, and rows in a vector ranking.
 pub const HITS: usize = 10_000;
+/// Hits in an answer whose request has no `limit`.
+pub const DEFAULT_HITS: usize = 10;
+/// Rows within `max_distance`, or close to it, that are counted or paged through.
+pub const ROWS_WITHIN: usize = 1_000_000;
+/// Queries in a batch.
+pub const BATCH_QUERIES: usize = 100_000;
 /// A query's deadline.
 pub const DEADLINE_MS: u64 = 60_000;
 /// Filters in `like`, and in `unlike`.

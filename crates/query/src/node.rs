@@ -9,6 +9,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
+use lakepin_blocks::Joining;
 use lakepin_cluster::{Cluster, Handler, NodeCache, NodeId};
 use lakepin_lake::Catalog;
 use lakepin_pages::Fetcher;
@@ -53,6 +54,9 @@ impl Node {
     pub fn start(catalog: Catalog, cluster: Arc<Cluster>, cache: Arc<NodeCache>) -> Arc<Self> {
         let fetcher = Fetcher::new(cache.clone());
         let fetcher_of = |lane| match cores::threads_of(lane) {
+            Some(threads) if lane == Lane::Bulk => {
+                fetcher.in_background(threads.clone()).joining(Joining::THRIFTY)
+            }
             Some(threads) => fetcher.in_background(threads.clone()),
             None => fetcher.clone(),
         };

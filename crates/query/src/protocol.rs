@@ -169,6 +169,8 @@ pub struct Matching {
     pub either: bool,
     /// The example rows.
     pub except: Vec<RowId>,
+    /// The only rows that may match, in ascending order.
+    pub among: Option<Vec<RowId>>,
 }
 
 impl Matching {
@@ -203,7 +205,7 @@ impl Default for GroupChoice {
 }
 
 /// A row of one index version.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RowId {
     pub segment: u32,
     pub number: u32,
@@ -216,7 +218,7 @@ impl From<RowId> for u64 {
 }
 
 /// A row that `like` or `unlike` picked.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Example {
     pub row: RowId,
     pub address: Address,

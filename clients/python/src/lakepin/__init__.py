@@ -1,5 +1,6 @@
 """A client for lakepin, which searches Apache Iceberg tables by vector, text and filter."""
 
+from .batch import Batch
 from .client import Client, Table
 from .errors import (
     BadRequest,
@@ -19,12 +20,14 @@ from .errors import (
     Unauthorized,
     Unreachable,
 )
+from .export import Export
 from .query import Query
-from .result import Export, Result
+from .result import Result
 from .snapshots import Snapshot
 
 __all__ = [
     "BadRequest",
+    "Batch",
     "CatalogUnavailable",
     "Client",
     "DeadlineExceeded",

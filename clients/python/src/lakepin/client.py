@@ -1,23 +1,23 @@
 """The client, and its handle on one table."""
 
 import os
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
-from uuid import uuid4
 
-from pyarrow import ArrowException
+import pyarrow as pa
 
-from . import snapshots
-from .errors import Error, IndexBehind, SnapshotAbandoned, Truncated
+from . import export, snapshots
+from .batch import Batch, Sender
+from .errors import Error, IndexBehind, NotFound, SnapshotAbandoned
+from .export import Export, FilePath
 from .nodes import Attempt, Node, Nodes
-from .query import Query, request_for
-from .result import Export, Result
+from .query import SNAPSHOT_NAMES, Query, request_for
+from .result import Result
 
 DEFAULT_URL = "http://127.0.0.1:7470"
 MAX_PAGE_ROWS = 10_000
+EXPORT_DEADLINE_MS = 20_000
 
 
 class Client:
@@ -97,46 +97,55 @@ class Table:
         yield page
 
     def export(
-        self,
-        path: str | os.PathLike[str],
-        *,
-        page_rows: int = MAX_PAGE_ROWS,
-        **query: Unpack[Query],
+        self, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS, **query: Unpack[Query]
     ) -> Export:
         """Writes the hits of one snapshot to a Parquet file: all of them, or the best `limit`.
 
-        Two pages are in memory at a time. The file appears only when it is whole.
+        Two pages are in memory at a time. The file appears only when it is whole, and records the
+        query and the snapshot.
         """
-        import pyarrow.parquet
+        pages = self._export_pages(query, page_rows)
+        return export.write(path, query, next(pages), pages)
 
-        limit = query.get("limit")
-        page_rows = page_rows if limit is None else min(page_rows, limit)
-        pages = self.pages(**query | {"limit": page_rows, "allow_partial": False})
+    def repeat(self, source: FilePath, path: FilePath, *, page_rows: int = MAX_PAGE_ROWS) -> Export:
+        """Runs the query that the export `source` records on its snapshot, and writes `path`."""
+        recorded = Export.read(source)
+        pages = self._export_pages(recorded.query, page_rows)
         first = next(pages)
-        schema = first.to_arrow().schema
-        schema = schema.with_metadata({"snapshot": schema.metadata[b"snapshot"]})
-        unfinished, rows = Path(f"{os.fspath(path)}.{uuid4().hex}.tmp"), 0
-        try:
-            with (
-                pyarrow.parquet.ParquetWriter(unfinished, schema, compression="zstd") as writer,
-                ThreadPoolExecutor(1) as reader,
-            ):
-                page: Result | None = first
-                while page:
-                    hits = page.to_arrow().slice(0, None if limit is None else limit - rows)
-                    rows += len(hits)
-                    if page.truncated and rows != limit:
-                        raise Truncated(
-                            "more rows match than the 10,000 at which this ranking ends: "
-                            "narrow the filter, or ask for the best `limit=10_000`"
-                        )
-                    upcoming = reader.submit(next, pages if rows != limit else iter(()), None)
-                    writer.write_table(hits)
-                    page = upcoming.result()
-            unfinished.replace(path)
-        finally:
-            unfinished.unlink(missing_ok=True)
-        return Export(rows, first.snapshot)
+        if snapshots.id_of(first.snapshot) != snapshots.id_of(recorded.snapshot):
+            wanted = snapshots.id_of(recorded.snapshot)
+            raise NotFound(f"the recorded query no longer leads to snapshot {wanted}")
+        return export.write(path, recorded.query, first, pages)
+
+    def batch(
+        self,
+        queries: Iterable[Query],
+        *,
+        progress: bool | None = None,
+        skip_errors: bool = False,
+        **shared: Unpack[Query],
+    ) -> Batch:
+        """Runs many queries on one snapshot, for far less work than one by one.
+
+        Each is a dictionary of `search`'s arguments, which go before the `shared` ones. Only those
+        may name the snapshot. A query that fails raises its error, unless `skip_errors` is set. By
+        default a terminal or a notebook shows the `progress`.
+        """
+        common = request_for(shared)
+        choice = common.get("snapshot")
+        if not choice or "at_least" in choice:
+            newest = self.search(limit=0, select=[], at_least=shared.get("at_least")).snapshot
+            choice = newest and {"at_least": str(newest.snapshot_id)}
+        unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
+        requests = [request_for(unnamed | query) for query in queries]
+        sender = Sender(f"{self._path}/batch", requests, {"snapshot": choice}, skip_errors)
+        return sender.run(self._nodes, progress)
+
+    def _export_pages(self, query: Query, page_rows: int) -> Iterator[Result]:
+        limit = query.get("limit")
+        paged: Query = {"priority": "bulk", "deadline_ms": EXPORT_DEADLINE_MS, **query}
+        page_rows = page_rows if limit is None else min(page_rows, limit)
+        return self.pages(**paged | {"limit": page_rows, "allow_partial": False})
 
     def _search(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         choice = request.get("snapshot")
@@ -179,6 +188,6 @@ class Table:
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         answer = attempt.post(f"{self._path}/search", request)
         try:
-            return Result(answer)
-        except (ArrowException, OSError) as cause:
+            return Result(pa.ipc.open_stream(answer).read_all())
+        except (pa.ArrowException, OSError) as cause:
             raise Error(f"{attempt.node.url} did not answer with Arrow: {cause}") from cause

@@ -4,17 +4,19 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+import pyarrow as pa
 import urllib3
 
-from .errors import BadRequest, TemporaryError, Unreachable, error_in
-from .query import plain
+from .errors import TemporaryError, Unreachable, error_in
+from .query import encode
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 DEFAULT_DEADLINE_MS = 5_000
+LONGEST_DEADLINE_S = 60.0
 CONNECT_S = 2.0
 # A node answers by the query's deadline, so one that is silent for this much longer is stuck.
 GRACE_S = 2.0
@@ -54,6 +56,24 @@ class Node:
             raise error_in(self.url, reply.status, reply.data)
         return reply.data
 
+    def stream(self, path: str, body: bytes) -> Iterator[pa.Table]:
+        """Posts a batch, and gives each query's Arrow stream as it comes."""
+        timeout = urllib3.Timeout(connect=CONNECT_S, read=LONGEST_DEADLINE_S + GRACE_S)
+        try:
+            url = self._prefix + path
+            with self.pool.urlopen(
+                "POST", url, body, timeout=timeout, preload_content=False
+            ) as reply:
+                if reply.status != 200:
+                    raise error_in(self.url, reply.status, reply.data)
+                while (
+                    b"done" not in (answer := pa.ipc.open_stream(reply).read_all()).schema.metadata
+                ):
+                    yield answer
+        except (urllib3.exceptions.HTTPError, pa.ArrowException, OSError) as cause:
+            self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
+            raise Unreachable(f"{self.url}: {cause}") from cause
+
 
 @dataclass(frozen=True)
 class Attempt:
@@ -69,17 +89,11 @@ class Attempt:
 
     def post(self, path: str, request: dict[str, Any]) -> bytes:
         deadline_ms = min(self._left_ms(), request.get("deadline_ms", DEFAULT_DEADLINE_MS))
-        try:
-            body = _ENCODER.encode(request | {"deadline_ms": deadline_ms})
-        except ValueError as cause:
-            raise BadRequest("vector: its values must be finite") from cause
+        body = encode(request | {"deadline_ms": deadline_ms})
         return self.node.call(path, body.encode(), deadline_ms / 1e3)
 
     def _left_ms(self) -> int:
         return max(1, int((self.ends_at - time.monotonic()) * 1e3))
-
-
-_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=plain)
 
 
 class Nodes:

@@ -1,8 +1,9 @@
 """The arguments of a search, and the request that they make."""
 
+import json
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from typing import Any, Literal, Protocol, TypedDict
+from typing import Any, Literal, Protocol, TypedDict, cast
 
 from .errors import BadRequest
 from .snapshots import SnapshotLike, id_of
@@ -23,6 +24,8 @@ class Query(TypedDict, total=False):
     """Ranks by distance to the one row that a filter picks, or to the mean of several such rows."""
     unlike: str | Sequence[str] | None
     """Counter-examples, picked in the same way."""
+    max_distance: float | None
+    """Only rows whose score is at most this match."""
     vector_column: str | None
     text: str | None
     """Words that a row must hold. Without a vector, BM25 ranks."""
@@ -46,6 +49,8 @@ class Query(TypedDict, total=False):
     allow_partial: bool | None
     deadline_ms: int | None
     """How long a node may take before the next is tried."""
+    priority: Literal["normal", "bulk"] | None
+    """Bulk queries yield to others. Exports and batches are bulk."""
     cursor: str | None
     at_least: SnapshotLike | None
     """This snapshot or a descendant. Pass a PyIceberg table to read what you wrote to it."""
@@ -62,6 +67,7 @@ _PARTS = {
     "vector": ("vector", "values"),
     "like": ("vector", "like"),
     "unlike": ("vector", "unlike"),
+    "max_distance": ("vector", "max_distance"),
     "vector_column": ("vector", "column"),
     "text": ("text", "query"),
     "text_column": ("text", "column"),
@@ -71,6 +77,7 @@ _PARTS = {
     "ref": ("snapshot", "ref"),
     "as_of": ("snapshot", "as_of"),
 }
+SNAPSHOT_NAMES = [name for name, (field, _) in _PARTS.items() if field == "snapshot"]
 
 
 def request_for(query: Query) -> dict[str, Any]:
@@ -97,6 +104,22 @@ def request_for(query: Query) -> dict[str, Any]:
     if len(request.get("snapshot", ())) > 1:
         raise BadRequest("give only one of `at_least`, `snapshot`, `ref` and `as_of`")
     return request
+
+
+def query_for(request: dict[str, Any]) -> Query:
+    """The arguments that make `request`."""
+    query = {name: value for name, value in request.items() if not isinstance(value, dict)}
+    for name, (field, part) in _PARTS.items():
+        if part in request.get(field, {}):
+            query[name] = request[field][part]
+    return cast(Query, query)
+
+
+def encode(request: Any) -> str:
+    try:
+        return json.dumps(request, separators=(",", ":"), allow_nan=False, default=plain)
+    except ValueError as cause:
+        raise BadRequest("vector: its values and `max_distance` must be finite") from cause
 
 
 def plain(value: Any) -> Any:

@@ -1,7 +1,6 @@
-"""What a search and an export return."""
+"""What a search returns."""
 
 import json
-from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, cast
 
 import pyarrow as pa
@@ -17,8 +16,8 @@ if TYPE_CHECKING:
 class Result:
     """One snapshot's hits, best first: the selected columns, `_score`, `_file`, `_position`."""
 
-    def __init__(self, arrow_stream: bytes) -> None:
-        self._hits = pa.ipc.open_stream(arrow_stream).read_all()
+    def __init__(self, hits: pa.Table) -> None:
+        self._hits = hits
         about = {key.decode(): json.loads(text) for key, text in self._hits.schema.metadata.items()}
         self.snapshot: Snapshot | None = snapshots.parse(about["snapshot"])
         """None for a table that has no snapshot."""
@@ -62,11 +61,3 @@ class Result:
     def __repr__(self) -> str:
         snapshot_id = self.snapshot and self.snapshot.snapshot_id
         return f"<{len(self)} hits of snapshot {snapshot_id}: {', '.join(self._hits.column_names)}>"
-
-
-@dataclass(frozen=True)
-class Export:
-    """What an export wrote."""
-
-    rows: int
-    snapshot: Snapshot | None

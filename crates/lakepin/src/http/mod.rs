@@ -21,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 
 pub use access::{Access, OidcSettings};
 pub use error::ErrorBody;
-pub use request::without_byte_order_mark;
 pub use server::Server;
 pub use tables::ARROW_STREAM;
 
@@ -40,6 +39,7 @@ pub fn node_routes(app: App, access: Access) -> Router {
         .route("/v1/tables", get(tables::list))
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/search", post(tables::search))
+        .route("/v1/tables/{table}/batch", post(tables::batch))
         .route("/metrics", get(operations::metrics));
     let sign_in = access.sign_in_routes();
     access

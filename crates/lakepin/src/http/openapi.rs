@@ -8,7 +8,7 @@ use super::{operations, tables};
 
 #[derive(OpenApi)]
 #[openapi(
-    paths(tables::search, tables::list, tables::describe, operations::health, operations::readiness, operations::metrics),
+    paths(tables::search, tables::batch, tables::list, tables::describe, operations::health, operations::readiness, operations::metrics),
     security(("token" = []), ()),
 )]
 struct Document;

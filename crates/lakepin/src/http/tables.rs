@@ -1,5 +1,6 @@
 //! The routes that search and describe tables.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,11 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use lakepin_query::api::{
-    Answer, AnswerBody, ErrorCode, QueryError, SearchRequest, TableStatus, without_panic,
+    Answer, AnswerBody, BatchLine, BatchRequest, Encoding, ErrorCode, QueryError, SearchRequest,
+    TableStatus, without_panic,
 };
 use tracing::{Instrument, Level};
 
@@ -19,6 +23,7 @@ use super::client::Client;
 use super::{App, ErrorBody, request};
 
 pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
+const JSON_LINES: &str = "application/x-ndjson";
 const QUERY_ID_HEADER: &str = "x-request-id";
 const MAX_QUERY_ID_BYTES: usize = 128;
 const SLOW_QUERY: Duration = Duration::from_secs(1);
@@ -86,13 +91,12 @@ pub(super) async fn search(
     let id = given_id
         .filter(|id| id.len() <= MAX_QUERY_ID_BYTES)
         .map_or_else(|| format!("{:016x}", fastrand::u64(..)), str::to_owned);
-    let accepted = headers.get_all(header::ACCEPT).iter();
-    let as_arrow =
-        accepted.filter_map(|types| types.to_str().ok()).any(|types| types.contains(ARROW_STREAM));
+    let encoding = accepted(&headers);
 
     let answer = async {
-        let (request, arrival, _memory) = request::read(body, client).await?;
-        let encode = move |answer| encode(answer, as_arrow);
+        let (request, arrival, _memory) =
+            request::read(body, request::MAX_SEARCH_BYTES, client).await?;
+        let encode = move |answer| encode(answer, encoding);
         let outcome = app.node.search(&table, request, arrival, encode).await;
         log_outcome(outcome.as_ref().map(|(hits, _)| *hits), arrival.at.elapsed());
         Ok::<_, ErrorBody>(outcome?.1)
@@ -102,11 +106,48 @@ pub(super) async fn search(
     ([(QUERY_ID_HEADER, id)], response).into_response()
 }
 
+/// Run many searches on one snapshot of a table
+#[utoipa::path(post, path = "/v1/tables/{table}/batch",
+    params(("table" = String, Path, description = "`namespace.table`")),
+    request_body = BatchRequest,
+    responses(
+        (status = 200, description = "A line for each query in any order, and then a last one. \
+            If `Accept` asks for Arrow, each line is an Arrow stream instead",
+            content((BatchLine = "application/x-ndjson"), ("application/vnd.apache.arrow.stream"))),
+        (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
+    ),
+)]
+pub(super) async fn batch(
+    State(app): State<Arc<App>>,
+    table: TableName,
+    Client(client): Client,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ErrorBody> {
+    let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
+    let (request, arrival, memory) = request::read(body, request::MAX_BATCH_BYTES, client).await?;
+    let encoding = accepted(&headers);
+    let (content_type, ending) = match encoding {
+        Encoding::Json => (JSON_LINES, Some(Bytes::from_static(b"\n"))),
+        Encoding::Arrow => (ARROW_STREAM, None),
+    };
+    let lines = app.node.batch(&table, request, arrival, encoding).await?;
+    let chunks = lines.flat_map(move |line| {
+        let _held_until_the_end = &memory;
+        stream::iter([line].into_iter().chain(ending.clone()).map(Ok::<_, Infallible>))
+    });
+    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(chunks)).into_response())
+}
+
+fn accepted(headers: &HeaderMap) -> Encoding {
+    let mut types = headers.get_all(header::ACCEPT).iter().filter_map(|types| types.to_str().ok());
+    if types.any(|types| types.contains(ARROW_STREAM)) { Encoding::Arrow } else { Encoding::Json }
+}
+
 /// The number of hits, and the response.
-fn encode(answer: Answer, as_arrow: bool) -> Result<(usize, Response), QueryError> {
-    let hits = answer.body.hits.len();
-    let body = if as_arrow { answer.to_arrow() } else { answer.to_json() }?;
-    let content_type = if as_arrow { ARROW_STREAM } else { "application/json" };
+fn encode(answer: Answer, encoding: Encoding) -> Result<(usize, Response), QueryError> {
+    let (hits, body) = (answer.body.hits.len(), encoding.answer(answer)?);
+    let content_type = if encoding == Encoding::Arrow { ARROW_STREAM } else { "application/json" };
     Ok((hits, ([(header::CONTENT_TYPE, content_type)], body).into_response()))
 }
 

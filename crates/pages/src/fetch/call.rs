@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use lakepin_blocks::ObjectId;
+use lakepin_blocks::{Joining, ObjectId};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
@@ -66,7 +66,8 @@ impl<'a> Call<'a> {
             if let Err(refusal) = meter(found - std::mem::replace(&mut metered, found)) {
                 return Ok(Err(refusal));
             }
-            let (mut batch, bytes) = next_wave(wants.iter_mut().filter(|want| !want.is_met()));
+            let (mut batch, bytes) =
+                next_wave(wants.iter_mut().filter(|want| !want.is_met()), self.fetcher.joining);
             if batch.is_empty() {
                 break;
             }
@@ -105,7 +106,7 @@ impl<'a> Call<'a> {
         let mut wants: Vec<_> =
             missing.map(|page| Want::new(0, column.clone(), page, Vec::new())).collect();
         while !wants.is_empty() {
-            let (mut batch, bytes) = next_wave(wants.iter_mut());
+            let (mut batch, bytes) = next_wave(wants.iter_mut(), self.fetcher.joining);
             join_all(self.read(&mut batch, bytes, Purpose::Warming).await?).await;
             let done = batch.len();
             wants.drain(..done);
@@ -189,7 +190,7 @@ impl<'a> Call<'a> {
         bytes: u64,
         purpose: Purpose,
     ) -> Parsed<Vec<JoinHandle<()>>> {
-        let Fetcher { limits, shelf, page_loads, .. } = self.fetcher;
+        let Fetcher { limits, shelf, page_loads, joining, .. } = self.fetcher;
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
         // the others that joined.
@@ -208,7 +209,7 @@ impl<'a> Call<'a> {
         }
         ranges.extend(loads.iter().flat_map(Load::ranges));
         let source = self.file.source;
-        let wave = Arc::new(Wave::new(source, limits, ranges, reserved));
+        let wave = Arc::new(Wave::new(source, limits, joining.join(ranges), reserved));
         let spawn =
             |load: Load| tokio::spawn(load.run(wave.clone(), self.fetcher.clone(), purpose));
         let tasks = loads.into_iter().map(spawn).collect();
@@ -243,10 +244,13 @@ impl Coming {
 }
 
 /// The first of `wants` and as many more as fit in a wave, and the bytes that they take.
-fn next_wave<'a>(mut wants: impl Iterator<Item = &'a mut Want>) -> (Vec<&'a mut Want>, u64) {
+fn next_wave<'a>(
+    mut wants: impl Iterator<Item = &'a mut Want>,
+    joining: Joining,
+) -> (Vec<&'a mut Want>, u64) {
     let (mut wave, mut bytes) = (Vec::<&mut Want>::new(), 0);
     while let Some(want) = wants.next().filter(|_| bytes < WAVE_BYTES) {
-        bytes += want.wave_bytes(wave.last().map(|before| &**before));
+        bytes += want.wave_bytes(wave.last().map(|before| &**before), joining);
         wave.push(want);
     }
     (wave, bytes)

@@ -9,7 +9,7 @@ mod wave;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use lakepin_blocks::{Cache, ObjectId};
+use lakepin_blocks::{Cache, Joining, ObjectId};
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result};
@@ -65,6 +65,7 @@ pub struct Fetched {
 pub struct Fetcher {
     shelf: Arc<Shelf>,
     limits: Arc<Limits>,
+    joining: Joining,
     page_loads: Arc<Flights<Loaded>>,
     chunk_maps: Arc<Flights<Arc<Pages>>>,
 }
@@ -75,6 +76,7 @@ impl Fetcher {
         Self {
             shelf: Arc::new(Shelf::new(cache)),
             limits: Arc::new(Limits::new(None)),
+            joining: Joining::PROMPT,
             page_loads: Arc::default(),
             chunk_maps: Arc::default(),
         }
@@ -88,6 +90,11 @@ impl Fetcher {
             page_loads: Arc::default(),
             ..self.clone()
         }
+    }
+
+    /// The same fetcher, with another rule for which ranges share a request.
+    pub fn joining(self, joining: Joining) -> Self {
+        Self { joining, ..self }
     }
 
     /// Reads the rows at `positions`, which are sorted and distinct.

@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakepin_blocks::JOINED_GAP_BYTES;
-use lakepin_blocks::{CacheKey, Weight};
+use lakepin_blocks::{CacheKey, Joining, Weight};
 
 use super::kept::{Shelf, read_rows};
 use super::load::{Column, Loaded};
@@ -76,18 +75,18 @@ impl Want {
         self.excerpt.as_ref().map(|excerpt| excerpt.ranges().collect())
     }
 
-    /// The most bytes that this adds to a wave in which `before` comes just before it.
-    pub fn wave_bytes(&self, before: Option<&Self>) -> u64 {
-        let (dictionary_bytes, data_bytes) = self.page_bytes();
-        if let Some(excerpt) = &self.excerpt {
-            let with_gaps =
-                excerpt.ranges().map(|range| range.end - range.start + JOINED_GAP_BYTES);
-            return with_gaps.sum::<u64>().min(dictionary_bytes + data_bytes);
-        }
-        let has_dictionary = |want: &Self| {
-            want.column.id == self.column.id && want.excerpt.is_none() && want.page_bytes().0 > 0
-        };
-        data_bytes + if before.is_some_and(has_dictionary) { 0 } else { dictionary_bytes }
+    /// About how many bytes this adds to a wave in which `before` comes just before it.
+    pub fn wave_bytes(&self, before: Option<&Self>, joining: Joining) -> u64 {
+        let bytes = |ranges| joining.join(ranges).iter().map(|it| it.end - it.start).sum::<u64>();
+        let earlier = before.map(Self::ranges).unwrap_or_default();
+        bytes([&earlier[..], &self.ranges()].concat()).saturating_sub(bytes(earlier))
+    }
+
+    fn ranges(&self) -> Vec<Range<u64>> {
+        self.excerpt_ranges().unwrap_or_else(|| {
+            let (dictionary, data) = self.column.extents([self.page].into_iter());
+            dictionary.into_iter().chain(data).map(|extent| extent.range()).collect()
+        })
     }
 
     /// Takes the rows from the `stored` bytes of the excerpt. If those fail a checksum, the rows stay

@@ -7,7 +7,6 @@ use std::thread::available_parallelism;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use lakepin_blocks::join;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -76,13 +75,13 @@ pub struct Wave {
 }
 
 impl Wave {
+    /// The `joined` ranges ascend and do not overlap.
     pub fn new(
         source: &FileSource,
         limits: &Arc<Limits>,
-        ranges: Vec<Range<u64>>,
+        joined: Vec<Range<u64>>,
         reserved: OwnedSemaphorePermit,
     ) -> Self {
-        let joined = join(ranges);
         let is_bulk = joined.len() > USUAL_WAVE_REQUESTS;
         let request = |range: Range<u64>| {
             let (source, limits, wanted) = (source.clone(), limits.clone(), range.clone());

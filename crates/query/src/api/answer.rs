@@ -30,6 +30,9 @@ pub struct Answer {
 /// An answer as JSON.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AnswerBody {
+    /// In a batch, the query's place in the request, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub index: Option<usize>,
     /// The snapshot that everything in this answer reflects. Null for a table that has none.
     pub snapshot: Option<SnapshotName>,
     /// Best first.

@@ -5,11 +5,13 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use serde::de::value::MapAccessDeserializer;
-use serde::de::{Error, MapAccess, Visitor};
+use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch, parse_time};
+use crate::limits::BATCH_QUERIES;
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
     Ok(Option::deserialize(field)?.unwrap_or_default())
@@ -76,6 +78,32 @@ pub(super) fn snapshot<'de, D: Deserializer<'de>>(
         }
         _ => return Err(Error::custom(format!("give exactly {SHAPE}"))),
     }))
+}
+
+/// Stops at the limit, since a long list of tiny items would take far more memory than its text.
+pub(super) fn queries<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<Box<RawValue>>, D::Error> {
+    struct Queries;
+
+    impl<'de> Visitor<'de> for Queries {
+        type Value = Vec<Box<RawValue>>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a list of queries")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self::Value, A::Error> {
+            let mut queries = Vec::new();
+            while let Some(query) = list.next_element()? {
+                if queries.len() == BATCH_QUERIES {
+                    return Err(Error::custom(format!("at most {BATCH_QUERIES} queries")));
+                }
+                queries.push(query);
+            }
+            Ok(queries)
+        }
+    }
+
+    field.deserialize_seq(Queries)
 }
 
 /// A float is refused, since it has lost digits.

@@ -1,6 +1,8 @@
 //! What clients send and receive.
 
 mod answer;
+mod batch;
+mod body;
 mod error;
 mod fields;
 mod json;
@@ -10,6 +12,8 @@ mod time;
 
 pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
+pub use batch::{BatchLine, BatchRequest, Encoding};
+pub use body::{parse_body, without_byte_order_mark};
 pub use error::{ErrorCode, QueryError, without_panic};
 pub use json::JsonRows;
 pub use request::{

@@ -94,6 +94,10 @@ pub struct VectorSearch {
     #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<fields::Filters>)]
     pub unlike: Vec<String>,
+    /// Only rows whose score is at most this match. `count`, `facets` and pages then cover the rows
+    /// that the search finds, and the ranking does not end at 10,000 hits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_distance: Option<f64>,
 }
 
 /// The words to look for.

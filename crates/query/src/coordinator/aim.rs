@@ -14,6 +14,7 @@ use crate::failure::Result;
 use crate::protocol::{Example, Matching, RowId, Task};
 
 /// What a vector search aims at.
+#[derive(Clone)]
 pub struct Aim {
     pub session: u64,
     pub column: VectorColumn,
@@ -27,6 +28,8 @@ pub struct Aim {
     pub ceiling: f64,
     /// Whether the candidates must hold the best rows for certain.
     pub exhaustive: bool,
+    /// The only rows that may hit, in ascending order.
+    pub among: Option<Vec<RowId>>,
 }
 
 impl Aim {
@@ -39,35 +42,68 @@ impl Aim {
     }
 }
 
+impl Matching {
+    /// Those of its rows that `aim` allows.
+    pub fn for_aim(self, aim: Option<&Aim>) -> Self {
+        let Some(aim) = aim else { return self };
+        Self { except: aim.examples.clone(), among: aim.among.clone(), ..self }
+    }
+}
+
 impl Query<'_> {
     /// Finds the example rows, if there are any.
     pub async fn aim(&self, plan: &VectorPlan) -> Result<Aim> {
         let (session, column) = (fastrand::u64(..), plan.column);
-        let (ceiling, exhaustive) = (f64::INFINITY, self.request.exact);
-        let mut picked = self.examples(session, plan).await?;
+        let picked = self.examples(session, plan).await?;
         let examples = picked.iter().map(|example| example.row).collect();
-        if plan.values.is_none()
-            && let [Example { address, vector, .. }] = &mut picked[..]
-            && let Some(query) = vector.take()
-        {
-            let lone_example = Some(address.clone());
-            return Ok(Aim { session, column, query, examples, lone_example, ceiling, exhaustive });
-        }
-        let values = match &plan.values {
-            Some(values) if picked.is_empty() => values.clone(),
-            _ => self.vector_of_examples(plan, &picked).await?,
+        let (query, lone_example) = match (&plan.values, &picked[..]) {
+            (Some(values), []) => (Approximate { values: values.clone(), error: 0.0 }, None),
+            (None, [Example { address, vector: Some(code), .. }]) if !self.needs_all_within() => {
+                (code.clone(), Some(address.clone()))
+            }
+            _ => {
+                let values = self.vector_of_examples(plan, &picked).await?;
+                (Approximate { values, error: 0.0 }, None)
+            }
         };
-        let query = Approximate { values, error: 0.0 };
-        Ok(Aim { session, column, query, examples, lone_example: None, ceiling, exhaustive })
+        let ceiling = self.plan.max_distance.unwrap_or(f64::INFINITY);
+        let exhaustive = self.request.exact;
+        let aim = Aim {
+            session,
+            column,
+            query,
+            examples,
+            lone_example,
+            ceiling,
+            exhaustive,
+            among: None,
+        };
+        if ceiling.is_finite() && self.has_counts() { self.narrowed(aim).await } else { Ok(aim) }
+    }
+
+    /// For each of the `filters`, the rows that it picks. Two show that it picks too many.
+    pub async fn picked_rows(
+        &self,
+        session: u64,
+        filters: &[Predicate],
+        field: i32,
+    ) -> Result<Vec<Vec<Example>>> {
+        let mut picked = vec![Vec::new(); filters.len()];
+        for of_node in self.find_examples(session, filters.to_vec(), field).await? {
+            picked.iter_mut().zip(of_node).for_each(|(rows, more)| rows.extend(more));
+        }
+        Ok(picked)
     }
 
     /// The row of each filter of `like`, and then of `unlike`.
     async fn examples(&self, session: u64, plan: &VectorPlan) -> Result<Vec<Example>> {
-        let filters = plan.like.iter().chain(&plan.unlike).cloned().collect_vec();
-        let mut picked = filters.iter().map(|_| Vec::new()).collect_vec();
-        for of_node in self.find_examples(session, filters, plan.column.field).await? {
-            picked.iter_mut().zip(of_node).for_each(|(rows, more)| rows.extend(more));
-        }
+        let (filters, field) = ([&plan.like[..], &plan.unlike].concat(), plan.column.field);
+        let known =
+            |filter: &Predicate| self.shared?.examples.picked_by(&(field, filter.clone())).cloned();
+        let picked: Vec<_> = match filters.iter().map(known).collect() {
+            Some(picked) => picked,
+            None => self.picked_rows(session, &filters, field).await?,
+        };
         let only_row = |(index, rows): (usize, Vec<Example>)| {
             let cause = match rows.into_iter().at_most_one() {
                 Ok(Some(example)) if example.vector.is_some() => return Ok(example),
@@ -104,7 +140,7 @@ impl Query<'_> {
             return Ok(found);
         }
         let prefetch =
-            self.on_segments::<()>(session, self.vector_matching(&[]), Task::Prefetch { field });
+            self.on_segments::<()>(session, self.vector_matching(None), Task::Prefetch { field });
         let (found, _) = tokio::try_join!(find(true), prefetch)?;
         Ok(found.unwrap_or_default())
     }
@@ -116,6 +152,9 @@ impl Query<'_> {
         let mut like: Vec<_> = picked.iter().map(vector).try_collect()?;
         let unlike = like.split_off(plan.like.len());
         like.extend(plan.values.clone());
+        if like.len() == 1 && unlike.is_empty() {
+            return Ok(like.swap_remove(0));
+        }
         let (metric, values) = (plan.column.metric, combined(plan.column.metric, &like, &unlike));
         if !metric.can_rank(&values) || metric == Metric::Dot && values.iter().all(|v| *v == 0.0) {
             let cause = "the examples cancel out, which leaves no direction to search in";

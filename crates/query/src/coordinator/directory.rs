@@ -27,7 +27,10 @@ pub const FEW_SEGMENTS: u32 = 32;
 impl Query<'_> {
     /// The segments that may have a row that is `matching`.
     pub async fn segments_matching(&self, matching: &Matching) -> RowSet {
-        self.segments_with(matching.filter.as_ref(), matching.required_text()).await
+        match &matching.among {
+            Some(rows) => RowSet::from_sorted(rows.iter().map(|row| row.segment).dedup()),
+            None => self.segments_with(matching.filter.as_ref(), matching.required_text()).await,
+        }
     }
 
     /// The segments in which a row may pass `filter` and match `text`.

@@ -7,11 +7,12 @@ use iceberg::spec::Type;
 use itertools::Itertools;
 use lakepin_segment::filter::{Count, Key};
 
+use super::aim::Aim;
 use super::query::Query;
 use crate::api::{ErrorCode, Facet};
 use crate::failure::Result;
 use crate::limits::{FACET_VALUES, GROUPS};
-use crate::protocol::{Counting, Matching, RowId, Tally};
+use crate::protocol::{Counting, Tally};
 
 /// Those of an answer's counts that its request asks for.
 pub struct Counted {
@@ -21,17 +22,20 @@ pub struct Counted {
 }
 
 impl Query<'_> {
+    pub fn has_counts(&self) -> bool {
+        self.request.count || !self.plan.facets.is_empty()
+    }
+
     /// Counts the rows that could hit.
-    pub async fn count_and_facets(&self, except: &[RowId]) -> Result<Counted> {
+    pub async fn count_and_facets(&self, aim: Option<&Aim>) -> Result<Counted> {
         let (request, facets) = (self.request, &self.plan.facets);
         let counting = Counting {
             facets: facets.iter().map(|(expression, _)| expression.clone()).collect(),
             distinct_by: self.plan.distinct_by,
         };
         let mut sum = Tally::empty(&counting);
-        if request.count || !facets.is_empty() {
-            let matching = Matching { except: except.to_vec(), ..self.plan.matching.clone() };
-            let shares = self.shares(matching, counting).await?;
+        if self.has_counts() {
+            let shares = self.shares(self.plan.matching.clone().for_aim(aim), counting).await?;
             let tallies = shares.iter().map(|share| share.tally.clone());
             let is_light = self.plan.distinct_by.is_none();
             self.node.compute(is_light, || tallies.for_each(|more| sum += more)).await;

@@ -4,6 +4,7 @@
 //! from the data files' owners. Every call names that version, so no other can enter the answer.
 
 mod aim;
+mod batch;
 mod cursor;
 mod directory;
 mod facets;
@@ -17,9 +18,11 @@ mod recall;
 mod rounds;
 mod rows;
 mod scatter;
+mod shared;
 mod statistics;
 mod tallies;
 mod trace;
+mod within;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -72,8 +75,7 @@ impl Node {
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
         let outcome = self.coordinate(table, Arc::new(request), arrival, encode).await;
-        let code: &str = outcome.as_ref().map_or_else(|error| error.code.into(), |_| "ok");
-        metrics::counter!("lakepin_queries_total", "outcome" => code).increment(1);
+        count_outcome(&outcome);
         metrics::histogram!("lakepin_query_seconds").record(arrival.at.elapsed());
         outcome
     }
@@ -85,20 +87,13 @@ impl Node {
         Arrival { client, at: arrived }: Arrival,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
-        let deadline_ms = request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS);
-        if !(1..=limits::DEADLINE_MS).contains(&deadline_ms) {
-            return Err(plan::bad(
-                "deadline_ms",
-                format!("from 1 to {}, not {deadline_ms}", limits::DEADLINE_MS),
-            ));
-        }
-        let deadline = arrived + Duration::from_millis(deadline_ms);
+        let deadline = deadline_of(&request, arrived)?;
+        let deadline_ms = (deadline - arrived).as_millis();
         let late =
             || ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
         let decode = |text| Cursor::decode(text, self.cluster.key(), name, &request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
-        let names_snapshot = cursor.is_some()
-            || !matches!(request.snapshot, None | Some(SnapshotChoice::AtLeast(_)));
+        let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);
         let table = timeout_at(deadline, self.table_named(name)).await.map_err(|_| late())??;
         let for_client = |failure| match failure {
@@ -137,6 +132,26 @@ impl Node {
             }
         }
     }
+}
+
+fn names_one_snapshot(choice: &Option<SnapshotChoice>) -> bool {
+    !matches!(choice, None | Some(SnapshotChoice::AtLeast(_)))
+}
+
+fn deadline_of(request: &SearchRequest, arrived: Instant) -> Result<Instant, QueryError> {
+    let deadline_ms = request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS);
+    if !(1..=limits::DEADLINE_MS).contains(&deadline_ms) {
+        return Err(plan::bad(
+            "deadline_ms",
+            format!("from 1 to {}, not {deadline_ms}", limits::DEADLINE_MS),
+        ));
+    }
+    Ok(arrived + Duration::from_millis(deadline_ms))
+}
+
+fn count_outcome<T>(outcome: &Result<T, QueryError>) {
+    let code: &str = outcome.as_ref().map_or_else(|error| error.code.into(), |_| "ok");
+    metrics::counter!("lakepin_queries_total", "outcome" => code).increment(1);
 }
 
 /// All that a query needs to run on one version, on whichever thread its lane gives it.

@@ -8,12 +8,13 @@ use lakepin_segment::Address;
 use lakepin_segment::vector::{self, Candidate, Request, Search};
 
 use super::aim::Aim;
+use super::cursor::Progress;
 use super::plan::Ranking;
 use super::query::{Page, Query, Rest, hit};
 use super::rows::Rows;
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::{Matching, RowId, Task};
+use crate::protocol::{Matching, Place, SortKey, Task};
 
 /// The vectors of more candidates than this are not held at once.
 const RERANK_BYTES: usize = 32 << 20;
@@ -23,6 +24,11 @@ const SPARE_CONTENDERS: usize = 1024;
 const MOST_NARROW_COLUMNS: usize = 100;
 
 impl Aim {
+    /// How many rows' vectors may be held at once.
+    pub fn rows_at_once(&self) -> usize {
+        RERANK_BYTES.div_ceil(size_of_val(&self.query.values[..]).max(1))
+    }
+
     /// The rows whose true vectors are needed to score `candidates`.
     pub fn reads<'a>(&'a self, candidates: &'a [Candidate]) -> impl Iterator<Item = &'a Address> {
         candidates.iter().map(|candidate| &candidate.address).chain(&self.lone_example)
@@ -59,24 +65,50 @@ fn nearer((a, x): &(f64, Candidate), (b, y): &(f64, Candidate)) -> Ordering {
 
 impl Query<'_> {
     pub async fn nearest_page(&self, aim: &Aim) -> Result<Page> {
-        let returned = self.progress.hits.min(limits::HITS);
-        let limit = self.plan.limit.min(limits::HITS - returned);
-        let id = Candidate::id;
-        let mut candidates =
-            self.candidates(aim, returned + limit + 1, self.plan.distinct_by).await?;
-        candidates.retain(|candidate| !self.progress.has_seen(id(candidate)));
+        let (Self { progress, plan, .. }, id) = (self, Candidate::id);
+        let is_deep = self.is_deep_page();
+        let (limit, candidates) = if is_deep {
+            (plan.limit, self.beyond_cursor(aim).await?)
+        } else {
+            let returned = progress.hits.min(limits::HITS);
+            let limit = plan.limit.min(limits::HITS - returned);
+            let mut found = self.candidates(aim, returned + limit + 1, plan.distinct_by).await?;
+            found.retain(|candidate| !progress.has_seen(id(candidate)));
+            (limit, found)
+        };
         let more = candidates.iter().map(id).unique().nth(limit).is_some();
-        let candidates = self.contenders(aim, candidates, limit).await?;
+        // Only its exact score tells whether one more row lies within `max_distance`.
+        let depth = limit + usize::from(plan.max_distance.is_some());
+        let candidates = self.contenders(aim, candidates, depth).await?;
 
-        let fields = self.plan.select.iter().copied().chain([aim.column.field]).unique().collect();
-        let rows = self.fetch(aim.reads(&candidates), fields).await?;
-        let mut ids = HashSet::default();
+        let fields = plan.select.iter().copied().chain([aim.column.field]).unique().collect();
+        let rows = self.fetch(aim.reads(&candidates).collect_vec(), fields).await?;
         let mut best = aim.rerank(candidates, &rows)?;
-        best.retain(|(_, candidate)| ids.len() < limit && ids.insert(id(candidate)));
-        let hits =
-            best.into_iter().map(|(distance, candidate)| hit(candidate.address, Some(distance)));
-        let rest = Rest::up_to_limit(more, self.progress.seeing(ids));
-        rows.page(hits.collect(), &self.plan.select, rest)
+        let mut ids = HashSet::default();
+        best.retain(|(score, row)| {
+            *score <= aim.ceiling && ids.len() < depth && ids.insert(id(row))
+        });
+        let has_more_within = best.len() > limit;
+        best.truncate(limit);
+        let next = match best.last() {
+            Some((score, row)) if is_deep => {
+                let last = Place { key: SortKey::Score(*score), address: row.address.clone() };
+                Progress {
+                    hits: progress.hits + best.len(),
+                    last: Some(last),
+                    ..(*progress).clone()
+                }
+            }
+            None => (*progress).clone(),
+            _ => progress.seeing(best.iter().map(|(_, row)| id(row))),
+        };
+        let rest = match plan.max_distance {
+            None => Rest::up_to_limit(more, next),
+            Some(_) if has_more_within => Rest::Next(next),
+            Some(_) => Rest::None,
+        };
+        let hits = best.into_iter().map(|(score, row)| hit(row.address, Some(score)));
+        rows.page(hits.collect(), &plan.select, rest)
     }
 
     /// Those of `candidates` that may be among the nearest `depth`. Any number may be too close for
@@ -88,7 +120,7 @@ impl Query<'_> {
         depth: usize,
     ) -> Result<Vec<Candidate>> {
         Candidate::keep_best(&mut candidates, depth);
-        let at_once = RERANK_BYTES.div_ceil(size_of_val(&aim.query.values[..]).max(1));
+        let at_once = aim.rows_at_once();
         let fetched_whole = match self.plan.select.len() {
             ..=MOST_NARROW_COLUMNS => at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth),
             _ => depth + depth / 4,
@@ -125,7 +157,7 @@ impl Query<'_> {
         while let Some(round) = search.round().cloned() {
             let request = search.request().clone();
             let task = Task::Nearest { field: column.field, request, round, distinct_by };
-            let (session, matching) = (aim.session, self.vector_matching(&aim.examples));
+            let (session, matching) = (aim.session, self.vector_matching(Some(aim)));
             let found = match search.segments() {
                 Some(segments) => self.on_these_segments(segments, session, matching, task).await?,
                 None => self.on_segments(session, matching, task).await?,
@@ -136,9 +168,9 @@ impl Query<'_> {
     }
 
     /// The rows that the vector ranks. The search itself passes over those that have no vector.
-    pub fn vector_matching(&self, except: &[RowId]) -> Matching {
+    pub fn vector_matching(&self, aim: Option<&Aim>) -> Matching {
         let Matching { filter, text, .. } = &self.plan.matching;
         let text = text.clone().filter(|_| !matches!(self.plan.ranking, Ranking::Fusion(_)));
-        Matching { filter: filter.clone(), text, except: except.to_vec(), ..Matching::default() }
+        Matching { filter: filter.clone(), text, ..Matching::default() }.for_aim(aim)
     }
 }

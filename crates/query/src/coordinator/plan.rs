@@ -17,8 +17,6 @@ use crate::limits;
 use crate::mount::Version;
 use crate::protocol::{Matching, Order};
 
-const DEFAULT_LIMIT: usize = 10;
-
 type Result<T> = std::result::Result<T, QueryError>;
 
 /// A request that can run on one index version.
@@ -27,6 +25,7 @@ pub struct Plan {
     /// The rows that `count` counts, but for the example rows.
     pub matching: Matching,
     pub ranking: Ranking,
+    pub max_distance: Option<f64>,
     pub limit: usize,
     pub select: Vec<i32>,
     pub distinct_by: Option<i32>,
@@ -70,8 +69,13 @@ impl Plan {
             text: request.text.as_ref().map(|text| names.text(text)).transpose()?,
             vector: vector.as_ref().map(|vector| vector.column.field),
             either: request.rank.is_some(),
-            except: Vec::new(),
+            ..Matching::default()
         };
+        let max_distance = request.vector.as_ref().and_then(|vector| vector.max_distance);
+        if max_distance.is_some() && request.rank.is_some() {
+            let cause = "fusion also ranks rows by their words alone: leave out one of the two";
+            return Err(bad("vector.max_distance", cause));
+        }
         let ranking = match (vector, &request.text, &request.order_by, request.rank) {
             (Some(_), _, Some(_), _) => {
                 return Err(bad("order_by", "the vector already ranks the hits"));
@@ -83,7 +87,7 @@ impl Plan {
             (_, Some(_), ..) => Ranking::Bm25,
             _ => Ranking::Sorted(Order::Address),
         };
-        let limit = request.limit.map_or(DEFAULT_LIMIT, |limit| limit as usize);
+        let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
         if limit > limits::HITS {
             return Err(bad(
                 "limit",
@@ -97,6 +101,7 @@ impl Plan {
         Ok(Self {
             matching,
             ranking,
+            max_distance,
             limit,
             select: match &request.select {
                 Some(select) => names.select(select)?,

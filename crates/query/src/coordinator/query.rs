@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::cursor::{Cursor, Progress};
 use super::plan::{Plan, Ranking};
 use super::scatter::{Outcome, Stage, scatter};
+use super::shared::Shared;
 use super::trace::Trace;
 use crate::admission::Reservation;
 use crate::api::{Answer, AnswerBody, Hit, QueryError, SearchRequest, Skipped};
@@ -41,6 +42,8 @@ pub struct Query<'a> {
     pub deadline: Instant,
     /// The blocks of the directory that it has fetched.
     pub directory_reads: Reads,
+    /// Present in a batch.
+    pub shared: Option<&'a Shared>,
     trace: Mutex<Trace>,
     skipped: Mutex<Vec<Skipped>>,
 }
@@ -92,6 +95,7 @@ impl<'a> Query<'a> {
             progress,
             deadline: time.end,
             directory_reads: Reads::new(node.cache.clone()),
+            shared: None,
             trace,
             skipped,
         })
@@ -102,7 +106,6 @@ impl<'a> Query<'a> {
             Ranking::Nearest(vector) | Ranking::Fusion(vector) => Some(self.aim(vector).await?),
             _ => None,
         };
-        let except = aim.as_ref().map_or(&[][..], |aim| &aim.examples);
         let page = async {
             match (&self.plan.ranking, &aim) {
                 (Ranking::Fusion(_), Some(aim)) => self.fused_page(aim).await,
@@ -112,7 +115,7 @@ impl<'a> Query<'a> {
             }
         };
         let (Page { hits, rows, memory, rest }, counted) =
-            tokio::try_join!(page, self.count_and_facets(except))?;
+            tokio::try_join!(page, self.count_and_facets(aim.as_ref()))?;
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
             let (root, snapshot) = (version.name.root, lakepin_blocks::to_bytes(&request.snapshot));
@@ -122,6 +125,7 @@ impl<'a> Query<'a> {
         };
         let skipped = self.skipped.into_inner().into_iter();
         let body = AnswerBody {
+            index: None,
             snapshot: version.snapshot_name(as_written),
             hits,
             skipped: skipped.unique_by(|it| (it.segment.clone(), it.file.clone())).collect(),
@@ -140,9 +144,12 @@ impl<'a> Query<'a> {
         Ok(Answer { body, rows, memory })
     }
 
-    /// A fused score follows from the ranks of all rows, so leaving any out would falsify it.
+    /// A fused score follows from the ranks of all rows, so leaving any out would falsify it. The same
+    /// holds for what is worked out from all the rows within `max_distance`.
     pub fn may_skip(&self) -> bool {
-        self.request.allow_partial && !matches!(self.plan.ranking, Ranking::Fusion(_))
+        self.request.allow_partial
+            && !matches!(self.plan.ranking, Ranking::Fusion(_))
+            && !self.needs_all_within()
     }
 
     /// Whether any of its calls so far has waited for the store.

@@ -45,6 +45,11 @@ impl Query<'_> {
         fields: Vec<i32>,
     ) -> Result<Rows> {
         let addresses = addresses.into_iter().cloned().sorted_unstable().dedup().collect_vec();
+        if let Some(shared) = self.shared.filter(|_| !self.request.explain)
+            && let Some(rows) = shared.rows(&addresses, &fields, self.deadline).await
+        {
+            return Ok(rows);
+        }
         let columns = Selection { fields, as_written: self.as_written };
         let schema = self.version.projection(&columns)?.schema().clone();
         let mut rows = Rows {
@@ -154,6 +159,23 @@ impl Rows {
         self.places.extend(addresses.into_iter().zip((0..).map(|row| (self.batches.len(), row))));
         self.batches.push(batch);
         Ok(())
+    }
+
+    /// Those at `addresses`. They share the memory of the whole.
+    pub fn part(&self, addresses: Vec<Address>) -> Self {
+        let placed = |address| Some((*self.places.get(&address)?, address));
+        Self {
+            fields: self.fields.clone(),
+            schema: self.schema.clone(),
+            batches: self.batches.clone(),
+            places: addresses
+                .into_iter()
+                .filter_map(placed)
+                .map(|(at, address)| (address, at))
+                .collect(),
+            bytes: 0,
+            memory: Vec::new(),
+        }
     }
 
     pub fn holds(&self, address: &Address) -> bool {

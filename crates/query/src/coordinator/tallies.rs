@@ -29,8 +29,9 @@ impl Query<'_> {
         let (cache, entries) = (&self.node.cache, &self.version.root.segments);
         let id_of = |segment: u32| entries[segment as usize].live_rows_id();
         let question = to_bytes(&(&self.version.name.table, &matching, &counting));
-        // An example row is named by its segment's index, which holds in one version only.
-        let key = matching.except.is_empty().then(|| (ObjectId::derived(question), 0));
+        // A row is named by its segment's index, which holds in one version only.
+        let names_no_row = matching.except.is_empty() && matching.among.is_none();
+        let key = names_no_row.then(|| (ObjectId::derived(question), 0));
         let kept = key.and_then(|key| cache.value(key)?.downcast::<Shares>().ok());
 
         let mut uncounted: HashMap<ObjectId, u32> = HashMap::default();

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::{LIGHT_SEGMENTS, Leaf, Scope};
 use crate::mount::MountedSegment;
-use crate::protocol::{Order, RowId, Step, Task};
+use crate::protocol::{Matching, Order, Step, Task};
 
 /// The whole row map of such a segment takes one short read.
 const SMALL_SEGMENT_ROWS: u32 = 1 << 16;
@@ -80,15 +80,22 @@ impl Matches {
     }
 }
 
-/// Removes the example rows, which are known only after the other matches are.
-pub(super) fn leave_out(scopes: &mut [Scope], examples: &[RowId]) {
-    for scope in scopes {
-        let own = examples.iter().filter(|row| row.segment == scope.index).map(|row| row.number);
+/// Applies the lists of rows that earlier steps have made: the examples, and the only ones allowed.
+pub(super) fn narrow(scopes: &mut Vec<Scope>, Matching { except, among, .. }: &Matching) {
+    for scope in scopes.iter_mut() {
+        let own = except.iter().filter(|row| row.segment == scope.index).map(|row| row.number);
         let matched: RowSet = own.filter(|number| scope.rows.contains(*number)).collect();
         if !matched.is_empty() {
             scope.rows = scope.rows.and_not(&matched);
         }
+        if let Some(among) = among {
+            let from = &among[among.partition_point(|row| row.segment < scope.index)..];
+            let own =
+                from.iter().take_while(|row| row.segment == scope.index).map(|row| row.number);
+            scope.rows = own.filter(|number| scope.rows.contains(*number)).collect();
+        }
     }
+    scopes.retain(|scope| !scope.rows.is_empty());
 }
 
 fn matching_rows(

@@ -151,7 +151,7 @@ impl Leaf<'_> {
     ) -> Result<T> {
         self.drive_matching(session, |scopes| {
             let mut scopes = scopes?;
-            matching::leave_out(&mut scopes, &self.step.matching.except);
+            matching::narrow(&mut scopes, &self.step.matching);
             compute(&session.reads, &scopes)
         })
         .await

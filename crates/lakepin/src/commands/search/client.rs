@@ -6,7 +6,8 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, SearchRequest};
-use reqwest::{Certificate, Url, header};
+use reqwest::{Certificate, Response, Url, header};
+use serde::Serialize;
 
 use crate::exit;
 use crate::http::ErrorBody;
@@ -19,7 +20,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Client {
     http: reqwest::Client,
-    /// The first is the one to try next.
+    /// The table's on each node. The first is the one to try next.
     urls: Vec<Url>,
     token: Option<String>,
     retries: u32,
@@ -51,7 +52,6 @@ impl Client {
                 "v1",
                 "tables",
                 &table.to_string(),
-                "search",
             ]);
             Some(url)
         };
@@ -81,34 +81,60 @@ impl Client {
         request: &SearchRequest,
         media_type: &str,
     ) -> anyhow::Result<Bytes> {
-        for failures in 0..self.retries {
-            match self.send(request, media_type).await {
-                Err(error) if exit::is_worth_a_retry(&error) => {
-                    tracing::debug!("retrying: {error:#}")
-                }
-                outcome => return outcome,
+        let mut failures = 0;
+        loop {
+            let body = async {
+                let response = self.post("search", request, media_type).await?;
+                response.bytes().await.with_context(|| self.unanswered())
+            };
+            match body.await {
+                Ok(body) => return Ok(body),
+                Err(error) => self.prepare_retry(error, &mut failures).await?,
             }
-            self.urls.rotate_left(1);
-            tokio::time::sleep(FIRST_PAUSE * (1 << failures.min(6))).await;
         }
-        self.send(request, media_type).await
     }
 
-    async fn send(&self, request: &SearchRequest, media_type: &str) -> anyhow::Result<Bytes> {
-        let url = &self.urls[0];
+    /// Pauses and turns to the next node, unless `error` is final or the retries are used up.
+    pub async fn prepare_retry(
+        &mut self,
+        error: anyhow::Error,
+        failures: &mut u32,
+    ) -> anyhow::Result<()> {
+        if *failures >= self.retries || !exit::is_worth_a_retry(&error) {
+            return Err(error);
+        }
+        tracing::debug!("retrying: {error:#}");
+        self.urls.rotate_left(1);
+        tokio::time::sleep(FIRST_PAUSE * (1 << (*failures).min(6))).await;
+        *failures += 1;
+        Ok(())
+    }
+
+    pub fn unanswered(&self) -> String {
+        format!("no answer from {} (set --url?)", self.urls[0].origin().ascii_serialization())
+    }
+
+    /// The response of one of the table's routes, unless it is an error.
+    pub async fn post(
+        &self,
+        route: &str,
+        request: &impl Serialize,
+        media_type: &str,
+    ) -> anyhow::Result<Response> {
+        let mut url = self.urls[0].clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").push(route);
         let mut post = self.http.post(url.clone()).header(header::ACCEPT, media_type).json(request);
         if let Some(token) = &self.token {
             post = post.bearer_auth(token);
         }
-        let unanswered =
-            || format!("no answer from {} (set --url?)", url.origin().ascii_serialization());
+        let unanswered = || self.unanswered();
         let response =
             post.send().await.map_err(reqwest::Error::without_url).with_context(unanswered)?;
         let status = response.status();
-        let body = response.bytes().await.with_context(unanswered)?;
         if status.is_success() {
-            return Ok(body);
+            return Ok(response);
         }
+        let body = response.bytes().await.with_context(unanswered)?;
         match serde_json::from_slice::<ErrorBody>(&body) {
             Ok(ErrorBody { error }) => {
                 let code = <&str>::from(error.code);

@@ -9,23 +9,30 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use arrow::array::{Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use clap::ValueEnum;
 use indexmap::IndexMap;
-use lakepin_query::api::{AnswerBody, Hit};
+use lakepin_query::api::{AnswerBody, Hit, SearchRequest};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tempfile::TempPath;
 
 use super::csv;
+use super::record::Record;
 use crate::exit;
 use crate::http::ARROW_STREAM;
 
 const FOREIGN_ANSWER: &str = "the answer is not lakepin's";
+const OTHER_COLUMNS: &str =
+    "the queries select different columns, which one file of this format cannot hold";
 const MAX_CELL_CHARS: usize = 200;
 /// Bounds the memory that an export takes.
 const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
@@ -49,7 +56,9 @@ pub struct Output {
     sink: BufWriter<Sink>,
     /// The file being written, and the name that it gets when it is whole.
     file: Option<(TempPath, PathBuf)>,
-    needs_header: bool,
+    /// Those of the first page, where all pages must have the same.
+    columns: Option<SchemaRef>,
+    query: Option<SearchRequest>,
     /// It writes to memory, from which each page moves on to `sink`.
     parquet: Option<ArrowWriter<Vec<u8>>>,
 }
@@ -73,7 +82,14 @@ impl Output {
                 (Box::new(io::stdout()) as Sink, None)
             }
         };
-        Ok(Self { format, sink: BufWriter::new(sink), file, needs_header: true, parquet: None })
+        Ok(Self {
+            format,
+            sink: BufWriter::new(sink),
+            file,
+            columns: None,
+            query: None,
+            parquet: None,
+        })
     }
 
     pub fn is_terminal(&self) -> bool {
@@ -94,78 +110,79 @@ impl Output {
         }
         if self.media_type() == ARROW_STREAM {
             let about = StreamReader::try_new(body, None)?.schema().metadata.clone();
-            return Ok(answer_of(about)?.next_cursor);
+            return Ok(from_metadata::<Onward>(about)?.next_cursor);
         }
         Ok(serde_json::from_slice::<Onward>(body).context(FOREIGN_ANSWER)?.next_cursor)
     }
 
-    /// Writes an answer's hits. Returns their number, and the answer without them.
-    pub fn write_page(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
-        match self.format {
-            Format::Csv => self.write_csv(body),
-            Format::Parquet => self.write_parquet(body),
-            Format::Table => self.write_json(body, |_, hits| Ok(as_table(hits)?.into())),
-            Format::Json => self.write_json(body, |body, _| Ok([body, b"\n"].concat())),
-            Format::Jsonl => self.write_json(body, |_, hits| as_lines(hits)),
-        }
+    /// Makes a Parquet file record `query`, which stands for all hits if it has no `limit`.
+    pub fn record(&mut self, query: SearchRequest) {
+        self.query = Some(query);
     }
 
-    fn write_json(
+    /// Writes an answer's hits, with the number of their `query` in a batch. Returns how many there
+    /// are, and the answer without them.
+    pub fn write_page(
         &mut self,
         body: Bytes,
-        render: fn(&[u8], &[Hit]) -> anyhow::Result<Vec<u8>>,
+        query: Option<usize>,
     ) -> anyhow::Result<(u64, AnswerBody)> {
-        let mut answer: AnswerBody = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
-        let hits = std::mem::take(&mut answer.hits);
-        self.sink.write_all(&render(&body, &hits)?)?;
-        Ok((hits.len() as u64, answer))
+        if self.media_type() == ARROW_STREAM {
+            let (hits, answer) = read_arrow(&body, query)?;
+            let is_first = self.columns.is_none();
+            let columns = self.columns.get_or_insert_with(|| hits.schema());
+            ensure!(*columns == hits.schema(), exit::usage(OTHER_COLUMNS));
+            if is_first && self.format == Format::Csv {
+                csv::write_header(columns, &mut self.sink)?;
+            }
+            match self.format {
+                Format::Csv => csv::write_rows(&hits, &mut self.sink)?,
+                _ => self.write_parquet(&hits, &answer)?,
+            }
+            return Ok((hits.num_rows() as u64, answer));
+        }
+        let answer = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
+        let mut answer = AnswerBody { index: query, ..answer };
+        match self.format {
+            Format::Table => {
+                query.map(|query| writeln!(self.sink, "query {query}")).transpose()?;
+                self.sink.write_all(as_table(&answer.hits)?.as_bytes())?;
+            }
+            Format::Jsonl => {
+                for hit in &answer.hits {
+                    write_line(&QueryHit { query, hit }, &mut self.sink)?;
+                }
+            }
+            _ => write_line(&answer, &mut self.sink)?,
+        }
+        Ok((std::mem::take(&mut answer.hits).len() as u64, answer))
     }
 
-    fn write_csv(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
-        let batches = StreamReader::try_new(&body[..], None)?;
-        let schema = batches.schema();
-        if std::mem::take(&mut self.needs_header) {
-            csv::write_header(&schema, &mut self.sink)?;
-        }
-        let mut hit_count = 0;
-        for batch in batches {
-            let batch = batch?;
-            csv::write_rows(&batch, &mut self.sink)?;
-            hit_count += batch.num_rows() as u64;
-        }
-        Ok((hit_count, answer_of(schema.metadata.clone())?))
-    }
-
-    fn write_parquet(&mut self, body: Bytes) -> anyhow::Result<(u64, AnswerBody)> {
-        let batches = StreamReader::try_new(&body[..], None)?;
-        let mut schema = Arc::unwrap_or_clone(batches.schema());
-        let about = std::mem::take(&mut schema.metadata);
+    fn write_parquet(&mut self, hits: &RecordBatch, answer: &AnswerBody) -> anyhow::Result<()> {
         let writer = match &mut self.parquet {
             Some(writer) => writer,
             None => {
+                let mut about =
+                    vec![("snapshot".to_owned(), serde_json::to_string(&answer.snapshot)?)];
+                if let Some(query) = &self.query {
+                    let recorded = Record::new(query, answer).query;
+                    about.push(("query".into(), serde_json::to_string(&recorded)?));
+                }
                 // Arrow's readers show the schema's metadata, and other readers the file's.
-                let snapshot = about.get("snapshot").cloned().context(FOREIGN_ANSWER)?;
-                schema.metadata.insert("snapshot".into(), snapshot.clone());
-                let snapshot = KeyValue::new("snapshot".into(), snapshot);
+                let schema =
+                    Schema::clone(&hits.schema()).with_metadata(about.iter().cloned().collect());
+                let pairs = about.into_iter().map(|(key, value)| KeyValue::new(key, value));
                 let properties = WriterProperties::builder()
                     .set_compression(Compression::ZSTD(Default::default()))
                     .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
-                    .set_key_value_metadata(Some(vec![snapshot]));
-                self.parquet.insert(ArrowWriter::try_new(
-                    Vec::new(),
-                    schema.into(),
-                    Some(properties.build()),
-                )?)
+                    .set_key_value_metadata(Some(pairs.collect()));
+                let writer =
+                    ArrowWriter::try_new(Vec::new(), schema.into(), Some(properties.build()))?;
+                self.parquet.insert(writer)
             }
         };
-        let mut hit_count = 0;
-        for batch in batches {
-            let batch = batch?;
-            writer.write(&batch)?;
-            hit_count += batch.num_rows() as u64;
-        }
-        self.sink.write_all(&std::mem::take(writer.inner_mut()))?;
-        Ok((hit_count, answer_of(about)?))
+        writer.write(hits)?;
+        Ok(self.sink.write_all(&std::mem::take(writer.inner_mut()))?)
     }
 
     pub fn finish(mut self) -> anyhow::Result<()> {
@@ -192,8 +209,23 @@ fn open(path: &Path) -> io::Result<(Sink, Option<(TempPath, PathBuf)>)> {
     Ok((Box::new(file), Some((draft, path))))
 }
 
+/// An Arrow answer's hits, with the number of their `query` if there is one, and the rest of it.
+fn read_arrow(body: &[u8], query: Option<usize>) -> anyhow::Result<(RecordBatch, AnswerBody)> {
+    let hits = StreamReader::try_new(body, None)?.next().context(FOREIGN_ANSWER)??;
+    let (schema, mut columns, rows) = hits.into_parts();
+    let mut fields = schema.fields().to_vec();
+    if let Some(query) = query {
+        fields.push(Field::new("_query", DataType::Int64, true).into());
+        columns.push(Arc::new(Int64Array::from_value(query as i64, rows)));
+    }
+    let hits = RecordBatch::try_new(Schema::new(fields).into(), columns)?;
+    Ok((hits, from_metadata(schema.metadata.clone())?))
+}
+
 /// An Arrow answer's schema holds the answer's other fields, each as JSON.
-fn answer_of(mut about: HashMap<String, String>) -> serde_json::Result<AnswerBody> {
+pub fn from_metadata<T: DeserializeOwned>(
+    mut about: HashMap<String, String>,
+) -> serde_json::Result<T> {
     about.insert("hits".into(), "[]".into());
     let fields = about.into_iter().map(|(name, json)| Ok((name, serde_json::from_str(&json)?)));
     serde_json::from_value(fields.collect::<serde_json::Result<serde_json::Map<_, _>>>()?.into())
@@ -209,13 +241,17 @@ pub fn cells(row: &[u8]) -> serde_json::Result<IndexMap<String, Option<String>>>
     row.into_iter().map(|(name, value)| Ok((name, text(value.get())?))).collect()
 }
 
-fn as_lines(hits: &[Hit]) -> anyhow::Result<Vec<u8>> {
-    let mut lines = Vec::new();
-    for hit in hits {
-        serde_json::to_writer(&mut lines, hit)?;
-        lines.push(b'\n');
-    }
-    Ok(lines)
+#[derive(Serialize)]
+struct QueryHit<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    query: Option<usize>,
+    #[serde(flatten)]
+    hit: &'a Hit,
+}
+
+fn write_line(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, value)?;
+    writeln!(out)
 }
 
 fn as_table(hits: &[Hit]) -> anyhow::Result<String> {

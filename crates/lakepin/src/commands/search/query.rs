@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use chrono::{DateTime, Utc};
 use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId, parse_time};
 
@@ -10,7 +10,7 @@ use super::vector_file;
 use crate::commands::column_list::{ColumnList, names};
 use crate::exit;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Query")]
 pub struct Query {
     /// Rank by distance to the one row that this filter picks. Repeat it for several examples
@@ -22,6 +22,9 @@ pub struct Query {
     /// Rank by distance to this vector: a JSON array, a .json or .npy file, or - for standard input
     #[arg(long, value_name = "VECTOR", group = "ranking")]
     vector: Option<String>,
+    /// Only rows whose score is at most this match. Such a ranking does not end at 10,000 hits
+    #[arg(long, value_name = "SCORE", allow_negative_numbers = true)]
+    max_distance: Option<f64>,
     /// The vector column [default: the index's first]
     #[arg(long, value_name = "COL")]
     vector_column: Option<String>,
@@ -92,13 +95,22 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn into_request(self) -> anyhow::Result<SearchRequest> {
-        let base: SearchRequest = match &self.request {
+    /// The request that the flags make.
+    pub fn request(&self) -> anyhow::Result<SearchRequest> {
+        self.applied_to(match &self.request {
             Some(file) => super::read_input(file)
                 .and_then(|json| Ok(serde_json::from_slice(&json)?))
                 .context(exit::usage(format!("cannot read {}", file.display())))?,
             None => SearchRequest::default(),
-        };
+        })
+    }
+
+    /// `base` with the fields that flags replace.
+    pub fn applied_to(&self, base: SearchRequest) -> anyhow::Result<SearchRequest> {
+        self.clone().replace_fields(base)
+    }
+
+    fn replace_fields(self, base: SearchRequest) -> anyhow::Result<SearchRequest> {
         let values = self.vector.as_deref().map(vector_file::read).transpose();
         let values = values.context(exit::usage("cannot read --vector"))?;
         let (mut vector, mut text) = (base.vector, base.text);
@@ -109,6 +121,11 @@ impl Query {
         if !self.unlike.is_empty() {
             let needs = exit::usage("--unlike needs --vector or --like");
             vector.as_mut().context(needs)?.unlike = self.unlike;
+        }
+        if let Some(score) = self.max_distance {
+            ensure!(score.is_finite(), exit::usage("--max-distance must be a finite number"));
+            let needs = exit::usage("--max-distance needs --vector or --like");
+            vector.as_mut().context(needs)?.max_distance = Some(score);
         }
         if let Some(query) = self.text {
             text.get_or_insert_default().query = query;

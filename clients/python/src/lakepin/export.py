@@ -1,0 +1,81 @@
+"""Parquet files of hits, which record the query and the snapshot that gave them."""
+
+import json
+import os
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeAlias
+from uuid import uuid4
+
+from . import snapshots
+from .errors import BadRequest, Truncated
+from .query import Query, encode, query_for, request_for
+from .result import Result
+from .snapshots import Snapshot
+
+FilePath: TypeAlias = str | os.PathLike[str]
+
+# The fields of a request that have no say in which rows are written.
+_UNRECORDED = ("allow_partial", "count", "cursor", "deadline_ms", "explain", "facets", "priority")
+
+
+@dataclass(frozen=True)
+class Export:
+    """What an export wrote."""
+
+    rows: int
+    snapshot: Snapshot | None
+    query: Query
+    """The arguments that give these rows again. They name the snapshot."""
+
+    @classmethod
+    def read(cls, path: FilePath) -> "Export":
+        """What a file says of itself, if `Table.export` or `lakepin search` wrote it."""
+        import pyarrow.parquet
+
+        file = pyarrow.parquet.read_metadata(path)
+        if b"query" not in (file.metadata or {}):
+            raise BadRequest(f"{os.fspath(path)} records no query")
+        snapshot, request = (json.loads(file.metadata[key]) for key in (b"snapshot", b"query"))
+        return cls(file.num_rows, snapshots.parse(snapshot), query_for(request))
+
+
+def write(path: FilePath, query: Query, first: Result, later: Iterator[Result]) -> Export:
+    """Writes the pages of `query`, up to its `limit`."""
+    import pyarrow.parquet
+
+    limit, request, schema = query.get("limit"), _repeatable(query, first), first.to_arrow().schema
+    metadata = {"snapshot": schema.metadata[b"snapshot"], "query": encode(request)}
+    schema = schema.with_metadata(metadata)
+    unfinished, rows = Path(f"{os.fspath(path)}.{uuid4().hex}.tmp"), 0
+    try:
+        with (
+            pyarrow.parquet.ParquetWriter(unfinished, schema, compression="zstd") as writer,
+            ThreadPoolExecutor(1) as reader,
+        ):
+            page: Result | None = first
+            while page is not None:
+                hits = page.to_arrow().slice(0, None if limit is None else limit - rows)
+                rows += len(hits)
+                if page.truncated and rows != limit:
+                    raise Truncated(
+                        "more rows match than the 10,000 at which this ranking ends: set "
+                        "`max_distance`, narrow the filter, or ask for the best `limit=10_000`"
+                    )
+                upcoming = reader.submit(next, later if rows != limit else iter(()), None)
+                writer.write_table(hits)
+                page = upcoming.result()
+        unfinished.replace(path)
+    finally:
+        unfinished.unlink(missing_ok=True)
+    return Export(rows, first.snapshot, query_for(json.loads(metadata["query"])))
+
+
+def _repeatable(query: Query, first: Result) -> dict[str, Any]:
+    """The request, with all that its first page fixed. A kept name also keeps its index."""
+    request = {name: part for name, part in request_for(query).items() if name not in _UNRECORDED}
+    if first.snapshot and "ref" not in request.get("snapshot", {}):
+        request["snapshot"] = {"exact": str(first.snapshot.snapshot_id)}
+    return request | ({"now": first.now} if first.now else {})

@@ -1,0 +1,221 @@
+//! `lakepin search --batch`: many queries on one snapshot.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use anyhow::{Context, anyhow, ensure};
+use arrow::ipc::reader::StreamReader;
+use bytes::{Buf, Bytes};
+use indicatif::ProgressBar;
+use lakepin_query::api::{
+    AnswerBody, BatchRequest, ErrorCode, QueryError, SearchRequest, SnapshotChoice, SnapshotName,
+    VectorSearch,
+};
+use lakepin_query::limits::BATCH_QUERIES;
+use serde::Deserialize;
+use serde_json::value::{RawValue, to_raw_value};
+use tokio::runtime::Handle;
+use tokio::task::block_in_place;
+
+use super::Client;
+use super::output::{Output, from_metadata};
+use super::query::Query;
+use crate::exit;
+use crate::http::ARROW_STREAM;
+
+/// What one request holds, which is within a node's limit.
+const REQUEST_BYTES: usize = 32 << 20;
+
+/// The queries in `file`, one a line, each with the `flags` applied. A line is a JSON request, or
+/// else a filter that picks an example.
+pub fn read(file: &Path, flags: &Query) -> anyhow::Result<BTreeMap<usize, SearchRequest>> {
+    let text = super::read_input(file)
+        .and_then(|bytes| String::from_utf8(bytes).map_err(io::Error::other));
+    let text = text.context(exit::usage(format!("cannot read {}", file.display())))?;
+    let parse = |line: &str| {
+        let vector = Some(VectorSearch { like: vec![line.to_owned()], ..VectorSearch::default() });
+        flags.applied_to(match line.starts_with('{') {
+            true => serde_json::from_str(line)?,
+            false => SearchRequest { vector, ..SearchRequest::default() },
+        })
+    };
+    let lines = text.lines().map(str::trim).enumerate().filter(|(_, line)| !line.is_empty());
+    let queries = lines.map(|(index, line)| {
+        let place = || exit::usage(format!("line {} of {}", index + 1, file.display()));
+        Ok((index, parse(line).with_context(place)?))
+    });
+    queries.collect()
+}
+
+/// Writes each query's hits as they come. The queries must agree on their `snapshot`.
+pub async fn run(
+    queries: BTreeMap<usize, SearchRequest>,
+    mut client: Client,
+    output: Output,
+) -> anyhow::Result<()> {
+    let snapshot = queries.values().next().and_then(|query| query.snapshot.clone());
+    let is_one = queries.values().all(|query| query.snapshot == snapshot);
+    ensure!(is_one, exit::usage("a batch runs on one snapshot: name it with a flag"));
+    let encode = |query| to_raw_value(&SearchRequest { snapshot: None, ..query });
+    let pending = queries.into_iter().map(|(index, query)| Ok((index, encode(query)?)));
+    let pending: BTreeMap<_, _> = pending.collect::<serde_json::Result<_>>()?;
+    let progress = match output.is_terminal() {
+        true => ProgressBar::hidden(),
+        false => {
+            crate::commands::spinner("{wide_bar} {human_pos} of {human_len} queries, {eta} left")
+        }
+    };
+    progress.set_length(pending.len() as u64);
+    let request = BatchRequest { queries: Vec::new(), snapshot, now: None };
+    let mut batch = Batch { pending, request, output, progress, outcome: Outcome::default() };
+
+    let mut failures = 0;
+    while !batch.pending.is_empty() {
+        let unsettled = batch.pending.len();
+        let sent = batch.send(&client).await;
+        if batch.pending.len() < unsettled {
+            failures = 0;
+        }
+        if let Err(error) = sent {
+            client.prepare_retry(error, &mut failures).await?;
+        }
+    }
+    batch.finish()
+}
+
+struct Batch {
+    /// The queries that still lack an answer, by their line in the file, from 0.
+    pending: BTreeMap<usize, Box<RawValue>>,
+    request: BatchRequest,
+    output: Output,
+    progress: ProgressBar,
+    outcome: Outcome,
+}
+
+#[derive(Default)]
+struct Outcome {
+    snapshot: Option<SnapshotName>,
+    hits: u64,
+    /// What went wrong with each query that failed or is partial.
+    faults: BTreeMap<usize, String>,
+}
+
+/// What a part of the response is: a query's answer, its error, or the end.
+#[derive(Deserialize)]
+struct Head {
+    index: Option<usize>,
+    error: Option<QueryError>,
+}
+
+impl Batch {
+    /// Sends as many of the pending queries as one request holds.
+    async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
+        let mut bytes = 0;
+        let sent = self.pending.iter().take(BATCH_QUERIES).take_while(|(_, query)| {
+            let has_room = bytes < REQUEST_BYTES;
+            bytes += query.get().len();
+            has_room
+        });
+        let lines: Vec<usize>;
+        (lines, self.request.queries) = sent.map(|(line, query)| (*line, query.clone())).unzip();
+        let media_type = self.output.media_type();
+        let response = client.post("batch", &self.request, media_type).await?;
+        let mut parts = BufReader::new(Body { response, chunk: Bytes::new() });
+        let mut outcome = Ok(());
+        loop {
+            let part = block_in_place(|| next_part(&mut parts, media_type));
+            let cut_off =
+                |cause| ErrorCode::Overloaded.because(format!("the answer ended early: {cause}"));
+            let (Head { index, error }, body) = part.map_err(cut_off)?;
+            let Some(index) = index else { return outcome };
+            let line = *lines.get(index).context("the answer is not lakepin's")?;
+            match error.map(|error| anyhow!(error)) {
+                Some(error) if exit::is_worth_a_retry(&error) => {
+                    outcome = Err(error.context(format!("line {}", line + 1)));
+                    continue;
+                }
+                Some(error) => _ = self.outcome.faults.insert(line, error.to_string()),
+                None => block_in_place(|| self.write(line, body))?,
+            }
+            self.pending.remove(&line);
+            self.progress.inc(1);
+        }
+    }
+
+    fn write(&mut self, line: usize, body: Bytes) -> anyhow::Result<()> {
+        let (hits, AnswerBody { snapshot, now, skipped, .. }) =
+            self.output.write_page(body, Some(line))?;
+        let is_same = self.outcome.snapshot.is_none() || self.outcome.snapshot == snapshot;
+        ensure!(is_same, "the table's schema changed during the batch: run it again");
+        self.request.snapshot =
+            snapshot.as_ref().map(|snapshot| SnapshotChoice::Exact(snapshot.id));
+        self.request.now = self.request.now.or(now);
+        self.outcome.snapshot = snapshot;
+        self.outcome.hits += hits;
+        let partial = skipped.first().map(|skipped| format!("it is partial: {}", skipped.reason));
+        self.outcome.faults.extend(partial.map(|fault| (line, fault)));
+        Ok(())
+    }
+
+    fn finish(self) -> anyhow::Result<()> {
+        let Outcome { snapshot, hits, faults } = self.outcome;
+        self.output.finish()?;
+        self.progress.finish_and_clear();
+        let from = snapshot.map(|it| format!(", from snapshot {} of {}", it.id, it.committed_at));
+        eprintln!(
+            "hits: {hits} for {} queries{}",
+            self.progress.position(),
+            from.unwrap_or_default()
+        );
+        for (line, fault) in &faults {
+            eprintln!("line {}: {fault}", line + 1);
+        }
+        ensure!(
+            faults.is_empty(),
+            exit::partial(format!("queries without a whole answer: {}", faults.len()))
+        );
+        Ok(())
+    }
+}
+
+/// The next line of JSON, or the next Arrow stream.
+fn next_part(parts: &mut impl BufRead, media_type: &str) -> anyhow::Result<(Head, Bytes)> {
+    let mut bytes = Vec::new();
+    let head = if media_type == ARROW_STREAM {
+        let mut batches = StreamReader::try_new(Copying(parts, &mut bytes), None)?;
+        batches.try_for_each(|batch| batch.map(drop))?;
+        from_metadata(batches.schema().metadata.clone())?
+    } else {
+        parts.read_until(b'\n', &mut bytes)?;
+        serde_json::from_slice(&bytes)?
+    };
+    Ok((head, bytes.into()))
+}
+
+/// A response's body, for readers that block.
+struct Body {
+    response: reqwest::Response,
+    chunk: Bytes,
+}
+
+impl Read for Body {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.is_empty() {
+            let chunk =
+                Handle::current().block_on(self.response.chunk()).map_err(io::Error::other)?;
+            // Arrow's reader would take a plain end of file for the end of its stream.
+            self.chunk = chunk.ok_or_else(|| io::Error::other("the node sent no more"))?;
+        }
+        (&mut self.chunk).reader().read(into)
+    }
+}
+
+/// Keeps a copy of what is read.
+struct Copying<'a, R>(R, &'a mut Vec<u8>);
+
+impl<R: Read> Read for Copying<'_, R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into).inspect(|count| self.1.extend(&into[..*count]))
+    }
+}

@@ -1,0 +1,47 @@
+//! What a Parquet file of hits records of its origin, so that it can be made again.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::Context;
+use lakepin_query::api::{AnswerBody, SearchRequest, SnapshotChoice, SnapshotName};
+use parquet::file::metadata::ParquetMetaDataReader;
+
+pub struct Record {
+    /// Without a `limit`, it stands for all hits.
+    pub query: SearchRequest,
+    pub snapshot: Option<SnapshotName>,
+}
+
+impl Record {
+    /// `query` with all that its `first` page fixed, and without what has no say in its hits. A kept
+    /// name stays, since it also keeps its index.
+    pub fn new(query: &SearchRequest, first: &AnswerBody) -> Self {
+        let kept = query.snapshot.clone().filter(|choice| matches!(choice, SnapshotChoice::Ref(_)));
+        let answered = first.snapshot.as_ref().map(|snapshot| SnapshotChoice::Exact(snapshot.id));
+        let query = SearchRequest {
+            snapshot: kept.or(answered),
+            now: first.now,
+            deadline_ms: None,
+            priority: None,
+            count: false,
+            facets: None,
+            explain: false,
+            ..query.clone()
+        };
+        Self { query, snapshot: first.snapshot.clone() }
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let file = ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?)?;
+        let json = |key: &str| {
+            let mut pairs = file.file_metadata().key_value_metadata().into_iter().flatten();
+            let value = pairs.find(|pair| pair.key == key).and_then(|pair| pair.value.as_deref());
+            value.context("it records no query")
+        };
+        Ok(Self {
+            query: serde_json::from_str(json("query")?)?,
+            snapshot: serde_json::from_str(json("snapshot")?)?,
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! Many queries on one snapshot: the request, and the parts of its response.
+
+use std::collections::HashMap;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::{Answer, AnswerBody, QueryError, SearchRequest, SnapshotChoice, arrow_stream, fields};
+
+/// Queries that run on one snapshot, at bulk priority.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchRequest {
+    /// Up to 100,000 searches, without `snapshot` or `cursor`. Each fails or succeeds on its own.
+    #[serde(deserialize_with = "fields::queries")]
+    #[schema(value_type = Vec<SearchRequest>)]
+    pub queries: Vec<Box<RawValue>>,
+    /// Which snapshot answers. Default: the newest indexed one.
+    #[serde(
+        default,
+        deserialize_with = "fields::snapshot",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub snapshot: Option<SnapshotChoice>,
+    /// What `now()` stands for in the queries that do not say. Default: the time of the request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub now: Option<DateTime<Utc>>,
+}
+
+/// A line of the response to a batch. Queries are answered in any order.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum BatchLine {
+    /// A query's answer, with its `index`.
+    Answer(Box<AnswerBody>),
+    /// A query's error.
+    Error {
+        /// The query's place in the request, from 0.
+        index: usize,
+        /// Why it failed.
+        error: QueryError,
+    },
+    /// The last line. A response without it was cut off.
+    Done {
+        /// The number of queries.
+        done: usize,
+    },
+}
+
+/// How answers are written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Encoding {
+    /// A JSON object each. In a batch, each is a line.
+    Json,
+    /// An Arrow stream each, whose schema's metadata holds all but the hits.
+    Arrow,
+}
+
+impl Encoding {
+    /// The answer to a search.
+    pub fn answer(self, answer: Answer) -> Result<Bytes, QueryError> {
+        match self {
+            Self::Json => answer.to_json(),
+            Self::Arrow => answer.to_arrow(),
+        }
+    }
+
+    /// A line that has no hits.
+    pub(crate) fn line(self, line: &BatchLine) -> Bytes {
+        let fields = serde_json::to_value(line).expect("a line is JSON");
+        if self == Self::Json {
+            return fields.to_string().into();
+        }
+        let fields = fields.as_object().into_iter().flatten();
+        let metadata: HashMap<_, _> =
+            fields.map(|(name, value)| (name.clone(), value.to_string())).collect();
+        let empty = RecordBatch::new_empty(Schema::empty().with_metadata(metadata).into());
+        arrow_stream(&empty).expect("a batch without columns can be written").into()
+    }
+}

@@ -1,0 +1,230 @@
+//! Many queries on one index version, for less work than one by one.
+//!
+//! The example rows of thousands of queries are looked up in a few calls. The queries are then sorted
+//! by where their examples lie, and run in groups. A group fetches its rows together, so neighbours
+//! share requests to the store and decoded pages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use itertools::Itertools;
+use lakepin_segment::Address;
+use serde_json::value::RawValue;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, timeout_at};
+
+use super::cursor::Progress;
+use super::plan::{Plan, Ranking, bad};
+use super::query::{Query, is_short};
+use super::shared::{Examples, Shared};
+use super::{Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, names_one_snapshot};
+use crate::admission::ClientId;
+use crate::api::{
+    BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest, parse_body,
+    without_panic,
+};
+use crate::failure::Result;
+use crate::limits::{self, DEFAULT_HITS};
+use crate::mount::Version;
+use crate::node::Node;
+
+/// How many queries are sorted together.
+const SORTED_QUERIES: usize = 8_192;
+/// A group holds queries that fetch about this many rows in all.
+const GROUP_ROWS: usize = 8_192;
+/// What a query fetches beside its hits, to score them.
+const SPARE_ROWS: usize = 22;
+/// While one group waits for the store, the others search.
+const GROUPS_AT_ONCE: usize = 4;
+/// A query's time counts from the start of its group, and includes the wait for a turn.
+const QUERY_DEADLINE_MS: u64 = 30_000;
+
+/// A query's place in the batch, and its request if that could be read.
+type Member = (usize, std::result::Result<SearchRequest, QueryError>);
+
+struct Batch {
+    node: Arc<Node>,
+    version: Arc<Version>,
+    as_written: bool,
+    now: DateTime<Utc>,
+    client: ClientId,
+    encoding: Encoding,
+}
+
+impl Node {
+    /// Pins a snapshot of the table named `namespace.table`, and gives each [`BatchLine`] as it comes.
+    pub async fn batch(
+        self: &Arc<Self>,
+        table: &str,
+        BatchRequest { queries, snapshot, now }: BatchRequest,
+        Arrival { client, at }: Arrival,
+        encoding: Encoding,
+    ) -> std::result::Result<impl Stream<Item = Bytes> + use<>, QueryError> {
+        let done = queries.len();
+        let deadline = at + Duration::from_millis(DEFAULT_DEADLINE_MS);
+        let as_written = names_one_snapshot(&snapshot);
+        let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
+        let table = timeout_at(deadline, self.table_named(table)).await.map_err(late)??;
+        let version = self.pin(&table, snapshot.as_ref(), deadline).await;
+        let version = version.map_err(|failure| failure.for_client(as_written))?;
+        let (node, now) = (self.clone(), now.unwrap_or_else(Utc::now));
+        let batch = Arc::new(Batch { node, version, as_written, now, client, encoding });
+        let lines = stream::iter(queries.into_iter().enumerate())
+            .chunks(SORTED_QUERIES)
+            .flat_map(move |queries| batch.clone().answer_all(queries).flatten_stream());
+        Ok(lines.chain(stream::iter([encoding.line(&BatchLine::Done { done })])))
+    }
+}
+
+impl Batch {
+    async fn answer_all(
+        self: Arc<Self>,
+        queries: Vec<(usize, Box<RawValue>)>,
+    ) -> impl Stream<Item = Bytes> {
+        let read = |(index, json): (_, Box<RawValue>)| (index, self.read(&json));
+        let members = Arc::new(block_in_place(|| queries.into_iter().map(read).collect_vec()));
+        // If this fails, each query looks its examples up by itself.
+        let found = self.admitted(0, self.clone().look_up(members.clone())).await;
+        let (examples, addresses) = found.unwrap_or_default();
+        let members = Arc::unwrap_or_clone(members).into_iter().enumerate();
+        let members = members.sorted_by_key(|(at, _)| addresses.get(*at)).map(|(_, member)| member);
+        let examples = Arc::new(examples);
+        stream::iter(groups(members))
+            .map(move |group| self.clone().answer_group(group, examples.clone()))
+            .buffer_unordered(GROUPS_AT_ONCE)
+            .flat_map(stream::iter)
+    }
+
+    fn read(&self, json: &RawValue) -> std::result::Result<SearchRequest, QueryError> {
+        let mut request = parse_body::<SearchRequest>(json.get().as_bytes())?;
+        if request.snapshot.is_some() || request.cursor.is_some() {
+            let cause = "a batch runs on one snapshot, so its queries have none and no `cursor`";
+            return Err(bad("snapshot", cause));
+        }
+        request.now.get_or_insert(self.now);
+        request.deadline_ms.get_or_insert(QUERY_DEADLINE_MS);
+        Ok(request)
+    }
+
+    /// The rows that the queries' `like` filters pick, and for each query where its example lies.
+    async fn look_up(
+        self: Arc<Self>,
+        members: Arc<Vec<Member>>,
+    ) -> Result<(Examples, Vec<Option<Address>>)> {
+        let lone_example = |(_, request): &Member| {
+            let request = request.as_ref().ok().filter(|request| is_short(request))?;
+            let plan = Plan::new(request, &self.version, self.as_written, None).ok()?;
+            let (Ranking::Nearest(vector) | Ranking::Fusion(vector)) = plan.ranking else {
+                return None;
+            };
+            Some((vector.column.field, vector.like.into_iter().exactly_one().ok()?))
+        };
+        let plan = || members.iter().map(lone_example).collect_vec();
+        let filters = self.node.compute(false, plan).await;
+        let (request, progress) = (SearchRequest::default(), Progress::default());
+        let query = self.query(&request, &progress, self.group_time())?;
+        let examples = Examples::look_up(&query, filters.iter().flatten()).await?;
+        let address = |filter: &Option<_>| {
+            Some(examples.picked_by(filter.as_ref()?)?.first()?.address.clone())
+        };
+        let addresses = filters.iter().map(address).collect();
+        Ok((examples, addresses))
+    }
+
+    async fn answer_group(
+        self: Arc<Self>,
+        group: Vec<Member>,
+        examples: Arc<Examples>,
+    ) -> Vec<Bytes> {
+        let indexes = group.iter().map(|(index, _)| *index).collect_vec();
+        let (batch, time, rows) =
+            (self.clone(), self.group_time(), group.iter().map(rows_of).sum());
+        let together = async move {
+            let (request, progress) = (SearchRequest::default(), Progress::default());
+            let fetcher = batch.query(&request, &progress, time.clone())?;
+            let (shared, wanted) = Shared::new(examples);
+            let answers = group.into_iter().map(|member| batch.line(member, &shared, time.start));
+            Ok(wanted.serve(&fetcher, answers).await)
+        };
+        self.admitted(rows, together).await.unwrap_or_else(|failure| {
+            let error = failure.for_client(true);
+            indexes.into_iter().map(|index| self.refusal(index, error.clone())).collect()
+        })
+    }
+
+    async fn line(&self, (index, request): Member, shared: &Shared, start: Instant) -> Bytes {
+        let answer = async {
+            let (request, progress) = (request?, Progress::default());
+            let deadline = deadline_of(&request, start)?;
+            let _memory = self.node.admission.reserve_to_plan(&request).await;
+            let plan = || self.query(&request, &progress, start..deadline);
+            let mut query = self.node.compute(is_short(&request), plan).await?;
+            query.shared = Some(shared);
+            let mut answer = query.answer().await.map_err(|failure| failure.for_client(true))?;
+            answer.body.index = Some(index);
+            let is_brief = answer.body.hits.len() <= BRIEF_HITS;
+            self.node.compute(is_brief, || self.encoding.answer(answer)).await
+        };
+        let outcome = without_panic(answer).await;
+        super::count_outcome(&outcome);
+        outcome.unwrap_or_else(|error| self.refusal(index, error))
+    }
+
+    fn refusal(&self, index: usize, error: QueryError) -> Bytes {
+        self.encoding.line(&BatchLine::Error { index, error })
+    }
+
+    fn query<'a>(
+        &'a self,
+        request: &'a SearchRequest,
+        progress: &'a Progress,
+        time: std::ops::Range<Instant>,
+    ) -> std::result::Result<Query<'a>, QueryError> {
+        Query::new(&self.node, &self.version, request, self.as_written, progress, time)
+    }
+
+    fn group_time(&self) -> std::ops::Range<Instant> {
+        Instant::now()..Instant::now() + Duration::from_millis(QUERY_DEADLINE_MS)
+    }
+
+    /// Runs `work` as one bulk query that fetches so many `rows`.
+    async fn admitted<T: Send + 'static>(
+        &self,
+        rows: usize,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (limit, priority) = (Some(rows as u64), Some(Priority::Bulk));
+        let shape = SearchRequest { limit, priority, ..SearchRequest::default() };
+        let (table, deadline) = (&self.version.name.table, self.group_time().end);
+        self.node.admission.admit(self.client, table, &shape, deadline).await?.run(work).await
+    }
+}
+
+fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {
+    let (mut groups, mut rows) = (Vec::<Vec<Member>>::new(), 0);
+    for member in members {
+        rows += rows_of(&member);
+        match groups.last_mut() {
+            Some(group) if rows <= GROUP_ROWS => group.push(member),
+            _ => {
+                rows = rows_of(&member);
+                groups.push(vec![member]);
+            }
+        }
+    }
+    groups
+}
+
+/// A query that may take much memory beside its rows counts for a whole group.
+fn rows_of((_, request): &Member) -> usize {
+    let Ok(request) = request else { return 1 };
+    let counts_within =
+        request.count && request.vector.as_ref().is_some_and(|it| it.max_distance.is_some());
+    if request.exact || request.facets.is_some() || counts_within || !is_short(request) {
+        return GROUP_ROWS;
+    }
+    request.limit.map_or(DEFAULT_HITS, |limit| limits::HITS.min(limit as usize)) + SPARE_ROWS
+}

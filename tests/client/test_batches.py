@@ -1,0 +1,153 @@
+"""Many queries on one snapshot, through HTTP, Python and the shell."""
+
+import json
+
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+from harness import FRAME_INDEX, Oracle, Refused, Service, frames
+from harness.service import answer_of
+
+import lakepin
+from lakepin import batch as python_batch
+
+MIXED = [
+    {"text": {"query": "cup slipped"}, "count": True, "facets": ["model"]},
+    {"vector": {"like": ["frame_id = 4", "frame_id = 900"]}, "distinct_by": "episode_id"},
+    {"vector": {"like": "frame_id = 4"}, "text": {"query": "cup"}, "rank": "fusion"},
+    {"vector": {"like": "frame_id = 4", "max_distance": 0.1}, "count": True, "select": ["jpeg"]},
+    {"vector": {"values": [1] * 32}, "limit": 2000, "select": []},
+    {"order_by": "force DESC", "limit": 0},
+]
+
+
+@pytest.fixture(scope="module")
+def service(lake):
+    return Service(lake, memory="0", disk="0")
+
+
+@pytest.fixture(scope="module")
+def table(lake, service):
+    table = lake.create_table("robots.frames", frames(0, 5000))
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=2000")
+    return table
+
+
+@pytest.fixture(scope="module")
+def examples(table):
+    oracle = Oracle.of(table)
+    rows = oracle.rows["frame_id"].take(oracle.where("embedding IS NOT NULL AND frame_id < 4000"))
+    return [f"frame_id = {frame}" for frame in rows.to_pylist()[::-9]]
+
+
+@pytest.fixture
+def handle(service, table):
+    return lakepin.Client(service.urls).table("robots.frames")
+
+
+def post(service, **request):
+    return service.http.post(f"{service.urls[0]}/v1/tables/robots.frames/batch", json=request)
+
+
+def lines_of(response, queries):
+    *lines, last = map(json.loads, response.iter_lines())
+    assert last == {"done": queries} and len(lines) == queries
+    by_index = {line.pop("index"): line for line in lines}
+    return [by_index[index] for index in range(queries)]
+
+
+def test_a_batch_gives_what_single_searches_give_for_half_the_reads(lake, service, table, examples):
+    queries = [{"vector": {"like": like}} for like in examples] + MIXED
+
+    def with_reads(ask):
+        lake.store("reset")
+        return ask(), lake.store_stats(key="parquet$")["requests"]
+
+    singles, single_reads = with_reads(lambda: [service.search(table, **it) for it in queries])
+    lines, batch_reads = with_reads(lambda: lines_of(post(service, queries=queries), len(queries)))
+    assert lines == singles and 0 < batch_reads <= single_reads / 2
+
+
+def test_a_wrong_query_fails_alone(service, table):
+    wrong = [{"limt": 1}, 7, {"vector": {"like": "frame_id = -1"}}, {"snapshot": {"ref": "a"}}]
+    *errors, answer = lines_of(post(service, queries=[*wrong, {}]), 5)
+    causes = ["`limt`", "not a JSON object", "picks none", "one snapshot"]
+    assert all(
+        cause in line["error"]["message"] for cause, line in zip(causes, errors, strict=True)
+    )
+    assert len(answer["hits"]) == 10 and lines_of(post(service, queries=[]), 0) == []
+    for request, cause in [
+        ({"queries": [{}] * 100_001}, "at most 100000"),
+        ({"queries": [{}], "snapshot": {"ref": "absent"}}, "not_found"),
+        ({"querys": []}, "querys"),
+    ]:
+        with pytest.raises(Refused, match=cause):
+            answer_of(post(service, **request))
+
+
+def test_an_unreadable_file_fails_only_the_queries_that_need_it(lake, service):
+    table = lake.create_table("robots.halves", frames(0, 100))
+    lost = next(iter(table.scan().plan_files())).file.file_path.rpartition("/")[2]
+    table.append(frames(100, 100))
+    service.index(table, *FRAME_INDEX)
+    queries = [{"filter": f"frame_id = {n}", "select": ["embedding"]} for n in (1, 101)]
+    queries.append(queries[0] | {"allow_partial": True})
+    lake.store("faults", [{"fault": "forbidden", "key": lost}])
+    url = f"{service.urls[0]}/v1/tables/robots.halves/batch"
+    failed, whole, partial = lines_of(service.http.post(url, json={"queries": queries}), 3)
+    lake.store("faults", [])
+    assert failed["error"]["code"] == "store_unavailable"
+    assert len(whole["hits"]) == len(partial["skipped"]) == 1
+
+
+def test_python_keeps_to_one_snapshot_across_requests_and_broken_streams(
+    service, table, handle, examples, monkeypatch
+):
+    expected = [handle.search(like=like, limit=3).to_list() for like in examples]
+    snapshot, stream = table.current_snapshot().snapshot_id, lakepin.nodes.Node.stream
+
+    def breaking(node, path, body):
+        for number, answer in enumerate(stream(node, path, body)):
+            yield answer
+            if number == 99:
+                table.append(frames(9000, 1))
+                service.catch_up(table)
+                raise lakepin.Unreachable("the node went away")
+
+    monkeypatch.setattr(python_batch, "REQUEST_QUERIES", 300)
+    monkeypatch.setattr(lakepin.nodes.Node, "stream", breaking)
+    batch = handle.batch(({"like": like} for like in examples), limit=3)
+    assert [result.to_list() for result in batch] == expected
+    assert batch.snapshot.snapshot_id == snapshot != table.current_snapshot().snapshot_id
+    assert batch.to_arrow()["_query"].to_pylist() == sorted([*range(len(examples))] * 3)
+
+
+def test_python_raises_or_lists_errors_and_shows_progress(handle, capsys):
+    queries = [{"text": "cup"}, {"like": "frame_id = -1"}]
+    with pytest.raises(lakepin.BadRequest, match="query 1: .*picks none"):
+        handle.batch(queries)
+    batch = handle.batch(queries, skip_errors=True, progress=True)
+    assert (list(batch.results), list(batch.errors), len(batch.to_arrow())) == ([0], [1], 10)
+    assert "2/2" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "jsonl"])
+def test_the_shell_writes_each_hit_with_its_query(
+    lake, service, handle, examples, tmp_path, suffix
+):
+    lines = [*examples[:40], "", '{"text": {"query": "cup"}}', "frame_id = -1"]
+    flags = ["--batch=-", "--limit=2", "--select=frame_id", f"--url={service.urls[0]}"]
+    path, stdin = tmp_path / f"hits.{suffix}", "\r\n".join(lines)
+    done = lake.lakepin("search", "robots.frames", *flags, "-o", path, input=stdin, check=False)
+    assert done.returncode == 6 and "line 43: vector.like" in done.stderr
+    if suffix == "jsonl":
+        hits = [(hit["query"], hit["row"]["frame_id"]) for hit in map(json.loads, path.open())]
+    else:
+        rows = (pq.read_table if suffix == "parquet" else pyarrow.csv.read_csv)(path).to_pylist()
+        hits = [(row["_query"], row["frame_id"]) for row in rows]
+    queries = dict(enumerate({"like": like} for like in examples[:40])) | {41: {"text": "cup"}}
+    assert sorted(hits, key=lambda hit: hit[0]) == [
+        (line, hit["frame_id"])
+        for line, query in queries.items()
+        for hit in handle.search(**query, limit=2).to_list()
+    ]
