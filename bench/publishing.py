@@ -175,10 +175,10 @@ def idle(lakepin: Path, args: argparse.Namespace) -> Json:
 def skipped(lakepin: Path, args: argparse.Namespace) -> Json:
     with new_lake(lakepin, args) as lake:
         lake.start_service()
-        indexer = lake.servers["indexer-0"]
-        indexer.send_signal(signal.SIGSTOP)
+        for number in range(args.indexers):
+            lake.servers[f"indexer-{number}"].kill()
         commits = [lake.append() for _ in range(args.skipped)]
-        indexer.send_signal(signal.SIGCONT)
+        lake.index(args.indexers, None, args.threads)
         lake.await_commit(commits[-1])
         waits = []
         with repeating(lake.append, 0.5):

@@ -1,9 +1,13 @@
 """An index on a catalog that takes no tags, or no commits, or on which ours never win."""
 
+import signal
+import time
+
 import pytest
 from changes import writer
-from changes.checks import check, check_exact, index_folder, outcome, pins
-from harness import FRAME_INDEX, eventually, frames
+from changes.checks import EVERY_ROW, check, check_exact, index_folder, outcome, pins
+from changes.slow import held_query
+from harness import FRAME_INDEX, Oracle, eventually, frames
 from harness.rest import STATUS_OF, RestCatalog
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError
 
@@ -70,3 +74,22 @@ def test_versions_are_served_while_our_commits_lose_and_recorded_after(own_lake,
         catalog.refusal = None
         eventually(lambda: f"lakepin.version.{head}" in table.refresh().properties)
         assert head in pins(table)
+
+
+def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_service):
+    table = own_lake.create_table("robots.frames", frames(0, 300))
+    catalog = Limited(own_lake.catalog)
+    catalog.refusal = ForbiddenError
+    with catalog.serving() as uri:
+        own_lake.environment["LAKEPIN_CATALOG"] = uri
+        service = own_service(memory="0", disk="0")
+        service.index(table, *FRAME_INDEX)
+        service.indexers[0].send_signal(signal.SIGSTOP)
+        with held_query(service, table, **EVERY_ROW) as answer:
+            head = writer.compact(table)
+            assert writer.expire(table)
+            own_lake.store("faults", [])
+            time.sleep(5)
+            service.indexers[0].send_signal(signal.SIGCONT)
+        assert answer.result()["snapshot"]["id"] == str(head)
+        Oracle.of(table).check(EVERY_ROW, answer.result())

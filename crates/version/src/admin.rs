@@ -153,8 +153,12 @@ pub async fn alter(
 /// Removes the index's properties, tags and files. If it is interrupted, another call finishes it.
 pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<()> {
     let mut table = catalog.load(name).await?;
-    if our_keys(&table).next().is_none() && tags(&table).is_empty() {
-        return drop_unrecorded(catalog, &table).await;
+    if our_keys(&table).next().is_none() {
+        // A catalog may have taken the guard of `index create`, and then refused its properties.
+        match drop_unrecorded(catalog, &table).await {
+            Ok(()) | Err(Error::NotIndexed(_)) if !tags(&table).is_empty() => {}
+            dropped => return dropped,
+        }
     }
     let mut tries = 0;
     while our_keys(&table).any(|key| !key.starts_with(DROPPING_PREFIX)) || !tags(&table).is_empty()

@@ -106,7 +106,7 @@ impl Pace {
     pub fn note_commit(&mut self, has_landed: bool) {
         self.failures = if has_landed { 0 } else { self.failures.saturating_add(1) };
         let pause = self.gap().saturating_mul(2u32.saturating_pow(self.failures));
-        self.not_before = Instant::now() + pause.min(self.timing.hold.max(self.gap()));
+        self.not_before = Instant::now() + pause.min((self.timing.hold / 4).max(self.gap()));
         self.waiting_since = None;
     }
 

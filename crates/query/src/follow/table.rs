@@ -28,7 +28,7 @@ const MOST_VERSIONS: usize = 32;
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
 /// News comes at least every second to a node that runs and has peers or the catalog.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
-/// Time enough for the indexer to publish the snapshot that replaced a file.
+/// Time enough to hear of the snapshot that replaced a file.
 const NEWER_VERSION_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Table {
@@ -149,7 +149,8 @@ impl Table {
         });
     }
 
-    /// Waits a little for this node to serve another version than `version`.
+    /// Waits for this node to serve another version than `version`: a little, or for as long as the
+    /// table is known to have moved on.
     pub async fn moves_on_from(&self, version: &Version, deadline: Instant) -> bool {
         let is_other = |state: &State| {
             state
@@ -157,8 +158,19 @@ impl Table {
                 .as_ref()
                 .is_some_and(|served| served.version.name.root != version.name.root)
         };
-        let until = deadline.min(Instant::now() + NEWER_VERSION_WAIT);
-        timeout_at(until, self.subscribe().wait_for(is_other)).await.is_ok()
+        let mut state = self.subscribe();
+        loop {
+            let until = deadline.min(Instant::now() + NEWER_VERSION_WAIT);
+            if timeout_at(until, state.wait_for(is_other)).await.is_ok() {
+                return true;
+            }
+            let facts = &state.borrow().news.facts;
+            let is_coming = facts.indexer_error.is_none()
+                && (!facts.up_to_date || facts.root != Some(version.name.root));
+            if until == deadline || !is_coming {
+                return false;
+            }
+        }
     }
 }
 

@@ -1,0 +1,76 @@
+"""Kept snapshots and a long history outlive an upgrade, and an alter after it.
+
+The archive is written with the release's own binary:
+
+    PYTHONPATH=tests python tests/formats/test_kept_snapshots.py tests/formats/kept/format-N.tar.gz
+"""
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
+
+TABLE = "robots.frames"
+REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
+
+
+@pytest.mark.parametrize(
+    "archive", sorted(Path(__file__).parent.glob("kept/*.tar.gz")), ids=lambda p: p.name
+)
+def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
+    with Lake(tmp_path) as lake, tarfile.open(archive) as stored:
+        stored.extraction_filter = getattr(tarfile, "data_filter", None)
+        stored.extractall(lake.objects)
+        lake.catalog.create_namespace("robots")
+        table = lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
+        service = Service(lake, 2, 0, memory="0", disk="0", LAKEPIN_HOLD_SECONDS="2")
+
+        def check(snapshot, **choice):
+            answer = service.search(table, **REQUEST, snapshot=choice)
+            assert answer["snapshot"]["id"] == str(snapshot.snapshot_id)
+            Oracle.of(table, snapshot.snapshot_id).check(REQUEST, answer)
+
+        def check_names():
+            for name in ("early", "last"):
+                check(table.snapshot_by_name(name), ref=name)
+
+        check_names()
+        for snapshot in table.snapshots():
+            check(snapshot, exact=str(snapshot.snapshot_id))
+
+        service.start_indexer(0)
+        lake.lakepin("index", "alter", TABLE, "--remove=model", "--stem=notes", "--wait")
+        (objects,) = lake.objects.rglob("objects")
+        (orphan := objects / ("ab" * 16)).write_bytes(b"gone once clean-up has run")
+        eventually(lambda: not orphan.exists())
+        check_names()
+        eventually(lambda: sum(name.startswith("lakepin-") for name in table.refresh().refs()) == 1)
+
+
+def write_archive(path):
+    """There are more versions than the table's properties hold, so the first are in the log."""
+    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+        service = Service(lake, nodes=1)
+        table = lake.create_table(TABLE, frames(0, 60))
+        service.index(table, *FRAME_INDEX)
+        lake.lakepin("keep", TABLE, "early")
+        for first in range(60, 110, 5):
+            table.append(frames(first, 5))
+            service.catch_up(table)
+        lake.lakepin("keep", TABLE, "last")
+        service.close()
+        (lake.objects / "metadata-location").write_text(
+            location := table.refresh().metadata_location
+        )
+        for earlier in lake.objects.rglob("*.metadata.json"):
+            if not location.endswith(earlier.name):
+                earlier.unlink()
+        with tarfile.open(path, "w:gz") as archive:
+            archive.add(lake.objects, arcname=".")
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1])
