@@ -1,10 +1,12 @@
 # Publishing and clean-up without trusting a clock
 
+The guarded commit has since given way to [a conditional write](publishing-without-a-race.md). The fence and the hold remain.
+
 ## The problem
 
 Any indexer can be paused for any time between any two requests. It must not then overwrite a newer version, or
 publish one whose files have been deleted meanwhile. The only atomic tool is a catalog commit, and a REST catalog
-can assert tags but not properties. `docs/versions.md` has the protocol that came out. The options below were weighed
+can assert tags but not properties. The options below were weighed
 by argument; only the chosen one was built.
 
 ## The guard
