@@ -56,7 +56,7 @@ impl Peers {
     ) -> (Result<T>, Option<Timing>) {
         let request = Bytes::from(to_bytes(&(meter::priority(), call)));
         let (request_bytes, sent_at) = (request.len(), Instant::now());
-        let is_poll = matches!(call, Call::News { .. } | Call::Served { .. });
+        let is_poll = matches!(call, Call::Observe { .. } | Call::Served { .. });
         let reply = match self.send(peer, request, is_poll).await {
             Ok(reply) => reply,
             Err(failure) => return (Err(failure), None),

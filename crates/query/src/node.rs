@@ -111,8 +111,8 @@ impl Node {
     async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
         match call {
             Call::Tables => Ok(reply(self.listed_tables()?)),
-            Call::News { table, known } => {
-                Ok(reply(self.table_named(&table).await?.report_news(known).await))
+            Call::Observe { table, known } => {
+                Ok(reply(self.table_named(&table).await?.report_observation(known).await))
             }
             Call::Served { table, generation } => {
                 self.table_named(&table).await?.serves(generation).await;

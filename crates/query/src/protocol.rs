@@ -21,7 +21,7 @@ pub enum Call {
     /// The names of the indexed tables.
     Tables,
     /// A table's `Report`, once its newest root is not the `known` one or some time has passed.
-    News { table: Arc<str>, known: Option<ObjectRef> },
+    Observe { table: Arc<str>, known: Option<ObjectRef> },
     /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
     Resolve { table: Arc<str>, wanted: Wanted },
     /// Nothing, once the node serves a version of at least this generation.

@@ -13,7 +13,7 @@ use crate::follow::{State, Table};
 use crate::mount::Version;
 use crate::node::Node;
 
-/// How long a node that has just met a table waits for news of a fresh version.
+/// How long a node that has just met a table waits to hear of a fresh version.
 const STARTING_WAIT: Duration = Duration::from_secs(1);
 const RESOLVE_EVERY: Duration = Duration::from_millis(500);
 /// A question to the catalog that has been open for this long outdates the answer before it.
@@ -127,7 +127,7 @@ async fn fresh(table: &Table, generation: u64, deadline: Instant) -> Result<Arc<
     loop {
         let until = match &*state.borrow_and_update() {
             state if let Some(version) = state.fresh(generation) => return Ok(version.clone()),
-            state if state.has_fresh_news() => deadline,
+            state if state.has_fresh_observation() => deadline,
             state if state.is_starting() => deadline.min(asked_at + STARTING_WAIT),
             state => return Err(state.staleness().into()),
         };

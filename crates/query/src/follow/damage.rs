@@ -16,7 +16,7 @@ impl Table {
         loop {
             _ = damaged.subscribe().wait_for(|damaged| !damaged.is_empty()).await;
             let (objects, found_at) = (damaged.send_replace(Default::default()), Instant::now());
-            _ = self.subscribe().wait_for(|state| state.news.read_at > found_at).await;
+            _ = self.subscribe().wait_for(|state| state.observation.read_at > found_at).await;
             let report = async |object| {
                 if let Err(error) = report_damage(store, object).await {
                     tracing::warn!(%object, %error, "cannot report a damaged index file");

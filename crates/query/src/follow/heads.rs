@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::news::FRESH_FOR;
+use super::observation::FRESH_FOR;
 
 /// What a table's head was. A schema change moves it as a commit does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 mod damage;
 mod discover;
 mod heads;
-mod news;
+mod observation;
 mod serve;
 mod sleep;
 mod status;

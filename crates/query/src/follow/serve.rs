@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::Table;
-use super::news::News;
+use super::observation::Observation;
 use super::table::Served;
 use crate::calls::Peers;
 use crate::failure::Result;
@@ -22,15 +22,17 @@ impl Table {
         let mut state = self.subscribe();
         loop {
             let unserved = state.wait_for(|state| {
-                state.news.facts.root
+                state.observation.facts.root
                     != state.served.as_ref().map(|served| served.version.name.root)
-                    && state.news.facts.root.is_some()
+                    && state.observation.facts.root.is_some()
                     // No read may have shown a snapshot that was the head only briefly. Its version
                     // would be refused, so it does not replace one that can still be served.
-                    && (state.news.proof.is_some() || state.fresh(0).is_none())
+                    && (state.observation.proof.is_some() || state.fresh(0).is_none())
             });
-            let Ok(news) = unserved.await.map(|state| state.news.clone()) else { return };
-            if let Err(failure) = self.move_to(peers, news).await {
+            let Ok(observation) = unserved.await.map(|state| state.observation.clone()) else {
+                return;
+            };
+            if let Err(failure) = self.move_to(peers, observation).await {
                 tracing::warn!(table = %self.name, error = %failure, "cannot mount the newest version");
                 self.state.send_modify(|state| state.mount_error = Some(failure.for_client(false)));
                 sleep(RETRY_AFTER).await;
@@ -38,8 +40,9 @@ impl Table {
         }
     }
 
-    async fn move_to(&self, peers: &Peers, news: News) -> Result<()> {
-        let (Some(root), generation) = (news.facts.root, news.facts.generation) else {
+    async fn move_to(&self, peers: &Peers, observation: Observation) -> Result<()> {
+        let (Some(root), generation) = (observation.facts.root, observation.facts.generation)
+        else {
             return Ok(());
         };
         let version = self.version(root).await?;
@@ -58,12 +61,16 @@ impl Table {
         tracing::debug!(table = %self.name, snapshot = ?version.root.snapshot, "serving a new version");
         self.share.serve(generation, version.clone());
         self.state.send_modify(|state| {
-            let news = if state.news.facts.root == Some(root) { &state.news } else { &news };
+            let observation = if state.observation.facts.root == Some(root) {
+                &state.observation
+            } else {
+                &observation
+            };
             state.served = Some(Served {
                 version,
-                generation: news.facts.generation,
-                proved_at: news.proved_at(),
-                heard_at: news.read_at,
+                generation: observation.facts.generation,
+                proved_at: observation.proved_at(),
+                heard_at: observation.read_at,
             });
             state.mount_error = None;
         });

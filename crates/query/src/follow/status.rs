@@ -16,7 +16,8 @@ impl Table {
     /// the segments of its version. One that has lost only the catalog is no worse than the others.
     pub fn is_ready(&self) -> bool {
         let state = self.state.borrow();
-        let is_broken = state.mount_error.is_some() || state.news.facts.indexer_error.is_some();
+        let is_broken =
+            state.mount_error.is_some() || state.observation.facts.indexer_error.is_some();
         let serves = state.served.as_ref().is_some_and(|served| {
             state.cut_off_at.is_none_or(|cut_off_at| served.heard_at > cut_off_at)
         });
@@ -26,7 +27,7 @@ impl Table {
 
     pub fn status(&self, node: &Node) -> TableStatus {
         let state = self.state.borrow();
-        let facts = &state.news.facts;
+        let facts = &state.observation.facts;
         let version = state.served.as_ref().map(|served| &*served.version);
         let root = version.map(|version| &*version.root);
         let is_head = facts.up_to_date

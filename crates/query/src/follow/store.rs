@@ -40,7 +40,7 @@ impl Table {
 
     /// Reads one byte of the newest root. A store that says that it is missing has answered too.
     pub async fn can_read_store(&self) -> bool {
-        let Some(root) = self.state.borrow().news.facts.root else { return true };
+        let Some(root) = self.state.borrow().observation.facts.root else { return true };
         let read = async |attempt| {
             sleep(PROBE_EVERY * attempt / TRIES).await;
             match self.objects().store().get(root.id, 0..1).await {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, timeout_at};
 
-use super::news::{FRESH_FOR, News};
+use super::observation::{FRESH_FOR, Observation};
 use super::sleep::slept_since;
 use super::watch::Reader;
 use crate::api::{ErrorCode, QueryError};
@@ -24,9 +24,9 @@ use crate::residency::Share;
 /// A version that is not served stays mounted this long after its last use.
 const UNUSED_VERSION_KEPT: Duration = Duration::from_secs(20);
 const MOST_VERSIONS: usize = 32;
-/// News older than this blames the catalog for a stale version, and not the indexer.
+/// An observation older than this blames the catalog for a stale version, and not the indexer.
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(10);
-/// News comes at least every second to a node that runs and has peers or the catalog.
+/// An observation comes at least every second to a node that runs and has peers or the catalog.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
 /// Time enough to hear of the snapshot that replaced a file.
 const NEWER_VERSION_WAIT: Duration = Duration::from_secs(3);
@@ -42,7 +42,7 @@ pub struct Table {
 
 /// What a node knows of a table, and what it serves.
 pub struct State {
-    pub(super) news: News,
+    pub(super) observation: Observation,
     pub(super) served: Option<Served>,
     /// Why the last catalog read failed.
     pub(super) read_error: Option<QueryError>,
@@ -71,7 +71,7 @@ struct Mounting {
 impl Table {
     pub(super) async fn open(node: &Node, name: TableName) -> Result<Arc<Self>> {
         slept_since(Instant::now());
-        let (reader, news) = Reader::open(node, &name).await?;
+        let (reader, observation) = Reader::open(node, &name).await?;
         let name: Arc<str> = name.to_string().into();
         let objects = Objects::new(
             name.clone(),
@@ -82,7 +82,7 @@ impl Table {
         );
         let share = node.residency.share_of(objects.clone());
         let state = State {
-            news,
+            observation,
             served: None,
             read_error: None,
             mount_error: None,
@@ -164,7 +164,7 @@ impl Table {
             if timeout_at(until, state.wait_for(is_other)).await.is_ok() {
                 return true;
             }
-            let facts = &state.borrow().news.facts;
+            let facts = &state.borrow().observation.facts;
             let is_coming = facts.indexer_error.is_none()
                 && (!facts.up_to_date || facts.root != Some(version.name.root));
             if until == deadline || !is_coming {
@@ -182,9 +182,9 @@ impl State {
         is_fresh(served.proved_at).then_some(&served.version)
     }
 
-    /// Whether the latest news shows that no rollback has abandoned `version`.
+    /// Whether the latest observation shows that no rollback has abandoned `version`.
     pub fn is_on_main(&self, version: &Version) -> bool {
-        self.news
+        self.observation
             .facts
             .snapshots
             .iter()
@@ -192,8 +192,8 @@ impl State {
     }
 
     /// Whether the newest version, once mounted, can be served.
-    pub fn has_fresh_news(&self) -> bool {
-        is_fresh(self.news.proved_at()) && self.mount_error.is_none() && !self.gone
+    pub fn has_fresh_observation(&self) -> bool {
+        is_fresh(self.observation.proved_at()) && self.mount_error.is_none() && !self.gone
     }
 
     /// Whether this node has yet to see the table's index up to date.
@@ -203,7 +203,7 @@ impl State {
 
     /// Why no version is fresh.
     pub fn staleness(&self) -> QueryError {
-        let silent_for = self.news.read_at.elapsed();
+        let silent_for = self.observation.read_at.elapsed();
         if self.gone {
             return ErrorCode::IndexBehind
                 .because("the table or its index was just dropped or replaced");
@@ -214,8 +214,8 @@ impl State {
                 format!("the catalog was last read {} s ago: {cause}", silent_for.as_secs());
             return ErrorCode::CatalogUnavailable.because(message);
         }
-        self.mount_error.clone().unwrap_or_else(|| match self.news.facts.root {
-            Some(_) if self.has_fresh_news() => {
+        self.mount_error.clone().unwrap_or_else(|| match self.observation.facts.root {
+            Some(_) if self.has_fresh_observation() => {
                 ErrorCode::IndexBehind.because("the newest version is still being mounted")
             }
             Some(_) => {
@@ -227,7 +227,7 @@ impl State {
 
     /// An `index_behind` that also gives the indexer's trouble, or else its progress.
     pub fn behind(&self, what: impl std::fmt::Display) -> QueryError {
-        let facts = &self.news.facts;
+        let facts = &self.observation.facts;
         ErrorCode::IndexBehind.because(match (&facts.indexer_error, facts.progress) {
             (Some(error), _) => format!("{what}; the indexer reports: {error}"),
             (None, Some(Progress { rows_done, rows: rows @ 1.., .. })) => format!(

@@ -1,4 +1,4 @@
-//! Keeps a table's news current: from the catalog, or from a node that reads it.
+//! Keeps observing a table: from the catalog, or from a node that reads it.
 
 mod reader;
 
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 pub use self::reader::Reader;
 use self::reader::failure_of;
 use super::Table;
-use super::news::{News, Report};
+use super::observation::{Observation, Report};
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
 use crate::node::Node;
@@ -22,9 +22,9 @@ use crate::protocol::Call;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A watcher holds a call for news this long, unless a new version comes.
-const NEWS_HELD: Duration = Duration::from_secs(1);
-/// A watcher whose news is older has lost the catalog, which this node may still reach.
+/// A watcher holds a peer's call this long, unless a new version comes.
+const OBSERVATION_HELD: Duration = Duration::from_secs(1);
+/// A watcher whose observation is older has lost the catalog, which this node may still reach.
 const WATCHER_BEHIND: Duration = Duration::from_secs(5);
 /// Once the newest version is this far behind, refusals say how far the indexers have come.
 const PROGRESS_AFTER: Duration = Duration::from_secs(3);
@@ -41,17 +41,17 @@ impl Table {
                 }
             }
         };
-        tokio::join!(self.gather_news(node, &state_is_due), read_state, self.follow_progress());
+        tokio::join!(self.observe(node, &state_is_due), read_state, self.follow_progress());
     }
 
-    /// Only a node that reads the index's state itself does so. The others have it in their news.
+    /// Only a node that reads the index's state itself does so. The others have it in their observation.
     async fn follow_progress(&self) {
         loop {
             sleep(RETRY_AFTER).await;
             let is_behind = {
-                let news = &self.state.borrow().news;
-                !news.facts.up_to_date
-                    && news.proved_at().is_none_or(|at| at.elapsed() > PROGRESS_AFTER)
+                let observation = &self.state.borrow().observation;
+                !observation.facts.up_to_date
+                    && observation.proved_at().is_none_or(|at| at.elapsed() > PROGRESS_AFTER)
             };
             let store = {
                 let reader = self.reader.lock().await;
@@ -63,7 +63,7 @@ impl Table {
         }
     }
 
-    async fn gather_news(&self, node: &Node, state_is_due: &Notify) {
+    async fn observe(&self, node: &Node, state_is_due: &Notify) {
         loop {
             if !self.hear_from_watcher(node).await {
                 state_is_due.notify_one();
@@ -96,20 +96,22 @@ impl Table {
     /// Returns false if this node has to read the catalog itself.
     async fn hear_from_watcher(&self, node: &Node) -> bool {
         for watcher in node.peers.watchers_to_ask(&self.name) {
-            let (sent_at, known) = (Instant::now(), self.state.borrow().news.facts.root);
-            let call = Call::News { table: self.name.clone(), known };
-            let report = timeout(NEWS_HELD * 2, node.call::<Report>(watcher, &call)).await;
-            let news = report.ok().and_then(Result::ok).and_then(|report| report.news(sent_at));
-            if news.is_some_and(|news| news.read_at.elapsed() < WATCHER_BEHIND && self.accept(news))
-            {
-                if self.state.borrow().news.facts.root == known {
+            let (sent_at, known) = (Instant::now(), self.state.borrow().observation.facts.root);
+            let call = Call::Observe { table: self.name.clone(), known };
+            let report = timeout(OBSERVATION_HELD * 2, node.call::<Report>(watcher, &call)).await;
+            let observation =
+                report.ok().and_then(Result::ok).and_then(|report| report.observation(sent_at));
+            if observation.is_some_and(|observation| {
+                observation.read_at.elapsed() < WATCHER_BEHIND && self.accept(observation)
+            }) {
+                if self.state.borrow().observation.facts.root == known {
                     sleep_until(sent_at + READ_EVERY).await;
                 }
                 return true;
             }
         }
         // Silent watchers may only be busy, and every node would turn to the catalog at once.
-        let can_wait = self.state.borrow().news.read_at.elapsed() < WATCHER_BEHIND
+        let can_wait = self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
             && !node.peers.watchers(&self.name).is_empty();
         if can_wait {
             sleep(READ_EVERY).await;
@@ -120,18 +122,21 @@ impl Table {
     /// They may know more than a watcher that has lost the catalog or the store, or that started while the index
     /// was behind and so has seen nothing that proves it fresh.
     async fn hear_from_other_watchers(&self, node: &Node, reads_catalog: bool) {
-        let lacks_proof = |news: &News| news.facts.root.is_some() && news.proof.is_none();
-        if reads_catalog && !lacks_proof(&self.state.borrow().news) {
+        let lacks_proof = |observation: &Observation| {
+            observation.facts.root.is_some() && observation.proof.is_none()
+        };
+        if reads_catalog && !lacks_proof(&self.state.borrow().observation) {
             return;
         }
-        let call = Call::News { table: self.name.clone(), known: None };
+        let call = Call::Observe { table: self.name.clone(), known: None };
         let others = node.peers.other_watchers(&self.name).into_iter();
         join_all(others.map(async |watcher| {
             let sent_at = Instant::now();
-            if let Ok(Ok(report)) = timeout(NEWS_HELD, node.call::<Report>(watcher, &call)).await
-                && let Some(news) = report.news(sent_at)
+            if let Ok(Ok(report)) =
+                timeout(OBSERVATION_HELD, node.call::<Report>(watcher, &call)).await
+                && let Some(observation) = report.observation(sent_at)
             {
-                self.accept(news);
+                self.accept(observation);
             }
         }))
         .await;
@@ -144,7 +149,7 @@ impl Table {
             return Ok(());
         }
         let read = reader.read_table().await;
-        // The store's trouble is still to be told, if it is what keeps the news old.
+        // The store's trouble is still to be told, if it is what keeps the observation old.
         let has_state = reader.state_read_at.elapsed() < WATCHER_BEHIND;
         self.take_read(node, read, has_state)
     }
@@ -158,8 +163,8 @@ impl Table {
         self.take_read(node, read, false)
     }
 
-    fn take_read(&self, node: &Node, read: Result<News>, clears_error: bool) -> Result<()> {
-        let read = read.map(|news| _ = self.accept(news));
+    fn take_read(&self, node: &Node, read: Result<Observation>, clears_error: bool) -> Result<()> {
+        let read = read.map(|observation| _ = self.accept(observation));
         let error = read.clone().err().map(|failure| failure.for_client(false));
         let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
         if gone {
@@ -172,34 +177,39 @@ impl Table {
         read
     }
 
-    /// Takes in `news`, unless it is about another table or index of this name.
-    fn accept(&self, news: News) -> bool {
-        let same = news.facts.identity == self.state.borrow().news.facts.identity;
+    /// Takes in `observation`, unless it is about another table or index of this name.
+    fn accept(&self, observation: Observation) -> bool {
+        let same = observation.facts.identity == self.state.borrow().observation.facts.identity;
         self.state.send_if_modified(|state| {
             if !same {
                 return false;
             }
-            state.news.merge(news);
-            let news = &state.news;
+            state.observation.merge(observation);
+            let observation = &state.observation;
             if let Some(served) = state
                 .served
                 .as_mut()
-                .filter(|served| Some(served.version.name.root) == news.facts.root)
+                .filter(|served| Some(served.version.name.root) == observation.facts.root)
             {
-                served.proved_at = served.proved_at.max(news.proved_at());
-                (served.generation, served.heard_at) = (news.facts.generation, news.read_at);
+                served.proved_at = served.proved_at.max(observation.proved_at());
+                (served.generation, served.heard_at) =
+                    (observation.facts.generation, observation.read_at);
             }
             true
         });
         same
     }
 
-    /// The news for a peer, once the newest root is not the `known` one or some time has passed.
-    pub async fn report_news(&self, known: Option<ObjectRef>) -> Report {
+    /// The observation for a peer, once the newest root is not the `known` one or some time has passed.
+    pub async fn report_observation(&self, known: Option<ObjectRef>) -> Report {
         let asked_at = Instant::now();
         let mut state = self.subscribe();
-        _ = timeout(NEWS_HELD, state.wait_for(|state| state.news.facts.root != known)).await;
-        state.borrow().news.clone().report(asked_at)
+        _ = timeout(
+            OBSERVATION_HELD,
+            state.wait_for(|state| state.observation.facts.root != known),
+        )
+        .await;
+        state.borrow().observation.clone().report(asked_at)
     }
 
     /// What the catalog now says of a snapshot, and the generation of the index at that time.
@@ -213,15 +223,15 @@ impl Table {
             let sent_at = Instant::now();
             if let Ok((resolution, report)) =
                 node.call::<(Resolution, Report)>(watcher, &call).await
-                && let Some(news) = report.news(sent_at)
-                && let generation = news.facts.generation
-                && self.accept(news)
+                && let Some(observation) = report.observation(sent_at)
+                && let generation = observation.facts.generation
+                && self.accept(observation)
             {
                 return Ok((resolution, generation));
             }
         }
         let (resolution, _) = self.resolve_here(node, wanted).await?;
-        Ok((resolution, self.state.borrow().news.facts.generation))
+        Ok((resolution, self.state.borrow().observation.facts.generation))
     }
 
     pub async fn resolve_here(&self, node: &Node, wanted: &Wanted) -> Result<(Resolution, Report)> {
@@ -243,7 +253,7 @@ impl Table {
         if let (Ok(Resolution::NotIndexedYet(id)), false) = (&resolution, is_polled) {
             self.ask_for_version(*id).await;
         }
-        Ok((resolution?, self.state.borrow().news.clone().report(asked_at)))
+        Ok((resolution?, self.state.borrow().observation.clone().report(asked_at)))
     }
 
     async fn ask_for_version(&self, snapshot_id: i64) {

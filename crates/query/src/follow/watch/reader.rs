@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
 use crate::failure::{Failure, Result};
 use crate::follow::heads::{Head, Heads, Indexed, Sighting};
-use crate::follow::news::{Facts, News};
+use crate::follow::observation::{Facts, Observation};
 use crate::node::Node;
 
 /// Queries that need a new read share one, and reads begin at least this far apart.
@@ -42,7 +42,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub async fn open(node: &Node, name: &TableName) -> Result<(Self, News)> {
+    pub async fn open(node: &Node, name: &TableName) -> Result<(Self, Observation)> {
         let (catalog, began) = (&node.catalog, Instant::now());
         let follower = Follower::open(catalog, name).await.map_err(failure_of)?;
         let Index { table, store, .. } = follower.latest();
@@ -58,8 +58,8 @@ impl Reader {
             heads: Heads::default(),
             asked_for: Vec::new(),
         };
-        let news = reader.news();
-        Ok((reader, news))
+        let observation = reader.observation();
+        Ok((reader, observation))
     }
 
     /// Whether the table has been read recently enough, for one that does not change.
@@ -69,7 +69,7 @@ impl Reader {
             && self.table_read_at.elapsed() < IDLE_READ_EVERY
     }
 
-    pub async fn read_table(&mut self) -> Result<News> {
+    pub async fn read_table(&mut self) -> Result<Observation> {
         sleep_until(self.table_read_at + READ_SPACING).await;
         let began = Instant::now();
         metrics::counter!("lakepin_catalog_reads_total").increment(1);
@@ -77,16 +77,16 @@ impl Reader {
             self.changed_at = began;
         }
         self.table_read_at = began;
-        Ok(self.news())
+        Ok(self.observation())
     }
 
     /// Notes a read of the state that `began` then. One that finds a change also reads the table.
-    pub fn note_state_read(&mut self, began: Instant, has_changed: bool) -> News {
+    pub fn note_state_read(&mut self, began: Instant, has_changed: bool) -> Observation {
         self.state_read_at = self.state_read_at.max(began);
         if has_changed {
             (self.table_read_at, self.changed_at) = (self.table_read_at.max(began), began);
         }
-        self.news()
+        self.observation()
     }
 
     /// Whether to ask the indexers for the version of a snapshot. They build the head's unasked.
@@ -98,7 +98,7 @@ impl Reader {
         is_time
     }
 
-    fn news(&mut self) -> News {
+    fn observation(&mut self) -> Observation {
         let Index { table, state, .. } = self.follower.latest();
         let metadata = &table.metadata;
         let head = Head {
@@ -147,7 +147,7 @@ impl Reader {
             true => self.state_read_at,
             false => self.state_read_at.min(self.table_read_at),
         };
-        News { facts, read_at, proof }
+        Observation { facts, read_at, proof }
     }
 }
 

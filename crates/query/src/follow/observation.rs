@@ -39,7 +39,7 @@ pub struct Facts {
 
 /// Facts, and when they held, on this node's clock.
 #[derive(Debug, Clone)]
-pub struct News {
+pub struct Observation {
     pub facts: Facts,
     /// The reads of the table and of the index's state began no earlier. An idle table whose read
     /// is not due counts as read.
@@ -48,7 +48,7 @@ pub struct News {
     pub proof: Option<Proof>,
 }
 
-/// News for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
+/// An observation for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     facts: Facts,
@@ -56,7 +56,7 @@ pub struct Report {
     proof_with_age_us: Option<(Sighting, i64)>,
 }
 
-impl News {
+impl Observation {
     /// Reports to a call that arrived at `asked_at`.
     pub fn report(self, asked_at: Instant) -> Report {
         let age =
@@ -88,15 +88,15 @@ impl News {
 }
 
 impl Report {
-    /// The news in a reply to a call that left at `sent_at`. The call arrived later than that, so
-    /// any delay on the way makes the news look older, and never newer.
-    pub fn news(self, sent_at: Instant) -> Option<News> {
+    /// The observation in a reply to a call that left at `sent_at`. The call arrived later than that, so
+    /// any delay on the way makes the observation look older, and never newer.
+    pub fn observation(self, sent_at: Instant) -> Option<Observation> {
         let at = |age_us: i64| {
             let span = Duration::from_micros(age_us.unsigned_abs());
             let at = if age_us < 0 { sent_at.checked_add(span) } else { sent_at.checked_sub(span) };
             at.map(|at| at.min(Instant::now()))
         };
-        Some(News {
+        Some(Observation {
             facts: self.facts,
             read_at: at(self.read_age_us)?,
             proof: self
@@ -111,8 +111,12 @@ mod tests {
     use super::super::heads::Head;
     use super::*;
 
-    /// The news of a version of the snapshot with this sequence number.
-    fn news(sequence_number: i64, read_at: Instant, seen_as_head_at: Option<Instant>) -> News {
+    /// The observation of a version of the snapshot with this sequence number.
+    fn observation(
+        sequence_number: i64,
+        read_at: Instant,
+        seen_as_head_at: Option<Instant>,
+    ) -> Observation {
         let head = Head { snapshot_id: Some(sequence_number), schema_id: 0 };
         let facts = Facts {
             identity: ObjectId::random(),
@@ -126,15 +130,15 @@ mod tests {
             progress: None,
         };
         let sighting = Sighting { head, last_sequence_number: sequence_number };
-        News { facts, read_at, proof: seen_as_head_at.map(|at| (sighting, at)) }
+        Observation { facts, read_at, proof: seen_as_head_at.map(|at| (sighting, at)) }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_delayed_call_makes_news_look_older() {
+    async fn a_delayed_call_makes_an_observation_look_older() {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
         tokio::time::advance(Duration::from_secs(100)).await;
-        let heard = news(1, at(12), Some(at(8))).report(at(10)).news(at(7)).unwrap();
+        let heard = observation(1, at(12), Some(at(8))).report(at(10)).observation(at(7)).unwrap();
         assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(5))));
     }
 
@@ -143,7 +147,8 @@ mod tests {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
         for (sequence_number, proved_at) in [(4, None), (5, Some(at(1))), (6, Some(at(1)))] {
-            let (old, new) = (news(5, at(1), Some(at(1))), news(sequence_number, at(2), None));
+            let (old, new) =
+                (observation(5, at(1), Some(at(1))), observation(sequence_number, at(2), None));
             for (mut known, heard) in [(old.clone(), new.clone()), (new, old)] {
                 known.merge(heard);
                 assert_eq!((known.read_at, known.proved_at()), (at(2), proved_at));
