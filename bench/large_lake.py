@@ -19,7 +19,16 @@ import numpy as np
 
 import runner
 from bulk_table import BulkTable, Commit, File
-from deployment import Deployment, Json, call, cpu_seconds, is_ready, peak_memory_bytes, say
+from deployment import (
+    Deployment,
+    Json,
+    call,
+    cpu_seconds,
+    cpu_seconds_when_idle,
+    is_ready,
+    peak_memory_bytes,
+    say,
+)
 
 PATIENCE_S = 600
 UPSERTED_KEYS = 100
@@ -41,10 +50,12 @@ class Lake(Deployment):
         return 2 << 30
 
     def start_service(self) -> None:
-        self.start_store(1)
+        self.start_store(2)
         with self.fast_store():
             self.index(self.args.indexers, None, self.args.threads)
             self.start_nodes(1, 1, self.args.threads)
+            # The node goes on to mount page maps, which is no commit's cost.
+            cpu_seconds_when_idle([self.nodes[0].process.pid])
 
     def search(self, **query: object) -> Json:
         url = f"{self.nodes[0].url}/v1/tables/{self.name}/search"

@@ -52,3 +52,22 @@ def test_the_recall_benchmark_saves_queries_whose_answers_are_exact(tmp_path):
     first = json.loads((saved / "queries.jsonl").read_text().splitlines()[0])
     distances = ((np.load(saved / "vectors.npy") - np.load(saved / "queries.npy")[0]) ** 2).sum(1)
     assert first["exact"] == distances.argsort()[:10].tolist()
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "files --files=2500 --snapshots=100",
+        "upserts --files=300 --file-rows=100 --delete-files=50",
+        "backfill --files=2 --file-rows=1000 --indexers=2",
+    ],
+)
+def test_a_large_lake_is_kept_up_with(condition, tmp_path):
+    """The script itself fails if the table's rows are miscounted in the end."""
+    name, *shape = condition.split()
+    script = [sys.executable, REPOSITORY / "bench" / "large_lake.py", name, LAKEPIN]
+    out, plan = tmp_path / "result.jsonl", ["--seconds=2", "--single-commits=1", "--threads=2"]
+    subprocess.run([*script, *shape, *plan, f"--out={out}"], check=True)
+
+    reports = [one for one in json.loads(out.read_text()).values() if "refused" in one]
+    assert reports and all(report["commits"] > 0 and report["refused"] == 0 for report in reports)

@@ -67,7 +67,7 @@ def test_a_vector_of_another_length_stops_the_index(lake, service, name):
     service.catch_up(table)
     answer = service.search(table, vector=near(1, 8), limit=100, count=True)
     assert (sorted(ids(answer)), answer["count"]) == (list(range(1, 21)), 20)
-    assert service.search(table, **saying("cup"), count=True)["count"] == 22
+    assert service.search(table, **saying("cup"))["count"] == 22
     for vector in [{"like": "frame_id = 0"}, {"like": "frame_id = 21"}, near(1, 16)]:
         assert refusal(service, table, vector=vector).code == "bad_request"
     files = [task.file.file_path for task in table.scan().plan_files()]
