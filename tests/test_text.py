@@ -92,6 +92,16 @@ def test_plain_words_tell_accents_apart_until_the_index_is_altered(lake, service
     assert all(check(service, table, Oracle.of(table)).values())
 
 
+def test_long_texts_are_cut_into_segments_that_fit_in_memory(lake, service):
+    rng = random.Random(1)
+    notes = [" ".join(rng.choices(["a", "b", "c", f"w{row}"], k=20_000)) for row in range(300)]
+    table = lake.create_table("robots.long", pa.table({"frame_id": range(300), "notes": notes}))
+    service.index(table, "--text=notes")
+    assert service.status(table)["segments"] > 1
+    request = {"text": {"query": "w7 OR w299"}, "select": ["frame_id"], "count": True}
+    Oracle.of(table).check(request, service.search(table, **request))
+
+
 @pytest.mark.parametrize(
     ("text", "named"),
     [

@@ -116,8 +116,8 @@ impl Directory {
                 Some(_) => sums = [sums[0] + rows, sums[1] + tokens],
                 None => {}
             };
-            if let Some(Term::Word(word)) = term {
-                let postings = terms.postings(reads, run.body().id, word)?;
+            if let Some(term) = term {
+                let postings = terms.postings(reads, run.body().id, term)?;
                 postings.iter().for_each(|(number, rows, _)| add(number, [rows.into(), 0]));
             } else {
                 (0..).zip(&terms.totals).for_each(|(number, totals)| add(number, *totals));
@@ -145,10 +145,7 @@ impl Directory {
             for (score, index) in scores.iter_mut().zip(segments.iter()) {
                 let Some((run, number)) = self.covered_by[index as usize] else { continue };
                 peaks.clear();
-                peaks.extend(by_run[run].iter().map(|postings| match postings {
-                    Some(postings) => postings.peaks(number),
-                    None => &[UNKNOWN_PEAK],
-                }));
+                peaks.extend(by_run[run].iter().map(|postings| postings.peaks(number)));
                 *score += best_score(&bm25, &peaks);
             }
             Ok(())
@@ -161,20 +158,14 @@ impl Directory {
     }
 }
 
-/// Covers every row.
-const UNKNOWN_PEAK: Peak = Peak { length: 0, count: u32::MAX };
-
-/// The postings of each of the column's terms. A prefix has none that are known.
+/// The postings of each of the column's terms.
 fn postings_of(
     reads: &Reads,
     run: &Run,
     ScoredColumn { field, terms }: &ScoredColumn,
-) -> Result<Vec<Option<Arc<Postings>>>> {
+) -> Result<Vec<Arc<Postings>>> {
     let Some(index) = run.terms(*field) else { return Ok(Vec::new()) };
-    all(terms.iter().map(|term| match term {
-        Term::Word(word) => index.postings(reads, run.body().id, word).map(Some),
-        Term::Prefix { .. } => Ok(None),
-    }))
+    all(terms.iter().map(|term| index.postings(reads, run.body().id, term)))
 }
 
 /// A row has one length for all terms. Between the peaks' lengths no count can rise, and scores fall.

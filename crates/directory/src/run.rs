@@ -89,12 +89,9 @@ impl Run {
                 (None, _) => Ok(RowSet::empty()),
             }
         };
-        let may_hold = |field, term: &Term| match (self.terms(field), term) {
-            (None, _) => Ok(RowSet::empty()),
-            (Some(terms), Term::Word(word)) => {
-                Ok(terms.postings(reads, self.body.id, word)?.segments().clone())
-            }
-            (Some(_), Term::Prefix { .. }) => Ok(all.clone()),
+        let may_hold = |field, term: &Term| match self.terms(field) {
+            Some(terms) => Ok(terms.postings(reads, self.body.id, term)?.segments().clone()),
+            None => Ok(RowSet::empty()),
         };
         let filtered = filter.map(|filter| filter.may_hold(&all, &may_pass));
         let text = text.filter(|_| effort == Effort::Everything);

@@ -9,9 +9,12 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::{Error, ObjectId, ObjectWriter, Reads, Result, Weight};
-use lakepin_segment::text::{Peak, TextOutline};
+use lakepin_segment::text::{Peak, Term, TextOutline};
 use lakepin_segment::{Dictionary, DictionaryWriter, RowSet, varint};
 use serde::{Deserialize, Serialize};
+
+/// A prefix whose words fill more blocks than this is taken to be in every segment.
+const MOST_PREFIX_BLOCKS: usize = 64;
 
 /// The column's share of a run's outline.
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,14 +26,34 @@ pub(crate) struct Terms {
 
 impl Terms {
     /// Takes one wave, and is kept in memory.
-    pub fn postings(&self, reads: &Reads, body: ObjectId, word: &str) -> Result<Arc<Postings>> {
-        let Some(block) = self.dictionary.locate(word.as_bytes()) else {
-            return Ok(Arc::default());
-        };
-        reads.memo((body, block, word), || {
+    pub fn postings(&self, reads: &Reads, body: ObjectId, term: &Term) -> Result<Arc<Postings>> {
+        let of_word = |word: &String| {
             let entry = self.dictionary.get(reads, body, word.as_bytes())?;
             Postings::decode(&entry.unwrap_or_default(), self.totals.len() as u32)
+        };
+        let first_block = self.dictionary.locate_start(&[]).next();
+        reads.memo((body, first_block, term), || match term {
+            Term::Word(word) => of_word(word),
+            Term::Prefix { start, stem } => {
+                let of_stem = stem.as_ref().map(of_word).transpose();
+                let mut any = self.starting_with(reads, body, start.as_bytes())?;
+                of_stem?.inspect(|stem| stem.add_to(&mut any));
+                Ok(Postings::of_prefix(&any))
+            }
         })
+    }
+
+    /// For each segment, a peak that covers all of its words that begin with `start` together.
+    fn starting_with(&self, reads: &Reads, body: ObjectId, start: &[u8]) -> Result<Vec<Peak>> {
+        let segments = self.totals.len();
+        if self.dictionary.locate_start(start).nth(MOST_PREFIX_BLOCKS).is_some() {
+            return Ok(vec![Peak { length: 0, count: u32::MAX }; segments]);
+        }
+        let mut any = vec![Peak { length: u32::MAX, count: 0 }; segments];
+        for (_, entry) in self.dictionary.starting_with(reads, body, start)? {
+            Postings::decode(&entry, segments as u32)?.add_to(&mut any);
+        }
+        Ok(any)
     }
 }
 
@@ -72,6 +95,25 @@ impl Postings {
         }
         let segments = RowSet::from_sorted(postings.iter().map(|posting| posting.segment));
         Ok(Self { segments, postings, peaks })
+    }
+
+    /// Raises each segment's peak in `any`, so that it allows for this word too.
+    fn add_to(&self, any: &mut [Peak]) {
+        for (segment, _, peaks) in self.iter() {
+            let Some((shortest, most)) = peaks.first().zip(peaks.last()) else { continue };
+            let Peak { length, count } = &mut any[segment as usize];
+            (*length, *count) = (shortest.length.min(*length), count.saturating_add(most.count));
+        }
+    }
+
+    /// Those of a prefix, from one peak for each segment. They do not know the number of rows.
+    fn of_prefix(any: &[Peak]) -> Self {
+        let (segments, peaks): (Vec<u32>, Vec<Peak>) =
+            (0..).zip(any.iter().copied()).filter(|(_, peak)| peak.count > 0).unzip();
+        let posting =
+            |(at, &segment)| Posting { segment, rows: 1, peaks_start: at, peaks_end: at + 1 };
+        let postings = (0..).zip(&segments).map(posting).collect();
+        Self { segments: RowSet::from_sorted(segments), postings, peaks }
     }
 
     pub fn segments(&self) -> &RowSet {

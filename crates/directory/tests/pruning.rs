@@ -258,6 +258,9 @@ fn words_counts_and_best_scores_agree_with_the_segments() {
                 let best = ranking.next().map(|tie| tie.unwrap().score);
                 let bound = bounds.iter().find(|it| it.0 == index).map(|it| it.1);
                 assert!(best <= bound, "seed {seed}: {spelled} scores {best:?} over {bound:?}");
+                if shape == "_*" && !directory.uncovered().contains(index) {
+                    assert_eq!(best.is_some(), bound.is_some(), "{spelled}");
+                }
                 if shape == "_" && fields.len() == 1 && !directory.uncovered().contains(index) {
                     assert_eq!(best, bound, "{spelled}");
                     exact_bounds += usize::from(best.is_some());

@@ -56,6 +56,14 @@ impl Dictionary {
         Ok(None)
     }
 
+    /// The blocks that may hold a key that begins with `start`.
+    pub fn locate_start(&self, start: &[u8]) -> impl Iterator<Item = Block> {
+        let after = self.fences.partition_point(|fence| self.key_of(fence) <= start);
+        let later = self.fences[after..].iter();
+        let later = later.take_while(move |fence| self.key_of(fence).starts_with(start));
+        self.locate(start).into_iter().chain(later.map(|fence| fence.block))
+    }
+
     /// The entries whose keys begin with `start`, in order. Takes one wave.
     pub fn starting_with(
         &self,
@@ -63,10 +71,7 @@ impl Dictionary {
         object: ObjectId,
         start: &[u8],
     ) -> Result<Vec<(Vec<u8>, Bytes)>> {
-        let after = self.fences.partition_point(|fence| self.key_of(fence) <= start);
-        let later = self.fences[after..].iter();
-        let later = later.take_while(|fence| self.key_of(fence).starts_with(start));
-        let blocks = self.locate(start).into_iter().chain(later.map(|fence| fence.block));
+        let blocks = self.locate_start(start);
         let mut found = Vec::new();
         for bytes in all(blocks.map(|block| reads.bytes(object, block)))? {
             let mut entries = Entries::new(bytes.clone());

@@ -232,6 +232,30 @@ mod tests {
     }
 
     #[test]
+    fn a_merge_of_long_texts_fits_in_memory() {
+        let (segment, _) = lakepin_blocks::ObjectWriter::default().finish(&());
+        let (most_rows, memory_bytes) = (1_000_000, 1 << 30);
+        for text_bytes in [1 << 20, 100 << 20, 250 << 20] {
+            let (row_map, fingerprints, rows) = (segment, segment, 5_000);
+            let entry = SegmentEntry {
+                segment,
+                row_map,
+                mask: None,
+                fingerprints,
+                rows,
+                live: rows,
+                text_bytes,
+                is_format_2: true,
+            };
+            let groups = merges(&[Size::of(&entry, most_rows, 16, memory_bytes); 20], most_rows);
+            let largest = groups.iter().map(Vec::len).max().unwrap() as u64;
+            assert!(
+                build_bytes(largest * u64::from(rows), 16, largest * text_bytes) <= memory_bytes
+            );
+        }
+    }
+
+    #[test]
     fn a_mostly_dead_segment_is_rewritten_and_full_ones_are_left() {
         let segments =
             [(1000, 1000), (1000, 499), (1000, 500)].map(|(rows, live)| Size { rows, live });
