@@ -1,0 +1,101 @@
+"""Recall holds for rows that their neighbours do not stand for, and for tiny vectors."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from harness import Service, vectors
+from harness.recall import Ask, ExactSearch, unit
+
+ROWS, DIMENSIONS, EPISODE_FRAMES = 150_000, 128, 150
+IDS = np.arange(ROWS)
+EPISODES = IDS // EPISODE_FRAMES
+
+
+def directions(rng, *shape):
+    return unit(rng.standard_normal((*shape, DIMENSIONS), dtype=np.float32))
+
+
+def indexed(lake, service, name, values, *flags, **labels):
+    rows = pa.table({"id": np.arange(len(values)), **labels, "embedding": vectors(values)})
+    table = lake.create_table(f"hard.{name}", rows)
+    filters = ",".join(["id", *(name for name in labels if name != "notes")])
+    service.index(table, "--vector=embedding", f"--filter={filters}", *flags)
+    return table
+
+
+@pytest.mark.parametrize("strength", [0.5, 2])
+def test_an_object_that_appears_in_twelve_unrelated_frames(lake, service, report_figure, strength):
+    rng = np.random.default_rng(1)
+    values = directions(rng, EPISODES[-1] + 1)[EPISODES] + 0.3 * directions(rng, ROWS)
+    objects, shown_in = directions(rng, 50), rng.choice(ROWS, (50, 12), replace=False)
+    values[shown_in] += strength * objects[:, None]
+    values = unit(values)
+    slipped, model = rng.integers(0, 2, (2, EPISODES[-1] + 1))[:, EPISODES]
+    notes = np.where(slipped, "cup slipped", "cup held")
+    name, labels = f"rare_{strength * 10:.0f}", {"episode": EPISODES, "model": model}
+    table = indexed(lake, service, name, values, "--text=notes", notes=notes, **labels)
+
+    def in_other_episodes(row):
+        request = {"filter": f"episode <> {EPISODES[row]}"}
+        return Ask(like=row, matches=EPISODES != EPISODES[row], request=request)
+
+    typical = {"text": {"query": "slipped"}, "filter": "model = 1"}
+    distinct = {"distinct_by": "episode"}
+    examples = shown_in[:, 0].tolist()
+    kinds = {
+        "prompt": [Ask(prompt) for prompt in objects],
+        "one an episode": [Ask(prompt, groups=EPISODES, request=distinct) for prompt in objects],
+        "like": [Ask(like=row) for row in examples],
+        "other episodes": [in_other_episodes(row) for row in examples],
+        "typical": [Ask(like=r, matches=slipped + model == 2, request=typical) for r in examples],
+    }
+    exact = ExactSearch(values)
+    recalls = {kind: exact.mean_recall(service, table, asks) for kind, asks in kinds.items()}
+    report_figure(f"lowest recall of rare rows of strength {strength}: {min(recalls.values()):.3f}")
+    assert min(recalls.values()) >= 0.95, recalls
+
+    report = json.loads(lake.lakepin("verify", f"hard.{name}", "--json").stdout)
+    assert {"an outlying row minus its surroundings", "at an outlying row, in other groups"} <= {
+        kind["kind"] for kind in report["recall"] if kind["queries"] == 30
+    }
+
+
+def test_hits_depend_on_neither_earlier_queries_nor_the_number_of_nodes(lake, service):
+    """Ten rows lean towards the cone in which all prompts lie, so they answer most prompts."""
+    rng = np.random.default_rng(2)
+    (images, texts), scenes = directions(rng, 2), directions(rng, EPISODES[-1] + 1)
+    values = images + 0.7 * scenes[EPISODES] + 0.25 * directions(rng, ROWS)
+    values[rng.choice(ROWS, 10, replace=False)] += 0.35 * texts
+    values = unit(values)
+    table = indexed(lake, service, "hubs", values, f"--max-segment-rows={ROWS // 6}")
+    prompts = texts + 0.3 * images + 0.6 * directions(rng, 100) + 0.1 * scenes[:100]
+    asks = [Ask(prompt) for prompt in prompts[:60]] + [Ask(like=row) for row in range(0, 3000, 150)]
+
+    def answers(nodes, order=1):
+        return [ask.hits(nodes, table) for ask in asks[::order]][::order]
+
+    first = answers(service)
+    exact = ExactSearch(values)
+    assert np.mean([exact.recall(*pair) for pair in zip(asks[:60], first, strict=False)]) >= 0.95
+    for prompt in prompts[60:]:
+        Ask(prompt, request={"exact": True}).hits(service, table)
+    assert answers(service, order=-1) == first
+    with Service(lake, nodes=1, indexers=0) as alone:
+        alone.catch_up(table)
+        assert answers(alone, order=-1) == first
+
+
+@pytest.mark.parametrize("metric", ["l2", "dot", "cosine"])
+@pytest.mark.parametrize("exponent", [-41, -22, 36])
+def test_vectors_at_the_ends_of_the_range_of_floats(lake, service, metric, exponent):
+    rng = np.random.default_rng(3)
+    points = rng.normal(size=(300, 32))[rng.integers(0, 300, 40_030)]
+    points = np.float32((points + 0.35 * rng.normal(size=points.shape)) * 10.0**exponent)
+    queries, values = points[:30], points[30:]
+    table = indexed(lake, service, f"{metric}_{abs(exponent)}", values, f"--metric={metric}")
+    exact = ExactSearch(values, metric)
+    far = rng.normal(size=queries.shape) * 3 * 10.0**exponent
+    kinds = [map(Ask, queries), map(Ask, far), (Ask(like=row) for row in range(30))]
+    assert min(exact.mean_recall(service, table, asks) for asks in kinds) >= 0.95
