@@ -164,9 +164,18 @@ def test_a_linked_a_picked_and_a_kept_snapshot_stay_as_they_were(page, lake, ser
         page.locator("#snapshots").select_option(choice)
         expect(page.locator("#summary b")).to_have_text(f"{rows} matching rows")
     page.locator("#snapshots").select_option("other")
-    page.get_by_label("Tag, snapshot id or time").fill("early")
+    committed = datetime.fromtimestamp(
+        (table.snapshot_by_id(int(first)).timestamp_ms + 1) / 1e3, UTC
+    )
+    page.get_by_label("Tag, snapshot id or time").fill(f"{committed:%F %T.%f}")
     page.keyboard.press("Enter")
     expect(page.locator("#summary b")).to_have_text("100 matching rows")
+    for choice, rows in [("", 150), ("early", 100)]:
+        page.locator("#snapshots").select_option(choice)
+        expect(page.locator("#summary b")).to_have_text(f"{rows} matching rows")
+    assert "snapshot=early" in copied(page, "Copy link")
+    exec(copied(page, "Copy as Python"), python := {})
+    assert python["query"]["ref"] == "early" and len(python["hits"]) == 24
 
 
 def test_text_stays_text_longs_stay_exact_and_a_row_needs_no_key(page, lake, service):
@@ -257,6 +266,9 @@ def test_clicks_and_copies_stay_on_the_snapshot_on_show(page, lake, service):
     page.get_by_label("Name of the tag").fill("firm-grasps")
     lake.lakepin(*shlex.split(copied(page, "Copy command"))[1:])
     assert str(table.refresh().refs()["firm-grasps"].snapshot_id) == first["exact"]
+
+    expect(button(page, "Keep snapshot…")).to_be_hidden()
+    assert "firm-grasps" in copied(page, "Copy as curl")
 
     button(page, "Search").click()
     expect_hits(page, service, table, filter=firm)
