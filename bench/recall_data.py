@@ -263,8 +263,75 @@ def cuts(data: DataSet) -> None:
         data.vectors[rows] += share * (sights[:, None] - data.vectors[rows])
         data.seek(f"a sight that covers {share:.0%}", sights, rows)
 
-    for share, sights in zip([0.4, 0.6, 0.95], np.split(data.new[::111][:180], 3), strict=True):
+    for share, sights in zip([0.3, 0.4, 0.6, 0.95], np.split(data.new[::83][:240], 4), strict=True):
         cut_in(share, sights)
+
+
+def conveyor(data: DataSet) -> None:
+    """Every frame shows another thing, and each thing is seen in about twelve episodes."""
+    video(data)
+    things = data.directions(data.rows // 12)
+    strengths = np.array([0.4, 0.5, 0.6, 0.8], np.float32)
+
+    def show(rng: Rng, chunk: Array) -> Array:
+        which = rng.integers(0, len(things) // len(strengths), chunk.shape[:2]) * len(strengths)
+        level = np.arange(CHUNK_EPISODES)[:, None] % len(strengths)
+        return np.asarray(chunk + strengths[level, None] * things[which + level])
+
+    def like(level: int) -> Callable[[int], Query]:
+        def query(_: int) -> Query:
+            episode = data.rng.integers(data.episodes // len(strengths)) * len(strengths) + level
+            return data.in_other_episodes(int(episode) * EPISODE_FRAMES + EPISODE_FRAMES // 2)
+
+        return query
+
+    data.each_chunk(show)
+    for level, strength in enumerate(strengths):
+        data.kinds[f"strength {strength:.1f}: like, other episodes"] = like(level)
+    data.kinds["any strength: prompt"] = lambda n: Query(things[n])
+
+
+def pans(data: DataSet) -> None:
+    """Each episode pans from one of many sights to another, so its frames lie along a line."""
+    video(data)
+    sights = 0.8 * data.directions(data.episodes // 6)
+
+    def pan(rng: Rng, chunk: Array) -> Array:
+        start, end = rng.choice(sights, (2, CHUNK_EPISODES, 1))
+        speed = rng.choice([1, 4, 16], (CHUNK_EPISODES, 1, 1))
+        along = np.linspace(0, 1, EPISODE_FRAMES, dtype=np.float32)[:, None] ** speed
+        return np.asarray(chunk + start + along * (end - start))
+
+    def last_frame() -> int:
+        return int(data.rng.integers(data.episodes) + 1) * EPISODE_FRAMES - 1
+
+    data.each_chunk(pan)
+    data.kinds["a sight: prompt"] = lambda n: Query(sights[n % len(sights)])
+    data.kinds["a sight: prompt, one an episode"] = lambda n: Query(
+        sights[n % len(sights)], distinct_by="episode"
+    )
+    data.kinds["a last frame: like, one an episode"] = lambda _: Query(
+        data.vectors[row := last_frame()], row, distinct_by="episode"
+    )
+
+
+def close_calls(data: DataSet) -> None:
+    """Ten frames are nudged straight at a new row, until they are just nearer than any other."""
+    video(data)
+
+    def nudge(name: str, targets: Array, ranks: range) -> None:
+        for target in targets:
+            distances = np.linalg.norm(data.vectors[::50] - target, axis=1)
+            nearest = np.argsort(distances)
+            rows = nearest[data.rng.choice(ranks, 10, replace=False)] * 50 + 1
+            steps = target - data.vectors[rows]
+            lengths = np.linalg.norm(steps, axis=1, keepdims=True)
+            data.vectors[rows] += steps * (1 - 0.9 * distances[nearest[0]] / lengths)
+        data.kinds[f"{name}: a new row"] = lambda n: Query(targets[n % len(targets)])
+
+    rows = data.new[::EPISODE_FRAMES]
+    nudge("nudged from near", rows[:50], range(20, 200))
+    nudge("nudged from farther", rows[50:], range(200, data.rows // 500))
 
 
 def hubs(data: DataSet) -> None:
@@ -388,6 +455,9 @@ SHAPES = {
         borderline,
         fades,
         cuts,
+        conveyor,
+        pans,
+        close_calls,
         hubs,
         still,
         two_models,
