@@ -101,7 +101,7 @@ impl VectorBuilder {
     }
 }
 
-fn spill_error(error: io::Error) -> BuildError {
+pub(super) fn spill_error(error: io::Error) -> BuildError {
     let folder = tempfile::env::temp_dir();
     BuildError(format!("cannot keep vectors in {} (set TMPDIR): {error}", folder.display()))
 }

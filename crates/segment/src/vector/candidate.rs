@@ -26,6 +26,8 @@ pub(super) struct Estimate {
     pub floor: f64,
     /// Whether another row with the same estimate is taken for a copy.
     pub tells_copies: bool,
+    /// The score that the row would have if its residual leaned no more than ordinary ones do.
+    pub unaided: f64,
 }
 
 impl Estimate {

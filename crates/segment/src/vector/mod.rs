@@ -6,7 +6,8 @@
 //!
 //! Searching: one `search` decides for the whole table which cells are scanned, in `rounds`. In a
 //! round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
-//! a holder returns never depends on which other segments it has, so neither do the hits.
+//! a holder returns never depends on which other segments it has, so neither do the hits. An
+//! `overview` gives the ranking for many segments at once.
 
 mod builder;
 mod candidate;
@@ -19,6 +20,7 @@ mod metric;
 mod moments;
 mod order;
 mod outliers;
+mod overview;
 mod part;
 mod points;
 mod query;
@@ -38,6 +40,7 @@ mod waiting;
 pub use builder::VectorBuilder;
 pub use candidate::Candidate;
 pub use metric::{Metric, values};
+pub use overview::{Overview, OverviewBuilder};
 pub use part::{Approximate, VectorPart};
 pub use rounds::{CellId, Found, Request, Round, Scope, Segments};
 pub use search::Search;

@@ -14,8 +14,6 @@ const OUTLYING_DEVIATIONS: f32 = 6.0;
 /// It also does at this many times the squared radius that nine rows in ten are within, which
 /// catches a cell that holds nothing but outliers.
 const OUTLYING_FACTOR: f32 = 2.0;
-/// A cell gives rise to at most one new cell for this many of its rows.
-const ROWS_A_NEW_CELL: usize = 6;
 
 /// The `cells`, each followed by those that were split from it, and the squared radius that an
 /// ordinary row is within.
@@ -25,10 +23,9 @@ pub(super) fn set_apart(points: &Points, cells: Vec<Vec<u32>>) -> (Vec<Vec<u32>>
     let limits = Limits::of(&cells);
     let mut done = Vec::new();
     for cell in cells {
-        let most_pieces = 1 + cell.rows.len().div_ceil(ROWS_A_NEW_CELL);
         let mut pieces = vec![cell];
         let mut index = 0;
-        while index < pieces.len() && pieces.len() < most_pieces {
+        while index < pieces.len() {
             match pieces[index].split(points, &limits, &mut scratch) {
                 Some([rest, outliers]) => {
                     pieces[index] = rest;

@@ -17,6 +17,7 @@ use super::metric::norm;
 use super::order::Order;
 use super::query::ROUNDING;
 use super::rotation::{Rotation, SHRINK, width_for};
+use super::rounds::CellId;
 use super::shelf::{Layer, SHELF_CELLS};
 use super::simd::{Rows, prefetch};
 use crate::{Partition, RowSet};
@@ -190,6 +191,50 @@ impl VectorPart {
         Ok(self.order(reads, object)?.numbers_at(&RowSet::all(self.rankable_rows())))
     }
 
+    /// Tells which cell a row is in, unless it has no score.
+    pub fn cell_finder(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+    ) -> Result<impl Fn(u32) -> Option<u32>> {
+        let order = self.order(reads, object)?;
+        Ok(move |row| {
+            let place = order.place_of(row).filter(|&place| place < self.rankable_rows())?;
+            Some(self.partition.part_of(place))
+        })
+    }
+
+    /// The rows of some `cells`, which are in ascending order.
+    pub fn rows_of_cells(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        cells: &[CellId],
+    ) -> Result<RowSet> {
+        let places = self.known(cells).flat_map(|cell| self.places(cell));
+        Ok(self.order(reads, object)?.numbers_at(&RowSet::from_sorted(places)))
+    }
+
+    /// Adds some `cells` to the next wave, should there be one. `will_need` hears of their rows.
+    pub fn hint_cells(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        cells: &[CellId],
+        will_need: impl Fn(Range<u32>),
+    ) {
+        for cell in self.known(cells) {
+            reads.hint(object, self.whole_cell(cell));
+            if self.header.order.is_none() {
+                will_need(self.places(cell));
+            }
+        }
+    }
+
+    fn known(&self, cells: &[CellId]) -> impl Iterator<Item = u32> {
+        cells.iter().map(|cell| cell.cell).filter(|&cell| (cell as usize) < self.cells())
+    }
+
     /// A row's vector as its code gives it, unless it has no score.
     pub fn approximate(
         &self,
@@ -238,17 +283,26 @@ impl VectorPart {
         (bytes, self.header.cells[cell as usize].step)
     }
 
+    pub(super) fn rotated_centroid(&self, cell: u32) -> Vec<f32> {
+        let (mut rotated, (centroid, step)) = (self.header.centre.clone(), self.centroid(cell));
+        add_bytes(&mut rotated, centroid, step);
+        rotated
+    }
+
     /// Starts to bring what the header holds of `cell` into the processor's cache.
     pub(super) fn prefetch(&self, cell: u32) {
         prefetch(&self.header.centroids[cell as usize * self.width..][..self.width]);
         prefetch(&self.header.cells[cell as usize..][..1]);
         prefetch(self.partition.bounds(cell));
+        prefetch(&self.sketch.lengths[cell as usize..][..1]);
     }
 
     /// No vector on the way to a residual of `cell` is longer than this.
     pub(super) fn reach(&self, cell: u32) -> f64 {
         let (sketch, cell) = (&self.sketch, cell as usize);
-        self.centre_length + f64::from(sketch.lengths[cell]) + f64::from(sketch.outer_radii[cell])
+        self.centre_length
+            + f64::from(sketch.lengths[cell])
+            + f64::from(self.header.cells[cell].outer)
     }
 
     pub(super) fn whole_cell(&self, cell: u32) -> Block {

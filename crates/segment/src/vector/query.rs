@@ -30,6 +30,8 @@ const USUAL_ROUNDING: f64 = 0.1;
 /// The best residual of a cell is hoped to point at the query with a cosine of this many times that
 /// of two random directions, and of the second number at least.
 const HOPE: (f64, f64) = (4.0, 0.25);
+/// The residuals of good rows seldom point at the query with a greater cosine by chance.
+const ORDINARY_COSINE: f64 = 0.4;
 /// Rounding moves a tiny vector by less than this.
 const UNDERFLOW: f64 = 1e-42;
 
@@ -189,12 +191,11 @@ impl<'a> Query<'a> {
     }
 
     /// Those of `cells`, which are in ascending order, that hold a match.
-    pub fn visits(&self, mut cells: &[CellId]) -> Vec<Visit<'_>> {
+    pub fn visits(&self, cells: &[CellId]) -> Vec<Visit<'_>> {
         const AHEAD: usize = 8;
         let mut visits = Vec::with_capacity(cells.len());
         for target in &self.targets {
-            cells = &cells[cells.partition_point(|cell| cell.segment < target.segment)..];
-            let own = &cells[..cells.partition_point(|cell| cell.segment == target.segment)];
+            let own = CellId::of_segment(cells, target.segment);
             own.iter().take(AHEAD).for_each(|next| target.part.prefetch(next.cell));
             for (index, id) in own.iter().enumerate() {
                 own.get(index + AHEAD).inspect(|next| target.part.prefetch(next.cell));
@@ -217,16 +218,27 @@ impl<'a> Query<'a> {
             true => pivot.base - pivot.arm_length * reach,
             false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
         };
-        let (bound, hope) = (nearest - drift, self.hope(pivot, stored.inner, stored.outer));
+        let (bound, hope) = (nearest - drift, self.hope(pivot, [stored.inner, stored.outer]));
         Some(Visit { target, cell, matches, pivot, outer, drift, bound, hope })
     }
 
     /// The score of a row that leans to the query, at the best radius from `inner` to `outer`.
-    pub fn hope(&self, pivot: Pivot, inner: f32, outer: f32) -> f64 {
+    pub fn hope(&self, pivot: Pivot, [inner, outer]: [f32; 2]) -> f64 {
         let pull = self.hoped_cosine * pivot.arm_length;
         let wanted = if self.is_dot { f64::INFINITY } else { pull };
         let radius = wanted.max(inner.into()).min(outer.into());
         pivot.score(self.is_dot, radius, pull * radius)
+    }
+
+    /// A `hope` as a length.
+    pub fn key(&self, hope: f64) -> f64 {
+        if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
+    }
+
+    /// The pivot of a cell whose centroid has this published `score`, under dot or else under L2.
+    pub fn pivot_at(&self, score: f64) -> Pivot {
+        let base = score * SHRINK * SHRINK;
+        Pivot { base, arm_length: if self.is_dot { self.length } else { base.max(0.0).sqrt() } }
     }
 
     /// A cell's pivot in single precision, whose base errs only on the low side.
@@ -323,7 +335,9 @@ impl<'a> Query<'a> {
             }
         };
         let tells_copies = !(self.request.exhaustive || is_tiny);
-        Estimate { score, certain, deviation, floor: f64::NEG_INFINITY, tells_copies }
+        let leaning = ORDINARY_COSINE * pivot.arm_length * radius;
+        let unaided = pivot.score(self.is_dot, radius, leaning).max(score);
+        Estimate { score, certain, deviation, floor: f64::NEG_INFINITY, tells_copies, unaided }
     }
 
     /// What the query's own error and rounding do to a `score` in `cell`: the most that they move
@@ -346,10 +360,10 @@ impl<'a> Query<'a> {
     }
 
     pub fn published_estimate(&self, estimate: Estimate) -> Estimate {
-        let Estimate { score, certain, deviation, floor, tells_copies } = estimate;
-        let [score, certain, deviation, floor] =
-            [score, certain, deviation, floor].map(|score| self.published(score));
-        Estimate { score, certain, deviation, floor, tells_copies }
+        let Estimate { score, certain, deviation, floor, tells_copies, unaided } = estimate;
+        let [score, certain, deviation, floor, unaided] =
+            [score, certain, deviation, floor, unaided].map(|score| self.published(score));
+        Estimate { score, certain, deviation, floor, tells_copies, unaided }
     }
 
     /// The cuts that these scores make, with their groups.

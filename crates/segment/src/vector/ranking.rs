@@ -6,10 +6,13 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::ops::AddAssign;
 
 use itertools::{Either, Itertools};
 use lakepin_blocks::{Reads, Result};
+use serde::{Deserialize, Serialize};
 
+use super::VectorPart;
 use super::codes::{SIGN_NOISE, coarse_bytes};
 use super::entries::{self, Lifts};
 use super::floats::quantise;
@@ -24,6 +27,44 @@ const CHUNK: usize = 256;
 /// Taking up a cell costs as much as scanning this many rows.
 const CELL_OVERHEAD_ROWS: u64 = 96;
 const SAMPLED_FLOORS: usize = 2048;
+
+/// What a search of some matches may take.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Effort {
+    /// No more cells hold a match.
+    pub cells: u64,
+    /// The cost of scanning all matches, in bytes of signs.
+    pub scan_bytes: u64,
+    /// That of looking at their cells' entries, or at the matches where that is less.
+    pub entry_bytes: u64,
+}
+
+impl Effort {
+    pub fn of(part: &VectorPart, matches: u32, cells: usize) -> Self {
+        let cells = cells as u64;
+        let rows = u64::from(matches) + CELL_OVERHEAD_ROWS * cells;
+        let scan_bytes = rows * coarse_bytes(part.width) as u64;
+        let entry_bytes = match part.header.entries.iter().map(|block| u64::from(block.len)).sum() {
+            0 => scan_bytes,
+            all => scan_bytes.min(u64::saturating_mul(all, cells) / part.cells() as u64),
+        };
+        Self { cells, scan_bytes, entry_bytes }
+    }
+
+    pub fn times(self, share: f64) -> Self {
+        let [cells, scan_bytes, entry_bytes] = [self.cells, self.scan_bytes, self.entry_bytes]
+            .map(|whole| (whole as f64 * share).ceil() as u64);
+        Self { cells, scan_bytes, entry_bytes }
+    }
+}
+
+impl AddAssign for Effort {
+    fn add_assign(&mut self, more: Self) {
+        self.cells += more.cells;
+        self.scan_bytes += more.scan_bytes;
+        self.entry_bytes += more.entry_bytes;
+    }
+}
 
 /// The cells of one target that may hold a match.
 pub(super) struct Listed<'a> {
@@ -54,20 +95,11 @@ impl<'a> Listed<'a> {
         Ok(Self { lifts, ..self })
     }
 
-    /// The bytes of signs that a scan of all matches is worth.
-    pub fn scan_bytes(&self) -> u64 {
-        let rows = u64::from(self.target.places.len()) + CELL_OVERHEAD_ROWS * self.len();
-        rows * coarse_bytes(self.target.part.width) as u64
+    pub fn effort(&self) -> Effort {
+        Effort::of(self.target.part, self.target.places.len(), self.len() as usize)
     }
 
-    /// The bytes of the cells' entries, if the part has any.
-    pub fn entry_bytes(&self) -> Option<u64> {
-        let part = self.target.part;
-        let bytes: u64 = part.header.entries.iter().map(|block| u64::from(block.len)).sum();
-        (bytes > 0).then(|| bytes * self.len() / part.cells() as u64)
-    }
-
-    pub fn len(&self) -> u64 {
+    fn len(&self) -> u64 {
         self.cells.as_ref().map_or(self.target.part.cells(), Vec::len) as u64
     }
 
@@ -102,7 +134,13 @@ pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Vec<
             _ => f32::INFINITY,
         };
         let next = next.min((last_key as f32).next_up());
-        add_keys(query, listed, &floors, &indexes_between(&floors, reached, next), &mut best);
+        add_keys(
+            query,
+            listed,
+            &floors,
+            &indexes_between(&floors, reached, next, wanted.min(floors.len())),
+            &mut best,
+        );
         reached = next;
         if best.len() >= count {
             last_key = best.select_nth_unstable_by(count - 1, by_key).1.0;
@@ -122,6 +160,7 @@ fn add_keys(
 ) {
     let mut first = 0;
     let mut cells = Vec::with_capacity(indexes.len());
+    keys.reserve(indexes.len());
     for listed in listed {
         let end = first + listed.len() as u32;
         let own;
@@ -141,23 +180,22 @@ fn add_keys(
         cells.get(index + AHEAD).inspect(|(listed, _, cell, _)| listed.target.part.prefetch(*cell));
         let (pivot, stored) = (query.pivot(target, cell), &target.part.header.cells[cell as usize]);
         let hope = match lifts {
-            None => query.hope(pivot, stored.inner, stored.outer),
+            None => query.hope(pivot, [stored.inner, stored.outer]),
             Some(Lifts { gains, radii }) => {
                 let unit = f64::from(target.part.typical_length);
                 let unit = unit * if query.is_dot { query.length } else { unit };
-                query.hope(pivot, 0.0, radii[at]) - f64::from(gains[at]) * unit
+                query.hope(pivot, [0.0, radii[at]]) - f64::from(gains[at]) * unit
             }
         };
-        let key = if query.is_dot { hope / query.length } else { hope.abs().sqrt().copysign(hope) };
-        keys.push((key.max(floor.into()), target.cell_id(cell)));
+        keys.push((query.key(hope).max(floor.into()), target.cell_id(cell)));
     }
 }
 
 vectorised! {
-    fn indexes_between(floors: &[f32], above: f32, within: f32) -> Vec<u32> {
+    fn indexes_between(floors: &[f32], above: f32, within: f32, likely: usize) -> Vec<u32> {
         let is_between = |floor: f32| (floor > above) & (floor <= within);
         let (chunks, rest) = floors.as_chunks::<32>();
-        let mut indexes = Vec::new();
+        let mut indexes = Vec::with_capacity(likely);
         for (index, chunk) in chunks.iter().enumerate() {
             let mut hits = 0u32;
             for (lane, &floor) in chunk.iter().enumerate() {

@@ -10,6 +10,7 @@ use super::candidate::Candidate;
 use super::moments::Moments;
 use super::part::Approximate;
 use super::query::{Query, Target};
+use super::ranking::Effort;
 use super::{Metric, VectorPart, ranking, scan};
 use crate::{Address, RowSet};
 
@@ -38,6 +39,14 @@ pub struct CellId {
     pub segment: u32,
     /// The cell's index in the segment.
     pub cell: u32,
+}
+
+impl CellId {
+    /// Those of `cells`, which are in ascending order, that are in `segment`.
+    pub fn of_segment(cells: &[Self], segment: u32) -> &[Self] {
+        let from = &cells[cells.partition_point(|cell| cell.segment < segment)..];
+        &from[..from.partition_point(|cell| cell.segment == segment)]
+    }
 }
 
 /// What a search asks of the segments.
@@ -72,11 +81,8 @@ impl Round {
     /// The part of it that concerns `segments`.
     pub fn for_segments(&self, segments: &[u32]) -> Self {
         let Self::Scan(cells) = self else { return self.clone() };
-        let of_segment = |&segment: &u32| {
-            let from = &cells[cells.partition_point(|cell| cell.segment < segment)..];
-            from.iter().take_while(move |cell| cell.segment == segment)
-        };
-        Self::Scan(segments.iter().sorted_unstable().flat_map(of_segment).copied().collect())
+        let own = segments.iter().sorted_unstable().flat_map(|&it| CellId::of_segment(cells, it));
+        Self::Scan(own.copied().collect())
     }
 }
 
@@ -99,12 +105,7 @@ pub struct Found {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Open {
     pub segments: Vec<u32>,
-    /// No more of their cells hold a match.
-    pub cells: u64,
-    /// The cost of scanning all their matches, in bytes of signs.
-    pub bytes: u64,
-    /// That of looking at their entries, or at the matches where that is less.
-    pub entry_bytes: u64,
+    pub effort: Effort,
     pub moments: Moments,
 }
 
@@ -129,9 +130,7 @@ impl Found {
     pub fn add(&mut self, other: Self, request: &mut Request) {
         self.ranked.extend(other.ranked);
         self.open.segments.extend(other.open.segments);
-        self.open.cells += other.open.cells;
-        self.open.bytes += other.open.bytes;
-        self.open.entry_bytes += other.open.entry_bytes;
+        self.open.effort += other.open.effort;
         self.open.moments.add_all(other.open.moments);
         self.yields.extend(other.yields);
         self.scanned += other.scanned;
@@ -191,17 +190,16 @@ impl Segments<'_> {
                 let (mut quick, mut open) = (Vec::new(), Vec::new());
                 for target in &query.targets {
                     let listed = ranking::Listed::of(target);
-                    let bytes = listed.scan_bytes();
-                    let entry_bytes = listed.entry_bytes().unwrap_or(bytes).min(bytes);
+                    let effort = listed.effort();
                     let quick_bytes = quick_bytes_a_row * f64::from(target.part.rankable_rows());
-                    if bytes as f64 <= quick_bytes || by_entries && bytes == entry_bytes {
+                    if effort.scan_bytes as f64 <= quick_bytes
+                        || by_entries && effort.scan_bytes == effort.entry_bytes
+                    {
                         quick.extend(listed.cells());
                         continue;
                     }
                     found.open.segments.push(target.segment);
-                    found.open.cells += listed.len();
-                    found.open.bytes += bytes;
-                    found.open.entry_bytes += entry_bytes;
+                    found.open.effort += effort;
                     found.open.moments.add_part(target.part);
                     open.push(listed);
                 }

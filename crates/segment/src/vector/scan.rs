@@ -61,12 +61,13 @@ pub(super) fn scan(reads: &Reads, query: &Query, cells: &[CellId]) -> Result<Fou
         signs: Signs::new(query.width),
         contenders: Vec::new(),
         cuts: query.cuts(std::iter::empty()),
-        yields: Vec::new(),
+        yields: Vec::with_capacity(cells.len()),
         is_cold: false,
         arm: vec![0.0; query.width],
         residual: vec![0.0; query.width],
     };
-    let visits = best_first(query.visits(cells));
+    let visits = query.visits(cells);
+    let visits = best_first(&visits);
     let (mut done, mut rest) = (0, &visits[..]);
     while !rest.is_empty() {
         let step;
@@ -78,21 +79,20 @@ pub(super) fn scan(reads: &Reads, query: &Query, cells: &[CellId]) -> Result<Fou
 }
 
 /// The most promising cells soon give a tight cut. The others stay in the order of the memory.
-fn best_first(mut visits: Vec<Visit>) -> Vec<Visit> {
+fn best_first<'a>(visits: &'a [Visit<'a>]) -> Vec<&'a Visit<'a>> {
     let hopes = visits.iter().map(|visit| visit.hope);
-    let Some(bar) = hopes.k_smallest_relaxed_by(MAX_STEP_CELLS, f64::total_cmp).next_back() else {
-        return visits;
-    };
-    let mut best = visits.extract_if(.., |visit| visit.hope <= bar).collect_vec();
-    best.sort_by(|a, b| a.hope.total_cmp(&b.hope));
-    best.extend(visits);
-    best
+    let bar = hopes.k_smallest_relaxed_by(MAX_STEP_CELLS, f64::total_cmp).next_back();
+    let is_best = |visit: &&Visit| Some(visit.hope) <= bar;
+    let mut ordered = Vec::with_capacity(visits.len());
+    ordered.extend(visits.iter().filter(is_best).sorted_by(|a, b| a.hope.total_cmp(&b.hope)));
+    ordered.extend(visits.iter().filter(|visit| !is_best(visit)));
+    ordered
 }
 
 impl<'a> Scan<'a> {
-    fn step(&mut self, visits: &[Visit<'a>]) -> Result<()> {
+    fn step(&mut self, visits: &[&'a Visit<'a>]) -> Result<()> {
         let mut cells = Vec::with_capacity(visits.len());
-        for visit in visits {
+        for &visit in visits {
             let cut = self.loosest_cut(visit);
             if visit.bound > cut {
                 continue;

@@ -29,7 +29,8 @@ const WITNESSES: usize = 16;
 const LATE_SHARES: (f64, f64) = (0.125, 0.02);
 /// The best rows are weak if their squared distance from the query is over this share of that
 /// between two rows. Then the query is like nothing in the table, and what a row gains from its own
-/// residual can outweigh all that sets the centroids apart.
+/// residual can outweigh all that sets the centroids apart. A row that is only near because of such a
+/// gain counts as weak too, since others like it may lie in any cell.
 const WEAK_SHARE: f64 = 2.0 / 3.0;
 
 /// Limits on work, in bytes of signs.
@@ -49,6 +50,8 @@ const BUDGET: Budget = Budget { quick: 8 << 20, weak: 512 << 20 };
 pub struct Search {
     request: Request,
     budget: Budget,
+    /// Only the cells of so many of the best candidates are witnesses.
+    judged: usize,
     round: Option<Round>,
     /// The segments that the round concerns, unless that is all.
     segments: Option<Vec<u32>>,
@@ -68,6 +71,12 @@ impl Search {
         Self::within(BUDGET, request, table_rows)
     }
 
+    /// A search among so many `centroids`. The best rows mostly lie in the first few of their cells,
+    /// so only those need to be found for certain.
+    pub(super) fn of_centroids(request: Request, centroids: u64) -> Self {
+        Self { judged: WITNESSES, ..Self::within(Budget { weak: 0, ..BUDGET }, request, centroids) }
+    }
+
     pub(super) fn within(budget: Budget, request: Request, table_rows: u64) -> Self {
         let quick_bytes_a_row = budget.quick as f64 / table_rows as f64;
         let needed = if request.ceiling.is_finite() { 0 } else { request.limit };
@@ -77,6 +86,7 @@ impl Search {
             round: (request.limit > 0).then_some(first),
             request,
             budget,
+            judged: usize::MAX,
             segments: None,
             candidates: Vec::new(),
             open: Open::default(),
@@ -148,7 +158,7 @@ impl Search {
         if self.open.segments.is_empty() {
             return None;
         }
-        if self.open.bytes <= self.budget.quick || ranked.len() < wanted {
+        if self.open.effort.scan_bytes <= self.budget.quick || ranked.len() < wanted {
             return Some(Round::ScanAll);
         }
         let best = ranked.into_iter().k_smallest_relaxed_by(wanted, super::ranking::by_key);
@@ -167,19 +177,21 @@ impl Search {
         if self.request.exhaustive {
             return Some(Round::ScanAll);
         }
-        if !by_entries && self.open.entry_bytes <= self.budget.weak && self.is_weak() {
+        if !by_entries && self.open.effort.entry_bytes <= self.budget.weak && self.is_weak() {
             return Some(rank(cells * GROWTH, true));
         }
         if self.is_settled() {
             return None;
         }
         // Ranking most of the cells would cost more than it saves.
-        let is_most = (cells * GROWTH * 2) as u64 >= self.open.cells;
+        let is_most = (cells * GROWTH * 2) as u64 >= self.open.effort.cells;
         Some(if is_most { Round::ScanAll } else { rank(cells * GROWTH, by_entries) })
     }
 
     fn is_weak(&self) -> bool {
-        let (cut, moments) = (self.request.ceiling * SHRINK * SHRINK, &self.open.moments);
+        let unaided = self.candidates.iter().map(|row| row.estimate.unaided);
+        let cut = unaided.fold(self.request.ceiling, f64::max);
+        let (cut, moments) = (cut * SHRINK * SHRINK, &self.open.moments);
         let squared_distance = match self.request.metric {
             Metric::L2 => cut,
             Metric::Cosine => 2.0 * cut,
@@ -204,7 +216,7 @@ impl Search {
         let best = possible.k_smallest_relaxed_by(WITNESSES, |a, b| {
             a.best.total_cmp(&b.best).then(rank(&b.cell).cmp(&rank(&a.cell)))
         });
-        let winners = self.candidates.iter().map(|row| row.cell);
+        let winners = self.candidates.iter().take(self.judged).map(|row| row.cell);
         let witnesses: HashSet<CellId> = best.map(|cell| cell.cell).chain(winners).collect();
         let late = witnesses.iter().filter(|cell| rank(cell) * GROWTH >= self.ranked.0);
         let (few, further) =

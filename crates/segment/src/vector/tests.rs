@@ -13,6 +13,8 @@ use lakepin_blocks::{
     Error, NoCache, ObjectId, ObjectWriter, Reads, all, from_bytes, run_in_memory, to_bytes,
 };
 
+use rayon::prelude::*;
+
 use super::search::Budget;
 use super::*;
 use crate::{Address, Numbering, RowSet};
@@ -79,6 +81,8 @@ struct Ask<'a> {
     budget: Budget,
     /// The segments are dealt out to so many.
     holders: usize,
+    /// What ranks cells in the segments' stead, with its object.
+    overview: Option<(&'a Overview, ObjectId)>,
 }
 
 #[derive(Debug)]
@@ -97,6 +101,22 @@ impl Ask<'_> {
         let rows = scopes.iter().map(|scope| u64::from(scope.part.rankable_rows())).sum();
         let mut search = Search::within(self.budget, self.request.clone(), rows);
         while let Some(round) = search.round() {
+            if let (Some((overview, object)), &Round::Rank { cells, by_entries: false, .. }) =
+                (self.overview, round)
+            {
+                let indexes =
+                    scopes.iter().map(|scope| (!scope.rows.is_empty()).then_some(scope.segment));
+                let (entries, indexes) = (RowSet::all(overview.len()), indexes.collect_vec());
+                search.advance([overview.rank(
+                    reads,
+                    object,
+                    search.request(),
+                    cells,
+                    &entries,
+                    &indexes,
+                )?]);
+                continue;
+            }
             let is_asked = |scope: &&Scope| {
                 search.segments().is_none_or(|asked| asked.contains(&scope.segment))
             };
@@ -175,7 +195,7 @@ impl Table {
     fn ask<'a>(&self, query: &[f32], limit: usize) -> Ask<'a> {
         let (query, metric) = (Approximate { values: query.to_vec(), error: 0.0 }, self.metric);
         let request = Request { query, metric, limit, ceiling: f64::INFINITY, exhaustive: false };
-        Ask { request, group_of: None, budget: NO_BUDGET, holders: 1 }
+        Ask { request, group_of: None, budget: NO_BUDGET, holders: 1, overview: None }
     }
 
     fn scopes<'a>(&'a self, rows: &'a [RowSet]) -> Vec<Scope<'a>> {
@@ -291,10 +311,9 @@ fn an_exhaustive_search_equals_a_scan_and_its_bounds_hold() {
 
 #[test]
 fn recall_holds_on_awkward_data() {
-    let mut rng = Rng::with_seed(2);
-    for ((shape, metric), dimensions) in
-        (0..SHAPES).cartesian_product(METRICS).cartesian_product([1, 3, 48])
-    {
+    let cases = (0..SHAPES).cartesian_product(METRICS).cartesian_product([1, 3, 48]).collect_vec();
+    cases.into_par_iter().enumerate().for_each(|(seed, ((shape, metric), dimensions))| {
+        let mut rng = Rng::with_seed(seed as u64);
         let mut rows = awkward(&mut rng, shape, 48_000, dimensions);
         let queries = (0..30).map(|_| rows.swap_remove(rng.usize(..rows.len()))).collect_vec();
         let table = Table::new(metric, &rows, 32_000);
@@ -306,7 +325,7 @@ fn recall_holds_on_awkward_data() {
             queries.iter().filter(|query| metric.can_rank(query)).map(recall_of).collect_vec();
         let recall = recalls.iter().sum::<f64>() / recalls.len() as f64;
         assert!(recall >= 0.95, "shape {shape}, {metric}, {dimensions} dimensions: {recall}");
-    }
+    });
 }
 
 #[test]
@@ -443,6 +462,43 @@ fn the_candidates_do_not_depend_on_how_the_segments_are_dealt_out() {
             ask.holders = rng.usize(2..=12);
             assert_eq!(table.search(&ask, &matches).candidates, alone, "{metric}, round {round}");
         }
+    }
+}
+
+#[test]
+fn an_overview_leads_to_the_best_rows_of_the_segments_that_are_asked() {
+    let mut rng = Rng::with_seed(15);
+    for metric in METRICS {
+        let events = (0..10).map(|_| bell(&mut rng, 48, 1.0)).collect_vec();
+        let rows = stills_with(&mut rng, &events, 1, 0.3);
+        let table = Table::new(metric, &rows, 2_500);
+        let (mut builder, mut out) = (OverviewBuilder::default(), ObjectWriter::default());
+        assert!(table.segments.iter().all(|segment| builder.push(Some(&segment.part)).unwrap()));
+        let other = Table::new(metric, &[vec![1.0; 5]], 1);
+        assert!(
+            !builder.push(Some(&other.segments[0].part)).unwrap() && !builder.push(None).unwrap()
+        );
+        let (overview, _) = builder.finish(&mut out).unwrap();
+        let (object, bytes) = out.finish(&overview);
+        let reads = Reads::of_objects(table.objects().into_iter().chain([(object.id, bytes)]));
+        let overview: Overview = reads.header(object).unwrap();
+
+        let near = (0..10).map(|_| plus(&rows[rng.usize(..rows.len())], &bell(&mut rng, 48, 0.5)));
+        let (mut missed, mut cells) = (0, 0);
+        for query in near.collect_vec().iter().chain(&events) {
+            let share = *rng.choice(&[1.0, 0.1]).unwrap();
+            let mut matches = table.filter(|_| rng.f32() < share);
+            matches.iter_mut().step_by(rng.usize(2..50)).for_each(|rows| *rows = RowSet::empty());
+            let ask = Ask { overview: Some((&overview, object.id)), ..table.ask(query, 10) };
+            let found = ask.run(&reads, &table.scopes(&matches), &|_, _| {}).unwrap();
+            let [hits, best] = table.compare(query, &ask, &matches, &found);
+            missed += hits.iter().filter(|&hit| Some(hit) > best.last()).count();
+            cells += found.cells / 20;
+        }
+        assert!(
+            missed <= 6 && cells < u64::from(overview.len()) / 2,
+            "{metric}: {missed} in {cells}"
+        );
     }
 }
 
