@@ -10,6 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames
+from harness.job import behind_rest
+from pyiceberg.exceptions import BadRequestError, ForbiddenError
 
 
 def index_once(lake, name, *flags):
@@ -83,6 +85,38 @@ def test_doctor_tries_each_right_that_a_new_index_needs_and_leaves_nothing(lake)
         lake.store("faults", [{"fault": "forbidden"} | refused])
         code, odd = doctor(lake, "robots.frames")
         assert code == exit_code and finding in odd[check], refused
+
+
+def test_doctor_tells_what_a_rest_catalog_refuses(lake, monkeypatch):
+    table = lake.create_table("robots.frames", frames(0, 100))
+    commit = lake.catalog.commit_table
+
+    def without_tags(updates):
+        return tuple(update for update in updates if update.action != "set-snapshot-ref")
+
+    def refuse_tags(table, requirements, updates):
+        if without_tags(updates) != updates:
+            raise BadRequestError("only the ref main is supported")
+        return commit(table, requirements, updates)
+
+    def drop_tags(table, requirements, updates):
+        return commit(table, requirements, without_tags(updates))
+
+    def forbid(*_):
+        raise ForbiddenError("not for this principal")
+
+    with behind_rest(lake):
+        for call, instead, exit_code, check, finding in [
+            ("commit_table", refuse_tags, 0, "commits", "but no tags"),
+            ("commit_table", drop_tags, 0, "commits", "but no tags"),
+            ("commit_table", forbid, 0, "commits", "not for this principal"),
+            ("list_tables", forbid, 7, "listing", "does not list the table"),
+        ]:
+            with monkeypatch.context() as patch:
+                patch.setattr(lake.catalog, call, instead)
+                code, odd = doctor(lake, "robots.frames")
+            assert code == exit_code and finding in odd[check], instead
+            assert "lakepin-doctor" not in table.refresh().properties
 
 
 def test_doctor_finds_a_store_that_ignores_conditional_writes(lake):

@@ -16,7 +16,9 @@ from .sigv4 import check_signature
 
 SEPARATOR = "\x1f"
 STATUS_OF = {
+    exceptions.BadRequestError: 400,
     PermissionError: 401,
+    exceptions.ForbiddenError: 403,
     exceptions.NoSuchNamespaceError: 404,
     exceptions.NoSuchTableError: 404,
     exceptions.CommitFailedException: 409,
