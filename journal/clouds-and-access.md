@@ -15,6 +15,8 @@ then sent signed requests there. The same trust ran through every location in a 
 | Google and Azure | `object_store` has both | One small trait: read the settings, read a vended grant, build the client |
 | Tokens | `jsonwebtoken` needs either a C library or RustCrypto | RustCrypto, with a cache of verified tokens |
 
+Together the new crates add 146 s of CPU time to a development build, summed over their compiler runs on a busy machine.
+
 `object_store` 0.13 cannot follow a bucket to its region, delete on a server without `DeleteObjects`, or name a key with `//`. The first two are
 handled in the HTTP layer beneath it, so that no caller knows. For the third, a client's endpoint includes the key up to its last `//`.
 

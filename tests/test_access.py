@@ -81,7 +81,7 @@ def search(service, token, table="robots.frames", node=0, **request):
 def test_every_route_follows_the_policy(service, token):
     ada, bob = token("ada", groups=["robotics"]), token("bob")
     routes = requests.get(f"{service.urls[0]}/openapi.json").json()["paths"]
-    assert len([route for route in routes if "{table}" in route]) >= 2
+    assert len([route for route in routes if "{table}" in route]) >= 3
     for route in routes.keys() - OPEN_ROUTES:
         body = {"queries": [{}]} if "batch" in route else {} if "post" in routes[route] else None
 

@@ -11,7 +11,7 @@ use super::access::Caller;
 
 const CLIENT_HEADER: &str = "x-lakepin-client";
 
-/// The subject of a request's token, or else the name that it gives itself, or else the address that it came from.
+/// The subject of a request's token, or else the name that it gives itself, or else its address.
 pub(super) struct Client(pub ClientId);
 
 impl<S: Sync> FromRequestParts<S> for Client {

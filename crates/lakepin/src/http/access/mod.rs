@@ -156,6 +156,22 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::http::client::Client;
+
+    #[tokio::test]
+    async fn a_subject_gets_one_share_whatever_it_calls_itself() {
+        let client = async |subject: &str, name: &str| {
+            let policy = Arc::new(Policy::default());
+            let identity = policy.identify(&serde_json::json!({"sub": subject})).unwrap();
+            let request = Request::builder().header("x-lakepin-client", name);
+            let mut request =
+                request.extension(Caller::Subject(identity, policy)).body(().into()).unwrap();
+            let Ok(Client(id)) = Request::extract_parts(&mut request).await;
+            id
+        };
+        assert_eq!(client("ada", "one").await, client("ada", "two").await);
+        assert_ne!(client("ada", "one").await, client("bob", "one").await);
+    }
 
     #[tokio::test]
     async fn only_the_whole_token_passes() {
