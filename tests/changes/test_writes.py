@@ -187,7 +187,8 @@ def test_several_vector_and_text_columns_with_every_metric(lake, service, name):
     vectors = {"embedding": ("cosine", 32), "wrist": ("l2", 48), "depth": ("dot", 5)}
     flags = [f"--{f}" for c, (m, _) in vectors.items() for f in (f"vector={c}", f"metric={m}")]
     service.index(table, *flags, "--text=notes,task", "--filter=frame_id,model")
-    assert outcome(service, table, vector=near(0)) == "bad_request"
+    named = service.search(table, vector=near(0) | {"column": "embedding"})["hits"]
+    assert service.search(table, vector=near(0))["hits"] == named
     for change in (
         lambda: table.append(rows(700)),
         lambda: table.delete("force > 1"),
