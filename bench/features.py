@@ -11,6 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from statistics import mean, median
 from typing import Any
 from urllib.error import HTTPError
@@ -51,11 +52,14 @@ def features(table: Frames, client: lakepin.Table) -> dict[str, Callable[[], Jso
     def examples(count: int) -> list[str]:
         return [like()["like"] for _ in range(count)]
 
+    @cache
+    def radius(hits: int) -> float:
+        """It comes from other examples than those that are timed, whose rows it would warm."""
+        found = (client.search(**like(), limit=hits, select=[], **PATIENT) for _ in range(3))
+        return float(median(result.to_arrow()["_score"][-1].as_py() for result in found))
+
     def within(hits: int) -> Json:
-        """A distance that holds about this many rows, if they are no more than 10,000."""
-        query = like()
-        found = client.search(**query, limit=hits, select=[], **PATIENT).to_arrow()["_score"]
-        return query | {"max_distance": found[-1].as_py()}
+        return like() | {"max_distance": radius(hits)}
 
     def counted(where: str) -> Json:
         return {"filter": where, "count": True}
