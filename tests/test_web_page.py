@@ -353,7 +353,7 @@ def test_a_distance_limits_the_hits_and_words_may_stand_in_any_column(page, lake
     page.get_by_label("Text column").select_option("all of them")
     expect(page.locator("mark")).to_have_count(2)
     page.get_by_label("Similar to").fill("[1, 0]")
-    page.get_by_label("Words").fill("cup -towel")
+    page.get_by_label("Within distance").fill("0.001")
     page.keyboard.press("Enter")
     expect(page.locator("#progress")).to_have_text("That is the only hit.")
     exec(copied(page, "Copy as Python"), python := {})
