@@ -71,6 +71,15 @@ our tags covered its files when it was superseded, they stay for the hold after 
 - **The writer alone and the writer beside lakepin can be timed one after the other.** That gave 79 and 84% with no lost race, from the machine's other
   work. They now run at the same time.
 
+## What the simulation found
+
+400 schedules passed at the first run, and 5 of 6,000 failed.
+
+| Schedules | Fault | Fix |
+|---|---|---|
+| 4 | A rollback returned to a pinned snapshot. When that was superseded again, only the publishing process knew that it needed a new pin, and another released the old one | The state lists the superseded snapshots until the table has recorded it, and every commit pins them |
+| 1 | An engine set a tag while a planner was paused just before publishing an altered definition, so the tag changed its definition | No order of reads closes that for a tag that lakepin does not set. `keep` binds its own tag whenever an alter has come first, and the simulation now holds the names that `keep` has confirmed |
+
 ## Clean-up
 
 Each round listed the folder and walked every kept root, partly under the publisher's lock. It now counts references, reads only the roots and

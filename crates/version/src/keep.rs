@@ -5,7 +5,7 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
 
 use crate::tags::{is_our_name, may_tag};
-use crate::{Entry, Error, Follower, Index, IndexState, Resolution, Result, Wanted, resolve};
+use crate::{Error, Follower, Index, Resolution, Result, Versions, Wanted, resolve};
 
 /// The maximum age of the refs that have none of their own.
 const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
@@ -71,20 +71,28 @@ pub async fn keep(
             return Err(Error::Invalid("the catalog does not keep tags".into()));
         }
     }
-    // An indexer binds the tags that it sees when an altered definition takes over. Only if that is
-    // about to happen could it miss this one.
-    let is_new = existing.is_none();
-    follower.refresh().await?;
-    let bind = |state: &mut IndexState, table: &Table| {
-        let stale = index.state.bound.get(name).filter(|_| is_new);
-        state.bound.retain(|bound, entry| bound != name || Some(&*entry) != stale);
-        let is_threatened =
-            |entry: &Entry| entry.snapshot_id == Some(snapshot_id) && state.pending.is_some();
-        state.current.filter(is_threatened).into_iter().for_each(|it| state.bind_tags(it, table));
-        Ok(())
-    };
-    follower.update(bind).await?;
+    bind(&follower, name, snapshot_id, existing.is_none()).await?;
     Ok(snapshot_id)
+}
+
+/// A planner binds the tags that it sees when it indexes a snapshot again. It reads the table after
+/// it learns of an alter, so it can miss a new tag only if the alter came first.
+async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -> Result<()> {
+    let stale = follower.latest().state.bound.get(name).copied().filter(|_| is_new);
+    follower.refresh().await?;
+    loop {
+        let base = follower.latest();
+        let mut next = base.state.clone();
+        next.bound.retain(|bound, entry| bound != name || Some(*entry) != stale);
+        let latest = next.pending.as_ref().unwrap_or(&next.definition).id;
+        let version = Versions::load(&next, &base.store).await?.entry(snapshot_id);
+        if let Some(entry) = version.filter(|entry| entry.definition != latest) {
+            next.bind_tags(entry, &base.table);
+        }
+        if next == base.state || follower.replace(&base, next).await? {
+            return Ok(());
+        }
+    }
 }
 
 /// Removes one of the [`kept`] tags, so that its snapshot may expire.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::collect::read_condemned;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
-use crate::record::{Recorder, needs_pin};
+use crate::record::{Recorder, needs_pin, unpinned};
 use crate::store::in_parallel;
 use crate::{
     Entry, Error, Follower, Index, IndexState, IndexStore, IndexerError, Result, Root, Timing,
@@ -21,6 +21,8 @@ use crate::{
 };
 
 const MAX_ERROR_CHARS: usize = 1000;
+/// On a catalog that takes no commits, superseded snapshots would pile up in the state.
+const MAX_SUPERSEDED: usize = 64;
 /// How long a version waits for the pin of the snapshot that it supersedes.
 const PIN_WAIT: Duration = Duration::from_secs(2);
 
@@ -86,12 +88,12 @@ impl Publisher {
         let current = current.first().copied();
         let mut fence = self.fence.lock().await;
         roots.iter().zip(&stored).for_each(|(root, &at)| fence.graph.learn(at, root));
+        if current.is_some_and(|entry| entry.definition != before.state.definition.id) {
+            // Tags that engines have set until now keep the old definition.
+            self.follower.refresh_table().await?;
+        }
         loop {
-            let mut base = self.follower.latest();
-            if current.is_some_and(|entry| entry.definition != base.state.definition.id) {
-                // Every tag that was set under the old definition must be seen.
-                base = self.follower.refresh().await?;
-            }
+            let base = self.follower.latest();
             let Index { table, state, store, .. } = &base;
             let mut next = state.clone();
             let mut log = Versions::load_what_is_left(&mut next, store).await?;
@@ -105,6 +107,7 @@ impl Publisher {
                 }
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(state, publication.replaces, entry, lineage)?;
+                next.superseded = superseded(&base, entry);
                 let is_takeover = entry.definition != state.definition.id;
                 let retained = if is_takeover { log.retained(table) } else { Vec::new() };
                 next.make_current(entry, table, &retained);
@@ -176,6 +179,14 @@ impl Publisher {
         };
         self.follower.update(change).await
     }
+}
+
+/// What still waits for a pin once `next` is the current version.
+fn superseded(index: &Index, next: Entry) -> Vec<(i64, u64)> {
+    let served = index.state.current.and_then(|entry| entry.snapshot_id);
+    let served = served.filter(|&id| needs_pin(&index.table.metadata, id, next.snapshot_id));
+    let new = served.map(|id| (id, index.state.generation + 1));
+    unpinned(index).chain(new).tail(MAX_SUPERSEDED).collect()
 }
 
 /// The current version moves only forward along `main`, unless `main` itself has moved back.

@@ -22,7 +22,7 @@ pub(crate) struct Recorder {
     hold: Duration,
     pace: Pace,
     tag_ages: TagAges,
-    /// The snapshots that are to be pinned, each with the time when it was superseded.
+    /// The snapshots that this process is superseding and wants pinned soon, each with its time.
     owed: BTreeSet<(i64, Instant)>,
     /// When a snapshot was last superseded by one that lacks some of its files.
     removed_at: Option<Instant>,
@@ -125,6 +125,7 @@ impl Recorder {
         let (table, generation) = (&index.table, index.state.generation);
         let (guards, pins): (Vec<_>, Vec<_>) = tags(table).into_iter().partition(|it| it.is_guard);
         let mut pinned: BTreeSet<i64> = self.owed.iter().map(|&(id, _)| id).collect();
+        pinned.extend(unpinned(index).map(|(id, _)| id));
         pinned.extend(guards.iter().map(|guard| guard.snapshot_id));
         if guards.iter().all(|guard| guard.snapshot_id != post) {
             pinned.extend(index.state.current.and_then(|entry| entry.snapshot_id));
@@ -137,6 +138,14 @@ impl Recorder {
         let set = pinned.iter().map(|&id| new_pin(table, generation, id, self.hold));
         released.chain(set).chain([new_guard(table, generation, post)]).collect()
     }
+}
+
+/// Those of the state's superseded snapshots that no commit has pinned since. Their planner may have
+/// stopped, and a pin that they had before a rollback may be about to be released.
+pub(crate) fn unpinned(index: &Index) -> impl Iterator<Item = (i64, u64)> {
+    let recorded = properties::recorded(&index.table).ok().flatten();
+    let recorded = recorded.map_or(0, |state| state.generation);
+    index.state.superseded.iter().copied().filter(move |&(_, generation)| generation > recorded)
 }
 
 /// Whether `snapshot_id` is retained, and may have a data file that `successor` lacks. Expiry frees

@@ -53,6 +53,10 @@ pub struct IndexState {
     /// The versions that tags keep, although their snapshots were indexed again with another
     /// definition.
     pub(crate) bound: BTreeMap<String, Entry>,
+    /// The served snapshots that a later version has replaced and that need a pin, each with the
+    /// generation that did so. They stay until the table has recorded that generation.
+    #[serde(default)]
+    pub(crate) superseded: Vec<(i64, u64)>,
     /// The latest entries by snapshot. They go before those in `log`.
     pub(crate) recent: BTreeMap<i64, Entry>,
     /// The ancestry that is not in `log` yet.
@@ -74,6 +78,7 @@ impl IndexState {
             table_sequence_number: 0,
             retired: Vec::new(),
             bound: BTreeMap::new(),
+            superseded: Vec::new(),
             recent: BTreeMap::new(),
             links: Vec::new(),
             log: Vec::new(),

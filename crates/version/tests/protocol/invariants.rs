@@ -18,6 +18,8 @@ pub struct Invariants {
     world: World,
     observer: Catalog,
     pub violations: Vec<String>,
+    /// The tags that must keep their definition from now on.
+    pub kept_names: HashSet<String>,
     index: Option<Known>,
     objects_of: HashMap<ObjectId, Vec<Path>>,
 }
@@ -48,6 +50,7 @@ impl Invariants {
             world: world.clone(),
             observer,
             violations: Vec::new(),
+            kept_names: HashSet::new(),
             index: None,
             objects_of: HashMap::new(),
         }
@@ -92,7 +95,11 @@ impl Invariants {
         };
         let mut index = Known {
             state,
-            tagged: kept(&table).into_iter().filter_map(version_of).collect(),
+            tagged: kept(&table)
+                .into_iter()
+                .filter(|tag| self.kept_names.contains(&tag.name))
+                .filter_map(version_of)
+                .collect(),
             versioned: retained.iter().filter_map(|entry| entry.snapshot_id).collect(),
             needed,
             needed_until: HashMap::new(),

@@ -242,6 +242,27 @@ async fn pins_last_the_hold_and_no_longer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pin_that_one_planner_could_not_set_is_set_by_the_next() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let first = scene.publish_append().await;
+    scene.world.rewrite();
+    scene.planner.step(false).await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    // This planner sees neither the rollback to the pinned snapshot nor the rewrite after it.
+    let mut other = Scene::new(&scene.world);
+    scene.world.lake.lock().manner = Manner::ReadOnly;
+    scene.world.move_main(first);
+    other.planner.step(false).await.unwrap();
+    scene.world.rewrite();
+    other.planner.step(false).await.unwrap();
+    scene.world.lake.lock().manner = Manner::Willing;
+    scene.idle(125).await;
+    assert!(scene.tagged().contains(&first));
+    scene.idle(60).await;
+    assert!(!scene.tagged().contains(&first));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_busy_writer_meets_few_commits_and_its_compactions_are_pinned_in_time() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let before = scene.commits();

@@ -122,10 +122,7 @@ impl Run {
             match random.u8(..40) {
                 0..11 => drop(world.append()),
                 11..18 => drop(world.rewrite()),
-                18..20 => {
-                    let head = world.lake.lock().metadata.current_snapshot_id();
-                    head.into_iter().for_each(|id| world.tag(&format!("set-{id}"), id));
-                }
+                18..20 => drop(tokio::spawn(self.clone().keeper(random.u32(..)))),
                 20..29 => world.expire(),
                 29..33 => {
                     let lake = world.lake.lock();
@@ -146,6 +143,22 @@ impl Run {
         }
         world.append();
         self.invariants.lock().after_commit();
+    }
+
+    /// Keeps a retained snapshot under a name. The name's promise begins when that has succeeded.
+    async fn keeper(self, choice: u32) {
+        let mut retained = self.world.lake.lock().main();
+        retained.truncate(3);
+        let (tag, id) = (&format!("set-{choice}"), Rng::with_seed(choice.into()).choice(retained));
+        let keeping = |process: Process| async move {
+            let catalog = process.catalog();
+            keep(&catalog, &catalog.load(&name()).await?, tag, id).await
+        };
+        if let Some(Ok(_)) = self.process(keeping).await {
+            let mut invariants = self.invariants.lock();
+            invariants.kept_names.insert(tag.clone());
+            invariants.after_commit();
+        }
     }
 
     /// Alters the index, or drops it and makes it again, and tries until that has worked.
