@@ -17,7 +17,7 @@ use sqlparser::ast::Expr;
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::predicate::Condition;
 use super::{Expression, FilterError, excerpt};
@@ -78,9 +78,8 @@ fn parsed<T>(
     sql: &str,
     bind: impl FnOnce(&Expr, LongLists) -> Result<T, FilterError>,
 ) -> Result<T, FilterError> {
-    let mut tokens = tokenize(sql)?;
+    let (mut tokens, lists) = tokenize(sql)?;
     free_column_names(&mut tokens);
-    let lists = LongLists::take_from(&mut tokens);
     let stack_bytes =
         tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
@@ -100,8 +99,8 @@ fn parsed<T>(
     })
 }
 
-/// The tokens of `sql`, without spaces and comments.
-fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, FilterError> {
+/// The tokens of `sql`, without spaces, comments and long lists.
+fn tokenize(sql: &str) -> Result<(Vec<TokenWithSpan>, LongLists), FilterError> {
     let outside_strings = sql.split('\'').step_by(2).flat_map(str::chars);
     if sql.len() > MAX_BYTES || outside_strings.filter(|c| !c.is_alphanumeric()).count() > MAX_MARKS
     {
@@ -111,9 +110,7 @@ fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, FilterError> {
             MAX_BYTES >> 20
         )));
     }
-    let tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| syntax_error(error.into()))?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let (tokens, lists) = LongLists::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
     if tokens.is_empty() {
         return Err(FilterError("the filter is empty; leave it out to match every row".into()));
     }
@@ -122,7 +119,7 @@ fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, FilterError> {
             return Err(FilterError(format!("the filter has {token}{}; {remedy}", span.start)));
         }
     }
-    Ok(tokens)
+    Ok((tokens, lists))
 }
 
 /// The remedy for a `token` of which the parser would say nothing useful.
