@@ -1,6 +1,74 @@
-# Overload and hot nodes
+# Overload and fair shares
 
-## What to shed by
+## The problem
+
+The first design bounded the number of queries in flight. It kept a node alive at twice its peak, but one client that exported `*` on 32 connections
+failed 46 to 64% of everyone's ordinary queries, and with `exact` or large facets their p99 was 1.4 s. An export counted as one query, like a
+search that costs a hundredth of it. Sixty-four `IN` lists of 400,000 ids took 5.1 GB, since only their bodies were counted. And the first refusals of an
+overload took a second.
+
+| | Before | Now |
+|---|---|---|
+| Counts | Queries | CPU time, learned for each client and shape of request |
+| Clock | Rounds of 50 ms, a patience of 1 s or 20 ms, and several more timers | None in the gate. Its driver has a probe of 10 ms, and gives up at half the deadline |
+| Refuses | After a wait | On arrival |
+| Long work | Took turns, first come first served | Has its own thread at a lower priority |
+
+## Who gets the cores
+
+| Option | Verdict |
+|---|---|
+| Cut long work into slices that yield | Not built. Parsing, page decoding and JSON encoding are in libraries, and every later loop would have to remember to yield |
+| A second runtime of low priority | Not built. Store connections belong to the runtime that opened them, so light queries would wait for sockets that a starved thread drives |
+| An executor of our own that orders tasks by client | Not built. It cannot interrupt a poll of 600 ms |
+| A thread of lower priority for each piece of a heavy query, inside the node's runtime | Chosen. The kernel interrupts it at once and gives it all spare time. It is about 40 lines |
+
+The niceness is 5 and 10, and not 19, because an indexer on the same machine would otherwise starve exports.
+
+Lanes go by cost and not by client, so a greedy client is held off even where all requests come from one address. Cost cannot be read from a request: the
+same facet takes a millisecond or seconds. So it is learned, and a new shape with facets starts out heavy.
+
+**A wrong guess:** timing light queries by the wall clock, which saves a system call for each poll. On a busy machine ordinary queries were then refused beside an
+exporter (19 of 1,200). The likely cause is that they looked heavy and joined its line. With the thread's CPU clock, and a place in line for every client, none was.
+
+## The window
+
+It is steered as TCP's is, by each query that ends, so it needs no rounds. `gate.rs` has a small model of four cores and a store, at twice its peak:
+
+| Rule | Cores used of 4 | Slowest answer |
+|---|---|---|
+| Steps scaled by the share of late queries in the last window | 3.77 | 590 ms |
+| That share over four windows, and smaller steps up while it is high | 4.00 | 328 ms |
+
+A queue that is first come, first served makes nearly all queries late or none, so the first rule swung. Bulk work at first only paused while the light lane was congested. It then came back
+with its whole window, and the light lane refused 498 queries at 70% load. Now it starts again from the smallest window.
+
+Fairness needs no history: the client with the least cost running goes next. In the model, two greedy clients whose queries cost 2 and 16 ms got 1.46 and
+1.54 cores beside a modest one that got its 1.00.
+
+## Memory
+
+One pool replaces separate ones for index blocks and rows, and no client can take the last of it. Under a cap at the documented bound, huge `IN` lists still aborted a node.
+Resident memory was 1.1 GB in a like run, but the cap counts address space, and that was 3.1 GB. Each list mapped 200 MB of stack for a tree that is flat, and built a vector of 170 MB in an
+arena that nothing else reuses. Keeping long runs of values out of the parser's tree was not enough, since the tokens alone took 92 MB. A long filter is now also tokenized in pieces.
+
+## Overload that turned cold
+
+The first run at twice the peak answered 339 queries a second of a peak of 1,100, with 63 store reads a query in place of 4. The likely cause is that queues of several hundred milliseconds
+made owners look silent, so that their calls went to cold nodes. The window of a quiet node was halved, a lack of memory now narrows it, and
+[routing](serving.md) no longer replaces a busy owner by a cold node.
+
+## Very wide rows
+
+The default `select` on 1,000 columns takes about 60 to 90 CPU ms warm, and over 500 while the node is still copying those columns. That is 6 µs for each of 10,000 cells: a look-up, a read
+from the disk cache and 2 KiB to decompress. Ranking the candidates first, so that only the hits' fields are fetched, took 59 and 82 ms against 74 and 87, and added a wave. It was taken out again.
+A cache that keeps such columns by row would avoid the cost, and has not been built.
+
+## The first design
+
+Its measurements still explain the signal: time spent in queues, as the replies report it.
+
+### What to shed by
 
 A query spends about 110 of its 115 ms waiting for the store, so a fixed bound on queries in flight is either
 too low for a slow store or too high for full cores. A node instead measures how late a sleeping task wakes,
@@ -34,7 +102,7 @@ The cores were full in all three, and the last ran beside a build. With the last
 a p99 of 134 and 198 ms. It is the present setting, chosen between the other two before it was run. The runs are too noisy
 to rank it, and it has not been run at 10M rows or on a quiet machine.
 
-## Bursts
+### Bursts
 
 A paused node wakes to 5 s of queries. With a bound of 2,048 it admitted them all, and they filled its peers' cores: their median
 in that second was about 300 ms. A bound that only refuses cannot be low, since any burst would meet it, and cannot fall fast,
@@ -51,7 +119,7 @@ overload take a second. After those, half took under 40 ms.
 
 Owners never shed a query that is under way, since its other owners' work would be lost.
 
-## Hot nodes
+### Hot nodes
 
 The first design was this one. Now that [a cold node declines](placement.md), hot nodes share with the next node of the route
 whatever the disks hold, and that node copies the segment. With three of six nodes left one core between them, 19% of 800 queries
@@ -74,7 +142,7 @@ rows. One run each, on a machine busy with builds:
 
 Both ran with the second signal above, which missed the starved node's queue in the first row.
 
-## Relief that made overload worse
+### Relief that made overload worse
 
 Peaks often did not hold when repeated, and one run answered 70% of its peak. After any overload a query cost a quarter more CPU or worse,
 for about 30 s, and missed the memory cache 45 times instead of 14. A trace of the rounds showed why. A node times its own queue by how late
