@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 
 use super::Planner;
 use super::keys::Keys;
-use super::step::Step;
-use super::version::Version;
+use super::transition::Transition;
+use super::version::PlannedVersion;
 use crate::jobs::Layout;
 use crate::machine::Urgency;
 use crate::plan::contents::{Contents, Dimensions};
@@ -28,12 +28,12 @@ use crate::{Error, Result};
 
 const PARALLEL_READS: usize = 128;
 
-/// What a step starts from.
+/// What a transition starts from.
 #[derive(Clone)]
 pub struct Base {
     /// The version, without what is damaged. Its inventory distrusts the files that have lost rows
     /// or their page map.
-    pub version: Version,
+    pub version: PlannedVersion,
     /// The work that it is made of, if it is not published.
     pub batches: Vec<Arc<Batch>>,
 }
@@ -68,8 +68,8 @@ impl<'a> Target<'a> {
         })
     }
 
-    async fn step_from(&self, base: &Version) -> Result<Step> {
-        Step::between(&base.contents.inventory, self.table, &self.manifests).await
+    async fn transition_from(&self, base: &PlannedVersion) -> Result<Transition> {
+        Transition::between(&base.contents.inventory, self.table, &self.manifests).await
     }
 
     /// The rows that must be read to get here from `base`, unless that is of no use.
@@ -77,7 +77,7 @@ impl<'a> Target<'a> {
         let Some(base) = base.filter(|base| self.shape.can_reuse(&base.version.root)) else {
             return Ok(None);
         };
-        Ok(Some((self.step_from(&base.version).await?.diff.rows_to_read(), base)))
+        Ok(Some((self.transition_from(&base.version).await?.diff.rows_to_read(), base)))
     }
 }
 
@@ -120,11 +120,11 @@ impl Planner {
         if let Some((_, base)) = best {
             return Ok(base);
         }
-        let version = Version::empty(target.table, target.definition)?;
+        let version = PlannedVersion::empty(target.table, target.definition)?;
         Ok(Base { version, batches: Vec::new() })
     }
 
-    /// Takes one step from `base` to `target`, outside the pipeline.
+    /// Takes one transition from `base` to `target`, outside the pipeline.
     pub(super) async fn derive(
         self: &Arc<Self>,
         base: Base,
@@ -132,12 +132,12 @@ impl Planner {
         urgency: Urgency,
     ) -> Result<Base> {
         let Base { mut version, mut batches } = base;
-        let step = target.step_from(&version).await?;
+        let transition = target.transition_from(&version).await?;
         let root =
             Root::new(target.table, target.definition, target.snapshot.map(|s| s.snapshot_id()))?;
         let tasks = self.tasks(&target.shape, urgency, &root, &version.contents);
-        let tasks = tasks.for_step(&step).await?;
-        let prepared = step.prepare(&version.keys, &version.contents, &tasks).await?;
+        let tasks = tasks.for_transition(&transition).await?;
+        let prepared = transition.prepare(&version.keys, &version.contents, &tasks).await?;
         let contents = prepared.apply(&version.contents, &tasks).await?;
         version.advance(root, &target.shape, contents);
         batches.push(tasks.batch);
@@ -221,7 +221,7 @@ impl Planner {
         distrusted.into_iter().for_each(|file| contents.inventory.distrust(file));
         let key_runs = root.key_runs.iter().filter(|run| run.iter().copied().all(is_sound));
         let keys = Arc::new(Keys::of(key_runs.cloned().collect()));
-        let version = Version { root, contents: Arc::new(contents), keys };
+        let version = PlannedVersion { root, contents: Arc::new(contents), keys };
         Ok(Some(Base { version, batches: Vec::new() }))
     }
 

@@ -16,8 +16,8 @@ mod pipeline;
 mod publish;
 mod serve;
 mod staged;
-mod step;
 mod tasks;
+mod transition;
 mod upkeep;
 mod version;
 

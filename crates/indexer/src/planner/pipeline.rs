@@ -1,7 +1,8 @@
 //! Follows the table's head under one definition and one schema, a version for each snapshot.
 //!
-//! One half turns each new snapshot into a step and starts to prepare it at once. The other applies
-//! the steps in order, fits finished merges in between, and hands each version to the publisher.
+//! One half turns each new snapshot into a transition and starts to prepare it at once. The other
+//! applies the transitions in order, fits finished merges in between, and hands each version to the
+//! publisher.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,9 +25,9 @@ use super::coverer::Coverer;
 use super::keys::{Head, KeyMerger, Keys};
 use super::merger::Merger;
 use super::staged::sources;
-use super::step::{Prepared, Step};
 use super::tasks::Tasks;
-use super::version::{Sealed, Version};
+use super::transition::{Prepared, Transition};
+use super::version::{PlannedVersion, Sealed};
 use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::contents::Contents;
@@ -35,16 +36,18 @@ use crate::plan::shape::Shape;
 use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::work::Batch;
 
-/// The room for steps that are not applied yet. While there is none, snapshots pile up, and the
-/// next step covers them all.
-const QUEUE_ROOM: u32 = 96;
-/// The room that a step takes if it changes old rows, which it does while all later steps wait.
-const SLOW_STEP_ROOM: u32 = 8;
-/// While there is no room, as behind a very large commit, one step for all new snapshots is still
-/// begun this often. Their rows are then built by the time that they are needed.
+/// The room for transitions that are not applied yet. While there is none, snapshots pile up, and
+/// the next transition covers them all.
+const QUEUE_SLOTS: u32 = 96;
+/// The room that a transition takes if it changes old rows, which it does while all later
+/// transitions wait.
+const SLOW_TRANSITION_SLOTS: u32 = 8;
+/// While there is no room, as behind a very large commit, one transition for all new snapshots is
+/// still begun this often. Their rows are then built by the time that they are needed.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
-/// More new snapshots than this are covered by one step, and the others get their versions later.
-const MOST_STEPS_AT_ONCE: usize = 16;
+/// More new snapshots than this are covered by one transition, and the others get their versions
+/// later.
+const MOST_TRANSITIONS_AT_ONCE: usize = 16;
 
 /// What a pipeline builds, and for whom.
 pub struct Pipeline {
@@ -54,9 +57,9 @@ pub struct Pipeline {
     pub definition: Definition,
     /// How rows are read and indexed. The pipeline ends when the table no longer agrees.
     pub shape: Arc<Shape>,
-    /// Whether to begin with a step for each snapshot since the base, as the last planner did. Its
-    /// tasks are then asked for again, and many have outcomes. Otherwise one step goes to the head,
-    /// past any snapshot that cannot be indexed.
+    /// Whether to begin with a transition for each snapshot since the base, as the last planner
+    /// did. Its tasks are then asked for again, and many have outcomes. Otherwise one transition
+    /// goes to the head, past any snapshot that cannot be indexed.
     pub resumes: bool,
     /// Takes the versions, in order.
     pub output: tokio::sync::mpsc::UnboundedSender<Sealed>,
@@ -71,7 +74,7 @@ struct Queued {
 }
 
 enum End {
-    /// The steps under way still lead to versions that are worth having.
+    /// The transitions under way still lead to versions that are worth having.
     AfterQueue,
     Now,
 }
@@ -100,11 +103,11 @@ impl Pipeline {
         latest: &watch::Sender<Arc<Contents>>,
         queue: UnboundedSender<Queued>,
     ) -> Result<End> {
-        let room = Arc::new(Semaphore::new(QUEUE_ROOM as usize));
+        let room = Arc::new(Semaphore::new(QUEUE_SLOTS as usize));
         let mut tables = self.planner.site.table.subscribe();
         let (mut inventory, mut tip) = (latest.borrow().inventory.clone(), None);
         loop {
-            _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_STEP_ROOM)).await;
+            _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_TRANSITION_SLOTS)).await;
             let table = tables.borrow_and_update().clone();
             if !self.shape.is_current(&table) {
                 return Ok(End::AfterQueue);
@@ -120,46 +123,48 @@ impl Pipeline {
                     .filter(|new| !new.is_empty()),
             };
             let new_ids = new.iter().flatten().map(|snapshot| snapshot.snapshot_id()).collect_vec();
-            // Each step may be served with the current schema, so the table must have been in that
-            // state. Snapshots from before a schema change get their versions later.
+            // Each transition may be served with the current schema, so the table must have been in
+            // that state. Snapshots from before a schema change get their versions later.
             let was_so = |snapshot: &SnapshotRef| {
                 snapshot.schema_id() == Some(table.metadata.current_schema_id())
                     || Some(snapshot.snapshot_id()) == table.metadata.current_snapshot_id()
             };
-            let snapshots = match new.filter(|new| new.len() <= MOST_STEPS_AT_ONCE) {
+            let snapshots = match new.filter(|new| new.len() <= MOST_TRANSITIONS_AT_ONCE) {
                 Some(new) => new.into_iter().filter(was_so).map(Some).collect(),
                 None => vec![table.metadata.current_snapshot().cloned()],
             };
             let is_following = tip.is_some();
             for (snapshot, manifests) in list_all(&table, snapshots, &inventory).await? {
                 let snapshot_id = snapshot.as_ref().map(|snapshot| snapshot.snapshot_id());
-                let mut step = Step::between(&inventory, &table, &manifests).await?;
+                let mut transition = Transition::between(&inventory, &table, &manifests).await?;
                 if let Some(snapshot) = snapshot
-                    && step.diff.rows_to_read() > FRESH_TASK_ROWS
+                    && transition.diff.rows_to_read() > FRESH_TASK_ROWS
                 {
                     // A new pipeline starts from the version that was built on a branch.
                     if is_following && !self.planner.versions_of(&new_ids).await?.is_empty() {
                         return Ok(End::AfterQueue);
                     }
-                    step.sources = sources(&table, &snapshot);
+                    transition.sources = sources(&table, &snapshot);
                 }
-                let needed = if step.diff.touches_old_rows() { SLOW_STEP_ROOM } else { 1 };
+                let needed =
+                    if transition.diff.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
                 let is_head = snapshot_id == table.metadata.current_snapshot_id();
-                let has_room = room.available_permits() >= (needed + SLOW_STEP_ROOM) as usize;
+                let has_room =
+                    room.available_permits() >= (needed + SLOW_TRANSITION_SLOTS) as usize;
                 // PyIceberg overwrites with two snapshots, of which the second brings rows back.
-                if !is_head && (step.diff.only_removes_files() || !has_room) {
+                if !is_head && (transition.diff.only_removes_files() || !has_room) {
                     continue;
                 }
-                (inventory, tip) = (step.target.clone(), Some(snapshot_id));
+                (inventory, tip) = (transition.target.clone(), Some(snapshot_id));
                 let _room = room.clone().try_acquire_many_owned(needed).ok();
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let tasks =
                     self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
-                let tasks = tasks.for_step(&step).await?;
-                let removes_files = !step.diff.removed.is_empty();
+                let tasks = tasks.for_transition(&transition).await?;
+                let removes_files = !transition.diff.removed.is_empty();
                 let (keys, recent, own_tasks) =
                     (keys.clone(), latest.borrow().clone(), tasks.clone());
-                let prepare = async move { step.prepare(&keys, &recent, &own_tasks).await };
+                let prepare = async move { transition.prepare(&keys, &recent, &own_tasks).await };
                 let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
                 queue.unbounded_send(Queued { root, tasks, prepared, removes_files, _room }).ok();
             }
@@ -169,7 +174,7 @@ impl Pipeline {
 
     async fn apply(
         &self,
-        mut version: Version,
+        mut version: PlannedVersion,
         mut batches: Vec<Arc<Batch>>,
         latest: &watch::Sender<Arc<Contents>>,
         queued: UnboundedReceiver<Queued>,
@@ -178,7 +183,7 @@ impl Pipeline {
         let mut ready = std::pin::pin!(ready);
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
-        let tasks = |version: &Version, urgency| {
+        let tasks = |version: &PlannedVersion, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
         };
         loop {
@@ -230,7 +235,7 @@ impl Pipeline {
     }
 }
 
-/// Each of `snapshots` with its manifests. Steps are made one after another, so the
+/// Each of `snapshots` with its manifests. Transitions are made one after another, so the
 /// manifests that they will read are fetched here, all at once.
 async fn list_all(
     table: &Table,

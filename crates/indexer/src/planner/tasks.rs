@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::Planner;
 use super::keys::Positions;
-use super::step::Step;
+use super::transition::Transition;
 use crate::Result;
 use crate::jobs::{
     Build, BuildKeys, Built, Job, Piece, Recognise, Remap, Remapped, Surveyed, Task,
@@ -62,12 +62,12 @@ pub struct Tasks {
 }
 
 impl Tasks {
-    /// These tasks, sized for a `step`.
-    pub async fn for_step(mut self, step: &Step) -> Result<Self> {
-        self.table_rows = step.target.rows();
-        self.prefers_large |= step.is_first;
-        if let Some(file) = step.diff.added.first()
-            && step.is_first
+    /// These tasks, sized for a `transition`.
+    pub async fn for_transition(mut self, transition: &Transition) -> Result<Self> {
+        self.table_rows = transition.target.rows();
+        self.prefers_large |= transition.is_first;
+        if let Some(file) = transition.diff.added.first()
+            && transition.is_first
             && self.table_rows > sizes::FRESH_TASK_ROWS
         {
             self.dimensions = self.probe(file).await?;

@@ -18,7 +18,7 @@ use crate::work::Batch;
 
 /// A version, published or not.
 #[derive(Clone)]
-pub struct Version {
+pub struct PlannedVersion {
     /// Its snapshot, schemas and columns. What follows from `contents` is filled in by sealing.
     pub root: Root,
     /// Its segments and files.
@@ -37,7 +37,7 @@ pub struct Sealed {
     pub stored: AbortOnDropHandle<Result<()>>,
 }
 
-impl Version {
+impl PlannedVersion {
     /// The version of a table with no snapshot.
     pub fn empty(table: &Table, definition: &Definition) -> Result<Self> {
         let root = Root { columns: Columns::default(), ..Root::new(table, definition, None)? };

@@ -43,7 +43,7 @@ struct State {
     /// The runs of the version that this began with, until a delete needs them.
     unopened: Vec<Vec<ObjectRef>>,
     runs: Vec<Arc<Run>>,
-    /// The runs that some step is waiting for, with the digests of their files.
+    /// The runs that some transition is waiting for, with the digests of their files.
     building: Vec<(KeyKind, HashSet<u128>, WeakShared<Building>)>,
     /// For the manifests that have been read, all their files that no run holds, and maybe more.
     unkeyed: HashMap<KeyKind, HashMap<Manifest, Vec<Unkeyed>>>,

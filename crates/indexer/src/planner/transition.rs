@@ -1,8 +1,8 @@
 //! Takes an index from one set of files to another.
 //!
-//! A step has two halves. [`Step::prepare`] does all that depends only on the snapshot's files, so
-//! many steps prepare at once. [`Prepared::apply`] needs the version before, so steps apply in
-//! order.
+//! A transition has two halves. [`Transition::prepare`] does all that depends only on the
+//! snapshot's files, so many transitions prepare at once. [`Prepared::apply`] needs the version
+//! before, so transitions apply in order.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use crate::{Error, Result};
 const LARGEST_UNSAMPLED_ROWS: u64 = 2_000_000;
 
 /// A change that the index is to follow.
-pub struct Step {
+pub struct Transition {
     /// The change.
     pub diff: Diff,
     /// The files that it leads to.
@@ -34,9 +34,9 @@ pub struct Step {
     pub sources: Vec<i64>,
 }
 
-/// A step whose new files have been read.
+/// A transition whose new files have been read.
 pub struct Prepared {
-    step: Step,
+    transition: Transition,
     /// Each added file is either indexed, or surveyed because it may hold rows of removed ones.
     built: Vec<Built>,
     surveyed: Vec<Surveyed>,
@@ -44,15 +44,15 @@ pub struct Prepared {
     dying: Positions,
 }
 
-impl Step {
-    /// The step from `base` to the snapshot of `table` that has these `manifests`.
+impl Transition {
+    /// The transition from `base` to the snapshot of `table` that has these `manifests`.
     pub async fn between(base: &Inventory, table: &Table, manifests: &[Manifest]) -> Result<Self> {
         let (diff, target) = base.diff(table, manifests).await?;
         Ok(Self { diff, target, is_first: base.files().len() == 0, sources: Vec::new() })
     }
 
     /// Reads the new data files and delete files. The `recent` version need not be the one that the
-    /// step is applied to, since it only helps to choose the quickest way.
+    /// transition is applied to, since it only helps to choose the quickest way.
     pub async fn prepare(
         self,
         keys: &Arc<Keys>,
@@ -79,7 +79,7 @@ impl Step {
         for (location, positions) in by_position {
             *dying.entry(location).or_default() |= positions;
         }
-        Ok(Prepared { step: self, built, surveyed, dying })
+        Ok(Prepared { transition: self, built, surveyed, dying })
     }
 
     /// Indexes the added files, or surveys them if their rows may be indexed already.
@@ -116,7 +116,8 @@ impl Step {
 impl Prepared {
     /// The version that follows `base`, checked for coverage.
     pub async fn apply(self, base: &Contents, tasks: &Tasks) -> Result<Contents> {
-        let Self { step: Step { diff, target, .. }, mut built, mut surveyed, dying } = self;
+        let Self { transition: Transition { diff, target, .. }, mut built, mut surveyed, dying } =
+            self;
         let mut contents = base.clone();
         contents.begin(&diff, target);
         let (mut gone, lost) = match surveyed[..] {
