@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, Reads, Result, all};
 use lakepin_lake::LiveFile;
 use serde::{Deserialize, Serialize};
@@ -118,29 +119,30 @@ impl Shard {
         object: ObjectRef,
         ranges: &[RangeInclusive<u128>],
     ) -> Result<Vec<u128>> {
-        let find = |range: &RangeInclusive<u128>| {
+        let blocks_of = |range: &RangeInclusive<u128>| {
             let (low, high) = ((range.start() >> 64) as u64, (range.end() >> 64) as u64);
             let first = self.fences.partition_point(|&fence| fence < low).saturating_sub(1);
-            let end = self.fences.partition_point(|&fence| fence <= high);
-            let blocks = (first..end).map(|index| fingerprint::block(reads, object, index as u32));
-            let mut found = Vec::new();
-            for block in all(blocks)? {
-                let stored = block.as_chunks().0;
+            first..self.fences.partition_point(|&fence| fence <= high)
+        };
+        let indexes = ranges.iter().flat_map(blocks_of).sorted().dedup().collect_vec();
+        let blocks =
+            all(indexes.iter().map(|index| fingerprint::block(reads, object, *index as u32)))?;
+        let mut found = Vec::new();
+        for range in ranges {
+            for index in blocks_of(range) {
+                let stored = blocks[indexes.partition_point(|other| *other < index)].as_chunks().0;
                 let start =
                     stored.partition_point(|one| u128::from_le_bytes(*one) < *range.start());
                 let later = stored[start..].iter().map(|one| u128::from_le_bytes(*one));
                 found.extend(later.take_while(|one| one <= range.end()));
             }
-            Ok(found)
-        };
-        Ok(all(ranges.iter().map(find))?.concat())
+        }
+        Ok(found)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
-
     use super::*;
 
     #[test]

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
-use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, Reads};
 use tokio::sync::OnceCell;
 
@@ -16,8 +15,9 @@ use crate::site::Site;
 
 /// A shard of up to this size is read once and kept, since most keys would read much of it.
 const LARGEST_KEPT_BYTES: u64 = 4 << 20;
-/// These two bound the reads in flight, and the memory that they take.
+/// One look-up takes this many keys, or if they lie closer than that, those in about so many bytes.
 const KEYS_PER_LOOKUP: usize = 32;
+const BYTES_PER_LOOKUP: u64 = 2 << 20;
 const PARALLEL_LOOKUPS: usize = 32;
 
 /// An opened run.
@@ -101,8 +101,12 @@ pub fn find<'a>(
         let shard_of =
             |range: &RangeInclusive<u128>| key_run::shard_of(*range.start(), run.shards.len());
         let by_shard = ranges.chunk_by(|a, b| shard_of(a) == shard_of(b));
-        let some = by_shard.flat_map(|ranges| ranges.chunks(KEYS_PER_LOOKUP));
-        lookups.extend(some.map(|ranges| (&**run, shard_of(&ranges[0]), ranges)).collect_vec());
+        for ranges in by_shard {
+            let shard = shard_of(&ranges[0]);
+            let parts = run.objects[1 + shard].size().div_ceil(BYTES_PER_LOOKUP) as usize;
+            let some = ranges.chunks(KEYS_PER_LOOKUP.max(ranges.len().div_ceil(parts)));
+            lookups.extend(some.map(|ranges| (&**run, shard, ranges)));
+        }
     }
     let count = lookups.len();
     let look_up = move |index: usize| {
