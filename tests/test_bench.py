@@ -71,3 +71,16 @@ def test_a_large_lake_is_kept_up_with(condition, tmp_path):
 
     reports = [one for one in json.loads(out.read_text()).values() if "refused" in one]
     assert reports and all(report["commits"] > 0 and report["refused"] == 0 for report in reports)
+
+
+def test_greedy_clients_and_store_faults_leave_the_answers_right(tmp_path):
+    out = tmp_path / "result.jsonl"
+    table = ["--rows=20000", "--dimensions=8", f"--data={tmp_path / 'data'}", "--cache-scale=200"]
+    load = ["--rate=30", "--warm-up=0", "--seconds=2", "--check=5", "--connections=4", "--uncapped"]
+    conditions = ["--conditions", "export", "facets", "stalls", "twice", "--peak=15"]
+    script = [sys.executable, REPOSITORY / "bench" / "overload.py", LAKEPIN, "--nodes=2"]
+    subprocess.run([*script, *table, *load, *conditions, f"--out={out}"], check=True)
+
+    results = json.loads(out.read_text())["conditions"].values()
+    assert [result["load"]["all"]["wrong"] for result in results] == [0] * 4
+    assert all(result["load"]["all"]["checked"] > 0 for result in results)
