@@ -53,8 +53,11 @@ impl Cloud for Azure {
         let mismatch = ours.filter(|ours| *ours != account).map(|ours| {
             Error::Config(format!("the settings are for the Azure account {ours}, not {account}"))
         });
-        let endpoint = endpoint(&settings, &account, domain)
-            .or_else(|| variables.get_config_value(&Key::Endpoint))
+        // A connection string or a variable gives the endpoint of its own account, and of no other.
+        let of_ours = settings.get("adls.endpoint").cloned();
+        let of_ours = of_ours.or_else(|| variables.get_config_value(&Key::Endpoint));
+        let endpoint = endpoint(target.settings, &account, domain)
+            .or(of_ours.filter(|_| mismatch.is_none()))
             .unwrap_or_else(|| format!("https://{account}.blob.{domain}"));
 
         let mut builder = variables;
