@@ -1,5 +1,7 @@
 # Rows that every prompt wants
 
+Hubs were removed again: see [recall by construction](recall-by-construction.md).
+
 ## The problem
 
 Text prompts at 768 dimensions once had a recall of 0.936. [A wider deviation](vector-stopping-rule.md) for far queries took them to

@@ -1,5 +1,7 @@
 # When a vector search stops
 
+This rule was replaced: see [recall by construction](recall-by-construction.md).
+
 Recall@10 has to be 0.95 for each kind of query, on data that nobody tuned for. The cells that this takes run from a dozen
 to all of them. A cold search must also choose its cells before it has seen one.
 

@@ -14,6 +14,8 @@ const OUTLYING_DEVIATIONS: f32 = 6.0;
 /// It also does at this many times the squared radius that nine rows in ten are within, which
 /// catches a cell that holds nothing but outliers.
 const OUTLYING_FACTOR: f32 = 2.0;
+/// At this many times the median of its cell, it drags the centroid away from all the other rows.
+const WILD_FACTOR: f32 = 16.0;
 
 /// The `cells`, each followed by those that were split from it, and the squared radius that an
 /// ordinary row is within.
@@ -87,10 +89,10 @@ impl Limits {
     }
 
     fn are_exceeded(&self, squared_radius: f32, of_cell: &[f32]) -> bool {
-        if squared_radius <= self.ordinary {
-            return false;
-        }
         let middle = median(of_cell.to_vec());
+        if squared_radius <= self.ordinary {
+            return squared_radius > WILD_FACTOR * middle;
+        }
         let deviation = median(of_cell.iter().map(|other| (other - middle).abs()).collect());
         squared_radius > self.outlying.min(middle + OUTLYING_DEVIATIONS * deviation)
     }

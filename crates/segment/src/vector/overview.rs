@@ -20,6 +20,9 @@ use super::search::Search;
 use super::{Approximate, Metric, VectorPart};
 use crate::{Address, BuildError, Numbering, RowSet};
 
+/// A visit to a segment costs as much as scanning this many bytes of signs.
+const VISIT_BYTES: u64 = 64 << 10;
+
 /// What an overview knows of one cell beside its centroid.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Entry {
@@ -170,7 +173,9 @@ impl Overview {
                 open.segments.push(*index);
             }
         }
-        Open { effort: open.effort.times(share), ..open }
+        open.effort = open.effort.times(share);
+        open.effort.scan_bytes += VISIT_BYTES * open.segments.len() as u64;
+        open
     }
 }
 

@@ -112,6 +112,8 @@ pub(super) struct Visit<'a> {
     pub pivot: Pivot,
     /// The greatest radius of its rows.
     pub outer: f64,
+    /// Whether its rows' bounds must hold for certain.
+    pub is_certain: bool,
     /// How far the query's own error and rounding may move a score.
     pub drift: f64,
     /// The least score that a row may have.
@@ -209,9 +211,15 @@ impl<'a> Query<'a> {
         let matches = Some(target.matches_in(cell)).filter(|&matches| matches > 0)?;
         let (pivot, stored) = (self.pivot(target, cell), &target.part.header.cells[cell as usize]);
         let outer = f64::from(stored.outer);
+        // Vectors that lost their digits, to underflow or beside a far longer centroid, err alike,
+        // and have equal codes without being copies.
+        let longest = target.part.reach(cell);
+        let is_certain = self.request.exhaustive
+            || longest.min(self.length) * ROUNDING < UNDERFLOW
+            || !self.is_dot && self.length < longest / 100.0;
         let (through_product, beyond) =
-            self.drift(target, cell, (pivot.arm_length + outer).powi(2));
-        let share = if self.request.exhaustive { 1.0 } else { WIDE / (self.width as f64).sqrt() };
+            self.drift(longest, is_certain, (pivot.arm_length + outer).powi(2));
+        let share = if is_certain { 1.0 } else { WIDE / (self.width as f64).sqrt() };
         let drift = through_product * share + beyond;
         let reach = outer * (1.0 + 10.0 * ROUNDING);
         let nearest = match self.is_dot {
@@ -219,7 +227,7 @@ impl<'a> Query<'a> {
             false => (pivot.base.sqrt() - reach).max(0.0).powi(2),
         };
         let (bound, hope) = (nearest - drift, self.hope(pivot, [stored.inner, stored.outer]));
-        Some(Visit { target, cell, matches, pivot, outer, drift, bound, hope })
+        Some(Visit { target, cell, matches, pivot, outer, is_certain, drift, bound, hope })
     }
 
     /// The score of a row that leans to the query, at the best radius from `inner` to `outer`.
@@ -319,32 +327,28 @@ impl<'a> Query<'a> {
     ) -> Estimate {
         let worst = ((score.max(0.0) + error * error).sqrt() + error).powi(2);
         let coding = self.leverage() * self.exposed_length(pivot, worst) * error;
-        let (drift, beyond) = self.drift(visit.target, visit.cell, worst);
+        let (drift, beyond) =
+            self.drift(visit.target.part.reach(visit.cell), visit.is_certain, worst);
         let lever = self.leverage() * pivot.arm_length + if self.is_dot { 0.0 } else { radius };
         let certain = beyond + ROUNDING * radius * lever;
-        // Vectors that lost their digits, to underflow or beside a far longer centroid, have equal
-        // codes without being copies.
-        let reach = visit.target.part.reach(visit.cell);
-        let is_tiny = reach.min(self.length) * ROUNDING < UNDERFLOW
-            || !self.is_dot && self.length < reach / 100.0;
-        let (certain, deviation) = match self.request.exhaustive || is_tiny {
+        let (certain, deviation) = match visit.is_certain {
             true => (certain + coding + drift, 0.0),
             // The query's error moves near rows alike, so only part of it changes their order.
             false => {
                 (certain, ((coding * coding + drift * drift / 2.0) / self.width as f64).sqrt())
             }
         };
-        let tells_copies = !(self.request.exhaustive || is_tiny);
+        let tells_copies = !visit.is_certain;
         let leaning = ORDINARY_COSINE * pivot.arm_length * radius;
         let unaided = pivot.score(self.is_dot, radius, leaning).max(score);
         Estimate { score, certain, deviation, floor: f64::NEG_INFINITY, tells_copies, unaided }
     }
 
-    /// What the query's own error and rounding do to a `score` in `cell`: the most that they move
-    /// it through an inner product, and the most beyond that.
-    fn drift(&self, target: &Target, cell: u32, score: f64) -> (f64, f64) {
-        let rounding = if self.request.exhaustive { ROUNDING } else { ROUNDING * USUAL_ROUNDING };
-        let reach = target.part.reach(cell) + UNDERFLOW;
+    /// What the query's own error and rounding do to a `score` in a cell of this `reach`: the most
+    /// that they move it through an inner product, and the most beyond that.
+    fn drift(&self, reach: f64, is_certain: bool, score: f64) -> (f64, f64) {
+        let rounding = if is_certain { ROUNDING } else { ROUNDING * USUAL_ROUNDING };
+        let reach = reach + UNDERFLOW;
         if self.is_dot {
             let rounded = 2.0 * rounding * self.length * reach + UNDERFLOW * (self.length + reach);
             return (self.error * reach + rounded, 0.0);

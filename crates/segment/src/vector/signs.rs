@@ -58,7 +58,7 @@ impl Signs {
         let unit = outer.max(1e-35);
         let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
-        let (deviations, rounded) = match query.request.exhaustive {
+        let (deviations, rounded) = match visit.is_certain {
             true => (1.0, 0.51 * step * width * outer),
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
