@@ -111,12 +111,17 @@ def test_a_node_that_the_store_refuses_is_not_ready_and_holds_up_nobody(service)
 
 
 def test_when_the_store_refuses_all_nodes_they_answer_what_they_hold(service):
+    # Vectors this long are not copied ahead of time.
+    wide = service.lake.create_table("robots.wide", frames(0, 400, dimensions=512))
+    service.index(wide, *FRAME_INDEX)
+    eventually(lambda: all(is_ready(service, node) for node in range(5)))
+    await_quiet(service.lake)
     service.lake.store("faults", json=[{"fault": "forbidden", "client": "service"}])
     for node in range(5):
         with pytest.raises(Refused, match="store_unavailable"):
-            stages(service, node, select=["embedding"], vector=None, limit=8000)
+            service.search(wide, node=node, select=["embedding"])
     for node in range(5):
-        assert service.search(TABLE, node=node, limit=0, count=True)["count"] == 8000
+        assert service.search(wide, node=node, limit=0, count=True)["count"] == 400
         assert is_ready(service, node)
 
 

@@ -18,6 +18,10 @@ use crate::protocol::Selection;
 const COLUMN_BYTES_PER_ROW: f64 = 50.0;
 /// A starting node is ready without the lists beyond this many of its newest files.
 const FILES_BEFORE_READY: usize = 1024;
+/// Files of fewer rows than this are seldom hit, so fetching them all ahead of time costs more reads
+/// than it saves. Only the newest so many are.
+const SMALL_FILE_ROWS: u64 = 1000;
+const SMALL_FILES_AHEAD: usize = 2048;
 
 #[derive(Default)]
 pub struct HeldFiles {
@@ -55,6 +59,7 @@ impl HeldFiles {
         let old_lists = leaving.map_or(&[][..], |version| &version.file_lists);
         let old_ids: HashSet<_> = old_lists.iter().map(|list| list.id).collect();
         self.wanted.clear();
+        let mut small_files = 0;
         for list in newest.file_lists.iter().rev().chain(old_lists) {
             if self.by_list.contains_key(&list.id) {
                 continue;
@@ -63,9 +68,14 @@ impl HeldFiles {
                 known.remove(&list.id).unwrap_or_else(|| OwnedFiles::of(objects, list, &members));
             let urgency = Urgency::of(false, leaving.is_some() && !old_ids.contains(&list.id));
             for (files, role) in owned.iter().zip([Role::Answers, Role::StandsBy]) {
+                let are_small = files.rows < SMALL_FILE_ROWS * files.count() as u64;
+                if files.count() == 0 || (are_small && small_files >= SMALL_FILES_AHEAD) {
+                    files.let_go();
+                    continue;
+                }
+                small_files += if are_small { files.count() } else { 0 };
                 let column_bytes = files.column_bytes(bytes_per_row);
-                let wanted = || Wanted { files: files.clone(), role, urgency, column_bytes };
-                self.wanted.extend((files.count() > 0).then(wanted));
+                self.wanted.push(Wanted { files: files.clone(), role, urgency, column_bytes });
             }
             self.by_list.insert(list.id, owned);
         }

@@ -28,7 +28,7 @@ pub struct OwnedFiles {
     list: Arc<Files>,
     /// Newest first. A part of them is always the start of this.
     indexes: Vec<u32>,
-    rows: u64,
+    pub rows: u64,
     pub page_map_bytes: u64,
     held: Mutex<Held>,
 }
@@ -123,6 +123,14 @@ impl OwnedFiles {
         *mounted = count.min(*mounted);
         *mounted += pins[*mounted..].iter().take_while(|pin| pin.is_mounted()).count();
         count - *mounted
+    }
+
+    /// Stops keeping their page maps and columns.
+    pub fn let_go(&self) {
+        if !self.held.lock().pins.is_empty() {
+            self.pin_page_maps(0);
+            self.protect_columns(0, 1);
+        }
     }
 
     /// Mounts the page maps that are pinned.
