@@ -12,7 +12,7 @@ it. Segments see only ranges and set algebra. The alternative, a true set and a 
 doubles the work on the hot path and was not built.
 
 `tests/filter_sql/record.py` generates filters over edge values of every type, and records DuckDB 2.0.1's true, false or
-null for each row. 1,500 cases are checked in. A run of 12,000 with another seed agreed in every row.
+null for each row. 2,500 cases are checked in. Before functions were added, a run of 12,000 with another seed agreed in every row.
 
 ## Wrong guesses that the comparison caught
 
@@ -27,6 +27,22 @@ is DuckDB's answer.
 
 Where DuckDB fails, such as on a quoted number beyond the column's type, we may answer. Where it would cast the column,
 as in `model = 7`, we refuse.
+
+## Functions of a column
+
+The index holds only a column's own keys. One option was to index common functions too, such as the lower-case form of each string.
+That costs space and a format change for every function, so it was not built. Instead an expression is a column and a chain of functions
+from key to key. Those that keep the order of keys (`date_trunc`, `::DATE`, adding days, a map's entry) move the edges of the ranges, and
+cost nothing more. The others are applied to each distinct key. On 10M rows that takes 2 ms of CPU for `ILIKE` on a label, and 430 ms for
+`%` on a unique id. The same functions fold constants and give facets their values.
+
+A map is indexed like a list whose elements are its key followed by its value, in bytes that sort as the value does. That needed no new part.
+
+| Guess | What DuckDB does | Now |
+|---|---|---|
+| `upper` is Rust's `to_uppercase` | it maps each letter to one letter, so `ß` becomes `ẞ` | the same. A comparison over all code points found 28 such letters |
+| A nanosecond timestamp is cut to its day | without a zone, it is first rounded to a microsecond | the same |
+| DuckDB is always right | its optimizer lets 1 March through `date_trunc('hour', day) > DATE '2025-03-01 9:00'` | the cases are recorded with that rewrite turned off |
 
 ## Long filters
 

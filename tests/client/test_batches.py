@@ -1,6 +1,7 @@
 """Many queries on one snapshot, through HTTP, Python and the shell."""
 
 import json
+import re
 
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -151,3 +152,11 @@ def test_the_shell_writes_each_hit_with_its_query(
         for line, query in queries.items()
         for hit in handle.search(**query, limit=2).to_list()
     ]
+
+
+def test_the_openapi_document_describes_batches_and_defines_all_that_it_names(service):
+    text = service.http.get(f"{service.urls[0]}/openapi.json").text
+    document = json.loads(text)
+    assert "/v1/tables/{table}/batch" in document["paths"]
+    named = set(re.findall(r"#/components/schemas/([\w.]+)", text))
+    assert {"BatchRequest", "BatchLine"} <= named <= document["components"]["schemas"].keys()

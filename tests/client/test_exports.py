@@ -4,24 +4,13 @@ import time
 
 import pyarrow.parquet as pq
 import pytest
-from harness import FRAME_INDEX, frames
+from harness import frames
 
 import lakepin
 
+ROWS = 12_000
 # It ends in the middle of the table, and moves on by a frame every 33 ms.
 MOVING = "captured_at < now() - INTERVAL '{} seconds'"
-
-
-@pytest.fixture
-def table(lake, service, request):
-    table = lake.create_table(f"robots.t{abs(hash(request.node.name))}", frames(0, 12_000))
-    service.index(table, *FRAME_INDEX)
-    return table
-
-
-@pytest.fixture
-def handle(service, table):
-    return lakepin.Client(service.urls).table(".".join(table.name()))
 
 
 @pytest.fixture

@@ -6,24 +6,11 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
-import pytest
 import recipes
-from harness import FRAME_INDEX, LAKEPIN, Oracle, eventually, frames, vectors
+from harness import LAKEPIN, Oracle, eventually, vectors
 from harness.processes import REPOSITORY
 
-import lakepin
-
-
-@pytest.fixture
-def table(lake, service, request):
-    table = lake.create_table(f"robots.{request.node.name}", frames(0, 1500))
-    service.index(table, *FRAME_INDEX)
-    return table
-
-
-@pytest.fixture
-def handle(service, table):
-    return lakepin.Client(service.urls).table(".".join(table.name()))
+ROWS = 1500
 
 
 def test_the_page_shows_the_tested_code():

@@ -18,7 +18,7 @@ from .snapshots import Snapshot
 FilePath: TypeAlias = str | os.PathLike[str]
 
 # The fields of a request that have no say in which rows are written.
-_UNRECORDED = ("allow_partial", "count", "cursor", "deadline_ms", "explain", "facets", "priority")
+_UNRECORDED = ("allow_partial", "count", "deadline_ms", "explain", "facets", "priority")
 
 
 @dataclass(frozen=True)

@@ -218,13 +218,16 @@ fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {
     groups
 }
 
-/// A query that may take much memory beside its rows counts for a whole group.
+/// A query that may take much memory beside its rows counts for more of its group.
 fn rows_of((_, request): &Member) -> usize {
     let Ok(request) = request else { return 1 };
     let counts_within =
         request.count && request.vector.as_ref().is_some_and(|it| it.max_distance.is_some());
-    if request.exact || request.facets.is_some() || counts_within || !is_short(request) {
+    if request.exact || counts_within || !is_short(request) {
         return GROUP_ROWS;
     }
-    request.limit.map_or(DEFAULT_HITS, |limit| limits::HITS.min(limit as usize)) + SPARE_ROWS
+    let for_facets = if request.facets.is_some() { GROUP_ROWS / 16 } else { 0 };
+    request.limit.map_or(DEFAULT_HITS, |limit| limits::HITS.min(limit as usize))
+        + SPARE_ROWS
+        + for_facets
 }

@@ -9,11 +9,12 @@ use iceberg::spec::Schema;
 use itertools::Itertools;
 use sqlparser::ast::{BinaryOperator, Expr, Function, InTarget, UnaryOperator};
 
+use super::column::Shape;
 use super::comparison::Comparison;
 use super::function::{Now, plain_arguments};
 use super::literal::{Kind, Literal};
 use super::long_lists::LongLists;
-use super::operand::{Operand, Shape, Subject, is_condition};
+use super::operand::{Operand, Subject, is_condition};
 use super::{MAX_DEPTH, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::{KeyRange, KeyRanges};

@@ -1,6 +1,7 @@
 //! Reads a SQL `WHERE` expression as DuckDB does.
 
 mod bind;
+mod column;
 mod comparison;
 mod function;
 mod like;

@@ -2,19 +2,15 @@
 
 use std::ops::Range;
 
-use iceberg::spec::{PrimitiveType, Type};
-use itertools::Itertools;
-use sqlparser::ast::{
-    AccessExpr, BinaryOperator, CastKind, DataType, Expr, Ident, Subscript, TypedString,
-    UnaryOperator, Value,
-};
+use sqlparser::ast::{BinaryOperator, CastKind, DataType, Expr, TypedString, UnaryOperator, Value};
 
 use super::bind::{Binder, bare};
+use super::column::{FilterColumn, Shape};
 use super::comparison::Comparison;
 use super::function::{ARITHMETIC, as_date};
 use super::literal::{Kind, Literal};
 use super::unsupported;
-use crate::filter::columns::{check_indexed, name_of, resolve_path, type_of};
+use crate::filter::columns::resolve_path;
 use crate::filter::expression::{Expression, Function};
 use crate::filter::predicate::Condition;
 use crate::filter::ranges::KeyRanges;
@@ -27,41 +23,6 @@ const LIST_CONTAINS: [&str; 4] = ["list_contains", "list_has", "array_contains",
 pub(super) enum Operand {
     Column(FilterColumn),
     Literal(Literal),
-}
-
-/// A filter column, or a function of one.
-pub(super) struct FilterColumn {
-    pub expression: Expression,
-    name: String,
-    /// The type of the column, of its list's elements or of its map's values.
-    scalar: PrimitiveType,
-    /// That of the expression's values.
-    kind: Kind,
-    pub shape: Shape,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Shape {
-    Scalar,
-    List,
-    Map { key: Kind },
-}
-
-impl FilterColumn {
-    /// What a facet counts by, and the type that shows its values.
-    pub fn counted(self) -> Result<(Expression, Type), FilterError> {
-        let shown = match self.kind {
-            _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
-            Kind::Date => PrimitiveType::Date,
-            Kind::Timestamp { zoned: false, .. } => PrimitiveType::Timestamp,
-            _ => self.scalar,
-        };
-        Ok((self.expression, shown.into()))
-    }
-
-    fn is_a_map(&self) -> FilterError {
-        FilterError(format!("`{0}` is a map; take one of its values, as in {0}['key']", self.name))
-    }
 }
 
 /// What a comparison tests, once its type is settled.
@@ -243,63 +204,9 @@ impl Binder<'_> {
             "`{name}` is a column where a value belongs; compare one column with a literal"
         )))
     }
-
-    /// A map's value by key, if `root` and `chain` spell one.
-    fn entry(
-        &self,
-        root: &Expr,
-        chain: &[AccessExpr],
-        depth: usize,
-    ) -> Result<Option<Operand>, FilterError> {
-        let [fields @ .., AccessExpr::Subscript(Subscript::Index { index })] = chain else {
-            return Ok(None);
-        };
-        let names = fields.iter().map(|field| match field {
-            AccessExpr::Dot(name) => path_of(name),
-            AccessExpr::Subscript(_) => None,
-        });
-        let Some(path) = [path_of(root)].into_iter().chain(names).collect::<Option<Vec<_>>>()
-        else {
-            return Ok(None);
-        };
-        let mut map = self.column_of(resolve_path(&path.concat(), self.schema)?)?;
-        let Shape::Map { key: key_kind } = map.shape else { return Ok(None) };
-        let key = match self.operand_at(index, depth + 1)? {
-            Operand::Literal(literal) => literal.typed(key_kind).ok().flatten(),
-            Operand::Column(_) => None,
-        };
-        let Some((_, key)) = key.filter(|(kind, _)| *kind == key_kind) else {
-            let (name, example) = (map.name, key_kind.example());
-            return Err(FilterError(format!("a key of `{name}` is {key_kind}, such as {example}")));
-        };
-        let is_number = !matches!(map.kind, Kind::Text | Kind::Uuid | Kind::Binary);
-        map.expression.functions.push(Function::entry(&key, is_number));
-        Ok(Some(Operand::Column(FilterColumn { shape: Shape::Scalar, ..map })))
-    }
-
-    fn column(&self, path: &[Ident]) -> Result<FilterColumn, FilterError> {
-        let path = path.iter().map(|part| part.value.clone()).collect_vec();
-        self.column_of(resolve_path(&path, self.schema)?)
-    }
-
-    pub fn column_of(&self, field: i32) -> Result<FilterColumn, FilterError> {
-        check_indexed(self.schema, field, self.indexed)?;
-        let primitive =
-            |kind: &Type| kind.as_primitive_type().cloned().unwrap_or(PrimitiveType::Binary);
-        let (scalar, shape) = match type_of(self.schema, field)? {
-            Type::List(list) => (primitive(&list.element_field.field_type), Shape::List),
-            Type::Map(map) => {
-                let key = Kind::of_column(&primitive(&map.key_field.field_type));
-                (primitive(&map.value_field.field_type), Shape::Map { key })
-            }
-            scalar => (primitive(scalar), Shape::Scalar),
-        };
-        let (name, kind) = (name_of(self.schema, field).to_owned(), Kind::of_column(&scalar));
-        Ok(FilterColumn { expression: Expression::column(field), name, scalar, kind, shape })
-    }
 }
 
-fn path_of(expr: &Expr) -> Option<Vec<String>> {
+pub(super) fn path_of(expr: &Expr) -> Option<Vec<String>> {
     match bare(expr) {
         Expr::Identifier(name) => Some(vec![name.value.clone()]),
         Expr::CompoundIdentifier(path) => {
