@@ -80,6 +80,13 @@ our tags covered its files when it was superseded, they stay for the hold after 
 | 4 | A rollback returned to a pinned snapshot. When that was superseded again, only the publishing process knew that it needed a new pin, and another released the old one | The state lists the superseded snapshots until the table has recorded it, and every commit pins them |
 | 1 | An engine set a tag while a planner was paused just before publishing an altered definition, so the tag changed its definition | No order of reads closes that for a tag that lakepin does not set. `keep` binds its own tag whenever an alter has come first, and the simulation now holds the names that `keep` has confirmed |
 
+With both, 6,000 schedules pass, with 7.9 million steps under faults. Calling `keep` changed what each seed does, so the first story is also a scenario test.
+
+## Skipped snapshots
+
+They were built newest first, so one among 5,000 was still not served after ten minutes (`bench/publishing.py skipped`). A node that is asked for one now leaves a file in the
+indexers' folder, which they list anyway, and the wait was 2 to 3 s. Part of that gain comes from the planner, which now derives a version at the cost of its change.
+
 ## Clean-up
 
 Each round listed the folder and walked every kept root, partly under the publisher's lock. It now counts references, reads only the roots and
