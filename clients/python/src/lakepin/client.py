@@ -125,7 +125,7 @@ class Table:
         skip_errors: bool = False,
         **shared: Unpack[Query],
     ) -> Batch:
-        """Runs many queries on one snapshot, for far less work than one by one.
+        """Runs many queries on one snapshot, with fewer store requests than one by one.
 
         Each is a dictionary of `search`'s arguments, which go before the `shared` ones. Only those
         may name the snapshot. A query that fails raises its error, unless `skip_errors` is set. By

@@ -1,0 +1,28 @@
+# Batches
+
+## Problem
+
+5,000 searches by example should cost at most half the CPU time and store reads of sending them one by one. On 3M rows, a single search takes
+about 4.3 ms of CPU and one store request of 32 KB. About half of that time is the search of the index itself.
+
+## Options
+
+All figures are for 3M rows of 256 dimensions and scattered examples, on a machine that was heavily shared.
+
+| Option | Outcome |
+|---|---|
+| Look the examples up together, sort the queries by example, and fetch the rows of 256 queries at once | 0.96 requests a query against 1.05, in one run. The guess that sorting alone would share reads was wrong: scattered examples lie in different episodes |
+| Start all queries of four groups at once | Up to 4.4 requests a query. The calls queued, and the router of the time sent them on to nodes without a copy. Now 16 queries of a group search at once, and the router was changed too |
+| Join bulk reads across gaps of 2 MiB | 0.14 requests a query, and 0.39 at the density of 10M rows. It reads 15 times the bytes, and the kernel's share of the CPU time grew from 20% to 32% |
+| Rank cells and scan them for many queries in one pass | Not built. It is what halving the CPU time on a large table would take |
+
+## Choice
+
+The first and the third. A store charges for a request what about 30 ms of a core cost, and nothing for bytes within a region, so the wide reads pay
+for themselves. They are limited to bulk work, whose reads in flight are bounded.
+
+A query of a batch runs the ordinary code, and only its look-up of examples and its fetch of rows go through the group. If the shared fetch fails, each
+query fetches alone. So one unreadable file fails only the queries that need it, and `allow_partial` works as in a search.
+
+The CPU target is met on 100,000 rows (0.49 of the single searches' time) and missed on 3M (0.74 to 0.90). Beside 16 clients and not 32, single searches cost
+7.3 ms and the ratio was 0.69. That flatters the batch, since idle threads make single searches dearer.
