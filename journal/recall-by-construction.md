@@ -72,5 +72,9 @@ episode shows another thing (0.897): nothing sticks out of such a cell, and a li
 also missed rows that were moved part of the way to the query (0.855 to 0.94), because the few that it found made the query look strong.
 The limit is gone, and a winner now counts at the score that it would have with an ordinary residual.
 
+Its second round left 0.892 for single frames that were moved 30% of the way to a prompt, with one hit an episode. Their radius is
+ordinary and the other best rows look strong, so only the order of arrival gives them away. Rows that jump away and back now get
+cells of their own too, at most one for 128 rows.
+
 Vectors that span sixty orders of magnitude broke the plain mean that had replaced a trimmed one (0.91). Rows at four times the
 median radius of their cell now always leave it.

@@ -38,6 +38,9 @@ struct Options {
     /// Of the episodes.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Makes each row of `reference` or `curved` the centroid of 100 frames, as in an overview.
+    #[arg(long)]
+    centroids: bool,
     /// The noise of stills, beside the length 1 of their scene.
     #[arg(long, default_value_t = 0.3)]
     noise: f32,
@@ -228,11 +231,10 @@ fn main() {
             options.queries,
             options.seed,
         ),
-        "reference" => {
-            Data::sandbox(Vectors::Gaussian, options.rows, options.dimensions, options.queries)
-        }
-        "curved" => {
-            Data::sandbox(Vectors::Curved, options.rows, options.dimensions, options.queries)
+        name @ ("reference" | "curved") => {
+            let vectors = if name == "curved" { Vectors::Curved } else { Vectors::Gaussian };
+            let make = if options.centroids { Data::centroids } else { Data::sandbox };
+            make(vectors, options.rows, options.dimensions, options.queries)
         }
         "stills" => Data::stills(options.rows, options.dimensions, options.noise, options.queries),
         "gaussian" => Data::gaussian(options.rows, options.dimensions, options.queries),

@@ -15,6 +15,7 @@ mod clustering;
 mod codes;
 mod encoder;
 mod entries;
+mod excursions;
 mod floats;
 mod metric;
 mod moments;

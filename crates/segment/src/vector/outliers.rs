@@ -5,6 +5,7 @@
 
 use itertools::Itertools;
 
+use super::excursions;
 use super::floats::median;
 use super::points::{Points, Scratch};
 
@@ -23,9 +24,13 @@ pub(super) fn set_apart(points: &Points, cells: Vec<Vec<u32>>) -> (Vec<Vec<u32>>
     let mut scratch = Scratch::default();
     let cells = cells.into_iter().map(|rows| Cell::new(points, rows, &mut scratch)).collect_vec();
     let limits = Limits::of(&cells);
+    let mut excursion_of = vec![None; points.len()];
+    for rows in excursions::find(points, limits.ordinary) {
+        excursion_of[rows.start as usize..rows.end as usize].fill(Some(rows.start));
+    }
     let mut done = Vec::new();
     for cell in cells {
-        let mut pieces = vec![cell];
+        let mut pieces = cell.without_excursions(points, &excursion_of, &mut scratch);
         let mut index = 0;
         while index < pieces.len() {
             match pieces[index].split(points, &limits, &mut scratch) {
@@ -52,6 +57,22 @@ impl Cell {
         let members = points.select(rows.iter().copied());
         let squared_radii = points.means(&[&rows]).distances(0, &members, scratch).to_vec();
         Self { rows, squared_radii }
+    }
+
+    /// The rows that are in no excursion, and then those of each one.
+    fn without_excursions(
+        self,
+        points: &Points,
+        excursion_of: &[Option<u32>],
+        scratch: &mut Scratch,
+    ) -> Vec<Self> {
+        let excursion = |row: &u32| excursion_of[*row as usize];
+        if self.rows.iter().all(|row| excursion(row).is_none()) {
+            return vec![self];
+        }
+        let rows = self.rows.into_iter().sorted_by_key(excursion).collect_vec();
+        let pieces = rows.chunk_by(|a, b| excursion(a) == excursion(b));
+        pieces.map(|rows| Self::new(points, rows.to_vec(), scratch)).collect()
     }
 
     /// If the farthest row sticks out, parts the rows that are nearer to it from the rest.
