@@ -6,14 +6,13 @@ The archive is written with the release's own binary:
 """
 
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
 from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
+from harness.archives import TABLE, restore, save
 
-TABLE = "robots.frames"
 REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
 
 
@@ -21,11 +20,8 @@ REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
     "archive", sorted(Path(__file__).parent.glob("kept/*.tar.gz")), ids=lambda p: p.name
 )
 def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
-    with Lake(tmp_path) as lake, tarfile.open(archive) as stored:
-        stored.extraction_filter = getattr(tarfile, "data_filter", None)
-        stored.extractall(lake.objects)
-        lake.catalog.create_namespace("robots")
-        table = lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
+    with Lake(tmp_path) as lake:
+        table = restore(lake, archive)
         service = Service(lake, 2, 0, memory="0", disk="0", LAKEPIN_HOLD_SECONDS="2")
 
         def check(snapshot, **choice):
@@ -62,14 +58,7 @@ def write_archive(path):
             service.catch_up(table)
         lake.lakepin("keep", TABLE, "last")
         service.close()
-        (lake.objects / "metadata-location").write_text(
-            location := table.refresh().metadata_location
-        )
-        for earlier in lake.objects.rglob("*.metadata.json"):
-            if not location.endswith(earlier.name):
-                earlier.unlink()
-        with tarfile.open(path, "w:gz") as archive:
-            archive.add(lake.objects, arcname=".")
+        save(lake, table, path)
 
 
 if __name__ == "__main__":

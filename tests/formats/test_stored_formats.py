@@ -7,27 +7,21 @@ adds one, and never replaces the others:
 """
 
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
 from harness import FRAME_INDEX, Lake, Oracle, Service, frames
+from harness.archives import TABLE, restore, save
 from harness.queries import check_queries
-
-TABLE = "robots.frames"
 
 
 @pytest.mark.parametrize(
     "archive", sorted(Path(__file__).parent.glob("*.tar.gz")), ids=lambda p: p.name
 )
 def test_a_stored_index_opens_whole(tmp_path, archive):
-    with Lake(tmp_path) as lake, tarfile.open(archive) as stored:
-        # Filters came with Python 3.11.4, and Debian 12 has 3.11.2.
-        stored.extraction_filter = getattr(tarfile, "data_filter", None)
-        stored.extractall(lake.objects)
-        lake.catalog.create_namespace("robots")
-        table = lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
+    with Lake(tmp_path) as lake:
+        table = restore(lake, archive)
         service = Service(lake, indexers=0)
 
         check_queries(service, table, seed=1, total=100, count=True, facets=["model"])
@@ -63,9 +57,7 @@ def write_archive(path):
         table.delete("frame_id < 150 AND model = 'v6'")
         service.catch_up(table)
         service.close()
-        (lake.objects / "metadata-location").write_text(table.refresh().metadata_location)
-        with tarfile.open(path, "w:gz") as archive:
-            archive.add(lake.objects, arcname=".")
+        save(lake, table, path)
 
 
 if __name__ == "__main__":

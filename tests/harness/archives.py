@@ -1,0 +1,25 @@
+"""A bucket with one indexed table, as an archive."""
+
+import tarfile
+
+TABLE = "robots.frames"
+
+
+def restore(lake, archive):
+    """Returns the table."""
+    with tarfile.open(archive) as stored:
+        # Filters came with Python 3.11.4, and Debian 12 has 3.11.2.
+        stored.extraction_filter = getattr(tarfile, "data_filter", None)
+        stored.extractall(lake.objects)
+    lake.catalog.create_namespace("robots")
+    return lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
+
+
+def save(lake, table, path):
+    location = table.refresh().metadata_location
+    (lake.objects / "metadata-location").write_text(location)
+    for earlier in lake.objects.rglob("*.metadata.json"):
+        if not location.endswith(earlier.name):
+            earlier.unlink()
+    with tarfile.open(path, "w:gz") as archive:
+        archive.add(lake.objects, arcname=".")
