@@ -1,0 +1,110 @@
+# Serving: one model for routing, and one plan for residency
+
+## The problem
+
+Routing and cache planning had grown by one patch for each collapse ([real machines](real-machines.md), [placement](placement.md),
+[the stampede](stampede.md), [overload](overload.md)). A peer could be suspect, congested, hot, cold or behind, three functions called each
+other to combine those, and only tests on the wall clock covered how they met. New faults kept appearing between the patches:
+
+- A node that the store refused stayed ready and took calls. The other nodes' p99 went to 4 s, where killing it cost nothing.
+- A cold node on 200,000 files grew to 9.9 GB under a commit every 2 s, since each version began a warm-up that nothing cancelled.
+- Twelve cold nodes opened 4,000 store connections each. Headers were never unmounted.
+- Each version took time for every file, and for every segment on every node: 13.8 CPU s a commit at 500,000 files.
+
+## Old and new
+
+| | Before | Now |
+|---|---|---|
+| Whom to ask | The first node of the route that is in none of five states | The least expected delay. Silence, cold and a lost store are delays too |
+| Slow nodes | Hot for 30 s after eight late rounds, if another peer was prompt | The same comparison, with a margin |
+| Extra calls | Hedges 20 a second, retries unbounded, stand-ins only up to 16 nodes | One budget |
+| Warm-up | A task for each version and view of the members, and another after each miss | One task a node, which cancels what its plan lacks |
+| Files | Planned one by one | Planned by list |
+| Placement | Ranks all nodes for each segment of each version | Keeps each segment's ranking while the members stay |
+| Tested by | Real processes | Those, and a simulation of the same code |
+
+Lines are code without comments or tests. Timers are the places that sleep or time out.
+
+| | Lines | Constants | Of those, durations | Timers |
+|---|---|---|---|---|
+| Routing before: scatter, relief and the peers' queues | 347 | 8 | 6 | 4 |
+| Routing now: the policy, and what carries it out | 463 and 106 | 13 | 7 | 1 |
+| The probe of the store, which is new | 89 | 4 | 3 | 4 |
+| Residency before | 498 | 16 | 7 | 5 |
+| Residency now: the policy, and what carries it out | 213 and 1,007 | 21 | 11 | 3 |
+| Placement before | 216 | 4 | 0 | 0 |
+| Placement now | 273 | 9 | 0 | 0 |
+
+So the new code is longer, and has more constants and about as many timers. What it gained is that the decisions are in one place each and free of I/O, and that it does
+three things that the old did not do at all: notice a lost store, bound and cancel its work, and unmount. Admission is not counted here.
+
+## One of four nodes in trouble
+
+`bench/failure.py --rows 3000000 --cores 8-23 --node-threads 4 --max-segment-rows 200000 --warm-up 5 --seconds 15`, at 800 queries and 1,000 new
+rows a second with the reference caches. The fault lasts 5 s. These are the other three nodes in three alternating runs on a quiet machine.
+
+| Fault | 0ae1fbb | cf4039e |
+|---|---|---|
+| Killed | Not run | p99 138 to 209 ms |
+| Paused | Not run | 215 to 317 ms |
+| Slowed tenfold | 436, 418 and 0 queries refused. p99 550 ms or more | 179 to 270 ms |
+| Refused by the store | 368 to 4,020 ms, and the node stays ready | 244 to 296 ms. Not ready after 1.1 s, and ready 1 s after the end |
+
+No query failed on those nodes at cf4039e.
+
+## What was tried
+
+The p99 figures are the simulation's, for one of four nodes slowed tenfold at half of the peak, over four seeds.
+
+| How much quicker a later node must be | A reply's weight, up and down | p99, ms |
+|---|---|---|
+| 10 to 80 ms, drawn for each item | 1/4, 1/4 | 382 to 463 |
+| 10 to 80 ms, drawn for each round | 1/4, 1/4 | 402 to 512 |
+| 10 to 40 ms, for each round | 1/4, 1/4 | 253 to 427 |
+| The same | 1/10, 1/10 | 404 to 621 |
+| The same | 1/2, 1/10 | 209 to 303 |
+| 5 to 25 ms, for each round | 1/2, 1/10 | 189 to 295 |
+
+The choice is 10 to 30 ms with the last weights. The first line was the wrong guess. It shares the load more evenly, but the slow node keeps a queue as
+long as the margin and nearly every query has a call in it. On real processes the gate then refused queries.
+
+- **Remembering only the calls that a node took as a stand-in** saved a lock on most calls. But when a commit moved a segment, its former first owner had no
+  record of using it, and on a full disk dropped it before the new owner had a copy. The simulation showed this with no fault at all in sight.
+- **A flat 250 ms for a cold node** passed the simulation and collapsed on real processes at twice the peak, with 60 to 80 store requests a query. The likely
+  causes: a node's calls to itself skip most queues, busy peers seem silent, and a cold call costs many warm ones. Now no node is expected to beat the quickest
+  peers, a silent node that had a queue yields only to a warm one, and a cold node's queue counts eightfold. With those effects modelled, the simulation
+  still showed only a dip, from 0.92 to 0.83 of the peak in one case. Its single cores keep queues shorter than real nodes do.
+- **Five seconds of rest after any job** kept segments cold for too long after the store came back. A failed job now rests for one.
+- **Fetching ahead for all of 500,000 tiny files** was bounded, but took 0.2 cores for many minutes. Only the newest 2,000 small files are fetched now.
+
+## The simulation
+
+It catches seven planted bugs, each on a schedule that passes without it. Four are the collapses on real machines: coordinators that all stand in, cold
+nodes that take every call, copies that evict planned segments, and a placement that reshuffles. The bugs are planted in how the simulation wires the policies
+together, and not in their code. Two more were planted and not caught, so they were dropped: a node that hides its lost store, which the retries cover, and
+a stand-in that never copies.
+
+It runs the policies, but not the query crate's code that carries them out, and its plans hold segments only. A first bound on failures during any fault of
+up to a quarter of the nodes did not hold, since both owners of a segment can be struck, or its second copy can lack room. It now applies to one node's faults with disks
+that hold two copies.
+
+Of the first 1,500 schedules, all stayed within the bounds on memory and reads, and 1,499 were back within 10 s. Seed 899, with 534 nodes, then still failed 5 queries
+and had a p99 of 540 ms.
+
+## Very many files
+
+One run each of a development build, on a busy machine. The files have four rows each.
+
+| `bench/large_lake.py files --snapshots 100 --seconds 20 --rate 1 --single-commits 8` | 2,000 files | 500,000 |
+|---|---|---|
+| A node's CPU for one append, with the 3 s around it | 34 ms | 43 ms |
+| An empty node is ready and answers | 11.3 s | 10.7 s |
+
+In `bench/node_memory.py --seconds 100`, a cold node on 200,000 files stayed at 147 MB under a commit every 2 s. Eleven more were ready after 11 s, and the first
+then had 132 MB. No node passed 197 MB or 256 open files.
+
+## What is left
+
+- The memory of unmounted page maps is reused but hardly returned, probably because those that stay lie among them. Before small files were left out, a node with 100,000 mounted went from 295 to 289 MB
+  when five others joined it.
+- A plan does not know when the file system has less room than `--cache-disk`.
