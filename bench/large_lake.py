@@ -24,7 +24,6 @@ from deployment import (
     Json,
     call,
     cpu_seconds,
-    cpu_seconds_when_idle,
     is_ready,
     peak_memory_bytes,
     say,
@@ -55,7 +54,9 @@ class Lake(Deployment):
             self.index(self.args.indexers, None, self.args.threads)
             self.start_nodes(1, 1, self.args.threads)
             # The node goes on to mount page maps, which is no commit's cost.
-            cpu_seconds_when_idle([self.nodes[0].process.pid])
+            stats, before = f"{self.store_url}/_stats?client=^query$&key=/objects/", None
+            while before != (before := json.loads(call(stats))["requests"]):
+                time.sleep(3)
 
     def search(self, **query: object) -> Json:
         url = f"{self.nodes[0].url}/v1/tables/{self.name}/search"
