@@ -148,3 +148,29 @@ def test_a_lost_run_changes_no_answer_and_is_built_again(lake):
 
     eventually(visits_few)
     eventually(lambda: lake.lakepin("verify", "robots.lost", check=False).returncode == 0)
+
+
+def test_vector_searches_through_the_runs_keep_their_recall(lake, service):
+    table = lake.create_table("robots.cells", frames(0, 110_000))
+    service.index(table, *FRAME_INDEX, "--max-segment-rows=250")
+    covered(service, table)
+    oracle, rng = Oracle.of(table), random.Random(1)
+    examples = oracle.where("embedding IS NOT NULL")
+    for more in [
+        {},
+        {"exact": True},
+        {"distinct_by": "episode_id"},
+        {"filter": "model = 'v7' AND reviewed", "text": {"query": "tow*"}},
+        {"filter": "(NOT reviewed OR model IS NULL) AND force > 2"},
+        {"filter": "reviewed", "text": {"query": '"shelf 7mm" -cup'}},
+    ]:
+        recalls = []
+        for _ in range(6):
+            like = f"frame_id = {oracle.rows['frame_id'][rng.choice(examples)]}"
+            request = {"vector": {"like": like}, "explain": True} | more
+            answer = service.search(table, **request)
+            stages = [it for it in answer["explain"]["stages"] if it["name"] in ("cells", "scan")]
+            assert [stage["name"] for stage in stages[:2]] == ["cells", "scan"], more
+            assert stages[1]["parts"] < 0.6 * answer["explain"]["segments"], more
+            recalls.append(oracle.check(request, answer))
+        assert sum(recalls) / len(recalls) >= 0.95, more

@@ -8,6 +8,7 @@
 //! one index version, and counts every segment that no run covers as a possible match.
 
 mod builder;
+mod cells;
 mod column;
 mod directory;
 mod hashes;
@@ -15,5 +16,6 @@ mod run;
 mod terms;
 
 pub use builder::{BuiltRun, RunBuilder, Summary};
+pub use cells::{CellContents, CellSearch, Cells, CellsBuilder};
 pub use directory::{Count, Directory};
 pub use run::{Effort, Run};

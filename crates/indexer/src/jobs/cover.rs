@@ -2,16 +2,18 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectId;
-use lakepin_directory::{Run, RunBuilder, Summary};
+use lakepin_directory::{CellContents, CellsBuilder, Run, RunBuilder, Summary};
 use lakepin_segment::Segment;
 use lakepin_version::{RunEntry, SegmentEntry};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::Result;
-use crate::plan::cover::{run_memory_bytes, segment_memory_bytes};
+use crate::plan::cover::{cells_memory_bytes, run_memory_bytes, segment_memory_bytes};
 
-const PARALLEL_SEGMENTS: usize = 64;
+/// Segments are read side by side, up to this many and up to this many rows.
+const PARALLEL_SEGMENTS: u32 = 64;
+const PARALLEL_ROWS: u32 = 4_000_000;
 
 /// Makes one run that covers all that its inputs do.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,13 +24,16 @@ pub struct Cover {
     pub gone: Vec<ObjectId>,
     /// Segments that no run covers yet.
     pub segments: Vec<SegmentEntry>,
+    /// All the segments of the new run in its order, if it is to have entries for their cells.
+    pub with_cells: Vec<SegmentEntry>,
 }
 
 impl Cover {
     /// An estimate of its peak memory.
     pub fn memory_bytes(&self) -> u64 {
         let runs: u64 = self.runs.iter().map(run_memory_bytes).sum();
-        runs + self.segments.iter().map(segment_memory_bytes).sum::<u64>()
+        let cells: u64 = self.with_cells.iter().map(cells_memory_bytes).sum();
+        runs + cells + self.segments.iter().map(segment_memory_bytes).sum::<u64>()
     }
 
     pub(super) async fn run(self, context: &Context<'_>) -> Result<RunEntry> {
@@ -42,13 +47,36 @@ impl Cover {
             let segment = context.read(object, |reads| Segment::open(reads, object)).await?;
             context.read(object, |reads| Summary::of(reads, &segment, &context.shape.schema)).await
         };
-        let summaries = stream::iter(&self.segments).map(summarize).buffered(PARALLEL_SEGMENTS);
+        let summaries = stream::iter(&self.segments).map(summarize).buffered(ahead(&self.segments));
         let mut summaries = std::pin::pin!(summaries);
         while let Some(summary) = summaries.try_next().await? {
             builder.add_segment(summary);
         }
-        let built = context.pool.install(|| builder.finish());
+        let cells = self.cells(context).await?;
+        let built = context.pool.install(|| builder.finish(cells))?;
         let (body, outline) = (context.put(built.body).await?, context.put(built.outline).await?);
         Ok(RunEntry { outline, body, segments: built.segments.into() })
     }
+
+    /// Entries are grouped by their centroids across the whole run, so they are always made anew.
+    async fn cells(&self, context: &Context<'_>) -> Result<Option<CellsBuilder>> {
+        let column = context.shape.columns.vectors.first().filter(|_| !self.with_cells.is_empty());
+        let Some(field) = column.map(|column| column.field) else { return Ok(None) };
+        let read = async |&SegmentEntry { segment: object, .. }: &SegmentEntry| {
+            let segment = context.read(object, |reads| Segment::open(reads, object)).await?;
+            let contents = context.read(object, |it| CellContents::of(it, &segment, field)).await?;
+            Result::Ok((segment, contents))
+        };
+        let segments = stream::iter(&self.with_cells).map(read).buffered(ahead(&self.with_cells));
+        let (mut segments, mut builder) = (std::pin::pin!(segments), CellsBuilder::new(field));
+        while let Some((segment, contents)) = segments.try_next().await? {
+            builder.push(&segment, contents)?;
+        }
+        Ok(Some(builder))
+    }
+}
+
+fn ahead(segments: &[SegmentEntry]) -> usize {
+    let largest = segments.iter().map(|entry| entry.rows).max().unwrap_or(0).max(1);
+    (PARALLEL_ROWS / largest).clamp(2, PARALLEL_SEGMENTS) as usize
 }

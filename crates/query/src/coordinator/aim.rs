@@ -139,8 +139,13 @@ impl Query<'_> {
         if let Some(found) = find(false).await? {
             return Ok(found);
         }
-        let prefetch =
-            self.on_segments::<()>(session, self.vector_matching(None), Task::Prefetch { field });
+        let prefetch = async {
+            let matching = self.vector_matching(None);
+            let holders = self.holders(field, matching.clone()).await;
+            // Which segments a search through the runs will visit is not known yet.
+            let segments = if holders.runs.is_empty() { holders.segments } else { RowSet::empty() };
+            self.ask::<()>(session, &segments, matching, Task::Prefetch { field }).await
+        };
         let (found, _) = tokio::try_join!(find(true), prefetch)?;
         Ok(found.unwrap_or_default())
     }

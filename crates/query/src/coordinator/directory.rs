@@ -16,13 +16,18 @@ use tokio::time::Instant;
 use super::query::{Query, is_short};
 use super::scatter::Stage;
 use crate::api::Skipped;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::mount::Kind;
 use crate::protocol::{Call, Matching};
 
 /// To ask this many segments costs less than to wait for a block of the directory, or for a second
 /// round of calls, when nothing is cached.
 pub const FEW_SEGMENTS: u32 = 32;
+
+pub fn note_failure(failure: &Failure) {
+    tracing::debug!(%failure, "a query goes on without the directory");
+    metrics::counter!("lakepin_directory_failures_total").increment(1);
+}
 
 impl Query<'_> {
     /// The segments that may have a row that is `matching`.
@@ -69,8 +74,7 @@ impl Query<'_> {
                 },
                 (Err(error), _) => error.into(),
             };
-            tracing::debug!(%failure, "a query goes on without the directory");
-            metrics::counter!("lakepin_directory_failures_total").increment(1);
+            note_failure(&failure);
             return None;
         }
     }

@@ -5,6 +5,7 @@
 
 mod aim;
 mod batch;
+mod cells;
 mod cursor;
 mod directory;
 mod facets;

@@ -14,7 +14,7 @@ use super::query::{Page, Query, Rest, hit};
 use super::rows::Rows;
 use crate::failure::Result;
 use crate::limits;
-use crate::protocol::{Matching, Place, SortKey, Task};
+use crate::protocol::{Matching, Place, SortKey};
 
 /// The vectors of more candidates than this are not held at once.
 const RERANK_BYTES: usize = 32 << 20;
@@ -154,14 +154,10 @@ impl Query<'_> {
         let request = Request { query, metric, limit: depth, ceiling, exhaustive };
         let table_rows = self.version.root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let mut search = Search::new(request, table_rows);
-        while let Some(round) = search.round().cloned() {
-            let request = search.request().clone();
-            let task = Task::Nearest { field: column.field, request, round, distinct_by };
-            let (session, matching) = (aim.session, self.vector_matching(Some(aim)));
-            let found = match search.segments() {
-                Some(segments) => self.on_these_segments(segments, session, matching, task).await?,
-                None => self.on_segments(session, matching, task).await?,
-            };
+        let holders = self.holders(column.field, self.vector_matching(Some(aim))).await;
+        while let Some(round) = search.round() {
+            let found =
+                self.run_round(aim.session, &holders, (&search, round), distinct_by).await?;
             search.advance(found);
         }
         Ok(search.finish())

@@ -157,29 +157,6 @@ impl<'a> Query<'a> {
         self.trace.lock().waves() > 0
     }
 
-    /// Runs a step on every segment that may have a matching row, and returns what each of their owners found.
-    pub async fn on_segments<T: DeserializeOwned + Send>(
-        &self,
-        session: u64,
-        matching: Matching,
-        task: Task,
-    ) -> Result<Vec<T>> {
-        let segments = self.segments_matching(&matching).await.iter().collect_vec();
-        self.on_these_segments(&segments, session, matching, task).await
-    }
-
-    /// The same for some `segments`, which are in ascending order.
-    pub async fn on_these_segments<T: DeserializeOwned + Send>(
-        &self,
-        segments: &[u32],
-        session: u64,
-        matching: Matching,
-        task: Task,
-    ) -> Result<Vec<T>> {
-        let found = self.ask(session, &segments.iter().copied().collect(), matching, task).await?;
-        Ok(found.into_iter().map(|(_, value)| value).collect())
-    }
-
     /// Runs a step on `segments`, and gives each reply with the segments that it is for.
     pub async fn ask<T: DeserializeOwned + Send>(
         &self,

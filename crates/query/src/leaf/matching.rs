@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::RowSet;
 use lakepin_segment::filter::Column;
+use lakepin_segment::vector::{CellId, Round};
 use rayon::prelude::*;
 
 use super::{LIGHT_SEGMENTS, Leaf, Scope};
@@ -72,11 +73,12 @@ impl Matches {
             if rows.as_ref().is_ok_and(RowSet::is_empty) {
                 return None;
             }
-            possible.push(mounted);
+            possible.push((*index, mounted));
             Some(rows.map(|rows| Scope { index: *index, mounted: mounted.clone(), rows }))
         }));
-        scopes
-            .inspect_err(|_| possible.iter().for_each(|mounted| hint_ranking(reads, mounted, step)))
+        scopes.inspect_err(|_| {
+            possible.iter().for_each(|(index, mounted)| hint_ranking(reads, *index, mounted, step))
+        })
     }
 }
 
@@ -129,7 +131,7 @@ fn matching_rows(
 }
 
 /// Puts what the ranking will need at its start into the wave that fetches the postings.
-fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
+fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step) {
     let segment = &mounted.segment;
     let part = match &step.task {
         Task::Prefetch { field } | Task::Nearest { field, .. } => segment.vector(*field),
@@ -137,6 +139,10 @@ fn hint_ranking(reads: &Reads, mounted: &MountedSegment, step: &Step) {
     };
     if let Some(part) = part {
         part.hint(reads, segment.id());
+        if let Task::Nearest { round: Round::Scan(cells), .. } = &step.task {
+            let cells = CellId::of_segment(cells, index);
+            part.hint_cells(reads, segment.id(), cells, |rows| mounted.row_map.hint(reads, rows));
+        }
     }
     if let Task::Statistics { .. } | Task::First { order: Order::Bm25(_), .. } = step.task
         && let Some(query) = &step.matching.text

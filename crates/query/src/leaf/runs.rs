@@ -1,10 +1,14 @@
-//! What a node tells a coordinator that is choosing segments: blocks of its runs, and lowest addresses.
+//! What a node tells a coordinator that is choosing segments: blocks of its runs, their best cells,
+//! and lowest addresses.
 
 use std::future::ready;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{Block, all};
+use lakepin_directory::CellSearch;
+use lakepin_segment::text::TextQuery;
 
 use super::session::Session;
 use crate::api::ErrorCode;
@@ -12,6 +16,9 @@ use crate::failure::Result;
 use crate::mount::{Kind, Version};
 use crate::node::{Node, reply};
 use crate::protocol::{Cost, Reply};
+
+/// Ranking this many cells of one run takes about a millisecond.
+const LIGHT_CELLS: usize = 256;
 
 impl Node {
     /// The stored bytes of `blocks`, each of the run that it comes with.
@@ -38,6 +45,30 @@ impl Node {
             objects.fetch_wave(reads, wave, drop).await
         };
         let value = reads.run(read, fetch).await.inspect_err(|_| objects.note_damage(reads))?;
+        Ok(reply(Reply { value, cost: session.take_cost() }))
+    }
+
+    /// What each of `runs` finds when it ranks the cells of its segments.
+    pub(crate) async fn rank_cells(
+        &self,
+        version: &Version,
+        runs: &[u32],
+        search: &CellSearch,
+    ) -> Result<Bytes> {
+        let runs = try_join_all(runs.iter().map(|run| version.run(*run))).await?;
+        let (session, objects) = (Session::new(self), &version.objects);
+        let reads = &session.reads;
+        runs.iter().for_each(|run| run.supply(reads));
+        let rank = || all(runs.iter().map(|run| run.rank_cells(reads, &version.directory, search)));
+        let is_light = search.cells <= LIGHT_CELLS
+            && search.text.as_ref().is_none_or(TextQuery::is_cheap)
+            && runs.len() == 1;
+        let fetch = async |wave| {
+            session.admit(&wave)?;
+            objects.fetch_wave(reads, wave, drop).await
+        };
+        let value = reads.run(|| self.compute(is_light, || session.timed(rank)), fetch).await;
+        let value = value.inspect_err(|_| objects.note_damage(reads))?;
         Ok(reply(Reply { value, cost: session.take_cost() }))
     }
 

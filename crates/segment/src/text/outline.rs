@@ -37,6 +37,22 @@ pub struct TextOutline {
 }
 
 impl Texts<'_> {
+    /// Visits each term of each column with its rows, dead ones included. Takes one wave.
+    pub fn for_each_term(
+        self,
+        reads: &Reads,
+        mut visit: impl FnMut(i32, Vec<u8>, &RowSet),
+    ) -> Result<()> {
+        let columns = all(self.parts.iter().map(|(field, part)| {
+            let reader = Reader { reads, object: self.object, part };
+            Ok((*field, Prefix { reader, start: "", stem: None }.words()?))
+        }))?;
+        for (field, mut words) in columns {
+            words.try_for_each(|word| word.map(|(term, rows, _)| visit(field, term, &rows)))?;
+        }
+        Ok(())
+    }
+
     /// The outline of each column. Takes one wave, which reads all postings but no positions.
     pub fn outlines(self, reads: &Reads) -> Result<Vec<TextOutline>> {
         all(self.parts.iter().map(|(field, part)| {
