@@ -224,10 +224,11 @@ impl<R: Routes> Round<R> {
         self.attempts[call].backups = 0..0;
         let is_backed_up = match verdict {
             Verdict::Answered | Verdict::BadRequest => return,
-            Verdict::Cold(_) | Verdict::NoStore => self.back_up(call, false, view),
-            Verdict::Unreachable | Verdict::Unable | Verdict::Full => {
-                self.back_up(call, true, view)
+            // The node did none of the work, so asking another adds no load.
+            Verdict::Cold(_) | Verdict::NoStore | Verdict::Unreachable => {
+                self.back_up(call, false, view)
             }
+            Verdict::Unable | Verdict::Full => self.back_up(call, true, view),
             Verdict::BadData => false,
         };
         if !is_backed_up && may_split && self.work.isolate_from.is_some() {

@@ -150,6 +150,16 @@ fn when_every_call_fails_retries_add_a_fifth() {
 }
 
 #[test]
+fn the_other_owner_answers_for_a_dead_one_even_when_the_budget_is_spent() {
+    for others in [answer, all_cold] {
+        let mut rig = Rig::new();
+        while rig.router.spend(1, rig.now) {}
+        let end = |sent: &Sent| if sent.0 == 1 { Some(Verdict::Unreachable) } else { others(sent) };
+        assert_eq!(rig.run(LIGHT, end).1, [2]);
+    }
+}
+
+#[test]
 fn an_item_that_fails_or_stalls_is_told_from_the_others() {
     for trouble in [Some(Verdict::BadData), Some(Verdict::Unable), None] {
         let mut rig = Rig::new();
