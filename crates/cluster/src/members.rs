@@ -8,12 +8,6 @@ use std::net::SocketAddr;
 use lakepin_blocks::ObjectId;
 use serde::{Deserialize, Serialize};
 
-/// How far above the mean a node's load may rise before an item passes it over. Less slack balances
-/// better, but moves more items when the members change.
-const LOAD_SLACK: f64 = 1.03;
-/// The bound on a node's load follows only this many leading bits of the total weight.
-const TOTAL_BITS: u32 = 5;
-
 /// A node, named by its advertised address, so that it has the same share after a restart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub SocketAddr);
@@ -98,79 +92,6 @@ impl Members {
         let product = u128::from(node ^ item) * u128::from(node.wrapping_add(item) | 1);
         (product >> 64) as u64 ^ product as u64
     }
-
-    /// Gives each weighted item `owners` distinct nodes, or all if there are fewer. What the nodes
-    /// hold is balanced by weight, and so is what they are the first owners of.
-    ///
-    /// An item goes to the nodes that rank highest for it, unless earlier items have filled them. So
-    /// list the long-lived items first: a change of the members or of the later items leaves those be.
-    pub fn place(&self, items: &[(ObjectId, u64)], owners: usize) -> Vec<Vec<NodeId>> {
-        let owners = owners.min(self.nodes.len());
-        let mut unplaced = in_steps(items.iter().map(|(_, weight)| *weight).sum()) as f64;
-        let share = unplaced / self.nodes.len() as f64;
-        let (mut held, mut led) = (vec![0.0; self.nodes.len()], vec![0.0; self.nodes.len()]);
-        let place_item = |&(item, weight): &(ObjectId, u64)| {
-            let weight = weight.max(1) as f64;
-            // A node has room if half the item fits under the bound, or if it is empty.
-            let max_load = f64::max(LOAD_SLACK * share * owners as f64 - weight / 2.0, 0.0);
-            // One that needs all the remaining items goes first, or the others would overflow.
-            let lagging_load = share * owners as f64 / LOAD_SLACK - (unplaced - weight / 2.0);
-            unplaced -= weight;
-            let mut chosen = Vec::with_capacity(owners);
-            for _ in 0..owners {
-                let best = |max_load| self.best_within(seed(item), &held, max_load, &chosen);
-                let free = (0..held.len()).filter(|node| !chosen.contains(node));
-                let node = (best(lagging_load).or_else(|| best(max_load)))
-                    .or_else(|| free.min_by(|a, b| held[*a].total_cmp(&held[*b])))
-                    .expect("an item has no more owners than there are nodes");
-                held[node] += weight;
-                chosen.push(node);
-            }
-            // No node leads more than its share, or fills up with what others lead.
-            if let [first, second, ..] = chosen[..]
-                && led[second] < led[first]
-                && (led[first] + weight > share
-                    || held[second] - led[second] > share * (owners - 1) as f64)
-            {
-                chosen.swap(0, 1);
-            }
-            chosen.first().inspect(|first| led[**first] += weight);
-            chosen.into_iter().map(|node| self.nodes[node]).collect()
-        };
-        items.iter().map(place_item).collect()
-    }
-
-    /// The best-ranked node within `max_load` that is not `taken`.
-    fn best_within(
-        &self,
-        key: u64,
-        loads: &[f64],
-        max_load: f64,
-        taken: &[usize],
-    ) -> Option<usize> {
-        if max_load < 0.0 {
-            return None;
-        }
-        let (mut best, mut best_score) = (None, 0);
-        for (node, score) in self.scores(key).enumerate() {
-            if score >= best_score && loads[node] <= max_load && !taken.contains(&node) {
-                (best, best_score) = (Some(node), score);
-            }
-        }
-        best
-    }
-
-    fn scores(&self, key: u64) -> impl Iterator<Item = u64> {
-        self.seeds.iter().map(move |node| {
-            let product = u128::from(node ^ key) * u128::from(node.wrapping_add(key) | 1);
-            (product >> 64) as u64 ^ product as u64
-        })
-    }
-}
-
-/// `total`, rounded up by at most a sixteenth, so that most new items leave the bound as it was.
-fn in_steps(total: u64) -> u64 {
-    total.next_multiple_of(1 << total.max(1).ilog2().saturating_sub(TOTAL_BITS - 1))
 }
 
 pub(crate) fn seed(key: impl Hash) -> u64 {
@@ -185,84 +106,11 @@ mod tests {
         (0..count).map(|i| NodeId(([127, 0, 0, 1], 7000 + i).into())).collect()
     }
 
-    fn equal_items(salt: u64, count: u64) -> Vec<(ObjectId, u64)> {
-        (0..count).map(|i| (ObjectId::derived((salt, i)), 1000)).collect()
-    }
-
     fn sorted_loads(members: &Members, placed: &[Vec<NodeId>], ranks: usize) -> Vec<usize> {
         let load = |node| placed.iter().filter(|owners| owners[..ranks].contains(node)).count();
         let mut loads: Vec<usize> = members.nodes().iter().map(load).collect();
         loads.sort_unstable();
         loads
-    }
-
-    /// The copies that `after` has on nodes that lacked them `before`.
-    fn new_copies(before: &[Vec<NodeId>], after: &[Vec<NodeId>]) -> usize {
-        let of_item = |(old, new): (&Vec<NodeId>, &Vec<NodeId>)| {
-            new.iter().filter(|node| !old.contains(node)).count()
-        };
-        before.iter().zip(after).map(of_item).sum()
-    }
-
-    #[test]
-    fn twelve_equal_items_on_three_nodes_come_out_even() {
-        let members = members(3);
-        for salt in 0..200 {
-            let placed = members.place(&equal_items(salt, 12), 2);
-            assert!(sorted_loads(&members, &placed, 1)[2] <= 5);
-            assert_eq!(sorted_loads(&members, &placed, 2), [8, 8, 8]);
-            assert!(placed.iter().all(|owners| owners[0] != owners[1]));
-        }
-    }
-
-    #[test]
-    fn uneven_weights_stay_within_one_item_of_the_bound() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        for node_count in [2, 7, 50] {
-            let members = members(node_count);
-            let items: Vec<_> =
-                (0..300).map(|i| (ObjectId::derived(i), 1 << rng.u32(0..12))).collect();
-            let mean = items.iter().map(|item| item.1).sum::<u64>() as f64 / f64::from(node_count);
-            let placed = members.place(&items, 2);
-            for node in members.nodes() {
-                let held = items.iter().zip(&placed).filter(|(_, owners)| owners.contains(node));
-                let load: u64 = held.map(|(item, _)| item.1).sum();
-                assert!(load as f64 <= 2.0 * 1.1 * mean + 2048.0);
-            }
-        }
-    }
-
-    #[test]
-    fn a_lone_node_owns_everything() {
-        let members = members(1);
-        assert_eq!(members.place(&equal_items(0, 2), 2), [members.nodes(), members.nodes()]);
-    }
-
-    #[test]
-    fn growth_moves_items_seldom_and_fewer_than_it_adds() {
-        let (members, items) = (members(12), equal_items(0, 400));
-        let placed: Vec<_> = (200..=400).map(|count| members.place(&items[..count], 2)).collect();
-        let moved: Vec<_> = placed.windows(2).map(|pair| new_copies(&pair[0], &pair[1])).collect();
-        assert!(moved.iter().filter(|copies| **copies > 0).count() <= 17);
-        assert!(moved.iter().sum::<usize>() < 2 * 200);
-    }
-
-    #[test]
-    fn a_lost_node_moves_little_more_than_its_share() {
-        for (nodes, items, most_shares) in [(3, 15, 1.1), (12, 120, 1.6), (10, 2000, 1.1)] {
-            let moved = (0..20).map(|salt| {
-                let items = equal_items(salt, items);
-                new_copies(&members(nodes).place(&items, 2), &members(nodes - 1).place(&items, 2))
-            });
-            let shares = moved.sum::<usize>() as f64 / (20 * 2 * items) as f64 * f64::from(nodes);
-            assert!(shares <= most_shares, "{shares} shares moved on {nodes} nodes");
-        }
-    }
-
-    #[test]
-    fn a_new_node_among_a_thousand_moves_few_items() {
-        let items = equal_items(0, 2000);
-        assert!(new_copies(&members(1000).place(&items, 2), &members(1001).place(&items, 2)) <= 60);
     }
 
     #[test]

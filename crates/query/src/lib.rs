@@ -1,11 +1,14 @@
 //! Answers a query from one index version, across the cluster.
 //!
-//! Every [`Node`] plays three parts:
+//! A query goes one way through the modules, and each of these uses only those after it:
 //!
-//! - It *follows* each indexed table, to learn of new versions and to prove them fresh, and *mounts*
-//!   its share of each version.
-//! - As the *coordinator* of the queries that it receives, it pins a version and asks the owners.
-//! - As a *leaf*, it searches the segments and fetches the rows that a coordinator asks it about.
+//! - `coordinator` takes a client's query, pins a version and asks the owners.
+//! - `node` holds the other parts together, and hands them the calls of other nodes.
+//! - `leaf` searches the segments and fetches the rows that a call names.
+//! - `follow` learns of each table's new versions, and proves them fresh.
+//! - `residency` keeps the node's share of those versions mounted and on its disk.
+//! - `mount` opens a version and reads its parts.
+//! - `calls` carries calls between nodes, and `admission` shares the node among its clients.
 //!
 //! A node holds only caches of immutable objects, so any node can stand in for any other.
 
@@ -23,7 +26,7 @@ mod mount;
 mod node;
 mod protocol;
 mod residency;
-mod storage_settings;
+mod sampler;
 mod watchers;
 
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};

@@ -67,7 +67,7 @@ impl Node {
         let deadline = at + Duration::from_millis(DEFAULT_DEADLINE_MS);
         let as_written = names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
-        let table = timeout_at(deadline, self.table_named(table)).await.map_err(late)??;
+        let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
         let version = self.pin(&table, snapshot.as_ref(), deadline).await;
         let version = version.map_err(|failure| failure.for_client(as_written))?;
         let (node, now) = (self.clone(), now.unwrap_or_else(Utc::now));

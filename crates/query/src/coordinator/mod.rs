@@ -39,7 +39,6 @@ use crate::mount::Version;
 use crate::node::Node;
 use cursor::{Cursor, Progress};
 use query::{Query, is_short};
-pub use recall::RecallSampler;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
 /// How much of its time a partial answer keeps back to be encoded and still be on time.
@@ -96,7 +95,8 @@ impl Node {
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);
-        let table = timeout_at(deadline, self.table_named(name)).await.map_err(|_| late())??;
+        let table =
+            timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
         let for_client = |failure| match failure {
             // A cursor is bound to its index version, which never comes back.
             Failure::IndexLost(cause) if cursor.is_some() => {

@@ -39,7 +39,7 @@ impl Node {
             return Ok(version.clone());
         }
         let named = async {
-            match table.resolve(self, &wanted).await? {
+            match table.resolve(&self.tables, &wanted).await? {
                 (Resolution::Root(entry), _) => table.version(entry.root).await,
                 (resolution, _) => Err(refusal(table, &wanted, resolution)),
             }
@@ -77,7 +77,7 @@ impl Node {
         let resolved = async {
             loop {
                 asked_at = Some(Instant::now());
-                let resolution = table.resolve(self, &wanted).await;
+                let resolution = table.resolve(&self.tables, &wanted).await;
                 (cause, asked_at) = (None, None);
                 match resolution {
                     Ok((Resolution::Root(entry), generation)) => {

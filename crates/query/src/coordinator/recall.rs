@@ -9,9 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::counter;
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::cursor::Progress;
 use super::plan::{Plan, Ranking};
@@ -19,10 +17,9 @@ use super::query::Query;
 use crate::api::{AnswerBody, SearchRequest};
 use crate::failure::Result;
 use crate::limits;
-use crate::mount::Version;
 use crate::node::Node;
+use crate::sampler::Sample;
 
-const MAX_HITS: usize = 100;
 /// Samples tend to take one part in this many of one core, summed over the cluster.
 const PAUSE_PER_SEARCH_TIME: f64 = 500.0;
 const STORE_BYTES_PER_SECOND: f64 = 100e3;
@@ -33,57 +30,6 @@ const USUAL_CELL_ROWS: u64 = 128;
 const MEMORY_PERCENT: u64 = 25;
 /// What a sample may read of an index that the disk caches do not hold.
 const MAX_UNCACHED_BYTES: u64 = 16 << 20;
-
-/// Holds a sender while the next suitable query is wanted.
-#[derive(Default)]
-pub struct RecallSampler(Mutex<Option<oneshot::Sender<Sample>>>);
-
-struct Sample {
-    version: Arc<Version>,
-    request: SearchRequest,
-    as_written: bool,
-    scores: Vec<f64>,
-}
-
-impl RecallSampler {
-    /// The next query of a period that fell to this one of `nodes`. A turn that passes unused is
-    /// lost, or all nodes would have one when queries resume.
-    async fn next(&self, period: Duration, nodes: impl Fn() -> u32) -> Sample {
-        loop {
-            let end = Instant::now() + period;
-            if fastrand::u32(..nodes()) == 0 {
-                let (wanted, offered) = oneshot::channel();
-                *self.0.lock() = Some(wanted);
-                if let Ok(Ok(sample)) = timeout_at(end, offered).await {
-                    return sample;
-                }
-            }
-            sleep_until(end).await;
-        }
-    }
-
-    /// Takes a query that was just answered, if one is wanted and this is an approximate one.
-    pub(super) fn offer(
-        &self,
-        version: &Arc<Version>,
-        request: &SearchRequest,
-        as_written: bool,
-        answer: &AnswerBody,
-    ) {
-        let is_suitable = request.vector.is_some()
-            && !request.exact
-            && request.rank.is_none()
-            && request.cursor.is_none()
-            && answer.skipped.is_empty()
-            && (1..=MAX_HITS).contains(&answer.hits.len());
-        if is_suitable && let Some(wanted) = self.0.lock().take() {
-            let scores = answer.hits.iter().filter_map(|hit| hit.score).collect();
-            let (version, request) =
-                (version.clone(), SearchRequest { now: answer.now, ..request.clone() });
-            _ = wanted.send(Sample { version, request, as_written, scores });
-        }
-    }
-}
 
 impl Node {
     /// Samples the recall of this node's queries for ever. All nodes together take about one sample
@@ -157,7 +103,7 @@ impl Rerun<'_> {
         let read_bytes = (root.index_bytes / all_rows.max(1)).saturating_mul(rows);
         let nodes = self.node.cluster.members().nodes().len().min(root.segments.len()) as u64;
         let disk_share =
-            nodes * cache.disk_capacity() / 2 / self.node.tables.read().len().max(1) as u64;
+            nodes * cache.disk_capacity() / 2 / self.node.tables.all().len().max(1) as u64;
         Ok(matching_rows.min(all_rows) * dimensions <= nodes * MAX_VALUES_PER_NODE
             && rows * dimensions / 8 <= nodes * cache.memory_capacity() / 100 * MEMORY_PERCENT
             && (root.index_bytes <= disk_share || read_bytes <= MAX_UNCACHED_BYTES))
@@ -179,37 +125,5 @@ impl Rerun<'_> {
             search_seconds * PAUSE_PER_SEARCH_TIME + store_bytes as f64 / STORE_BYTES_PER_SECOND;
         self.earned_pause += Duration::from_secs_f64(pause_seconds);
         Ok(answer?.body)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::future::join_all;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn about_one_node_wants_a_sample_however_many_there_are_and_however_long_they_idle() {
-        const PERIODS: usize = 200;
-        let period = Duration::from_secs(30);
-        fastrand::seed(1);
-        for nodes in [1, 3, 1000] {
-            let samplers: Vec<_> = (0..nodes).map(|_| RecallSampler::default()).collect();
-            let wants =
-                |one: &&RecallSampler| one.0.lock().as_ref().is_some_and(|s| !s.is_closed());
-            let count = async {
-                let mut turns = 0;
-                sleep(period / 2).await;
-                for _ in 0..PERIODS {
-                    turns += samplers.iter().filter(wants).count();
-                    sleep(period).await;
-                }
-                turns
-            };
-            tokio::select! {
-                _ = join_all(samplers.iter().map(|one| one.next(period, || nodes))) => unreachable!(),
-                turns = count => assert!(turns.abs_diff(PERIODS) < PERIODS / 4, "{nodes}: {turns}"),
-            }
-        }
     }
 }

@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 use super::Table;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::{Failure, Result};
+use crate::follow::Tables;
 use crate::mount::Version;
-use crate::node::Node;
 use crate::protocol::{Call, VersionName};
 
 const LIST_EVERY: Duration = Duration::from_secs(2);
@@ -23,8 +23,8 @@ const SURVEY_SPACING: Duration = Duration::from_secs(15);
 /// What the watchers of the list of tables are chosen by. No table has this name.
 const LISTING: &str = "";
 
-impl Node {
-    pub(crate) async fn discover_tables(self: Arc<Self>) {
+impl Tables {
+    pub(super) async fn discover_tables(self: Arc<Self>) {
         self.members_settled().await;
         loop {
             match self.list_tables().await {
@@ -44,10 +44,10 @@ impl Node {
     /// Waits until the members have been the same for a while. A node that knows only part of a
     /// starting cluster would take itself for a watcher.
     async fn members_settled(&self) {
-        let mut members = self.cluster.watch();
+        let mut members = self.peers.cluster.watch();
         let settled = async {
             while timeout(Settling::QUIET, members.changed()).await.is_ok()
-                || !self.cluster.joined()
+                || !self.peers.cluster.joined()
             {}
         };
         _ = timeout(Settling::LONGEST, settled).await;
@@ -55,7 +55,7 @@ impl Node {
 
     async fn list_tables(&self) -> Result<Vec<Arc<str>>> {
         for watcher in self.peers.watchers_to_ask(LISTING) {
-            if let Ok(names) = self.call(watcher, &Call::Tables).await {
+            if let Ok(names) = self.peers.call(watcher, &Call::Tables).await {
                 return Ok(names);
             }
         }
@@ -66,29 +66,29 @@ impl Node {
         Ok(names.iter().map(|name| name.to_string().into()).collect())
     }
 
-    pub(crate) fn listed_tables(&self) -> Result<Vec<Arc<str>>> {
+    pub fn listed_tables(&self) -> Result<Vec<Arc<str>>> {
         if !self.listed.load(Relaxed) {
             return Err(ErrorCode::CatalogUnavailable
                 .because("the catalog has not been listed yet")
                 .into());
         }
-        Ok(self.tables.read().keys().cloned().collect())
+        Ok(self.by_name.read().keys().cloned().collect())
     }
 
     /// The indexed table of this name. One that is new to this node is looked up in the catalog, so
     /// neither a client nor a peer can tell a node where a table lies.
-    pub(crate) async fn table_named(
+    pub async fn table_named(
         self: &Arc<Self>,
         name: &str,
     ) -> std::result::Result<Arc<Table>, QueryError> {
-        if let Some(table) = self.tables.read().get(name) {
+        if let Some(table) = self.by_name.read().get(name) {
             return Ok(table.clone());
         }
         let parsed: TableName = name.parse().map_err(|cause| ErrorCode::NotFound.because(cause))?;
         let table = Box::pin(Table::open(self, parsed))
             .await
             .map_err(|failure| failure.for_client(false))?;
-        let mut tables = self.tables.write();
+        let mut tables = self.by_name.write();
         let followed = tables.entry(table.name.clone()).or_insert_with(|| {
             tokio::spawn(table.clone().follow(self.clone()));
             table
@@ -98,7 +98,7 @@ impl Node {
 
     /// The table and the version that a peer's call names. If the call `may_decline`, it does not
     /// wait for this node to catch up.
-    pub(crate) async fn version_named(
+    pub async fn version_named(
         self: &Arc<Self>,
         name: &VersionName,
         may_decline: bool,

@@ -5,7 +5,6 @@ use itertools::Itertools;
 
 use super::Table;
 use crate::api::{ColumnStatus, IndexStatus, TableStatus};
-use crate::node::Node;
 
 impl Table {
     /// Whether queries will not wait for this node to mount its share. A table that cannot be served
@@ -25,7 +24,7 @@ impl Table {
         has_store && (is_broken || (serves && self.share.is_warm()))
     }
 
-    pub fn status(&self, node: &Node) -> TableStatus {
+    pub fn status(&self) -> TableStatus {
         let state = self.state.borrow();
         let facts = &state.observation.facts;
         let version = state.served.as_ref().map(|served| &*served.version);
@@ -57,7 +56,7 @@ impl Table {
             segments: root.map_or(0, |root| root.segments.len()),
             uncovered_segments: version.map_or(0, |it| it.directory.uncovered().len() as usize),
             index_bytes: root.map_or(0, |root| root.index_bytes),
-            nodes: node.cluster.members().nodes().len(),
+            nodes: self.objects().peers.cluster.members().nodes().len(),
             error: trouble.map(ToString::to_string).or_else(|| facts.indexer_error.clone()),
         }
     }

@@ -16,8 +16,8 @@ use super::sleep::slept_since;
 use super::watch::Reader;
 use crate::api::{ErrorCode, QueryError};
 use crate::failure::Result;
+use crate::follow::Tables;
 use crate::mount::{Objects, Version};
-use crate::node::Node;
 use crate::protocol::VersionName;
 use crate::residency::Share;
 
@@ -69,18 +69,18 @@ struct Mounting {
 }
 
 impl Table {
-    pub(super) async fn open(node: &Node, name: TableName) -> Result<Arc<Self>> {
+    pub(super) async fn open(tables: &Tables, name: TableName) -> Result<Arc<Self>> {
         slept_since(Instant::now());
-        let (reader, observation) = Reader::open(node, &name).await?;
+        let (reader, observation) = Reader::open(tables, &name).await?;
         let name: Arc<str> = name.to_string().into();
         let objects = Objects::new(
             name.clone(),
             reader.store.clone(),
             reader.table.storage.clone(),
-            node.cache.clone(),
-            node.peers.clone(),
+            tables.cache.clone(),
+            tables.peers.clone(),
         );
-        let share = node.residency.share_of(objects.clone());
+        let share = tables.residency.share_of(objects.clone());
         let state = State {
             observation,
             served: None,
@@ -94,14 +94,14 @@ impl Table {
     }
 
     /// Keeps up with the table until it or its index is dropped.
-    pub(super) async fn follow(self: Arc<Self>, node: Arc<Node>) {
+    pub(super) async fn follow(self: Arc<Self>, tables: Arc<Tables>) {
         let mut state = self.state.subscribe();
         let gone = async { state.wait_for(|state| state.gone).await.is_ok() };
         tokio::select! {
             _ = gone => {}
-            () = self.watch(&node) => {}
-            () = self.serve_newest(&node.peers) => {}
-            () = self.watch_store(&node.peers) => {}
+            () = self.watch(&tables) => {}
+            () = self.serve_newest(&tables.peers) => {}
+            () = self.watch_store(&tables.peers) => {}
             () = self.report_damage() => {}
         }
         tracing::info!(table = %self.name, "the table or its index was dropped");

@@ -17,7 +17,7 @@ use super::Table;
 use super::observation::{Observation, Report};
 use crate::api::ErrorCode;
 use crate::failure::{Failure, Result};
-use crate::node::Node;
+use crate::follow::Tables;
 use crate::protocol::Call;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
@@ -30,18 +30,18 @@ const WATCHER_BEHIND: Duration = Duration::from_secs(5);
 const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 
 impl Table {
-    pub(super) async fn watch(&self, node: &Node) {
+    pub(super) async fn watch(&self, tables: &Tables) {
         // The store is read beside the catalog, so that neither can hold the other up.
         let state_is_due = Notify::new();
         let read_state = async {
             loop {
                 state_is_due.notified().await;
-                if self.read_state(node).await.is_err() {
+                if self.read_state(tables).await.is_err() {
                     sleep(RETRY_AFTER).await;
                 }
             }
         };
-        tokio::join!(self.observe(node, &state_is_due), read_state, self.follow_progress());
+        tokio::join!(self.observe(tables, &state_is_due), read_state, self.follow_progress());
     }
 
     /// Only a node that reads the index's state itself does so. The others have it in their observation.
@@ -63,18 +63,18 @@ impl Table {
         }
     }
 
-    async fn observe(&self, node: &Node, state_is_due: &Notify) {
+    async fn observe(&self, tables: &Tables, state_is_due: &Notify) {
         loop {
-            if !self.hear_from_watcher(node).await {
+            if !self.hear_from_watcher(tables).await {
                 state_is_due.notify_one();
                 // A read that began while this node was cut off may hang long after it is back.
-                let mut members = node.cluster.watch();
+                let mut members = tables.peers.cluster.watch();
                 let changed = async { tokio::join!(sleep(RETRY_AFTER), members.changed()) };
                 let is_read = tokio::select! {
-                    is_read = self.hear_from_catalog(node) => is_read,
+                    is_read = self.hear_from_catalog(tables) => is_read,
                     _ = changed => false,
                 };
-                if !is_read && node.cluster.is_alone() {
+                if !is_read && tables.peers.cluster.is_alone() {
                     self.state.send_modify(|state| state.cut_off_at = Some(Instant::now()));
                 }
             }
@@ -82,23 +82,24 @@ impl Table {
         }
     }
 
-    async fn hear_from_catalog(&self, node: &Node) -> bool {
+    async fn hear_from_catalog(&self, tables: &Tables) -> bool {
         let (is_resting, has_state) = {
             let reader = self.reader.lock().await;
             (reader.is_resting(), reader.state_read_at.elapsed() < RETRY_AFTER * 2)
         };
-        let is_read = is_resting || self.read_since(node, Instant::now()).await.is_ok();
+        let is_read = is_resting || self.read_since(tables, Instant::now()).await.is_ok();
         let pause = if is_read { READ_EVERY } else { RETRY_AFTER };
-        tokio::join!(sleep(pause), self.hear_from_other_watchers(node, is_read && has_state));
+        tokio::join!(sleep(pause), self.hear_from_other_watchers(tables, is_read && has_state));
         is_read
     }
 
     /// Returns false if this node has to read the catalog itself.
-    async fn hear_from_watcher(&self, node: &Node) -> bool {
-        for watcher in node.peers.watchers_to_ask(&self.name) {
+    async fn hear_from_watcher(&self, tables: &Tables) -> bool {
+        for watcher in tables.peers.watchers_to_ask(&self.name) {
             let (sent_at, known) = (Instant::now(), self.state.borrow().observation.facts.root);
             let call = Call::Observe { table: self.name.clone(), known };
-            let report = timeout(OBSERVATION_HELD * 2, node.call::<Report>(watcher, &call)).await;
+            let report =
+                timeout(OBSERVATION_HELD * 2, tables.peers.call::<Report>(watcher, &call)).await;
             let observation =
                 report.ok().and_then(Result::ok).and_then(|report| report.observation(sent_at));
             if observation.is_some_and(|observation| {
@@ -112,7 +113,7 @@ impl Table {
         }
         // Silent watchers may only be busy, and every node would turn to the catalog at once.
         let can_wait = self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
-            && !node.peers.watchers(&self.name).is_empty();
+            && !tables.peers.watchers(&self.name).is_empty();
         if can_wait {
             sleep(READ_EVERY).await;
         }
@@ -121,7 +122,7 @@ impl Table {
 
     /// They may know more than a watcher that has lost the catalog or the store, or that started while the index
     /// was behind and so has seen nothing that proves it fresh.
-    async fn hear_from_other_watchers(&self, node: &Node, reads_catalog: bool) {
+    async fn hear_from_other_watchers(&self, tables: &Tables, reads_catalog: bool) {
         let lacks_proof = |observation: &Observation| {
             observation.facts.root.is_some() && observation.proof.is_none()
         };
@@ -129,11 +130,11 @@ impl Table {
             return;
         }
         let call = Call::Observe { table: self.name.clone(), known: None };
-        let others = node.peers.other_watchers(&self.name).into_iter();
+        let others = tables.peers.other_watchers(&self.name).into_iter();
         join_all(others.map(async |watcher| {
             let sent_at = Instant::now();
             if let Ok(Ok(report)) =
-                timeout(OBSERVATION_HELD, node.call::<Report>(watcher, &call)).await
+                timeout(OBSERVATION_HELD, tables.peers.call::<Report>(watcher, &call)).await
                 && let Some(observation) = report.observation(sent_at)
             {
                 self.accept(observation);
@@ -143,7 +144,7 @@ impl Table {
     }
 
     /// Makes sure that a read of the table has begun after `since`.
-    async fn read_since(&self, node: &Node, since: Instant) -> Result<()> {
+    async fn read_since(&self, tables: &Tables, since: Instant) -> Result<()> {
         let mut reader = self.reader.lock().await;
         if reader.table_read_at >= since {
             return Ok(());
@@ -151,24 +152,29 @@ impl Table {
         let read = reader.read_table().await;
         // The store's trouble is still to be told, if it is what keeps the observation old.
         let has_state = reader.state_read_at.elapsed() < WATCHER_BEHIND;
-        self.take_read(node, read, has_state)
+        self.take_read(tables, read, has_state)
     }
 
-    async fn read_state(&self, node: &Node) -> Result<()> {
+    async fn read_state(&self, tables: &Tables) -> Result<()> {
         let (follower, began) = (self.reader.lock().await.follower.clone(), Instant::now());
         let read = match follower.refresh_state().await {
             Ok(has_changed) => Ok(self.reader.lock().await.note_state_read(began, has_changed)),
             Err(error) => Err(failure_of(error)),
         };
-        self.take_read(node, read, false)
+        self.take_read(tables, read, false)
     }
 
-    fn take_read(&self, node: &Node, read: Result<Observation>, clears_error: bool) -> Result<()> {
+    fn take_read(
+        &self,
+        tables: &Tables,
+        read: Result<Observation>,
+        clears_error: bool,
+    ) -> Result<()> {
         let read = read.map(|observation| _ = self.accept(observation));
         let error = read.clone().err().map(|failure| failure.for_client(false));
         let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
         if gone {
-            node.tables.write().retain(|_, table| !std::ptr::eq(&**table, self));
+            tables.by_name.write().retain(|_, table| !std::ptr::eq(&**table, self));
         }
         if error.is_some() || clears_error {
             self.state
@@ -215,14 +221,14 @@ impl Table {
     /// What the catalog now says of a snapshot, and the generation of the index at that time.
     pub async fn resolve(
         self: &Arc<Self>,
-        node: &Node,
+        tables: &Tables,
         wanted: &Wanted,
     ) -> Result<(Resolution, u64)> {
         let call = Call::Resolve { table: self.name.clone(), wanted: wanted.clone() };
-        for watcher in node.peers.watchers_to_ask(&self.name) {
+        for watcher in tables.peers.watchers_to_ask(&self.name) {
             let sent_at = Instant::now();
             if let Ok((resolution, report)) =
-                node.call::<(Resolution, Report)>(watcher, &call).await
+                tables.peers.call::<(Resolution, Report)>(watcher, &call).await
                 && let Some(observation) = report.observation(sent_at)
                 && let generation = observation.facts.generation
                 && self.accept(observation)
@@ -230,13 +236,17 @@ impl Table {
                 return Ok((resolution, generation));
             }
         }
-        let (resolution, _) = self.resolve_here(node, wanted).await?;
+        let (resolution, _) = self.resolve_here(tables, wanted).await?;
         Ok((resolution, self.state.borrow().observation.facts.generation))
     }
 
-    pub async fn resolve_here(&self, node: &Node, wanted: &Wanted) -> Result<(Resolution, Report)> {
+    pub async fn resolve_here(
+        &self,
+        tables: &Tables,
+        wanted: &Wanted,
+    ) -> Result<(Resolution, Report)> {
         let asked_at = Instant::now();
-        self.read_since(node, asked_at).await?;
+        self.read_since(tables, asked_at).await?;
         let follower = self.reader.lock().await.follower.clone();
         let resolve = async || {
             lakepin_version::resolve(&follower.latest(), wanted).await.map_err(Failure::from)
@@ -247,7 +257,7 @@ impl Table {
             && follower.latest().state.pending.is_none();
         let is_polled = matches!(wanted, Wanted::AtLeast(_)) && resolution.is_ok();
         if !is_settled && !is_polled {
-            self.read_state(node).await?;
+            self.read_state(tables).await?;
             resolution = resolve().await;
         }
         if let (Ok(Resolution::NotIndexedYet(id)), false) = (&resolution, is_polled) {

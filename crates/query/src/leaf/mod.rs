@@ -12,18 +12,19 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use lakepin_blocks::{ObjectId, Reads, all};
+use lakepin_blocks::{Joining, ObjectId, Reads, all};
+use lakepin_cluster::NodeCache;
+use lakepin_pages::Fetcher;
 use lakepin_segment::RowSet;
 use lakepin_segment::text::Statistics;
 use serde::Serialize;
 
-pub use session::Sessions;
-
+use crate::admission::{Admission, Lane, cores};
+use crate::calls::reply;
 use crate::failure::Result;
 use crate::mount::{MountedSegment, Version};
-use crate::node::{Node, reply};
 use crate::protocol::{Cost, Reply, RowId, Step, Task};
-use session::Session;
+use session::{Session, Sessions};
 
 /// However little it asks of each, a step over more segments than this is not light.
 const LIGHT_SEGMENTS: usize = 100;
@@ -45,15 +46,35 @@ impl Scope {
 
 /// One step under way.
 struct Leaf<'a> {
-    node: &'a Node,
+    searcher: &'a Searcher,
     version: &'a Version,
     step: &'a Step,
     segments: Vec<(u32, Arc<MountedSegment>)>,
 }
 
-impl Node {
+/// What a node needs for its part in queries.
+pub struct Searcher {
+    cache: Arc<NodeCache>,
+    admission: Arc<Admission>,
+    /// One for each [`Lane`].
+    fetchers: [Fetcher; 3],
+    sessions: Arc<Sessions>,
+}
+
+impl Searcher {
+    pub fn start(cache: Arc<NodeCache>, admission: Arc<Admission>, fetcher: &Fetcher) -> Self {
+        let fetcher_of = |lane| match cores::threads_of(lane) {
+            Some(threads) if lane == Lane::Bulk => {
+                fetcher.in_background(threads.clone()).joining(Joining::THRIFTY)
+            }
+            Some(threads) => fetcher.in_background(threads.clone()),
+            None => fetcher.clone(),
+        };
+        Self { cache, admission, fetchers: Lane::ALL.map(fetcher_of), sessions: Sessions::start() }
+    }
+
     /// Runs `step` on some `segments` of `version`, and encodes its reply.
-    pub(crate) async fn search_segments(
+    pub async fn search_segments(
         &self,
         version: &Version,
         mut segments: Vec<u32>,
@@ -61,7 +82,7 @@ impl Node {
     ) -> Result<Bytes> {
         segments.sort_unstable();
         let segments = version.segments(&segments).await?;
-        let leaf = Leaf { node: self, version, step, segments };
+        let leaf = Leaf { searcher: self, version, step, segments };
         let matching = &step.matching;
         match &step.task {
             Task::Example { filters, field, reads_store } => {
@@ -133,13 +154,13 @@ impl Leaf<'_> {
     /// Keeps `session` for the next step, and tells what this one cost.
     fn suspend(&self, session: Session) -> Cost {
         let cost = session.take_cost();
-        self.node.sessions.keep(self.session_key(), session);
+        self.searcher.sessions.keep(self.session_key(), session);
         cost
     }
 
     fn resume(&self) -> Session {
-        let kept = self.node.sessions.take(self.session_key());
-        let mut session = kept.unwrap_or_else(|| Session::new(self.node));
+        let kept = self.searcher.sessions.take(self.session_key());
+        let mut session = kept.unwrap_or_else(|| Session::new(self.searcher));
         session.matches.expect(self.segments.iter().map(|(index, _)| *index));
         session
     }
@@ -188,7 +209,8 @@ impl Leaf<'_> {
     ) -> Result<T> {
         let (reads, objects) = (&session.reads, &self.version.objects);
         let is_light = self.step.light && self.segments.len() <= LIGHT_SEGMENTS;
-        let in_turn = || self.node.compute(is_light, || session.timed(&compute));
+        let in_turn =
+            || self.searcher.admission.cores.compute(is_light, || session.timed(&compute));
         let fetch = |wave| async move {
             match session.admit(&wave) {
                 Ok(()) => objects.fetch_wave(reads, wave, arrived).await,

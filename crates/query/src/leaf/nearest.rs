@@ -7,8 +7,8 @@ use lakepin_segment::vector::{self, Request, Round, Segments, VectorPart};
 
 use super::matching::Groups;
 use super::{Leaf, Scope};
+use crate::calls::reply;
 use crate::mount::MountedSegment;
-use crate::node::reply;
 use crate::protocol::{Example, Reply, RowId};
 
 impl Leaf<'_> {
@@ -65,7 +65,7 @@ impl Leaf<'_> {
         for (index, cells) in passes.iter().enumerate() {
             if index > 0 {
                 // All passes together may not fit in memory, and a warm one never waits.
-                session.let_go(self.node);
+                session.let_go(self.searcher);
                 tokio::task::yield_now().await;
             }
             let reads = &session.reads;

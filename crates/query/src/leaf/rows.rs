@@ -6,18 +6,19 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use super::Searcher;
 use crate::admission::{Use, meter};
 use crate::api::arrow_stream;
+use crate::calls::reply;
 use crate::failure::Result;
 use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::Version;
-use crate::node::{Node, reply};
 use crate::protocol::{Cost, FileRows, Reply, Selection};
 
-impl Node {
+impl Searcher {
     /// Fetches `columns` of the rows of `files` in one wave, and encodes the reply. It gives up as
     /// soon as they take more than `most_bytes`.
-    pub(crate) async fn fetch_rows(
+    pub async fn fetch_rows(
         &self,
         version: &Version,
         columns: &Selection,

@@ -10,23 +10,20 @@ use lakepin_blocks::{Block, all};
 use lakepin_directory::CellSearch;
 use lakepin_segment::text::TextQuery;
 
+use super::Searcher;
 use super::session::Session;
 use crate::api::ErrorCode;
+use crate::calls::reply;
 use crate::failure::Result;
 use crate::mount::{Kind, Version};
-use crate::node::{Node, reply};
 use crate::protocol::{Cost, Reply};
 
 /// Ranking this many cells of one run takes about a millisecond.
 const LIGHT_CELLS: usize = 256;
 
-impl Node {
+impl Searcher {
     /// The stored bytes of `blocks`, each of the run that it comes with.
-    pub(crate) async fn read_runs(
-        &self,
-        version: &Version,
-        blocks: &[(u32, Block)],
-    ) -> Result<Bytes> {
+    pub async fn read_runs(&self, version: &Version, blocks: &[(u32, Block)]) -> Result<Bytes> {
         let located = |&(run, block): &(u32, Block)| {
             let body = version.part(Kind::Run, run)?.main();
             if block.range().end > body.size() {
@@ -49,7 +46,7 @@ impl Node {
     }
 
     /// What each of `runs` finds when it ranks the cells of its segments.
-    pub(crate) async fn rank_cells(
+    pub async fn rank_cells(
         &self,
         version: &Version,
         runs: &[u32],
@@ -67,17 +64,15 @@ impl Node {
             session.admit(&wave)?;
             objects.fetch_wave(reads, wave, drop).await
         };
-        let value = reads.run(|| self.compute(is_light, || session.timed(rank)), fetch).await;
+        let value = reads
+            .run(|| self.admission.cores.compute(is_light, || session.timed(rank)), fetch)
+            .await;
         let value = value.inspect_err(|_| objects.note_damage(reads))?;
         Ok(reply(Reply { value, cost: session.take_cost() }))
     }
 
     /// For each of `segments`, an address that none of its rows lies before.
-    pub(crate) async fn lowest_addresses(
-        &self,
-        version: &Version,
-        segments: &[u32],
-    ) -> Result<Bytes> {
+    pub async fn lowest_addresses(&self, version: &Version, segments: &[u32]) -> Result<Bytes> {
         let segments = version.segments(segments).await?;
         let value = segments.iter().map(|(_, mounted)| mounted.row_map.lowest()).collect_vec();
         Ok(reply(Reply { value, cost: Cost::default() }))

@@ -8,10 +8,10 @@ use lakepin_blocks::{ObjectId, Reads, Wave};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::Searcher;
 use super::matching::Matches;
 use crate::admission::{Admission, Reservation, Use};
 use crate::failure::Result;
-use crate::node::Node;
 use crate::protocol::Cost;
 
 /// A step that comes later than this reads again.
@@ -27,11 +27,11 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(searcher: &Searcher) -> Self {
         Self {
-            reads: Reads::new(node.cache.clone()),
+            reads: Reads::new(searcher.cache.clone()),
             matches: Matches::default(),
-            admission: node.admission.clone(),
+            admission: searcher.admission.clone(),
             memory: Mutex::default(),
             cost: Mutex::default(),
         }
@@ -50,8 +50,8 @@ impl Session {
     }
 
     /// Frees the blocks that were fetched.
-    pub fn let_go(&mut self, node: &Node) {
-        self.reads = Reads::new(node.cache.clone());
+    pub fn let_go(&mut self, searcher: &Searcher) {
+        self.reads = Reads::new(searcher.cache.clone());
         self.memory.get_mut().clear();
     }
 

@@ -11,9 +11,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
 use crate::failure::{Failure, Result};
+use crate::follow::Tables;
 use crate::follow::heads::{Head, Heads, Indexed, Sighting};
 use crate::follow::observation::{Facts, Observation};
-use crate::node::Node;
 
 /// Queries that need a new read share one, and reads begin at least this far apart.
 const READ_SPACING: Duration = Duration::from_millis(40);
@@ -42,8 +42,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub async fn open(node: &Node, name: &TableName) -> Result<(Self, Observation)> {
-        let (catalog, began) = (&node.catalog, Instant::now());
+    pub async fn open(tables: &Tables, name: &TableName) -> Result<(Self, Observation)> {
+        let (catalog, began) = (&tables.catalog, Instant::now());
         let follower = Follower::open(catalog, name).await.map_err(failure_of)?;
         let Index { table, store, .. } = follower.latest();
         let mut reader = Self {

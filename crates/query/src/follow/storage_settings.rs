@@ -9,20 +9,20 @@ use std::time::Duration;
 use lakepin_lake::TableName;
 use tokio::time::sleep;
 
-use crate::node::Node;
+use crate::follow::Tables;
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
 /// A cluster of any size thus adds at most two loads a second for each table.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(500);
 
-impl Node {
-    pub(crate) async fn follow_storage_settings(self: Arc<Self>) {
+impl Tables {
+    pub(super) async fn follow_storage_settings(self: Arc<Self>) {
         loop {
             sleep(SHORTEST_PAUSE).await;
             // Nodes that started together must not ask together.
-            let nodes = self.cluster.members().nodes().len() as f64;
+            let nodes = self.peers.cluster.members().nodes().len() as f64;
             sleep(PAUSE_PER_NODE.mul_f64(2.0 * nodes * fastrand::f64())).await;
-            let names: Vec<_> = self.tables.read().keys().cloned().collect();
+            let names: Vec<_> = self.by_name.read().keys().cloned().collect();
             let unwatched = names.iter().filter(|name| !self.peers.watchers(name).is_empty());
             for name in unwatched.filter_map(|name| name.parse::<TableName>().ok()) {
                 metrics::counter!("lakepin_catalog_reads_total").increment(1);

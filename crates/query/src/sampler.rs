@@ -1,0 +1,99 @@
+//! Picks the live queries whose recall is measured, by one budget for the whole cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::api::{AnswerBody, SearchRequest};
+use crate::mount::Version;
+
+const MAX_HITS: usize = 100;
+
+/// Holds a sender while the next suitable query is wanted.
+#[derive(Default)]
+pub struct RecallSampler(Mutex<Option<oneshot::Sender<Sample>>>);
+
+/// A query that was answered, and its hits' scores.
+pub struct Sample {
+    pub version: Arc<Version>,
+    pub request: SearchRequest,
+    pub as_written: bool,
+    pub scores: Vec<f64>,
+}
+
+impl RecallSampler {
+    /// The next query of a period that fell to this one of `nodes`. A turn that passes unused is
+    /// lost, or all nodes would have one when queries resume.
+    pub async fn next(&self, period: Duration, nodes: impl Fn() -> u32) -> Sample {
+        loop {
+            let end = Instant::now() + period;
+            if fastrand::u32(..nodes()) == 0 {
+                let (wanted, offered) = oneshot::channel();
+                *self.0.lock() = Some(wanted);
+                if let Ok(Ok(sample)) = timeout_at(end, offered).await {
+                    return sample;
+                }
+            }
+            sleep_until(end).await;
+        }
+    }
+
+    /// Takes a query that was just answered, if one is wanted and this is an approximate one.
+    pub fn offer(
+        &self,
+        version: &Arc<Version>,
+        request: &SearchRequest,
+        as_written: bool,
+        answer: &AnswerBody,
+    ) {
+        let is_suitable = request.vector.is_some()
+            && !request.exact
+            && request.rank.is_none()
+            && request.cursor.is_none()
+            && answer.skipped.is_empty()
+            && (1..=MAX_HITS).contains(&answer.hits.len());
+        if is_suitable && let Some(wanted) = self.0.lock().take() {
+            let scores = answer.hits.iter().filter_map(|hit| hit.score).collect();
+            let (version, request) =
+                (version.clone(), SearchRequest { now: answer.now, ..request.clone() });
+            _ = wanted.send(Sample { version, request, as_written, scores });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn about_one_node_wants_a_sample_however_many_there_are_and_however_long_they_idle() {
+        const PERIODS: usize = 200;
+        let period = Duration::from_secs(30);
+        fastrand::seed(1);
+        for nodes in [1, 3, 1000] {
+            let samplers: Vec<_> = (0..nodes).map(|_| RecallSampler::default()).collect();
+            let wants =
+                |one: &&RecallSampler| one.0.lock().as_ref().is_some_and(|s| !s.is_closed());
+            let count = async {
+                let mut turns = 0;
+                sleep(period / 2).await;
+                for _ in 0..PERIODS {
+                    turns += samplers.iter().filter(wants).count();
+                    sleep(period).await;
+                }
+                turns
+            };
+            tokio::select! {
+                _ = join_all(samplers.iter().map(|one| one.next(period, || nodes))) => unreachable!(),
+                turns = count => assert!(turns.abs_diff(PERIODS) < PERIODS / 4, "{nodes}: {turns}"),
+            }
+        }
+    }
+}
