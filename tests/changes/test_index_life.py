@@ -202,7 +202,11 @@ def test_a_vector_of_the_wrong_length_is_named(lake, service, name):
     table = lake.create_table(name, frames(0, 300))
     service.index(table, *FRAME_INDEX)
     writer.append(table, frames(300, 100, dimensions=24))
-    error = eventually(lambda: index_status(lake, table)["error"])
-    assert "of 32" in error and "of 24" in error and ".parquet" in error
+    service.catch_up(table)
+    status = index_status(lake, table)
+    assert (status["state"], status["rows"], status["error"]) == ("current", 400, None)
+    (warning,) = status["warnings"]
+    assert "has 32 dimensions" in warning and "of 24" in warning and ".parquet" in warning
     table.refresh().delete("frame_id >= 300")
     check(service, table)
+    assert index_status(lake, table)["warnings"] == []
