@@ -267,6 +267,21 @@ def cuts(data: DataSet) -> None:
         cut_in(share, sights)
 
 
+def dissolves(data: DataSet) -> None:
+    """As `cuts`, but the sight stays for a few frames, or fades in and out."""
+    video(data)
+    courses = {"3 frames": np.ones(3), "a fade": np.hanning(21)}
+    sights = iter(np.split(data.new[::83][:240], 4))
+    for name, course in courses.items():
+        for share in [0.3, 0.45]:
+            some = next(sights)
+            starts = data.plant(some, 12, len(course), 0)
+            for frame, weight in enumerate(share * course):
+                rows = starts + frame
+                data.vectors[rows] += weight * (some[:, None] - data.vectors[rows])
+            data.seek(f"{name}, covering {share:.0%}", some, starts + len(course) // 2)
+
+
 def conveyor(data: DataSet) -> None:
     """Every frame shows another thing, and each thing is seen in about twelve episodes."""
     video(data)
@@ -455,6 +470,7 @@ SHAPES = {
         borderline,
         fades,
         cuts,
+        dissolves,
         conveyor,
         pans,
         close_calls,
