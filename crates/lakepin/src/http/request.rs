@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use futures::StreamExt;
 use lakepin_query::api::{ErrorCode, QueryError, parse_body};
 use lakepin_query::{Arrival, ClientId, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
@@ -15,6 +15,8 @@ pub(super) const MAX_BATCH_BYTES: usize = 128 << 20;
 /// sees a reset and not the error.
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// Half of the default deadline, as for a query in line.
+const MEMORY_WAIT: Duration = Duration::from_millis(2_500);
 
 /// The bodies of the large requests in flight. They have a pool of their own, since those that wait
 /// in line must not take the memory that would let the line move.
@@ -40,8 +42,13 @@ async fn read_body(
     let too_large =
         || ErrorCode::TooLarge.because(format!("the body is over the limit of {most_bytes} bytes"));
     let holder = Priority { client, ..Priority::default() };
+    let announced = body.size_hint().exact().unwrap_or(0) as usize;
+    let (mut kept, mut reserved_bytes) = (Ok((Vec::new(), Vec::new())), SMALL_REQUEST_BYTES);
+    if (SMALL_REQUEST_BYTES + 1..=MAX_SEARCH_BYTES).contains(&announced) {
+        kept = await_memory(holder, announced).await.map(|memory| (Vec::new(), vec![memory]));
+        reserved_bytes = announced;
+    }
     let (mut chunks, mut total_bytes) = (body.into_data_stream(), 0);
-    let mut kept = Ok((Vec::new(), Vec::new()));
     let read = async {
         while total_bytes <= MAX_DISCARDED_BYTES
             && let Some(chunk) = chunks.next().await
@@ -53,7 +60,7 @@ async fn read_body(
             bytes.extend_from_slice(&chunk);
             if total_bytes > most_bytes {
                 kept = Err(too_large());
-            } else if total_bytes > SMALL_REQUEST_BYTES {
+            } else if total_bytes > reserved_bytes {
                 match BODY_MEMORY.reserve(holder, Use::Request, chunk.len() as u64) {
                     Ok(more) => memory.push(more),
                     Err(full) => kept = Err(full),
@@ -68,6 +75,16 @@ async fn read_body(
         Err(_) => Err(ErrorCode::BadRequest
             .because(format!("the body took over {BODY_TIME_LIMIT:?} to arrive"))),
     }
+}
+
+/// A body waits unread, which holds its sender back. Refusing it at once would mean reading it all to
+/// no purpose, as fast as the client can send the next.
+async fn await_memory(holder: Priority, bytes: usize) -> Result<Reservation, QueryError> {
+    let reserved =
+        tokio::time::timeout(MEMORY_WAIT, BODY_MEMORY.reserve_first(holder, bytes as u64));
+    reserved.await.map_err(|_| {
+        ErrorCode::Overloaded.because("too many large requests are in flight: send fewer at once")
+    })
 }
 
 #[cfg(test)]
@@ -86,7 +103,7 @@ mod tests {
             )
         };
         let mut in_flight = Vec::new();
-        for _ in 0..24 {
+        for _ in 0..16 {
             in_flight.push(send(1, MAX_SEARCH_BYTES).await.unwrap());
         }
         assert_eq!(send(1, MAX_SEARCH_BYTES).await.unwrap_err().status(), 429);

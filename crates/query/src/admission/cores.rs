@@ -18,9 +18,9 @@ use super::meter::{self, Meter};
 /// Far more than a lane coordinates, since those threads wait for calls that need one too.
 const MOST_THREADS: usize = 16 * Lane::Heavy.most_running();
 
-/// Beside a light query on one core, these get a quarter and a tenth of it.
-static HEAVY_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("heavy", 5));
-static BULK_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("bulk", 10));
+/// Beside a light query on one core, these get a tenth and a twentieth of it.
+static HEAVY_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("heavy", 10));
+static BULK_THREADS: LazyLock<Runtime> = LazyLock::new(|| threads("bulk", 13));
 
 /// A node's cores.
 pub struct Cores {
@@ -111,7 +111,7 @@ mod tests {
         };
         assert_eq!(seen, priority);
         let own_niceness = rustix::process::getpriority_process(None).unwrap();
-        assert!(!cfg!(target_os = "linux") || niceness.unwrap() == (own_niceness + 5).min(19));
+        assert!(!cfg!(target_os = "linux") || niceness.unwrap() == (own_niceness + 10).min(19));
         resume.send(()).unwrap();
         assert!(has_ended.await.is_err());
     }

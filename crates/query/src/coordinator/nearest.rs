@@ -20,8 +20,6 @@ use crate::protocol::{Matching, Place, SortKey};
 const RERANK_BYTES: usize = 32 << 20;
 /// Beyond four candidates a hit and this many, their selected fields cost more than another wave.
 const SPARE_CONTENDERS: usize = 1024;
-/// With more selected columns than this, even a few spare candidates do.
-const MOST_NARROW_COLUMNS: usize = 100;
 
 impl Aim {
     /// How many rows' vectors may be held at once.
@@ -121,11 +119,7 @@ impl Query<'_> {
     ) -> Result<Vec<Candidate>> {
         Candidate::keep_best(&mut candidates, depth);
         let at_once = aim.rows_at_once();
-        let fetched_whole = match self.plan.select.len() {
-            ..=MOST_NARROW_COLUMNS => at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth),
-            _ => depth + depth / 4,
-        };
-        if candidates.len() <= fetched_whole {
+        if candidates.len() <= at_once.min(4 * depth + SPARE_CONTENDERS).max(2 * depth) {
             return Ok(candidates);
         }
         let mut best = Vec::new();
