@@ -23,13 +23,16 @@ overload took a second.
 | An executor of our own that orders tasks by client | Not built. It cannot interrupt a poll of 600 ms |
 | A thread of lower priority for each piece of a heavy query, inside the node's runtime | Chosen. The kernel interrupts it at once and gives it all spare time. It is about 40 lines |
 
-The niceness is 5 and 10, and not 19, because an indexer on the same machine would otherwise starve exports.
+The niceness is not 19, because an indexer on the same machine would then starve exports. It was first 5 and 10. With the mix at 85% of its peak, a client with large facets then
+cost it 14% of its queries, and one with long lists 8%. Each heavy query has a thread on every node, so their weights add up. Letting a lane that yields run only two queries
+was tried in the model, where bulk work then got 0.85 of 1.2 spare cores and not 1.08, and was dropped. The niceness is now 10 and 13. Large bodies also wait unread for
+memory, since 530 refusals a second meant reading 1.6 GB a second to no purpose.
 
 Lanes go by cost and not by client, so a greedy client is held off even where all requests come from one address. Cost cannot be read from a request: the
 same facet takes a millisecond or seconds. So it is learned, and a new shape with facets starts out heavy.
 
 **A wrong guess:** timing light queries by the wall clock, which saves a system call for each poll. On a busy machine ordinary queries were then refused beside an
-exporter (19 of 1,200). The likely cause is that they looked heavy and joined its line. With the thread's CPU clock, and a place in line for every client, none was.
+exporter (19 of 1,200). The likely cause is that they looked heavy and joined its line. With the thread's CPU clock, and a place in line for every client, none was in the next such run.
 
 ## The window
 

@@ -36,7 +36,7 @@ tonic adds to `h2`. Ours stays.
 
 It is met in isolation when calls overlap or the cores are awake, and **missed end to end**. On an idle 32-core VM the same echo took 121 µs one at a time, and 23 µs
 at 16 at once. `bench/calls.py` compares a small search on eight nodes with the same search on one, and found 262 µs a call at 800 queries a second and
-178 µs at 4,000 (one run). That includes all that a node does once for each call, on cold CPU caches. So the cost is in waking idle cores, twice for each call, and not in the framing.
+178 µs at 4,000 (one run), and 187 µs at 800 in a later run on a quieter host. That includes all that a node does once for each call, on cold CPU caches. So the cost is in waking idle cores, twice for each call, and not in the framing.
 
 Calls that are ready at the same moment share one write, one TLS record and one wake-up, in both directions. Holding a call back for company was not built.
 At 800 queries a second on three nodes, a link carries a call about every millisecond, so a batch of three would add 2 ms each way to each of three rounds. On 100 nodes a link carries one every
