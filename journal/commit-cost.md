@@ -9,7 +9,7 @@ at 160M rows. With 4,000 delete files piled up, even a plain append cost 2 CPU s
 hash of all the delete files that applied to it.
 
 The figures below come from `bench/large_lake.py` on the slow store. Each is a single run on a 32-core machine that other
-work kept at a load of 80 to 160, so the wall times are upper bounds.
+work kept at a load of 80 to 220, so the wall times are upper bounds.
 
 ## Comparing a version with a snapshot
 
@@ -33,12 +33,9 @@ dropped differences, so changes are tracked by hand.
 2,000 files and 5,000 snapshots. The metadata file was 4 MB, and was parsed for the writer's commit and again for ours. Skipping the snapshots'
 summaries, together with publishing outside the catalog, brought that to 91 ms.
 
-| 5,000 snapshots | 2,000 files | 500,000 files |
-|---|---|---|
-| The indexer's CPU for a lone append, with the 3 s around it | 91 ms | 104 ms |
-| The same at 8 appends a second | 25 ms | 28 ms |
-| Commit to searchable at that rate, p99 | 3.2 s | 3.4 s |
-| A killed planner, until the next commit is served | 3.4 s | 4.5 s |
+At 20,000 files and 5,000 snapshots, in three alternating runs of each, a lone append cost the indexer 209, 249 and 220 CPU ms
+before and 76, 71 and 72 ms after. At 8 appends a second it was 95, 107 and 87 ms before, and 23, 19 and 21 ms after.
+[The performance page](../docs/performance.md#a-large-lake) has the figures at 500,000 files.
 
 **Not built:** cutting the root's list of segments into shared chunks. At 500,000 files the root is about 15 KB, beside a
 metadata file of 4 MB. At 2,000 segments it would be about 200 KB a version, which matters mostly to clean-up, since that reads every retained root.
@@ -58,6 +55,9 @@ columns again and again until the background had caught up.
 **Two things were missed at first.** Finding a position is not enough, since rows are numbered by their vectors' cells, and masking one
 went through its segment's whole row map. Large row maps now also list their runs by address. And a look-up took 32 keys at a time however
 close they lay, so 500,000 keys at once asked for each block dozens of times: 42 s on 1M rows, and no end within three minutes on 40M.
+
+On 10,000 files, one upsert of 100 keys used to take 63 s, 4,265 CPU ms and 20,672 requests. It now takes 1.6 s, 89 ms and 269 requests, with
+5,000 delete files piled up. On 20M rows in 200 files it takes 101 ms and 421 requests.
 
 ## Very large commits
 
