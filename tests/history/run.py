@@ -11,6 +11,7 @@ from harness import eventually
 from . import clients, faults
 from .queries import SHARES, Queries, next_page
 from .rig import Rig
+from .writer import RETAINED_SECONDS
 
 RATE_PER_CLIENT = 600
 RECOVERY_SECONDS = 300
@@ -26,6 +27,8 @@ class Settings:
     indexers: int = 3
     # Short, so that expiry and clean-up delete files although the planners keep dying.
     hold_seconds: int = 15
+    # What the writer's expiry spares. With 0 it also follows each compaction at once.
+    retained_seconds: int = RETAINED_SECONDS
 
 
 def record(folder, settings):
@@ -34,6 +37,7 @@ def record(folder, settings):
         # One node's caches are too small for its share, so that it keeps reading the store.
         caches = {0: ("2MiB", "1MiB")}
         rig.launch(settings.seed, settings.nodes, settings.indexers, settings.hold_seconds, caches)
+        rig.writer.retained_seconds = settings.retained_seconds
         plan = faults.schedule(rig, settings.seed, settings.seconds, settings.faults)
         with ThreadPoolExecutor(len(plan) + 1) as threads:
             loads, start = start_clients(rig, settings), time.monotonic()

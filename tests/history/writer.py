@@ -45,6 +45,7 @@ class Writer:
     """The only writer of a rig's table. No fault reaches it."""
 
     def __init__(self, lake, seed):
+        self.retained_seconds = RETAINED_SECONDS
         self.folder, self.archive = lake.folder, lake.folder / "archive"
         self.archive.mkdir()
         self.log = Log(self.folder, "files")
@@ -76,6 +77,8 @@ class Writer:
         if sum(file.record_count for file in self.files) > 1.2 * LIVE_ROWS:
             change = self.drop_oldest
         change()
+        if change == self.compact and not self.retained_seconds:
+            self.expire()
         return change.__name__
 
     def append(self, files=None):
@@ -132,11 +135,12 @@ class Writer:
         tags = self.table.manage_snapshots()
         tags.create_tag(int(self.head), name or self.random.choice(TAGS)).commit()
 
-    def expire(self, retained_seconds=RETAINED_SECONDS):
+    def expire(self, retained_seconds=None):
         """Expires the old snapshots that have no tag, and deletes the files that only they used."""
         metadata = self.table.refresh().metadata
         tagged = {ref.snapshot_id for ref in metadata.refs.values()}
-        oldest_ms = (time.time() - retained_seconds) * 1000
+        seconds = self.retained_seconds if retained_seconds is None else retained_seconds
+        oldest_ms = (time.time() - seconds) * 1000
         old = {s.snapshot_id for s in metadata.snapshots if s.timestamp_ms < oldest_ms} - tagged
         if old:
             self.table.maintenance.expire_snapshots().by_ids(list(old)).commit()

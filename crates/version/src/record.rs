@@ -74,8 +74,13 @@ impl Recorder {
         if self.refuses_tags || !may_tag(table) || guard_post(table).is_none() {
             return is_outdated.then(Need::default);
         }
-        let is_guarded = |id| guards.iter().any(|guard| guard.snapshot_id == id);
-        let sets_pin = self.owed.iter().any(|&(id, _)| !is_guarded(id));
+        // The commit that removed the served files may take long to index, and expiry does not wait.
+        let post = guard_post(table);
+        let served = index.state.current.and_then(|entry| entry.snapshot_id).filter(|&id| {
+            needs_pin(metadata, id, post) && guards.iter().all(|it| Some(it.snapshot_id) != post)
+        });
+        let is_exposed = |id| tags.iter().all(|tag| needs_pin(metadata, id, Some(tag.snapshot_id)));
+        let sets_pin = self.owed.iter().map(|&(id, _)| id).chain(served).any(is_exposed);
         // Our own pins stretch the history to one hold.
         let is_urgent = self.removed_at.is_some_and(|at| at.elapsed() < self.hold)
             && has_short_history(metadata, self.hold * 2);

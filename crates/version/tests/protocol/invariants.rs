@@ -32,9 +32,9 @@ struct Known {
     versioned: Vec<i64>,
     needed: HashSet<Path>,
     needed_until: HashMap<Path, Instant>,
-    /// Snapshots that queries may still read and that our tags covered when they were superseded,
-    /// each with the time when it ceased to be the head.
-    superseded: Vec<(i64, Instant)>,
+    /// Snapshots that queries may still read and that our tags covered at some moment while they
+    /// were served, each with the time when it was last the head.
+    protected: HashMap<i64, Instant>,
 }
 
 type Verdict<T = ()> = std::result::Result<T, String>;
@@ -72,7 +72,7 @@ impl Invariants {
 
     /// Someone has removed our tags, so running queries have lost their claim.
     pub fn forgive_pins(&mut self) {
-        self.index.iter_mut().for_each(|index| index.superseded.clear());
+        self.index.iter_mut().for_each(|index| index.protected.clear());
     }
 
     fn check_state(&mut self) -> Verdict {
@@ -103,7 +103,7 @@ impl Invariants {
             versioned: retained.iter().filter_map(|entry| entry.snapshot_id).collect(),
             needed,
             needed_until: HashMap::new(),
-            superseded: Vec::new(),
+            protected: HashMap::new(),
         };
         let before = before.filter(|before| before.state.definition.location == store.location());
         let is_new =
@@ -146,23 +146,22 @@ impl Invariants {
                 "the current version went back",
             )?;
         }
-        after.superseded = before.superseded;
-        after.superseded.retain(|(_, since)| since.elapsed() < HOLD);
+        after.protected = before.protected;
+        after.protected.retain(|_, since| since.elapsed() < HOLD);
         let has_files =
             |id| table.metadata.snapshots().any(|it| lake.has_files_of(it.snapshot_id(), id));
         require(
-            after.superseded.iter().all(|&(id, _)| has_files(id)),
+            after.protected.keys().all(|&id| has_files(id)),
             "a snapshot expired under running queries",
         )?;
-        if old.current != new.current {
-            let is_covered =
-                |id: &i64| tags(table).iter().any(|it| lake.has_files_of(it.snapshot_id, *id));
-            let since = |id| match table.metadata.current_snapshot_id() == Some(id) {
-                true => (id, Instant::now()),
-                false => (id, lake.left_head_at[&id]),
-            };
-            after.superseded.extend(snapshot_of(old).filter(is_covered).map(since));
-        }
+        let is_covered =
+            |id: &i64| tags(table).iter().any(|it| lake.has_files_of(it.snapshot_id, *id));
+        let since = |id| match table.metadata.current_snapshot_id() == Some(id) {
+            true => (id, Instant::now()),
+            false => (id, lake.left_head_at[&id]),
+        };
+        let served = [old, new].into_iter().filter_map(snapshot_of);
+        after.protected.extend(served.filter(is_covered).map(since));
         after.needed_until = before.needed_until;
         after.needed_until.extend(before.needed.into_iter().map(|path| (path, Instant::now())));
         Ok(())

@@ -282,6 +282,24 @@ async fn a_busy_writer_meets_few_commits_and_its_compactions_are_pinned_in_time(
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_served_snapshot_is_pinned_while_a_compaction_is_still_being_indexed() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    for seconds_of_appends in [20, 150, 170] {
+        let mut served = 0;
+        for _ in 0..seconds_of_appends {
+            scene.idle(1).await;
+            served = scene.publish_append().await;
+        }
+        scene.world.rewrite();
+        let before = scene.commits();
+        scene.idle(1).await;
+        assert!(scene.tagged().contains(&served));
+        scene.planner.step(false).await.unwrap();
+        assert_eq!(scene.commits(), before + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn where_expiry_follows_each_rewrite_every_served_snapshot_is_kept() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.world.append();
