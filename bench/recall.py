@@ -192,6 +192,9 @@ def main() -> None:
     misses = []
     for name in args.cases:
         case = Case(name, args)
+        if not case.kinds:
+            say(f"{name} has no kind of query that matches --kinds")
+            continue
         if args.save:
             case.save(args.save / name.replace(":", "-"))
         results = [result for lakepin in args.lakepin for result in run(case, lakepin, args)]

@@ -65,7 +65,7 @@ class ExactSearch:
 
     def answers(self, queries: list[Query]) -> list[Array]:
         """The ids of each query's hits, in one pass over the rows."""
-        values = np.stack([query.values for query in queries])
+        values = np.reshape([query.values for query in queries], (-1, self.vectors.shape[1]))
         best = [(np.empty(0, int), np.empty(0)) for _ in queries]
         for start in range(0, len(self.vectors), CHUNK_ROWS):
             chunk = self.scores(values, self.vectors[start : start + CHUNK_ROWS])

@@ -41,3 +41,23 @@ top ten, and every query would be easy. Scenes and kinds open as the table grows
   so nothing tells the search to go on.
 - Long events were easy, presumably because they move a whole cell's centroid.
 - Data that was expected to be hard, such as pure noise, still cameras and faint events along unused axes, cost CPU but kept its recall.
+
+## Against the search that replaced it
+
+The new search was attacked as a black box, and was changed twice in answer. These are the kinds that missed, at 2M rows of 128 dimensions
+and with 40 to 80 queries a kind, so a figure is uncertain by about 0.02. The cases gained kinds between the runs, which changed their rows a little.
+
+| Case and kind | First version | Second | Third |
+|---|---|---|---|
+| `clutter`, like a thing in busy episodes | 0.897 | 0.962 | over 0.97, on another seed |
+| `conveyor`, like, at strength 0.6 | 0.938 | 0.982 | over 0.97 |
+| `borderline:shuffled`, like an event of 8 frames | 0.893 | 0.948 | 0.965 |
+| `cuts`, a prompt with one hit an episode | 0.855 | 0.892 | over 0.97 |
+| `cuts:l2:lengths`, the same | not run | 0.886 | **0.907** |
+| `dissolves`, the same for a fade | not run | 0.897 | **0.897** |
+
+The last two still miss, so `bench/recall.py` fails on them. All misses look alike from outside. The true hit has moved a third of the way
+from its own episode straight towards the query, it sticks out no more than the frames around it, and other episodes already give decent scores.
+The third version cured the frames that jump there and back. A fade has no jump, and under L2 varied lengths seem to hide it.
+
+One kind keeps its recall but costs too much: a query for one axis of sparse features (`activations:dot`) took 11 CPU seconds in the first version.
