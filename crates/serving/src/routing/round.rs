@@ -12,6 +12,7 @@ use lakepin_cluster::NodeId;
 
 use super::Routes;
 use super::choice::{COLD, COLD_WORK, Choice, Chooser, Limits, View};
+use crate::placement::OWNERS;
 
 /// How often to call [`Round::check`] while a round lasts.
 pub const CHECK_EVERY: Duration = Duration::from_millis(40);
@@ -217,7 +218,8 @@ impl<R: Routes> Round<R> {
         let Attempt { verdict: Some(verdict), is_split, items, .. } = &self.attempts[call] else {
             return;
         };
-        let (verdict, may_split) = (verdict.clone(), items.len() > 1);
+        // An item that was only declined has not failed yet, even if it is alone.
+        let (verdict, may_split) = (verdict.clone(), items.len() > 1 || is_decline(verdict));
         if *is_split || self.progress_of_backups(call) == Some(Progress::Open) {
             return;
         }
@@ -276,7 +278,15 @@ impl<R: Routes> Round<R> {
         let mut chooser = Chooser::new(view, &limits, self.work.seed);
         let mut shares = foldhash::HashMap::<_, Vec<_>>::default();
         for item in items {
-            shares.entry(chooser.choose(&self.routes, *item)?).or_default().push(*item);
+            let mut choice = chooser.choose(&self.routes, *item)?;
+            if choice.insist && choice.node == view.router.me && self.hears_nobody(*item, view) {
+                let (tried, declined) =
+                    ([&limits.tried[..], &[choice.node]].concat(), limits.declined.clone());
+                let others = Limits { tried, declined, ..limits };
+                let other = Chooser::new(view, &others, self.work.seed).choose(&self.routes, *item);
+                choice = other.or(limits.to_beat.is_none().then_some(choice))?;
+            }
+            shares.entry(choice).or_default().push(*item);
         }
         let cost = |choice: &Choice| if choice.stands_in { COLD_WORK } else { extra.into() };
         let extra_calls = shares.keys().map(cost).sum();
@@ -287,6 +297,14 @@ impl<R: Routes> Round<R> {
         }
         let owners_only = Limits { without_stand_ins: true, ..limits };
         (!extra).then(|| self.share_out(items, owners_only, false, view))?
+    }
+
+    /// Whether the item's owners and its other stand-ins are all silent. The trouble is then probably
+    /// this node's own, so it does not read the store in their stead until they have failed.
+    fn hears_nobody(&self, item: u32, view: &View) -> bool {
+        let others = || self.routes.nodes(item).filter(|node| *node != view.router.me);
+        let owns = self.routes.nodes(item).take(OWNERS).contains(&view.router.me);
+        !owns && others().count() > OWNERS && others().all(view.is_silent)
     }
 
     fn add(&mut self, shares: Vec<(Choice, Vec<u32>)>, backs_up: Option<usize>, now: Instant) {

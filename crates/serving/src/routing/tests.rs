@@ -140,6 +140,38 @@ fn a_node_without_the_store_is_passed_over_until_it_may_have_it_again() {
 }
 
 #[test]
+fn a_coordinator_on_the_route_stands_in_only_if_it_hears_another_node_of_it() {
+    for (silent, reads_the_store) in [(vec![1, 2], true), (vec![1, 2, 4], false)] {
+        let mut rig = Rig { silent: silent.clone(), ..Rig::new() };
+        rig.router = Router::new(node(3), rig.now);
+        let (sent, _) = rig.run(LIGHT, |sent| all_cold(sent).filter(|_| !silent.contains(&sent.0)));
+        assert_eq!(sent.contains(&(3, vec![0, 1], false)), reads_the_store);
+    }
+}
+
+#[test]
+fn without_any_budget_an_item_is_still_not_given_up_for_anothers_failure() {
+    let mut rig = Rig::new();
+    let routes =
+        [[1, 2, 3], [1, 2, 4]].map(|ports| (ObjectId::derived(ports), ports.map(node).to_vec()));
+    let work = Work { isolate_from: Some(rig.now + Duration::from_secs(9)), ..LIGHT };
+    while rig.router.spend(1, rig.now) {}
+    rig.router.earn(15, rig.now);
+    let mut round = rig.with_view(|view| Round::start(&routes[..], &[0, 1], work, view));
+    let mut answered = false;
+    while let Some(Call { id, node, items, may_decline }) = round.next_call() {
+        let verdict = match (node.0.port() > 2 && may_decline, items.contains(&1)) {
+            (true, _) => Verdict::Cold(Vec::new()),
+            (_, true) => Verdict::Unable,
+            _ => Verdict::Answered,
+        };
+        answered |= verdict == Verdict::Answered;
+        rig.with_view(|view| round.end_call(id, verdict, view));
+    }
+    assert!(answered);
+}
+
+#[test]
 fn when_every_call_fails_retries_add_a_fifth() {
     let mut rig = Rig::new();
     let calls = (0..20_000).map(|_| {
