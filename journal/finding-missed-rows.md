@@ -61,3 +61,4 @@ from its own episode straight towards the query, it sticks out no more than the 
 The third version cured the frames that jump there and back. A fade has no jump, and under L2 varied lengths seem to hide it.
 
 One kind keeps its recall but costs too much: a query for one axis of sparse features (`activations:dot`) took 11 CPU seconds in the first version.
+Ordinary filtered queries on `documents` pass narrowly: 0.965 to 0.974 over 250 queries a kind, though one run of 40 queries gave 0.948.
