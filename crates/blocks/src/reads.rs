@@ -164,6 +164,13 @@ impl Reads {
         fetched.insert((object, offset), bytes);
     }
 
+    /// Takes over all that `other` has fetched.
+    pub fn absorb(&self, other: Self) {
+        for ((object, offset), bytes) in other.fetched.into_inner() {
+            self.supply(object, offset, bytes);
+        }
+    }
+
     /// An object whose fetched bytes failed their checksum.
     pub fn damaged(&self) -> Option<ObjectId> {
         self.damaged.get().copied()

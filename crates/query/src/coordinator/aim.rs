@@ -133,19 +133,19 @@ impl Query<'_> {
         let holders = RowSet::union(&holders);
         let find = async |reads_store| {
             let task = Task::Example { filters: filters.clone(), field, reads_store };
-            let found = self.ask::<Option<_>>(session, &holders, Matching::default(), task).await?;
+            let found = self
+                .ask::<Option<_>>(fastrand::u64(..), &holders, Matching::default(), task)
+                .await?;
             Result::Ok(found.into_iter().map(|(_, found)| found).collect::<Option<Vec<_>>>())
         };
         if let Some(found) = find(false).await? {
             return Ok(found);
         }
-        let prefetch = async {
-            let matching = self.vector_matching(None);
-            let holders = self.holders(field, matching.clone()).await;
-            // Which segments a search through the runs will visit is not known yet.
-            let segments = if holders.runs.is_empty() { holders.segments } else { RowSet::empty() };
-            self.ask::<()>(session, &segments, matching, Task::Prefetch { field }).await
-        };
+        let matching = self.vector_matching(None);
+        let search = self.holders(field, matching.clone()).await;
+        // Which segments a search through the runs will visit is not known yet.
+        let segments = if search.runs.is_empty() { search.segments } else { RowSet::empty() };
+        let prefetch = self.ask::<()>(session, &segments, matching, Task::Prefetch { field });
         let (found, _) = tokio::try_join!(find(true), prefetch)?;
         Ok(found.unwrap_or_default())
     }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::Reads;
+use lakepin_cluster::NodeId;
 use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::{Address, RowSet};
@@ -18,7 +20,7 @@ use tokio::time::Instant;
 
 use super::cursor::{Cursor, Progress};
 use super::plan::{Plan, Ranking};
-use super::scatter::{Outcome, Stage, scatter};
+use super::scatter::{Outcome, Resuming, Stage, scatter};
 use super::shared::Shared;
 use super::trace::Trace;
 use crate::admission::Reservation;
@@ -44,6 +46,8 @@ pub struct Query<'a> {
     pub directory_reads: Reads,
     /// Present in a batch.
     pub shared: Option<&'a Shared>,
+    /// By stage seed and item, the nodes that have read the store for it.
+    readers: Mutex<HashMap<u64, HashMap<u32, NodeId>>>,
     trace: Mutex<Trace>,
     skipped: Mutex<Vec<Skipped>>,
 }
@@ -96,6 +100,7 @@ impl<'a> Query<'a> {
             deadline: time.end,
             directory_reads: Reads::new(node.cache.clone()),
             shared: None,
+            readers: Mutex::default(),
             trace,
             skipped,
         })
@@ -209,10 +214,16 @@ impl<'a> Query<'a> {
         skip: impl Fn(u32, String) -> Skipped,
     ) -> Result<Vec<(Vec<u32>, T)>> {
         let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
+        let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
+        let routes = Resuming { routes, readers };
         let outcomes = scatter((peers, router), stage, routes, items, call).await;
         self.trace.lock().record(stage.name, started, &outcomes);
         let mut found = Vec::new();
-        for Outcome { items, reply, .. } in outcomes {
+        for Outcome { items, node, reply } in outcomes {
+            if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0) {
+                let readers = items.iter().map(|item| (*item, node));
+                self.readers.lock().entry(stage.seed).or_default().extend(readers);
+            }
             match reply {
                 Ok(reply) => found.push((items, reply.value)),
                 Err(failure) if stage.partial && failure.is_skippable() => {

@@ -2,8 +2,10 @@
 
 use std::pin::pin;
 
+use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
 use lakepin_serving::routing::{CHECK_EVERY, Round, Router, Routes, Verdict, View, Work};
 use parking_lot::Mutex;
@@ -28,6 +30,27 @@ pub struct Stage {
     pub until: Instant,
     /// Stages with the same seed tend to go to the same nodes.
     pub seed: u64,
+}
+
+/// Routes that go back to the nodes which have read the store for a query's earlier stages.
+pub struct Resuming<R> {
+    pub routes: R,
+    /// By item.
+    pub readers: HashMap<u32, NodeId>,
+}
+
+impl<R: Routes> Routes for Resuming<R> {
+    fn id(&self, item: u32) -> ObjectId {
+        self.routes.id(item)
+    }
+
+    fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
+        self.routes.nodes(item)
+    }
+
+    fn resumed_at(&self, item: u32) -> Option<NodeId> {
+        self.readers.get(&item).copied()
+    }
 }
 
 /// What became of some items.

@@ -34,7 +34,8 @@ impl Searcher {
         let (session, objects) = (Session::new(self), &version.objects);
         let reads = &session.reads;
         let runs = blocks.iter().map(|(run, _)| *run).dedup();
-        runs.filter_map(|run| version.mounted_run(run)).for_each(|run| run.supply(reads));
+        let runs = try_join_all(runs.map(|run| version.run(run)).collect_vec()).await?;
+        runs.iter().for_each(|run| run.supply(reads));
         let blocks: Vec<_> = blocks.iter().map(located).try_collect()?;
         let read = || ready(all(blocks.iter().map(|(body, block)| reads.stored(*body, *block))));
         let fetch = async |wave| {

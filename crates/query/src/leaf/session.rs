@@ -81,8 +81,14 @@ impl Sessions {
         sessions
     }
 
-    pub(super) fn keep(&self, key: ObjectId, session: Session) {
-        self.waiting.lock().insert(key, (Instant::now(), session));
+    /// One step may come as several calls. The next finds what all of them have read.
+    pub(super) fn keep(&self, key: ObjectId, mut session: Session) {
+        let mut waiting = self.waiting.lock();
+        if let Some((_, other)) = waiting.remove(&key) {
+            session.reads.absorb(other.reads);
+            session.memory.get_mut().extend(other.memory.into_inner());
+        }
+        waiting.insert(key, (Instant::now(), session));
     }
 
     pub(super) fn take(&self, key: ObjectId) -> Option<Session> {

@@ -79,9 +79,4 @@ impl Version {
         let entry = &self.root.runs[index as usize];
         MountedRun::mount(&self.objects, entry.outline, entry.body).await
     }
-
-    /// The run at this index in the root, if this node has mounted it.
-    pub fn mounted_run(&self, index: u32) -> Option<Arc<MountedRun>> {
-        self.objects.mounts.get(self.parts(Kind::Run).get(index as usize)?.mount_key())
-    }
 }

@@ -82,6 +82,14 @@ impl<'a> Chooser<'a> {
     /// would be quicker with twice its queue. When all nodes are busy, nothing therefore moves.
     pub fn choose(&mut self, routes: &impl Routes, item: u32) -> Option<Choice> {
         let Self { view, limits, margin, .. } = *self;
+        // Any other node would have to read the store again, which takes longer than most queues.
+        if let Some(node) = routes.resumed_at(item)
+            && limits.to_beat.is_none()
+            && !limits.tried.contains(&node)
+            && *self.delays.entry(node).or_insert_with(|| view.delay(node)) < COLD
+        {
+            return Some(Choice { node, insist: true, stands_in: false });
+        }
         let (mut best, mut to_beat) = (None, limits.to_beat);
         for (rank, node) in routes.nodes(item).enumerate() {
             if to_beat.is_some_and(|delay| delay <= margin) {

@@ -24,6 +24,11 @@ pub trait Routes {
 
     /// The item's owners, and then the nodes that may stand in for them, in order of preference.
     fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId>;
+
+    /// The node that read the store for the item in an earlier round, and still holds what it read.
+    fn resumed_at(&self, _item: u32) -> Option<NodeId> {
+        None
+    }
 }
 
 impl<R: Routes + ?Sized> Routes for &R {
@@ -33,6 +38,10 @@ impl<R: Routes + ?Sized> Routes for &R {
 
     fn nodes(&self, item: u32) -> impl Iterator<Item = NodeId> {
         R::nodes(self, item)
+    }
+
+    fn resumed_at(&self, item: u32) -> Option<NodeId> {
+        R::resumed_at(self, item)
     }
 }
 
