@@ -72,7 +72,7 @@ long as the margin and nearly every query has a call in it. On real processes th
   record of using it, and on a full disk dropped it before the new owner had a copy. The simulation showed this with no fault at all in sight.
 - **A flat 250 ms for a cold node** passed the simulation and collapsed on real processes at twice the peak, with 60 to 80 store requests a query. The likely
   causes: a node's calls to itself skip most queues, busy peers seem silent, and a cold call costs many warm ones. Now no node is expected to beat the quickest
-  peers, a silent node that had a queue yields only to a warm one, and a cold node's queue counts eightfold. With those effects modelled, the simulation
+  peers, a silent node that had a queue yields only to a warm one, and a cold node's queue counts eightfold. Real processes then made 4.6 store requests a query. With those effects modelled, the simulation
   still showed only a dip, from 0.92 to 0.83 of the peak in one case. Its single cores keep queues shorter than real nodes do.
 - **Five seconds of rest after any job** kept segments cold for too long after the store came back. A failed job now rests for one.
 - **Fetching ahead for all of 500,000 tiny files** was bounded, but took 0.2 cores for many minutes. Only the newest 2,000 small files are fetched now.
@@ -88,8 +88,14 @@ It runs the policies, but not the query crate's code that carries them out, and 
 up to a quarter of the nodes did not hold, since both owners of a segment can be struck, or its second copy can lack room. It now applies to one node's faults with disks
 that hold two copies.
 
-Of the first 1,500 schedules, all stayed within the bounds on memory and reads, and 1,499 were back within 10 s. Seed 899, with 534 nodes, then still failed 5 queries
-and had a p99 of 540 ms.
+At 939eb25, 9,987 of 10,000 schedules passed, and none collapsed for good. All kept to the bounds on memory and on bytes read.
+
+| Missed | Seeds | Worst |
+|---|---|---|
+| Back within 10 s | 899, 1999, 5786, 7999 | 5 failed queries in the 3 s that are judged, and a p99 of 540 ms |
+| At most 19 nodes read one segment | 1799, 3599, 6199, 7399, 7793, 8099, 9199, 9496, 9997 | 74 nodes of 1,000 |
+
+The causes were not traced. The second kind is probably coordinators that stand in after a whole route has failed, each within its own budget.
 
 ## Very many files
 
