@@ -96,6 +96,14 @@ impl Recorder {
         if self.need(&index).is_none() {
             return Ok(());
         }
+        if properties::recorded(&index.table)?
+            .is_some_and(|it| it.generation > index.state.generation)
+        {
+            // Another planner recorded between our two reads, unless the state file was restored.
+            if self.follower.refresh().await?.state != index.state {
+                return Ok(());
+            }
+        }
         let (catalog, table) = (&self.follower.catalog, &index.table);
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
         let record = properties::recording(table, &index.state, is_guarded);

@@ -480,6 +480,33 @@ async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_paused_planner_cannot_put_an_older_record_in_the_table() {
+    for (seed, step) in (0..4).flat_map(|seed| (0..10).map(move |step| (seed, step))) {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        scene.idle(5).await;
+        scene.publish_append().await;
+        let (fates, invariants) =
+            (Fates::new(seed), Arc::new(Mutex::new(Invariants::new(&scene.world))));
+        let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
+        let paused = Planner::open(catalog, Timing::default()).await.unwrap().publisher;
+        sleep(Duration::from_secs(5)).await;
+        let first_step = fates.lock().steps;
+        fates.lock().forced.push((first_step + step, Fault::Pause));
+        let overtaking = async {
+            sleep(Duration::from_secs(2)).await;
+            scene.publish_append().await;
+            scene.idle(140).await;
+            assert!(scene.is_recorded());
+        };
+        let _ = tokio::join!(paused.tend(), overtaking);
+        // A commit can land long after its sender has given up.
+        sleep(Duration::from_secs(600)).await;
+        assert!(scene.is_recorded(), "seed {seed}, step {step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_paused_planner_cannot_publish_what_was_condemned_or_deleted() {
     for (paused_s, is_deleted) in [(140, false), (600, true)] {
         let mut scene = Scene::indexed(World::new(9)).await;
