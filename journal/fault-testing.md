@@ -224,3 +224,36 @@ because a commit to a SQL catalog then always loses its race. Queries got `index
 
 After the fix for crowds, at 30b85b3, the same long schedule and three runs of the audit, one on nine machines, broke no promise.
 [docs/promises.md](../docs/promises.md) has their figures. Six new settings of the probe gave a recall of 0.995 or more.
+
+## After publishing moved to the state file
+
+A model that wrote none of the code reviewed the changed tests and ran both checkers, with development builds at a load average of 120 to 200.
+
+| Change | Verdict |
+|---|---|
+| The simulation holds a snapshot's files only if one of our tags covered them | **Weaker, and so is the product.** It cannot see a pin that is missing. Scenarios hold that pins come in time, and the rule now also covers the current version |
+| A kept definition is held only for names that `keep` confirmed | Narrowed after a failure, so that schedule was set aside and not fixed. The first release had no such rule. For other engines' tags, only a scenario is left |
+| The planted bug "no guard" became "no condition" | Right for the state file, but every test then passed with commits that assert nothing. A new scenario fails on that |
+| The table records each version | Weaker: the record lags by up to 130 s, and indefinitely while our commits lose. The simulation checks it only at rest |
+| The history checker judges deadlines and refusals | Stricter. Between 8% and 46% of a run's queries were owed an answer |
+
+| Found | Remedy |
+|---|---|
+| On a busy table, the served snapshot was pinned only once a compaction had been indexed. With expiry 4 s after the compaction, plain queries got `store_unavailable` and cursors ended. The first release answered both | The planner pins it as soon as it sees the compaction |
+| With expiry at once, a cursor still ends. The first release kept it | None, short of a commit for each version. The docs say so |
+| A planner that paused between its two reads put an older record in the table | It reads again if the record is ahead of its state |
+| Under overload, 283 requests got `node_unavailable` while one node of four was down. At half the rate, one did | None. Probably a failed backup call is named in place of the overload. Both are worth a retry |
+
+| Commit | Checker and seed | Requests | Answered | Faults | Violations |
+|---|---|---|---|---|---|
+| 3cef9ef | `history` 91733 | 23,908 | 22,049 | 60 | 0 |
+| 3cef9ef | `history` 40427, expiry at once | 16,278 | 15,150 | 40 | 0 |
+| 3cef9ef | `audit` 60611, 30 a second | 7,886 | 3,365 | 22 | 0 |
+| 2b74add | `audit` 5519, 15 a second | 2,315 | 1,865 | 15 | 0 |
+| 2b74add | `history` 77213, expiry at once | 43,509 | 40,630 | 80 | 0 |
+| 2b74add | `history` 31847 | 43,321 | 41,178 | 25 | 0 |
+| 47ccb94 | `history` 58309, expiry at once | 45,378 | 41,881 | 70 | 0 |
+| 47ccb94 | `audit` 24683, 20 a second | 5,127 | 4,135 | 25 | 0 |
+
+All 35,386 queries that were owed an answer got one. The history checker accepts `snapshot_expired` for a cursor whose snapshot has expired, so it does not
+hold the 70 s. Neither checker sends batches, several examples, `max_distance` or `as_of`.
