@@ -60,5 +60,8 @@ The last two still miss, so `bench/recall.py` fails on them. All misses look ali
 from its own episode straight towards the query, it sticks out no more than the frames around it, and other episodes already give decent scores.
 The third version cured the frames that jump there and back. A fade has no jump, and under L2 varied lengths seem to hide it.
 
+A fourth version looks at all entries for nearly any query with one hit an episode. In a rerun by its author, `dissolves` gave 0.985 and
+`cuts:l2:lengths` 0.945 for that kind. The plain prompts beside them gave 0.955 and 0.943. No new data has been tried against it.
+
 One kind keeps its recall but costs too much: a query for one axis of sparse features (`activations:dot`) took 11 CPU seconds in the first version.
 Ordinary filtered queries on `documents` pass narrowly: 0.965 to 0.974 over 250 queries a kind, though one run of 40 queries gave 0.948.

@@ -32,6 +32,9 @@ const LATE_SHARES: (f64, f64) = (0.125, 0.02);
 /// residual can outweigh all that sets the centroids apart. A row that is only near because of such a
 /// gain counts as weak too, since others like it may lie in any cell.
 const WEAK_SHARE: f64 = 2.0 / 3.0;
+/// The same if only one row of a group counts. The neighbours of a good row then fill no other
+/// places, so every cell that is missed costs a hit.
+const WEAK_SHARE_OF_GROUPS: f64 = 1.0 / 3.0;
 
 /// Limits on work, in bytes of signs.
 #[derive(Clone, Copy)]
@@ -202,7 +205,9 @@ impl Search {
                 2.0 * row * (row + cut / (query * SHRINK))
             }
         };
-        squared_distance > WEAK_SHARE * moments.squared_distance()
+        let has_groups = self.candidates.iter().any(|row| row.group.is_some());
+        let share = if has_groups { WEAK_SHARE_OF_GROUPS } else { WEAK_SHARE };
+        squared_distance > share * moments.squared_distance()
     }
 
     /// Whether the best rows came early in the ranking. That assumes nothing of how rows are spread:
