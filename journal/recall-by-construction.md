@@ -78,3 +78,12 @@ cells of their own too, at most one for 128 rows.
 
 Vectors that span sixty orders of magnitude broke the plain mean that had replaced a trimmed one (0.91). Rows at four times the
 median radius of their cell now always leave it.
+
+## What it costs
+
+[The performance page](../docs/performance.md#the-reference-mix) has three alternating runs, in which a query took 1.65 times the CPU of the
+release and the p99 rose. On a faster machine, one run of each at the same 800 q/s gave 5.5 ms against 3.7, and a p99 of 132 ms for both.
+
+In a profile, scanning takes 21% of the nodes' CPU, a third of it for reading the second layer. Ranking by centroids takes 11% and the
+entries 6%. No single function stands out. Three things were not tried: sending the first cut to the nodes before they read the second
+layer, letting each node return fewer than all 256 cells, and ranking by entries at once for a query that is plainly far from every row.
