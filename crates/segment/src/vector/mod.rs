@@ -45,4 +45,3 @@ pub use overview::{Overview, OverviewBuilder};
 pub use part::{Approximate, VectorPart};
 pub use rounds::{CellId, Found, Request, Round, Scope, Segments};
 pub use search::Search;
-pub use shortlist::shortlist;

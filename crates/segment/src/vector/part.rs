@@ -204,17 +204,6 @@ impl VectorPart {
         })
     }
 
-    /// The rows of some `cells`, which are in ascending order.
-    pub fn rows_of_cells(
-        &self,
-        reads: &Reads,
-        object: ObjectId,
-        cells: &[CellId],
-    ) -> Result<RowSet> {
-        let places = self.known(cells).flat_map(|cell| self.places(cell));
-        Ok(self.order(reads, object)?.numbers_at(&RowSet::from_sorted(places)))
-    }
-
     /// Adds some `cells` to the next wave, should there be one. `will_need` hears of their rows.
     pub fn hint_cells(
         &self,
@@ -223,16 +212,12 @@ impl VectorPart {
         cells: &[CellId],
         will_need: impl Fn(Range<u32>),
     ) {
-        for cell in self.known(cells) {
+        for cell in cells.iter().map(|id| id.cell).filter(|&cell| (cell as usize) < self.cells()) {
             reads.hint(object, self.whole_cell(cell));
             if self.header.order.is_none() {
                 will_need(self.places(cell));
             }
         }
-    }
-
-    fn known(&self, cells: &[CellId]) -> impl Iterator<Item = u32> {
-        cells.iter().map(|cell| cell.cell).filter(|&cell| (cell as usize) < self.cells())
     }
 
     /// A row's vector as its code gives it, unless it has no score.

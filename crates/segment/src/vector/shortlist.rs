@@ -5,7 +5,7 @@ use foldhash::HashMap;
 /// Keeps the `items` that may still be among the best `limit`, in their order. `bounds` gives an
 /// item's least and greatest score, and its group if only the best of each group counts. Returns
 /// the score that the last of the best is sure to reach, or infinity if there are too few.
-pub fn shortlist<T>(
+pub(super) fn shortlist<T>(
     items: &mut Vec<T>,
     limit: usize,
     bounds: impl Fn(&T) -> (f64, f64, Option<u64>),
