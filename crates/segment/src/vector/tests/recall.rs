@@ -1,0 +1,175 @@
+//! How many of the best rows a search finds, and in how many cells.
+
+use super::*;
+
+#[test]
+fn recall_holds_on_awkward_data() {
+    let cases = (0..SHAPES).cartesian_product(METRICS).cartesian_product([1, 3, 48]).collect_vec();
+    cases.into_par_iter().enumerate().for_each(|(seed, ((shape, metric), dimensions))| {
+        let mut rng = Rng::with_seed(seed as u64);
+        let mut rows = awkward(&mut rng, shape, 48_000, dimensions);
+        let queries = (0..30).map(|_| rows.swap_remove(rng.usize(..rows.len()))).collect_vec();
+        let table = Table::new(metric, &rows, 32_000);
+        let recall_of = |query: &Vec<f32>| {
+            let share = *rng.choice(&[1.0, 0.05]).unwrap();
+            table.recall(query, &table.ask(query, 10), &table.filter(|_| rng.f32() < share))
+        };
+        let recalls =
+            queries.iter().filter(|query| metric.can_rank(query)).map(recall_of).collect_vec();
+        let recall = recalls.iter().sum::<f64>() / recalls.len() as f64;
+        assert!(recall >= 0.95, "shape {shape}, {metric}, {dimensions} dimensions: {recall}");
+    });
+}
+
+#[test]
+fn recall_holds_for_each_kind_of_query_with_few_cells_and_candidates() {
+    let mut rng = Rng::with_seed(3);
+    let mut rows = walks(&mut rng, 600_000, 96);
+    rng.shuffle(&mut rows[570_000..]);
+    let table = Table::new(Metric::L2, &rows, 150_000);
+    let cells: usize = table.segments.iter().map(|segment| segment.part.cells()).sum();
+    for kind in ["near", "like", "far", "rare", "anti-correlated", "distinct"] {
+        let (mut recall, mut scanned, mut candidates) = (0.0, 0, 0);
+        for _ in 0..25 {
+            let (scope, row) = (rng.usize(..4), rng.u32(..150_000));
+            let (example, code) = (
+                &table.segments[scope].vectors[row as usize],
+                table.approximate(scope, row).unwrap(),
+            );
+            let noise = match kind {
+                "like" => 0.0,
+                "far" => 5.0,
+                _ => 0.3,
+            };
+            let query = plus(example, &bell(&mut rng, 96, noise));
+            let group_of = |scope: usize, row: u32| {
+                table.segments[scope].vectors[row as usize][0].mul_add(9.0, 99.0) as u64
+            };
+            let mut request = table.ask(&query, 10);
+            request.group_of = (kind == "distinct").then_some(&group_of);
+            if kind == "like" {
+                request.request.query = code;
+            }
+            let matches = table.filter(|vector| match kind {
+                "rare" => rng.f32() < 0.005,
+                "anti-correlated" => Metric::Dot.distance(vector, &query) > 5.0,
+                _ => true,
+            });
+            let found = table.search(&request, &matches);
+            recall += table.recall(&query, &request, &matches) / 25.0;
+            (scanned, candidates) =
+                (scanned + found.cells as usize, candidates + found.candidates.len());
+        }
+        assert!(recall >= 0.96, "{kind}: recall {recall}");
+        // That filter removes the near rows of the best cells, so their centroids mislead.
+        let most_cells = cells / if kind == "anti-correlated" { 2 } else { 4 };
+        assert!(scanned / 25 < most_cells, "{kind}: {} of {cells} cells", scanned / 25);
+        assert!(candidates / 25 <= 17, "{kind}: {} candidates", candidates / 25);
+    }
+}
+
+#[test]
+fn a_cluster_that_is_scattered_over_many_segments_is_found_whole() {
+    let mut rng = Rng::with_seed(9);
+    let centres = (0..1000).map(|_| bell(&mut rng, 128, 1.0)).collect_vec();
+    let mut member = || plus(&centres[rng.usize(..1000)], &bell(&mut rng, 128, 0.4));
+    let table = Table::new(Metric::Cosine, &(0..40_000).map(|_| member()).collect_vec(), 2000);
+    let matches = table.filter(|_| true);
+    for limit in [1, 10] {
+        let queries = (0..40).map(|_| member());
+        let recall = queries
+            .map(|query| table.recall(&query, &table.ask(&query, limit), &matches))
+            .sum::<f64>()
+            / 40.0;
+        assert!(recall >= 0.95, "limit {limit}: {recall}");
+    }
+}
+
+#[test]
+fn rows_that_stick_out_are_found_in_few_cells() {
+    let mut rng = Rng::with_seed(11);
+    for (metric, frames, strength) in
+        [(Metric::Cosine, 1, 0.5), (Metric::L2, 6, 0.7), (Metric::Dot, 40, 2.0)]
+    {
+        let events = (0..20).map(|_| bell(&mut rng, 128, strength)).collect_vec();
+        let table = Table::new(metric, &stills_with(&mut rng, &events, frames, 0.3), 80_000);
+        let matches = table.filter(|_| true);
+        let (mut recall, mut cells) = (0.0, 0);
+        for event in &events {
+            let prompt = event.iter().map(|value| value * 10.0).collect_vec();
+            let ask = table.ask(&prompt, 10);
+            recall += table.recall(&prompt, &ask, &matches) / 20.0;
+            cells += table.search(&ask, &matches).cells / 20;
+        }
+        assert!(recall >= 0.97 && cells < 400, "{metric}: {recall} in {cells} cells");
+    }
+}
+
+#[test]
+fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
+    let mut rng = Rng::with_seed(12);
+    let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
+    let rows = stills_with(&mut rng, &events, 1, 0.7);
+    let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
+    for metric in [Metric::Cosine, Metric::Dot] {
+        let table = Table::new(metric, &rows, 80_000);
+        let (matches, budget) = (table.filter(|_| true), Budget { quick: 0, weak: u64::MAX });
+        let ask = |query| Ask { budget, ..table.ask(query, 10) };
+        let recall: f64 =
+            events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
+        assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
+        assert!(table.search(&ask(&rows[5]), &matches).cells <= 256, "{metric}");
+    }
+}
+
+#[test]
+fn an_overview_leads_to_the_best_rows_of_the_segments_that_are_asked() {
+    let mut rng = Rng::with_seed(15);
+    for metric in METRICS {
+        let events = (0..10).map(|_| bell(&mut rng, 48, 1.0)).collect_vec();
+        let rows = stills_with(&mut rng, &events, 1, 0.3);
+        let table = Table::new(metric, &rows, 2_500);
+        let (mut builder, mut out) = (OverviewBuilder::default(), ObjectWriter::default());
+        assert!(table.segments.iter().all(|segment| builder.push(Some(&segment.part)).unwrap()));
+        let other = Table::new(metric, &[vec![1.0; 5]], 1);
+        assert!(
+            !builder.push(Some(&other.segments[0].part)).unwrap() && !builder.push(None).unwrap()
+        );
+        let (overview, _) = builder.finish(&mut out).unwrap();
+        let (object, bytes) = out.finish(&overview);
+        let reads = Reads::of_objects(table.objects().into_iter().chain([(object.id, bytes)]));
+        let overview: Overview = reads.header(object).unwrap();
+
+        let near = (0..10).map(|_| plus(&rows[rng.usize(..rows.len())], &bell(&mut rng, 48, 0.5)));
+        let (mut missed, mut cells) = (0, 0);
+        for query in near.collect_vec().iter().chain(&events) {
+            let share = *rng.choice(&[1.0, 0.1]).unwrap();
+            let mut matches = table.filter(|_| rng.f32() < share);
+            matches.iter_mut().step_by(rng.usize(2..50)).for_each(|rows| *rows = RowSet::empty());
+            let ask = Ask { overview: Some((&overview, object.id)), ..table.ask(query, 10) };
+            let found = ask.run(&reads, &table.scopes(&matches), &|_, _| {}).unwrap();
+            let [hits, best] = table.compare(query, &ask, &matches, &found);
+            missed += hits.iter().filter(|&hit| Some(hit) > best.last()).count();
+            cells += found.cells / 20;
+        }
+        assert!(
+            missed <= 6 && cells < u64::from(overview.len()) / 2,
+            "{metric}: {missed} in {cells}"
+        );
+    }
+}
+
+#[test]
+fn vectors_too_tiny_for_their_codes_are_not_taken_for_copies() {
+    let mut rng = Rng::with_seed(14);
+    for (metric, size) in
+        [Metric::L2, Metric::Dot].into_iter().cartesian_product([1e-39, 1e-41, 1e-43])
+    {
+        let rows = (0..5000).map(|_| bell(&mut rng, 64, size)).collect_vec();
+        let table = Table::new(metric, &rows, 5000);
+        for query in [bell(&mut rng, 64, size), bell(&mut rng, 64, 1.0)] {
+            let recall = table.recall(&query, &table.ask(&query, 10), &table.filter(|_| true));
+            assert_eq!(recall, 1.0, "{metric}, {size}");
+        }
+    }
+}
