@@ -38,7 +38,7 @@ impl<'a> Rows<'a> {
         rows
     }
 
-    /// The rows that a query's filter, text and example allow.
+    /// The rows that a query's filter, text and examples allow.
     pub fn matching(&mut self, query: &Query) -> BooleanBuffer {
         let count = self.batch.num_rows();
         let mut matching = BooleanBuffer::new_set(count);
@@ -58,7 +58,7 @@ impl<'a> Rows<'a> {
             }
             matching &= &any;
         }
-        if let Some(example) = query.vector.as_ref().and_then(|target| target.example) {
+        for &example in query.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike)) {
             matching &= &!&self.evaluate(&Condition::Equals("frame_id", example));
         }
         matching
@@ -130,6 +130,10 @@ impl<'a> Rows<'a> {
 
     pub fn frame_id(&self, row: usize) -> i64 {
         self.batch.column(0).as_primitive::<Int64Type>().value(row)
+    }
+
+    pub fn episode_id(&self, row: usize) -> i64 {
+        self.batch["episode_id"].as_primitive::<Int64Type>().value(row)
     }
 
     /// The selected fields, as an answer should show them.

@@ -46,8 +46,9 @@ impl Fixture {
     }
 
     fn like(&self, frame: u64, filter: Vec<Condition>) -> Query {
-        let target = Target { values: self.generated.world.vector(frame), example: Some(frame) };
-        Query { vector: Some(target), text: vec![], filter }
+        let values = self.generated.world.vector(frame);
+        let target = Target { values, like: vec![frame], unlike: vec![] };
+        Query { vector: Some(target), filter, ..Query::default() }
     }
 }
 
@@ -89,11 +90,29 @@ async fn worse_neighbours_lower_the_recall_and_the_example_is_no_hit() {
     case.hits[7..].clone_from_slice(&far.hits[..3]);
     assert_eq!(fixture.verdict(&case).await.unwrap(), Some(0.7));
 
-    case.query.vector.as_mut().unwrap().example = None;
+    case.query.vector.as_mut().unwrap().like.clear();
     let mut case = fixture.answered(case.query).await;
     assert_eq!(case.hits[0].row["frame_id"], 700);
     case.query = fixture.like(700, vec![]);
     assert!(fixture.verdict(&case).await.is_err());
+}
+
+#[tokio::test]
+async fn one_hit_an_episode_is_the_nearest_frame_of_each_of_the_nearest_episodes() {
+    let fixture = Fixture::new().await;
+    let query = Query { is_one_an_episode: true, ..fixture.like(700, vec![]) };
+    let case = fixture.answered(query.clone()).await;
+    let (world, aim) = (&fixture.generated.world, fixture.generated.world.vector(700));
+    let likeness = |frame| world.vector(frame).iter().zip(&aim).map(|(a, b)| a * b).sum::<f32>();
+    let others = (0..6000).filter(|frame| *frame != 700).map(|frame| (likeness(frame), frame));
+    let nearest = others.sorted_by(|a, b| b.0.total_cmp(&a.0)).map(|(_, frame)| frame);
+    let expected = nearest.unique_by(|frame| world.episode_of(*frame).number).take(10);
+    let frames = case.hits.iter().map(|hit| hit.row["frame_id"].as_u64().unwrap());
+    assert_eq!(frames.collect_vec(), expected.collect_vec());
+    assert_eq!(fixture.verdict(&case).await.unwrap(), Some(1.0));
+
+    let crowded = Case { query, ..fixture.answered(fixture.like(700, vec![])).await };
+    assert_eq!(fixture.verdict(&crowded).await.unwrap_err().to_string(), "an episode comes twice");
 }
 
 #[tokio::test]

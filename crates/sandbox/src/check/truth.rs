@@ -1,6 +1,6 @@
 //! What a full scan finds for one query, gathered batch by batch.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
@@ -17,10 +17,20 @@ pub type Address = (Arc<str>, u64);
 /// All that a row's score depends on, apart from the snapshot's statistics.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Basis {
-    /// The bits of a distance.
-    Distance(u64),
+    /// The bits of a distance, and the row's episode if only the nearest row of each counts.
+    Distance(u64, Option<i64>),
     /// The length of the notes, and how often each scored word occurs in them.
     Words { length: usize, frequencies: Vec<usize> },
+}
+
+impl Basis {
+    /// What no two hits may share.
+    pub fn group(&self) -> Option<i64> {
+        match self {
+            Self::Distance(_, episode) => *episode,
+            Self::Words { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,7 +66,10 @@ impl Truth {
         }
         let distance = case.query.vector.as_ref().map(|target| rows.distance_to(&target.values));
         let basis = |row: usize| match &distance {
-            Some(distance) => Basis::Distance(distance(row).to_bits()),
+            Some(distance) => {
+                let episode = case.query.is_one_an_episode.then(|| rows.episode_id(row));
+                Basis::Distance(distance(row).to_bits(), episode)
+            }
             None => {
                 let tokens = &rows.tokens[row];
                 let frequency = |word| tokens.iter().filter(|token| *token == word).count();
@@ -104,7 +117,7 @@ impl Truth {
     /// The distance, or BM25, which is 0 for a query without words.
     pub fn score(&self, basis: &Basis) -> f64 {
         let (length, frequencies) = match basis {
-            Basis::Distance(bits) => return f64::from_bits(*bits),
+            Basis::Distance(bits, _) => return f64::from_bits(*bits),
             Basis::Words { length, frequencies } => (*length as f64, frequencies),
         };
         let rows = self.live_rows as f64;
@@ -123,25 +136,36 @@ impl Truth {
         let rank = |row: &Row| sign * self.score(&row.basis);
         let mut best = Vec::from_iter(&self.contenders);
         best.sort_by(|a, b| rank(a).total_cmp(&rank(b)).then_with(|| a.address.cmp(&b.address)));
+        keep_first_of_groups(&mut best, |row| &row.basis);
         best.truncate(LIMIT);
         best
     }
+}
+
+fn keep_first_of_groups<T>(rows: &mut Vec<T>, basis: fn(&T) -> &Basis) {
+    let mut seen = HashSet::new();
+    rows.retain(|row| basis(row).group().is_none_or(|group| seen.insert(group)));
 }
 
 /// Of rows in address order, keeps the nearest. BM25 is not known before the scan ends, so
 /// without a vector it keeps the first rows of each basis.
 fn keep_contenders<T>(rows: &mut Vec<T>, basis: fn(&T) -> &Basis) {
     let distance = |row: &T| match basis(row) {
-        Basis::Distance(bits) => Some(f64::from_bits(*bits)),
+        Basis::Distance(bits, _) => Some(f64::from_bits(*bits)),
         Basis::Words { .. } => None,
     };
     if rows.len() <= LIMIT {
         return;
     }
     if distance(&rows[0]).is_some() {
-        rows.select_nth_unstable_by(LIMIT, |a, b| {
-            distance(a).partial_cmp(&distance(b)).expect("finite distances")
-        });
+        let nearer =
+            |a: &T, b: &T| distance(a).partial_cmp(&distance(b)).expect("finite distances");
+        if basis(&rows[0]).group().is_some() {
+            rows.sort_by(nearer);
+            keep_first_of_groups(rows, basis);
+        } else {
+            rows.select_nth_unstable_by(LIMIT, nearer);
+        }
         return rows.truncate(LIMIT);
     }
     let mut kept: HashMap<Basis, usize> = HashMap::new();

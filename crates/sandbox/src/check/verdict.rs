@@ -19,6 +19,8 @@ pub fn judge(case: &Case, truth: &Truth) -> Result<Option<f64>> {
     let addresses: Vec<Address> =
         hits.iter().map(|hit| (hit.file[..].into(), hit.position)).collect();
     ensure!(addresses.iter().all_unique(), "a row comes twice");
+    let mut groups = addresses.iter().filter_map(|address| truth.hit(address)?.0.group());
+    ensure!(groups.all_unique(), "an episode comes twice");
     let is_scored = query.vector.is_some() || !query.text.is_empty();
     let mut scores = Vec::new();
     for (hit, address, expected) in itertools::izip!(hits, &addresses, &best) {

@@ -51,6 +51,10 @@ pub enum Kind {
     RarePrompt,
     /// Like a frame that shows a rare event, in other episodes
     RareLike,
+    /// Like one to three frames, and unlike one or two. It is not in the reference mix
+    LikeUnlike,
+    /// Like a frame or a prompt, with one hit an episode. It is not in the reference mix
+    OneAnEpisode,
 }
 
 /// The kinds that seek a rare event, and the share that they have together where there are any.
@@ -107,7 +111,8 @@ impl MixArgs {
         }
         match SHARES.iter().find(|share| share.0 == kind) {
             Some((_, percent)) => (1.0 - rare_share(world)) * f64::from(*percent) / 100.0,
-            None => rare_share(world) / RARE_KINDS.len() as f64,
+            None if RARE_KINDS.contains(&kind) => rare_share(world) / RARE_KINDS.len() as f64,
+            None => 0.0,
         }
     }
 
@@ -144,12 +149,12 @@ struct Draw<'a> {
 impl Draw<'_> {
     fn query(&mut self, kind: Kind) -> Query {
         let (own, unseen) = (self.rng.u64(..self.frames), self.rng.u64(UNSEEN_FRAMES));
-        let is_own = matches!(kind, Kind::TypicalLike | Kind::VectorOwn);
-        let (frame, episode) = match is_own {
+        let is_like = kind == Kind::TypicalLike || kind == Kind::OneAnEpisode && self.rng.bool();
+        let (frame, episode) = match is_like || kind == Kind::VectorOwn {
             true => (own, self.world.episode_of(own)),
             false => (unseen, self.world.unseen_episode_of(unseen, self.frames)),
         };
-        let mut query = Query::default();
+        let mut query = Query { is_one_an_episode: kind == Kind::OneAnEpisode, ..Query::default() };
         let values = match kind {
             Kind::Bm25 => return Query { text: self.ranked_text(), ..query },
             Kind::Key => {
@@ -157,7 +162,8 @@ impl Draw<'_> {
             }
             Kind::RarePrompt => self.event_prompt(own),
             Kind::RareLike => return self.like_an_event(own),
-            Kind::Prompt => self.world.prompt_vector(&episode),
+            Kind::LikeUnlike => return Query { vector: Some(self.like_unlike(own)), ..query },
+            Kind::Prompt | Kind::OneAnEpisode if !is_like => self.world.prompt_vector(&episode),
             _ => self.world.vector_in(&episode, frame),
         };
         match kind {
@@ -174,8 +180,29 @@ impl Draw<'_> {
             Kind::TimeWindow => query.filter = vec![self.time_window()],
             _ => {}
         }
-        query.vector = Some(Target { values, example: (kind == Kind::TypicalLike).then_some(own) });
+        query.vector =
+            Some(Target { values, like: Vec::from_iter(is_like.then_some(own)), unlike: vec![] });
         query
+    }
+
+    /// Each further frame is as likely to be of the `first` one's episode as to be any other.
+    fn like_unlike(&mut self, first: u64) -> Target {
+        let episode = self.world.episode_of(first).frames;
+        let ranges = [episode.start..episode.end.min(self.frames), 0..self.frames];
+        let counts = [self.rng.usize(..3), self.rng.usize(1..3)];
+        let mut frame = || {
+            let range = &ranges[self.rng.usize(..ranges.len())];
+            self.rng.u64(range.clone())
+        };
+        let [mut like, unlike] = counts.map(|count| Vec::from_iter((0..count).map(|_| frame())));
+        like.push(first);
+        let mut values = vec![0.0; self.world.dimensions()];
+        for (frames, weight) in [(&like, 2.0), (&unlike, -1.0)] {
+            for &frame in frames {
+                world::add(&mut values, weight / frames.len() as f32, &self.world.vector(frame));
+            }
+        }
+        Target { values, like, unlike }
     }
 
     /// A table of a few episodes may hold no event, and then the prompt finds none.
@@ -189,9 +216,10 @@ impl Draw<'_> {
         let event = self.world.next_event(near, self.frames);
         let frame = event.map_or(near, |event| self.rng.u64(event.frames));
         let episode = self.world.episode_of(frame);
-        let target = Target { values: self.world.vector_in(&episode, frame), example: Some(frame) };
+        let values = self.world.vector_in(&episode, frame);
+        let target = Target { values, like: vec![frame], unlike: vec![] };
         let filter = vec![Condition::Differs("episode_id", episode.number)];
-        Query { vector: Some(target), text: vec![], filter }
+        Query { vector: Some(target), filter, ..Query::default() }
     }
 
     /// A word that is in 0.02 to 15% of the rows.
@@ -275,7 +303,8 @@ mod tests {
         assert!(
             (900..1100).contains(&kinds.iter().filter(|kind| RARE_KINDS.contains(kind)).count())
         );
-        assert!(Kind::value_variants().iter().all(|kind| kinds.contains(kind)));
+        let is_sent_if_shared = |kind| kinds.contains(kind) == (mix.share(&world, *kind) > 0.0);
+        assert!(Kind::value_variants().iter().all(is_sent_if_shared));
         let repeats = requests.iter().counts();
         assert!(repeats.values().filter(|times| **times == 1).count() >= 30_000);
         assert!(repeats.values().any(|times| *times >= 100));

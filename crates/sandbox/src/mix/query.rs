@@ -19,6 +19,8 @@ pub struct Query {
     pub text: Vec<Words>,
     /// Conditions that must all hold.
     pub filter: Vec<Condition>,
+    /// Whether only the nearest frame of each episode counts.
+    pub is_one_an_episode: bool,
 }
 
 /// The vector of a query.
@@ -26,8 +28,10 @@ pub struct Query {
 pub struct Target {
     /// Its values.
     pub values: Vec<f32>,
-    /// The frame that has these values, if the query names it instead of sending them.
-    pub example: Option<u64>,
+    /// The frames that give these values, if the query names them instead of sending the values.
+    pub like: Vec<u64>,
+    /// The frames that it moves away from.
+    pub unlike: Vec<u64>,
 }
 
 /// Words that must stand next to each other, in this order.
@@ -61,12 +65,17 @@ impl Query {
     /// The body of a search request.
     pub fn request(&self) -> Value {
         let mut request = json!({"select": SELECTED, "limit": LIMIT});
-        match &self.vector {
-            Some(Target { example: Some(frame), .. }) => {
-                request["vector"] = json!({"like": format!("frame_id = {frame}")});
-            }
-            Some(Target { values, .. }) => request["vector"] = json!({"values": values}),
-            None => {}
+        if let Some(Target { values, like, unlike }) = &self.vector {
+            let pick = |frame: &u64| format!("frame_id = {frame}");
+            let picks = |frames: &[u64]| frames.iter().map(pick).collect_vec();
+            request["vector"] = match (&like[..], &unlike[..]) {
+                ([], _) => json!({"values": values}),
+                ([frame], []) => json!({"like": pick(frame)}),
+                _ => json!({"like": picks(like), "unlike": picks(unlike)}),
+            };
+        }
+        if self.is_one_an_episode {
+            request["distinct_by"] = json!("episode_id");
         }
         if !self.text.is_empty() {
             request["text"] = json!({"query": self.text.iter().join(" OR ")});

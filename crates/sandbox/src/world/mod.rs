@@ -19,7 +19,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use curved::Curved;
-use directions::{Directions, Part, add, dot, normalize};
+pub(crate) use directions::add;
+use directions::{Directions, Part, dot, normalize};
 use embedder::Embedder;
 pub use embedder::Vectors;
 pub use events::Event;
