@@ -4,7 +4,8 @@
 The steps, in order: `catalog` on the driver; `store` on the store machines; `gateway` on all
 others; `create` on the driver; `write` and `indexer` on the query machines; `declare` on the
 driver; `serve` on the query machines; and then `load` or `kinds` on the driver. A load that checks
-its answers needs `scan` on the query machines. Further arguments go to the command behind a step.
+its answers needs `scan` on the query machines. While `count` runs there, loads also give system
+calls and context switches. Further arguments go to the command behind a step.
 """
 
 import argparse
@@ -15,15 +16,20 @@ import resource
 import select
 import signal
 import subprocess
+import sys
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+import kernel_counts
+import limits
 import stages
-from deployment import BUCKET, FILTERS, TABLE, TEXT, VECTOR, flags
+from deployment import BUCKET, FILTERS, TABLE, TEXT, VECTOR, call, flags
 
-GATEWAY, STORE_PORT, NODE_PORT = "http://127.0.0.1:9400", 9401, 7470
+GATEWAY, STORE_PORT, COUNTS_PORT, NODE_PORT = "http://127.0.0.1:9400", 9401, 9402, 7470
 HOME = Path(os.environ.get("FLEET_HOME", "/var/lakepin"))
 IDLE_S = 3
 
@@ -63,10 +69,24 @@ class Fleet:
     def run(self, *arguments: str) -> None:
         subprocess.run([self.lakepin, *arguments], check=True)
 
-    def start(self, name: str, *arguments: str) -> None:
+    def start(self, name: str, *arguments: str, program: str = "") -> None:
         with Path(self.logs, f"{name}.log").open("ab") as log:
-            process = subprocess.Popen([self.lakepin, *arguments], stdout=log, stderr=log)
+            process = subprocess.Popen(
+                [program or self.lakepin, *arguments], stdout=log, stderr=log
+            )
         (HOME / f"{name}.pid").write_text(str(process.pid))
+
+    def kernel_counts(self) -> Counter[str]:
+        """Nothing, unless `count` runs on every query machine."""
+
+        def of_node(node: str) -> Counter[str]:
+            return Counter(json.loads(call(f"http://{node}:{COUNTS_PORT}")))
+
+        try:
+            with ThreadPoolExecutor(stages.CLIENTS) as clients:
+                return sum(clients.map(of_node, self.nodes), Counter())
+        except OSError:
+            return Counter()
 
     def load_command(self, *more: str) -> list[str]:
         settings = flags(node=self.urls, store=GATEWAY, store_client="^query$")
@@ -96,8 +116,8 @@ def start_catalog(subnet: str) -> None:
     subprocess.run(["su", "postgres", "-c", start], check=True)
 
 
-def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> str:
-    """Sends a load, and says what CPU time the nodes used from its warm-up's end to its own."""
+def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> tuple[float, str]:
+    """Sends a load. Gives the nodes' CPU ms a query after the warm-up, and a summary."""
     with tempfile.NamedTemporaryFile() as file:
         command = fleet.load_command(f"--json={file.name}", *more)
         output = subprocess.DEVNULL if quiet else None
@@ -105,8 +125,10 @@ def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> str:
             assert load.stderr
             said = load.stderr.readline()
             started, before = time.monotonic(), stages.node_cpu_seconds(fleet.urls)
+            counts_before = fleet.kernel_counts()
             said += load.stderr.readline()
             seconds, after = time.monotonic() - started, stages.node_cpu_seconds(fleet.urls)
+            counts = fleet.kernel_counts() - counts_before
             said += load.stderr.read()
         if load.returncode != 0:
             raise SystemExit(said)
@@ -115,24 +137,28 @@ def measured_load(fleet: Fleet, more: list[str], quiet: bool = False) -> str:
         print(json.dumps(report | {"command": more}), file=loads)
     used, figures = [end - start for start, end in zip(before, after, strict=True)], report["all"]
     worst = max(second["p99_ms"] or float("inf") for second in report["seconds"])
-    return (
-        f"{1000 * sum(used) / figures['count']:6.1f} CPU ms, p99 {figures['p99_ms'] or 0:4.0f} ms,"
+    cpu_ms = 1000 * sum(used) / figures["count"]
+    return cpu_ms, (
+        f"{cpu_ms:6.1f} CPU ms, p99 {figures['p99_ms'] or 0:4.0f} ms,"
         f" worst second {worst:4.0f} ms, {sum(figures['errors'].values())} failed,"
         f" {sum(used) / seconds:.1f} cores, busiest node {max(used) * len(used) / sum(used):.1f}x"
+        f"{stages.per_query(counts, figures['count'])}"
     )
 
 
 def kinds(fleet: Fleet, rate: str, *chosen: str) -> None:
-    """Each kind alone for a few seconds, and then its stages."""
+    """Each kind alone for a few seconds, and then its stages beside this machine's limits."""
     before = sum(stages.node_cpu_seconds(fleet.urls))
     time.sleep(IDLE_S)
     print(f"idle: {(sum(stages.node_cpu_seconds(fleet.urls)) - before) / IDLE_S:.2f} cores")
+    print(best := limits.measure())
     for kind in chosen or stages.KINDS:
-        settings = flags(kind=kind, rate=rate, duration="4s", check=0)
-        print(f"{kind:16}{measured_load(fleet, settings, quiet=True)}")
-        asked = flags(kind=kind, count=64, query_seed=new_seed())
+        settings = flags(kind=stages.chosen(kind), rate=rate, duration="4s", check=0)
+        cpu_ms, summary = measured_load(fleet, settings, quiet=True)
+        print(f"{kind:16}{summary}")
+        asked = flags(kind=stages.chosen(kind), count=64, query_seed=new_seed())
         lines = subprocess.check_output([fleet.lakepin, "sandbox", "queries", TABLE, *asked])
-        print(f"{'':8}{stages.summary(stages.explained(fleet.urls, lines.splitlines()))}")
+        print(stages.roofline(stages.explained(fleet.urls, lines.splitlines()), best, cpu_ms))
 
 
 def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
@@ -163,11 +189,14 @@ def carry_out(fleet: Fleet, step: str, more: list[str]) -> None:
                 cache_dir=HOME / "cache",
             )
             fleet.start(step, "serve", *settings, *more)
+        case "count":
+            arguments = [kernel_counts.__file__, str(COUNTS_PORT), (HOME / "serve.pid").read_text()]
+            fleet.start(step, *arguments, program=sys.executable)
         case "stop":
             for name in more:
                 stop(HOME / f"{name}.pid")
         case "load":
-            print(measured_load(fleet, more))
+            print(measured_load(fleet, more)[1])
         case "kinds":
             kinds(fleet, *more)
         case _:

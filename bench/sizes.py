@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""The CPU time and the recall of each kind of query, on four nodes. Run it at two sizes, ten times
-apart: what a query costs should at most double."""
+"""The CPU time and the recall of each kind of query on four nodes, and its stages beside this
+machine's limits. Run it at two sizes, ten times apart: what a query costs should at most double."""
 
 import argparse
 import time
 
+import kernel_counts
+import limits
 import runner
 import stages
 from deployment import Deployment, Json, say
@@ -17,15 +19,26 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     warm_up, duration = f"{args.warm_up}s", f"{args.seconds}s"
     mix = deployment.load(rate=args.rate, warm_up=warm_up, duration=duration, check=args.check)
     result: Json = {"loads": [mix], "kinds": {}}
+    say(str(best := limits.measure()))
     for kind in args.kind:
-        alone = deployment.load(True, kind=kind, rate=args.rate, duration=f"{KIND_S}s", check=0)
+        with kernel_counts.counting(node.process.pid for node in deployment.nodes) as counts:
+            settings = {
+                "kind": stages.chosen(kind),
+                "rate": args.rate,
+                "duration": f"{KIND_S}s",
+                "check": 0,
+            }
+            with deployment.loading(True, **settings) as alone:
+                before = counts.copy()
         result["kinds"][kind] = cpu_ms = alone["per_query"]["cpu_ms"]
-        line = f"{kind:16}{cpu_ms:6.2f} CPU ms"
+        in_kernel = stages.per_query(counts - before, alone["all"]["count"])
+        say(f"{kind:16}{cpu_ms:6.2f} CPU ms{in_kernel}")
         if deployment.lakepin == deployment.sandbox:
-            queries = deployment.run_sandbox("queries", kind=kind, count=64, query_seed=0)
+            queries = deployment.run_sandbox(
+                "queries", kind=stages.chosen(kind), count=64, query_seed=0
+            )
             urls = [node.url for node in deployment.nodes]
-            line += stages.summary(stages.explained(urls, queries.splitlines()))
-        say(line)
+            say(stages.roofline(stages.explained(urls, queries.splitlines()), best, cpu_ms))
     say(f"the mix takes {mix['per_query']['cpu_ms']:.2f} CPU ms")
     return result
 

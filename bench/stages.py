@@ -1,14 +1,17 @@
 """Where each kind of query spends its work, from the nodes' own counts."""
 
 import json
+import math
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 from deployment import TABLE, Json, call
+from limits import Limits
 
 KINDS = [
+    "mix",
     "typical-like",
     "typical-values",
     "vector-own",
@@ -25,6 +28,27 @@ KINDS = [
     "rare-like",
 ]
 CLIENTS = 16
+# A stage's figures, each with its title, unit and decimal places.
+COLUMNS = {
+    "rounds": ("rounds", 1, 1),
+    "calls": ("calls", 1, 1),
+    "call_bytes": ("their KB", 1e3, 1),
+    "store_requests": ("reads", 1, 1),
+    "store_bytes": ("their KB", 1e3, 0),
+    "waves": ("waves", 1, 2),
+    "entries": ("entries", 1, 0),
+    "cells": ("cells", 1, 0),
+    "elapsed_ms": ("took ms", 1, 1),
+    "search_ms": ("search", 1, 2),
+    "cpu_ms": ("CPU ms", 1, 2),
+    "coordinator_cpu_ms": ("+ coord.", 1, 2),
+    "limit_ms": ("limit", 1, 2),
+}
+
+
+def chosen(kind: str) -> str | None:
+    """The sandbox's `--kind`."""
+    return None if kind == "mix" else kind
 
 
 def node_cpu_seconds(urls: list[str]) -> list[float]:
@@ -48,20 +72,35 @@ def explained(urls: list[str], queries: Iterable[bytes]) -> list[Json]:
         return list(clients.map(ask, enumerate(queries)))
 
 
-def summary(explains: list[Json]) -> str:
-    """Means: the entries and cells scanned, and each stage's rounds, calls and search time."""
-    totals: dict[str, Counter[str]] = {}
-    for stage in (stage for explain in explains for stage in explain["stages"]):
-        figures = {"rounds": 1, "calls": stage["nodes"], "ms": stage["search_ms"]}
-        totals.setdefault(stage["name"], Counter()).update(figures)
-    stages = (
-        "{} {:.1f}x{:.0f} {:.2f}".format(
-            name, it["rounds"] / len(explains), it["calls"] / it["rounds"], it["ms"] / len(explains)
-        )
-        for name, it in totals.items()
+def roofline(explains: list[Json], limits: Limits, cpu_ms: float) -> str:
+    """Each stage's means a query, beside its limit. `cpu_ms` is what the nodes used for one."""
+    stages: dict[str, Json] = defaultdict(lambda: dict.fromkeys(COLUMNS, 0.0))
+    for explain in explains:
+        for stage in explain["stages"]:
+            for name, value in (stage | {"rounds": 1}).items():
+                if name in COLUMNS:
+                    stages[stage["name"]][name] += value / len(explains)
+        if explain["entries_scanned"]:
+            stages["cells"]["entries"] += explain["entries_scanned"] / len(explains)
+    for stage in stages.values():
+        stage["limit_ms"] = limits.of_stage(stage)
+    total = {name: sum(stage[name] for stage in stages.values()) for name in COLUMNS}
+    total["coordinator_cpu_ms"] = statistics.mean(it["coordinator_cpu_ms"] for it in explains)
+    counted_ms = total["cpu_ms"] + total["coordinator_cpu_ms"]
+
+    def line(name: str, stage: Json) -> str:
+        cells = (f"{stage[it] / unit:9.{digits}f}" for it, (_, unit, digits) in COLUMNS.items())
+        over = (stage["cpu_ms"] + stage["coordinator_cpu_ms"]) / (stage["limit_ms"] or math.inf)
+        return f"  {name:11}{''.join(cells)}{over:7.1f}x"
+
+    return "\n".join(
+        [
+            f"  {'':11}{''.join(f'{title:>9}' for title, _, _ in COLUMNS.values())}",
+            *(line(name, stage) for name, stage in [*stages.items(), ("all", total)]),
+            f"  sockets, HTTP and the runtime take the other {cpu_ms - counted_ms:.2f} ms",
+        ]
     )
-    entries, cells = (
-        statistics.mean(explain[name] for explain in explains)
-        for name in ["entries_scanned", "cells_scanned"]
-    )
-    return f"{entries:8.0f} entries {cells:6.0f} cells | " + " | ".join(stages)
+
+
+def per_query(counts: Counter[str], queries: int) -> str:
+    return "".join(f", {count / queries:.0f} {name}" for name, count in sorted(counts.items()))

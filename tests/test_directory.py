@@ -111,6 +111,22 @@ def test_a_query_visits_few_segments(service, table, request_, most):
     assert explain["segments"] >= 200 and explain["segments_visited"] <= most
 
 
+def test_explain_counts_the_calls_and_the_cpu_time_of_each_stage(service, table):
+    request = {"filter": "reviewed", "facets": ["force"]}
+    explain = service.search(table, node=0, explain=True, **request)["explain"]
+    stages = explain["stages"]
+    assert any(stage["nodes"] > 1 for stage in stages)
+    for stage in stages:
+        assert stage["calls"] >= stage["nodes"] - 1 and stage["cpu_ms"] > 0
+        assert (stage["call_bytes"] > 0) == (stage["calls"] > 0)
+    assert explain["calls"] == sum(stage["calls"] for stage in stages)
+    coordinating, answering = (
+        sum(stage[name] for stage in stages) for name in ["coordinator_cpu_ms", "cpu_ms"]
+    )
+    assert 0 < coordinating <= explain["coordinator_cpu_ms"] + 1e-6
+    assert explain["cpu_ms"] == pytest.approx(explain["coordinator_cpu_ms"] + answering, abs=0.1)
+
+
 def test_runs_rank_by_bm25_and_count_live_words_without_their_segments(lake, service):
     table = indexed(lake, service, "robots.worded")
     table.delete(f"frame_id IN {tuple(range(0, ROWS, 97))}")

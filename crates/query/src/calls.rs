@@ -55,16 +55,35 @@ impl Peers {
 
     /// For making several calls at once, whose work stops at `until`.
     pub fn calls(&self, until: Option<Instant>) -> Calls<'_> {
-        Calls { batch: self.cluster.batch(), until, sent: Vec::new() }
+        Calls {
+            batch: self.cluster.batch(),
+            me: self.cluster.me(),
+            until,
+            sent: Vec::new(),
+            traffic: Traffic::default(),
+        }
     }
 }
 
 /// Calls that are under way together. They are numbered from zero, and cancelled when this is dropped.
 pub struct Calls<'a> {
     batch: Batch<'a>,
+    me: NodeId,
     until: Option<Instant>,
     /// Each call's node, when it left, and its bytes.
     sent: Vec<(NodeId, Instant, usize)>,
+    pub traffic: Traffic,
+}
+
+/// What some calls took, with those that were declined or repeated.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    /// Those to other nodes.
+    pub calls: usize,
+    /// Their requests and replies.
+    pub bytes: usize,
+    /// The CPU time of all that were answered, also on this node.
+    pub worked: Duration,
 }
 
 /// A call that has ended.
@@ -83,6 +102,10 @@ impl Calls<'_> {
             Terms { priority: meter::priority(), patience: self.until.map(|until| until - now) };
         let request = Bytes::from(encode(&(terms, call)));
         self.sent.push((peer, now, request.len()));
+        if peer != self.me {
+            self.traffic.calls += 1;
+            self.traffic.bytes += request.len();
+        }
         self.batch.send(peer, request, matches!(call, Call::Observe { .. } | Call::Served { .. }));
     }
 
@@ -105,6 +128,8 @@ impl Calls<'_> {
         let away = if is_prompt { sent_at.elapsed() } else { Duration::ZERO };
         let timing = Timing { queued, worked, held_up: blocked + away.saturating_sub(held) };
         meter::charge_call(timing);
+        self.traffic.worked += worked;
+        self.traffic.bytes += if node == self.me { 0 } else { reply.len() };
         Ended { number, node, reply: decode::<Result<T>>(body).flatten(), timing: Some(timing) }
     }
 }

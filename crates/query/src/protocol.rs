@@ -178,6 +178,11 @@ impl Task {
         }
     }
 
+    /// How many listed cells it scans.
+    pub fn cells(&self) -> usize {
+        if let Self::Nearest { round: Round::Scan(cells), .. } = self { cells.len() } else { 0 }
+    }
+
     pub fn name(&self) -> &'static str {
         match self {
             Self::Example { .. } => "example",

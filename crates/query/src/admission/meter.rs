@@ -29,6 +29,8 @@ pub struct Reading {
     /// The task's own time.
     pub own: Timing,
     longest_poll: Duration,
+    /// The thread's CPU time when the latest poll began.
+    poll_began: Duration,
     calls: Usage,
     has_met_queue: bool,
 }
@@ -52,6 +54,7 @@ impl Meter {
         let mut work = pin!(METER.scope(self.clone(), work));
         std::future::poll_fn(|context| {
             let (began, cpu_before) = (Instant::now(), thread_clock::worked());
+            self.reading.lock().poll_began = cpu_before;
             let outcome = work.as_mut().poll(context);
             let (worked, elapsed) = (thread_clock::worked() - cpu_before, began.elapsed());
             let pause = elapsed.saturating_sub(worked);
@@ -90,6 +93,12 @@ pub fn priority() -> Priority {
 /// When nobody will wait for the running call any longer.
 pub fn deadline() -> Option<Instant> {
     METER.try_with(|meter| meter.deadline).ok()?
+}
+
+/// The running task's own CPU time so far.
+pub fn worked() -> Duration {
+    let so_far = |it: Reading| it.own.worked + thread_clock::worked().saturating_sub(it.poll_began);
+    METER.try_with(|meter| so_far(meter.read())).unwrap_or_default()
 }
 
 /// Charges the running task for a call that it made.

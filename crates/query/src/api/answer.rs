@@ -155,6 +155,14 @@ pub struct Explain {
     pub store_requests: u64,
     /// Bytes from the object store.
     pub store_bytes: u64,
+    /// Calls to other nodes.
+    pub calls: usize,
+    /// The bytes of those calls and their replies.
+    pub call_bytes: usize,
+    /// CPU time on all nodes, but for reading sockets and writing replies and the answer.
+    pub cpu_ms: f64,
+    /// The part of it that went to coordinating.
+    pub coordinator_cpu_ms: f64,
     /// Time from arrival to answer.
     pub elapsed_ms: f64,
     /// The same, step by step.
@@ -164,7 +172,7 @@ pub struct Explain {
 /// One step of a query: a round of calls to the nodes.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
-    /// `directory`, `cells`, `example`, `prefetch`, `statistics`, `addresses`, `rank`, `scan`, `within`, `tally` or `rows`.
+    /// `directory`, `cells`, `example`, `prefetch`, `statistics`, `words`, `test`, `addresses`, `rank`, `scan`, `within`, `tally` or `rows`.
     pub name: String,
     /// When it began, from the query's arrival.
     pub start_ms: f64,
@@ -182,6 +190,16 @@ pub struct Stage {
     pub store_bytes: u64,
     /// Time that the nodes spent searching, summed.
     pub search_ms: f64,
+    /// The listed cells that they scanned.
+    pub cells: usize,
+    /// Calls to other nodes, with those that were declined or repeated.
+    pub calls: usize,
+    /// The bytes of those calls and their replies.
+    pub call_bytes: usize,
+    /// The CPU time of the nodes that answered, summed.
+    pub cpu_ms: f64,
+    /// The coordinator's own CPU time from the end of the stage before to the end of this one.
+    pub coordinator_cpu_ms: f64,
 }
 
 impl Answer {

@@ -68,9 +68,6 @@ impl Query<'_> {
             Some(segments) => segments.iter().copied().collect(),
             None => holders.segments.clone(),
         };
-        if let Round::Scan(cells) = round {
-            self.trace.lock().cells_scanned += cells.len() as u64;
-        }
         let directory = self.version.cells.coverage(holders.field);
         let Some((directory, cells)) = directory.zip(search.cells_from_directory()) else {
             return ask(segments).await;

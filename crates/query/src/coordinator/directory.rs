@@ -83,7 +83,7 @@ impl Query<'_> {
     pub fn optional_stage(&self, name: &'static str) -> Stage {
         let now = Instant::now();
         let until = now + self.deadline.saturating_duration_since(now) / 2;
-        Stage { name, light: true, partial: false, until, seed: fastrand::u64(..) }
+        Stage { name, cells: 0, light: true, partial: false, until, seed: fastrand::u64(..) }
     }
 
     async fn fetch_from_runs(&self, wanted: Vec<(lakepin_blocks::ObjectId, Block)>) -> Result<()> {

@@ -100,7 +100,8 @@ impl<'a> Query<'a> {
         let as_written = is_as_written(request, version, as_written)?;
         let plan = Plan::new(request, version, as_written, progress.now)?;
         let reading = reading_of(&plan, request, version, as_written)?;
-        let (trace, skipped) = (Mutex::new(Trace::new(time.start)), Mutex::default());
+        let (trace, skipped) =
+            (Mutex::new(Trace::new(time.start, request.explain)), Mutex::default());
         Ok(Self {
             node,
             version,
@@ -205,6 +206,7 @@ impl<'a> Query<'a> {
         let step = Arc::new(Step { session, matching, task, grouped, light });
         let stage = Stage {
             name: step.task.name(),
+            cells: step.task.cells(),
             light: step.is_light(),
             partial,
             until: if partial { self.partial_until - reserve } else { self.deadline },
@@ -237,8 +239,8 @@ impl<'a> Query<'a> {
         let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
         let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
         let routes = Resuming { routes, readers };
-        let outcomes = scatter((peers, router), stage, routes, items, call).await;
-        self.trace.lock().record(stage.name, started, &outcomes);
+        let (outcomes, traffic) = scatter((peers, router), stage, routes, items, call).await;
+        self.trace.lock().record(stage, started, &outcomes, traffic);
         let mut found = Vec::new();
         for Outcome { items, node, reply } in outcomes {
             if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0) {

@@ -127,6 +127,7 @@ impl Query<'_> {
         let partial = self.may_skip() && !self.is_example(&addresses[0]);
         let stage = Stage {
             name: "rows",
+            cells: 0,
             light: addresses.len() <= LIGHT_ROWS,
             partial,
             until: if partial { self.partial_until } else { self.deadline },

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::admission::{Lane, meter};
 use crate::api::{ErrorCode, QueryError};
-use crate::calls::{Ended, Peers};
+use crate::calls::{Ended, Peers, Traffic};
 use crate::failure::{Failure, Result};
 use crate::protocol::{Call, Reply};
 
@@ -21,6 +21,8 @@ use crate::protocol::{Call, Reply};
 pub struct Stage {
     /// What `explain` calls it.
     pub name: &'static str,
+    /// The listed cells that it has scanned.
+    pub cells: usize,
     /// Whether the work is small enough to do twice when a node that is up is slow.
     pub light: bool,
     /// Whether to find out which items fail, and to go on without them.
@@ -72,7 +74,7 @@ pub async fn scatter<T: DeserializeOwned>(
     routes: impl Routes,
     items: &[u32],
     call: impl Fn(&[u32], bool) -> Call,
-) -> Vec<Outcome<T>> {
+) -> (Vec<Outcome<T>>, Traffic) {
     let began = Instant::now();
     let half_time = began + (stage.until - began) / 2;
     let isolate_from = stage.partial.then_some(half_time.into_std());
@@ -123,7 +125,7 @@ pub async fn scatter<T: DeserializeOwned>(
             node: outcome.node,
         }
     });
-    outcomes.collect()
+    (outcomes.collect(), under_way.traffic)
 }
 
 fn with_view<T>(peers: &Peers, router: &Mutex<Router>, act: impl FnOnce(&mut View) -> T) -> T {
