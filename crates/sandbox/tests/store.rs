@@ -108,6 +108,21 @@ async fn uploads_listings_copies_and_deletes_work() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_is_completed_again_gives_the_same_answer() {
+    use object_store::multipart::MultipartStore;
+    let dir = tempfile::tempdir().unwrap();
+    let (client, path) = (Server::start(dir.path()).await.client("test"), "big".into());
+    let (id, mut parts) = (client.create_multipart(&path).await.unwrap(), Vec::new());
+    for index in 0..50 {
+        parts.push(client.put_part(&path, &id, index, vec![7; 1000].into()).await.unwrap());
+    }
+    let complete = async || client.complete_multipart(&path, &id, parts.clone()).await.unwrap();
+    let (first, second) = tokio::join!(complete(), complete());
+    assert_eq!([&second, &complete().await], [&first; 2]);
+    assert_eq!(client.get(&path).await.unwrap().bytes().await.unwrap(), vec![7; 50_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_conditional_write_wins_among_servers_of_one_directory() {
     let dir = tempfile::tempdir().unwrap();
     let servers = [Server::start(dir.path()).await, Server::start(dir.path()).await];

@@ -136,13 +136,22 @@ fn complete_upload(objects: &Objects, call: &Call, completion: Completion) -> Re
     if !completion.part.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(S3Error::new(400, "InvalidPartOrder"));
     }
+    // Joining large parts can outlast a client's patience. As on S3, its second try gets the first's answer.
     let folder = objects.upload_folder(call.parameter("uploadId"))?;
-    let mut staged = objects.stage()?;
-    for Part { part_number } in completion.part {
-        let part = File::open(folder.join(part_number.to_string()));
-        io::copy(&mut part.map_err(|_| S3Error::new(400, "InvalidPart"))?, staged.as_file_mut())?;
+    let (turn, answer) = (File::open(&folder)?, folder.join("etag"));
+    turn.lock()?;
+    if !answer.exists() {
+        let parts = completion.part.iter().map(|part| folder.join(part.part_number.to_string()));
+        let (parts, mut staged) = (parts.collect::<Vec<_>>(), objects.stage()?);
+        if !parts.iter().all(|part| part.exists()) {
+            return Err(S3Error::new(400, "InvalidPart"));
+        }
+        for part in &parts {
+            io::copy(&mut File::open(part)?, staged.as_file_mut())?;
+        }
+        fs::write(&answer, publish(objects, call, staged)?)?;
+        parts.iter().try_for_each(fs::remove_file)?;
     }
-    let etag = element("ETag", publish(objects, call, staged)?);
-    fs::remove_dir_all(folder)?;
+    let etag = element("ETag", fs::read_to_string(answer)?);
     Ok(xml("CompleteMultipartUploadResult", &(bucket_and_key(call) + &etag)))
 }
