@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use iceberg::spec::Schema;
+use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
 use lakepin_segment::Segment;
@@ -24,12 +24,17 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// An estimate of the memory that the filter columns of `segment` add to the building of a run.
+    pub fn filter_memory_bytes(segment: &Segment, schema: &Schema) -> u64 {
+        let of_column = |(field, part)| ColumnSummary::memory_bytes(part, kind_of(schema, field));
+        segment.filters().map(of_column).sum()
+    }
+
     /// Reads what it needs of `segment`, in one wave. `schema` types the segment's columns.
     pub fn of(reads: &Reads, segment: &Segment, schema: &Schema) -> Result<Self> {
         let texts = segment.texts().outlines(reads);
         let columns = all(segment.filters().map(|(field, part)| {
-            let kind = schema.field_by_id(field).map(|field| &*field.field_type);
-            Ok((field, ColumnSummary::of(reads, segment, part, kind)?))
+            Ok((field, ColumnSummary::of(reads, segment, part, kind_of(schema, field))?))
         }));
         let (texts, columns) = (texts?, columns?);
         Ok(Self {
@@ -39,6 +44,10 @@ impl Summary {
             postings: SegmentPostings::of(reads, segment)?,
         })
     }
+}
+
+fn kind_of(schema: &Schema, field: i32) -> Option<&Type> {
+    schema.field_by_id(field).map(|field| &*field.field_type)
 }
 
 /// Builds a run. It numbers segments in the order in which they are added.

@@ -16,6 +16,9 @@ use crate::hashes::{Hashed, Hashes};
 
 /// The most blocks of values, or hashes, that one test reads. Beyond that, the bounds must do.
 const MOST_BLOCKS: usize = 128;
+/// What a builder holds for a key: as it comes, in a list that grows, and in the new run.
+const HASHED_KEY_BYTES: u64 = 24;
+const LISTED_KEY_BYTES: u64 = 128;
 
 /// The column's share of a run's outline.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +37,27 @@ pub(crate) enum Detail {
     None,
     Listed,
     Hashed,
+}
+
+impl Detail {
+    /// The table may have dropped the column, which then has no `kind`.
+    fn of(part: &FilterPart, kind: Option<&Type>) -> Self {
+        let keys = part.key_count();
+        let bounds_suffice = match part.extent().keys {
+            // Most numbers between such bounds are there.
+            Some((Key::Number(least), Key::Number(most))) => {
+                most.abs_diff(least) < 2 * u128::from(keys)
+            }
+            _ => keys <= 1,
+        };
+        match kind {
+            None => Self::None,
+            _ if bounds_suffice => Self::None,
+            _ if part.has_listable_keys() => Self::Listed,
+            Some(kind) if is_measurement(kind) => Self::None,
+            _ => Self::Hashed,
+        }
+    }
 }
 
 impl Column {
@@ -107,7 +131,17 @@ pub(crate) struct ColumnSummary {
 }
 
 impl ColumnSummary {
-    /// Takes one wave at most. The table may have dropped the column, which then has no `kind`.
+    /// An estimate of the memory that `part` adds to the building of a run.
+    pub fn memory_bytes(part: &FilterPart, kind: Option<&Type>) -> u64 {
+        let bytes_a_key = match Detail::of(part, kind) {
+            Detail::None => return 0,
+            Detail::Listed => LISTED_KEY_BYTES,
+            Detail::Hashed => HASHED_KEY_BYTES,
+        };
+        part.key_bytes() + bytes_a_key * u64::from(part.key_count())
+    }
+
+    /// Takes one wave at most.
     pub fn of(
         reads: &Reads,
         segment: &Segment,
@@ -115,21 +149,7 @@ impl ColumnSummary {
         kind: Option<&Type>,
     ) -> Result<Self> {
         let (extent, mut values, mut hashes) = (part.extent(), Vec::new(), Vec::new());
-        let keys = part.key_count();
-        let bounds_suffice = match &extent.keys {
-            // Most numbers between such bounds are there.
-            Some((Key::Number(least), Key::Number(most))) => {
-                most.abs_diff(*least) < 2 * u128::from(keys)
-            }
-            _ => keys <= 1,
-        };
-        let detail = match kind {
-            None => Detail::None,
-            _ if bounds_suffice => Detail::None,
-            _ if part.has_listable_keys() => Detail::Listed,
-            Some(kind) if is_measurement(kind) => Detail::None,
-            _ => Detail::Hashed,
-        };
+        let detail = Detail::of(part, kind);
         if detail != Detail::None {
             part.for_each_key(reads, segment.id(), |key, _| match detail {
                 Detail::Listed => values.push(key.into_owned()),

@@ -19,6 +19,8 @@ const BUSY_TASK_ROWS: u64 = 20_000;
 const SHARES_PER_CORE: u64 = 4;
 /// A table counts as waiting for this long after one of its tasks found no room.
 const WAITING_TIME: Duration = Duration::from_secs(1);
+/// Runs or levels of this many rows are merged in a few seconds.
+const MOST_PROMPT_ROWS: u64 = 32_000_000;
 const LOWEST_PRIORITY: i32 = 19;
 /// Each task and each file that it has opened ahead holds a thread, so none may wait for one.
 const MOST_BLOCKING_THREADS: usize = 1 << 16;
@@ -28,8 +30,25 @@ const MOST_BLOCKING_THREADS: usize = 1 << 16;
 pub enum Urgency {
     /// It brings the index up to the table's head.
     Fresh,
-    /// It uses only what fresh work leaves: a merge, an old snapshot or a new definition.
+    /// Queries cost more until it is done: it adds new segments to a directory, or keeps its runs or
+    /// levels few. It has room of its own, so that it waits for neither commits nor merges.
+    Prompt,
+    /// It uses only what the others leave: a merge, an old snapshot or a new definition.
     Background,
+}
+
+impl Urgency {
+    /// All, in the order of their numbers.
+    pub const ALL: [Self; 3] = [Self::Fresh, Self::Prompt, Self::Background];
+
+    /// That of work on a directory that rewrites so many rows of its runs or levels.
+    pub fn of_directory(rewritten_rows: u64) -> Self {
+        if rewritten_rows <= MOST_PROMPT_ROWS { Self::Prompt } else { Self::Background }
+    }
+
+    fn threads(self) -> usize {
+        usize::from(self == Self::Background)
+    }
 }
 
 /// The threads of one urgency. Those of the background compute only when a core would idle.
@@ -53,7 +72,7 @@ impl Threads {
         // The background's sockets are driven by the one thread below, whose priority is normal,
         // because fresh work draws on the same pool of connections.
         let mut builder = match urgency {
-            Urgency::Fresh => runtime::Builder::new_multi_thread(),
+            Urgency::Fresh | Urgency::Prompt => runtime::Builder::new_multi_thread(),
             Urgency::Background => runtime::Builder::new_current_thread(),
         };
         builder.worker_threads(cores).max_blocking_threads(MOST_BLOCKING_THREADS);
@@ -114,8 +133,9 @@ pub struct Machine {
     /// How many cores its tasks keep busy.
     pub cores: usize,
     memory_bytes: u64,
-    /// By urgency, as are the threads.
-    loads: Mutex<[Load; 2]>,
+    /// By urgency.
+    loads: Mutex<[Load; 3]>,
+    /// Those of normal priority, and those of the background.
     threads: [Threads; 2],
 }
 
@@ -135,18 +155,18 @@ impl Machine {
         }))
     }
 
-    /// The most memory that background tasks take together, and so the most that one should need.
+    /// The most memory that the tasks of each urgency but the first take together, and so the most that one should need.
     pub fn task_memory_bytes(&self) -> u64 {
         self.memory_bytes / 2
     }
 
-    /// The running tasks a core that a new one of this `urgency` would compete with. A fresh task
+    /// The running tasks a core that a new one of this `urgency` would compete with. Any other task
     /// shares only the network with those of the background, so they count half.
     pub fn load(&self, urgency: Urgency) -> f64 {
         let shares = |load: &Load| load.tables.values().map(|one| one.shares).sum::<u64>() as f64;
-        let [fresh, background] = self.loads.lock().each_ref().map(shares);
-        let weight = if urgency == Urgency::Fresh { 0.5 } else { 1.0 };
-        (fresh + weight * background) / (SHARES_PER_CORE * self.cores as u64) as f64
+        let [fresh, prompt, background] = self.loads.lock().each_ref().map(shares);
+        let weight = if urgency == Urgency::Background { 1.0 } else { 0.5 };
+        (fresh + prompt + weight * background) / (SHARES_PER_CORE * self.cores as u64) as f64
     }
 
     /// Room for a task of `table`, if there is any now. A task that is alone in its urgency always
@@ -156,7 +176,7 @@ impl Machine {
         let used_bytes: u64 = loads.iter().map(|load| load.memory_bytes).sum();
         let load = &mut loads[demand.urgency as usize];
         let mut free_bytes = self.memory_bytes.saturating_sub(used_bytes);
-        if demand.urgency == Urgency::Background {
+        if demand.urgency != Urgency::Fresh {
             free_bytes = free_bytes.min(self.task_memory_bytes().saturating_sub(load.memory_bytes));
         }
         load.tables.retain(|_, one| one.shares > 0 || one.is_waiting());
@@ -193,9 +213,9 @@ impl Permit {
         task: impl AsyncFnOnce(&ThreadPool) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (mut sender, receiver) = oneshot::channel();
-        let (machine, urgency) = (self.machine.clone(), self.demand.urgency as usize);
-        machine.threads[urgency].runtime.spawn_blocking(move || {
-            let Threads { runtime, pool, .. } = &self.machine.threads[urgency];
+        let (machine, threads) = (self.machine.clone(), self.demand.urgency.threads());
+        machine.threads[threads].runtime.spawn_blocking(move || {
+            let Threads { runtime, pool, .. } = &self.machine.threads[threads];
             let result = runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -250,6 +270,17 @@ mod tests {
         assert_eq!(fill(&machine, 0, Urgency::Fresh, 30).len(), 2, "the rest of the memory");
         assert_eq!(fill(&machine, 0, Urgency::Fresh, 1).len(), 3, "one more than the cores");
         assert_eq!(fill(&machine, 0, Urgency::Fresh, 500).len(), 1, "too large, but alone");
+    }
+
+    #[test]
+    fn new_segments_are_covered_however_full_the_machine_is() {
+        let machine = two_cores();
+        let others = [Urgency::Background, Urgency::Fresh].map(|it| fill(&machine, 0, it, 50));
+        assert_eq!(others.each_ref().map(Vec::len), [1, 1]);
+        assert_eq!(fill(&machine, 0, Urgency::Prompt, 1).len(), 1);
+        drop(others);
+        let _merges = fill(&machine, 0, Urgency::Background, 1);
+        assert_eq!(fill(&machine, 0, Urgency::Prompt, 1).len(), 3);
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lakepin_blocks::{ObjectId, Reads};
+use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_directory::{Run, RunBuilder, SegmentPostings, Summary};
 use lakepin_segment::Segment;
 use lakepin_version::{RunEntry, SegmentEntry};
@@ -12,20 +12,25 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::Result;
-use crate::plan::cover::{postings_memory_bytes, run_memory_bytes, segment_memory_bytes};
+use crate::plan::cover::{
+    postings_memory_bytes, run_memory_bytes, segment_memory_bytes, text_memory_bytes,
+};
+use crate::plan::sizes::SCAN_BYTES;
 
 /// Segments are read side by side, up to this many and up to this many rows.
 const PARALLEL_SEGMENTS: u32 = 64;
 const PARALLEL_ROWS: u32 = 4_000_000;
+/// The same for runs, all of which are held to the end anyway.
+const PARALLEL_RUNS: usize = 16;
 
-/// Makes one run that covers all that its inputs do.
+/// Makes runs of new segments, or one run that covers all that several do.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Cover {
     /// The runs that it replaces.
     pub runs: Vec<RunEntry>,
     /// Those of their segments that the table no longer has, sorted.
     pub gone: Vec<ObjectId>,
-    /// Segments that no run covers yet.
+    /// Segments that no run covers yet, if it replaces no run.
     pub segments: Vec<SegmentEntry>,
     /// The segments that it keeps of runs that lack postings, in their order.
     pub unposted: Vec<SegmentEntry>,
@@ -39,10 +44,41 @@ impl Cover {
         runs + unposted + self.segments.iter().map(segment_memory_bytes).sum::<u64>()
     }
 
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<RunEntry> {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Vec<RunEntry>> {
+        match self.runs[..] {
+            [] => self.cover_segments(context).await,
+            _ => Ok(vec![self.merge_runs(context).await?]),
+        }
+    }
+
+    /// Only its header tells how many keys a segment has. So another run begins where they would take
+    /// more memory than the planner allowed for.
+    async fn cover_segments(&self, context: &Context<'_>) -> Result<Vec<RunEntry>> {
+        let (schema, ahead) = (&context.shape.schema, ahead(&self.segments));
+        let text_bytes: u64 = self.segments.iter().map(text_memory_bytes).sum();
+        let allowance = self.memory_bytes() - text_bytes + SCAN_BYTES;
+        let mut opened =
+            pin!(stream::iter(&self.segments).map(|it| open(context, it)).buffered(ahead));
+        let (mut runs, mut group, mut held) = (Vec::new(), Vec::new(), 0);
+        while let Some((object, segment)) = opened.try_next().await? {
+            let needed = Summary::filter_memory_bytes(&segment, schema);
+            if held + needed > allowance && !group.is_empty() {
+                runs.push(run_of(context, std::mem::take(&mut group), ahead).await?);
+                held = 0;
+            }
+            held += needed;
+            group.push((object, segment));
+        }
+        runs.push(run_of(context, group, ahead).await?);
+        Ok(runs)
+    }
+
+    async fn merge_runs(&self, context: &Context<'_>) -> Result<RunEntry> {
         let mut builder = RunBuilder::default();
+        let mut bodies =
+            stream::iter(&self.runs).map(|it| context.get(it.objects())).buffered(PARALLEL_RUNS);
         for entry in &self.runs {
-            let reads = Arc::new(context.get(entry.objects()).await?);
+            let reads = Arc::new(bodies.try_next().await?.expect("each run is read"));
             let is_wanted = |segment| self.gone.binary_search(&segment).is_err();
             builder.add_run(&reads, &Run::open(&reads, entry.outline)?, is_wanted)?;
             let own = self.unposted.iter().filter(|it| entry.segments.contains(&it.segment.id));
@@ -52,17 +88,36 @@ impl Cover {
                 builder.add_postings(postings);
             }
         }
-        let summarize = |reads: &_, it: &_| Summary::of(reads, it, &context.shape.schema);
-        let mut summaries =
-            pin!(read_each(context, &self.segments, ahead(&self.segments), summarize));
-        while let Some(summary) = summaries.try_next().await? {
-            builder.add_segment(summary);
-        }
-        let built = context.pool.install(|| builder.finish())?;
-        let (body, outline) = (context.put(built.body).await?, context.put(built.outline).await?);
-        let (segments, posting_bytes) = (built.segments.into(), Some(built.posting_bytes));
-        Ok(RunEntry { outline, body, segments, posting_bytes })
+        store(context, builder).await
     }
+}
+
+async fn run_of(
+    context: &Context<'_>,
+    segments: Vec<(ObjectRef, Segment)>,
+    ahead: usize,
+) -> Result<RunEntry> {
+    let summarize = async |(object, segment)| {
+        context.read(object, |reads| Summary::of(reads, &segment, &context.shape.schema)).await
+    };
+    let mut summaries = pin!(stream::iter(segments).map(summarize).buffered(ahead));
+    let mut builder = RunBuilder::default();
+    while let Some(summary) = summaries.try_next().await? {
+        builder.add_segment(summary);
+    }
+    store(context, builder).await
+}
+
+async fn store(context: &Context<'_>, builder: RunBuilder) -> Result<RunEntry> {
+    let built = context.pool.install(|| builder.finish())?;
+    let (body, outline) = (context.put(built.body).await?, context.put(built.outline).await?);
+    let (segments, posting_bytes) = (built.segments.into(), Some(built.posting_bytes));
+    Ok(RunEntry { outline, body, segments, posting_bytes })
+}
+
+async fn open(context: &Context<'_>, entry: &SegmentEntry) -> Result<(ObjectRef, Segment)> {
+    let object = entry.segment;
+    Ok((object, context.read(object, |reads| Segment::open(reads, object)).await?))
 }
 
 /// What `compute` makes of each of `segments`, in their order. It reads so many `ahead`.
@@ -72,8 +127,8 @@ pub(super) fn read_each<T>(
     ahead: usize,
     compute: impl Fn(&Reads, &Segment) -> lakepin_blocks::Result<T> + Copy,
 ) -> impl Stream<Item = Result<T>> {
-    let read = move |&SegmentEntry { segment: object, .. }: &SegmentEntry| async move {
-        let segment = context.read(object, |reads| Segment::open(reads, object)).await?;
+    let read = move |entry| async move {
+        let (object, segment) = open(context, entry).await?;
         context.read(object, |reads| compute(reads, &segment)).await
     };
     stream::iter(segments).map(read).buffered(ahead)

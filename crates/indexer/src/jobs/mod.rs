@@ -63,7 +63,7 @@ pub enum Job {
     BuildKeys(BuildKeys),
     /// Merges one range of the keys of some runs. Yields a shard.
     MergeKeys(MergeKeys),
-    /// Builds a run of the directory. Yields its entry.
+    /// Builds runs of the directory. Yields their entries.
     Cover(Cover),
     /// Trains a tree for the directory of cells. Yields its object, if there are vectors.
     Train(Train),
@@ -159,7 +159,7 @@ impl Task {
                 let text_bytes = merge.inputs.iter().map(sizes::live_text_bytes).sum();
                 sizes::build_bytes(rows, self.dimensions, text_bytes)
             }
-            Job::Cover(cover) => cover.memory_bytes(),
+            Job::Cover(cover) => sizes::SCAN_BYTES + cover.memory_bytes(),
             Job::Train(train) => sizes::SCAN_BYTES + train.memory_bytes,
             Job::Enter(enter) => sizes::SCAN_BYTES + enter.memory_bytes(),
             Job::MergeShards(merge) => merge.memory_bytes(),

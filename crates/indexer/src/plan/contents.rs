@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Diff, Inventory};
 use lakepin_segment::Columns;
-use lakepin_version::{CellDirectory, FileEntry, RunEntry, SegmentEntry, Strays};
+use lakepin_version::{CellDirectory, Coming, FileEntry, RunEntry, SegmentEntry, Strays};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Files, StoredList};
@@ -89,8 +89,10 @@ impl Contents {
     }
 
     /// Brings the directories, the file lists and the ledger up to date, and returns their new objects.
-    pub fn write(&mut self) -> Vec<(ObjectRef, Bytes)> {
-        let segments: HashSet<_> = self.segments.iter().map(|entry| entry.segment.id).collect();
+    /// The directories keep what they have of the `coming` merges.
+    pub fn write(&mut self, coming: &[Coming]) -> Vec<(ObjectRef, Bytes)> {
+        let segments = self.segments.iter().chain(coming.iter().map(|coming| &coming.merged));
+        let segments: HashSet<_> = segments.map(|entry| entry.segment.id).collect();
         self.runs.retain(|run| run.segments.iter().any(|segment| segments.contains(segment)));
         for directory in &mut self.cells {
             directory.levels.retain(|level| level.segments.iter().any(|it| segments.contains(it)));

@@ -1,35 +1,37 @@
 //! Which segments and runs become a new run of the directory.
-//!
-//! A query looks into every run, so there should be few. A new run therefore takes in each run that
-//! is not much larger than all the smaller ones together. Sizes then grow geometrically, and a row
-//! is rewritten a few times for each size. Rewriting a run reads a few bytes a row.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_directory::MOST_RUN_ROWS;
 use lakepin_version::{RunEntry, SegmentEntry};
 
+use super::roster::{Roster, rows_of};
 use crate::jobs::Cover;
 
 /// A table with fewer segments than this has no use for a directory.
 const LEAST_TABLE_SEGMENTS: usize = 4;
-/// Asking one segment costs less than a run, and the version that publishes it.
+/// Asking one small segment costs less than a run, and the version that publishes it.
 const LEAST_NEW_SEGMENTS: usize = 2;
-/// A run is left alone if it has this many times the rows of all the smaller ones together.
-const GROWTH: u64 = 4;
+const LEAST_NEW_ROWS: u64 = 100_000;
 /// Every node mounts a run's outline, and gets it from a peer in one piece.
 const MOST_OUTLINE_BYTES: u64 = 16 << 20;
 /// An outline has no more than about this for each column of each segment.
 const OUTLINE_BYTES_A_COLUMN: u64 = 64;
 /// A run's owners each hold all of it, so a node's disk must have room for a few.
 const MOST_POSTING_BYTES: u64 = 2 << 30;
+/// Room for one random key a row. A job that finds more makes several runs.
+const KEY_BYTES_A_ROW: u64 = 48;
 
 /// An estimate of the memory that a segment adds to the building of a run.
 pub fn segment_memory_bytes(entry: &SegmentEntry) -> u64 {
-    // A few hashed keys a row, and the outline of the text.
-    32 * u64::from(entry.rows) + entry.text_bytes / 4 + postings_memory_bytes(entry)
+    KEY_BYTES_A_ROW * u64::from(entry.rows) + text_memory_bytes(entry)
+}
+
+/// The same for its texts alone: their outlines and their postings.
+pub fn text_memory_bytes(entry: &SegmentEntry) -> u64 {
+    entry.text_bytes / 4 + postings_memory_bytes(entry)
 }
 
 /// The same for its postings alone, which are held once as they come and once as they are joined.
@@ -72,149 +74,107 @@ impl Size {
         }
     }
 
-    fn of_run(run: &RunEntry, kept: &[&SegmentEntry]) -> Self {
-        let unposted = kept.iter().filter(|_| run.posting_bytes.is_none());
-        let unposted: u64 = unposted.map(|entry| postings_memory_bytes(entry)).sum();
+    fn of_run(run: &RunEntry, roster: &Roster) -> Self {
+        let unposted: u64 = unposted(run, roster).map(postings_memory_bytes).sum();
         Self {
-            rows: kept.iter().map(|entry| u64::from(entry.rows)).sum(),
+            rows: rows_of(roster.kept(&run.segments)),
             memory_bytes: run_memory_bytes(run) + unposted,
             outline_bytes: run.outline.size(),
             posting_bytes: run.posting_bytes.unwrap_or(unposted / 2),
         }
     }
 
-    /// Both together, if they fit one run. Anything fits alone.
-    fn joined(self, more: Self, limits: Limits) -> Option<Self> {
-        let sum = Self {
+    fn plus(self, more: Self) -> Self {
+        Self {
             rows: self.rows + more.rows,
             memory_bytes: self.memory_bytes + more.memory_bytes,
             outline_bytes: self.outline_bytes + more.outline_bytes,
             posting_bytes: self.posting_bytes + more.posting_bytes,
-        };
-        let fits = sum.rows <= MOST_RUN_ROWS.into()
-            && sum.memory_bytes <= limits.memory_bytes
-            && sum.outline_bytes <= MOST_OUTLINE_BYTES
-            && sum.posting_bytes <= MOST_POSTING_BYTES;
-        (fits || self.memory_bytes == 0).then_some(sum)
+        }
+    }
+
+    fn fits(self, limits: Limits) -> bool {
+        self.rows <= MOST_RUN_ROWS.into()
+            && self.memory_bytes <= limits.memory_bytes
+            && self.outline_bytes <= MOST_OUTLINE_BYTES
+            && self.posting_bytes <= MOST_POSTING_BYTES
     }
 }
 
-/// A job that is being put together.
-#[derive(Clone, Default)]
-struct Draft {
-    job: Cover,
-    size: Size,
-}
-
-/// The jobs that a table with these `segments` and `runs` calls for. They leave out the segments, and
-/// the runs by the ids of their outlines, that are `busy` in other jobs.
+/// The jobs that a table with this `roster` and these `runs` calls for. They leave out the segments,
+/// and the runs by the ids of their outlines, that are `busy` in other jobs. New segments get jobs of
+/// their own, since queries visit each until it has a run.
 pub fn covers(
-    segments: &[SegmentEntry],
+    roster: &Roster,
     runs: &[RunEntry],
     busy: &HashSet<ObjectId>,
     limits: Limits,
 ) -> Vec<Cover> {
-    if segments.len() < LEAST_TABLE_SEGMENTS {
+    if roster.segments().len() < LEAST_TABLE_SEGMENTS {
         return Vec::new();
     }
-    let covered: HashSet<&ObjectId> = runs.iter().flat_map(|run| run.segments.iter()).collect();
-    let is_new = |id: &ObjectId| !covered.contains(id) && !busy.contains(id);
-    let mut new = segments.iter().filter(|entry| is_new(&entry.segment.id)).collect_vec();
-    if new.len() < LEAST_NEW_SEGMENTS {
-        new.clear();
+    let covered = runs.iter().flat_map(|run| run.segments.iter()).chain(busy);
+    let mut lots = roster.lots_without(covered.copied());
+    if let [lot] = &lots[..]
+        && lot.len() < LEAST_NEW_SEGMENTS
+        && rows_of(lot) < LEAST_NEW_ROWS
+    {
+        lots.clear();
     }
-    let (mut jobs, mut draft) = (Vec::new(), Draft::default());
-    for entry in new {
-        let size = Size::of_segment(entry, limits);
-        match draft.size.joined(size, limits) {
-            Some(joined) => draft.size = joined,
-            None => {
-                jobs.push(std::mem::replace(&mut draft, Draft { size, ..Draft::default() }).job)
-            }
+    let mut jobs = lots.into_iter().flat_map(|lot| first_runs(lot, limits)).collect_vec();
+
+    let fit_together = |runs: &[&RunEntry]| {
+        let sizes = runs.iter().map(|run| Size::of_run(run, roster));
+        sizes.fold(Size::default(), Size::plus).fits(limits)
+    };
+    let job = |runs: Vec<&RunEntry>| {
+        let segments = runs.iter().flat_map(|run| run.segments.iter().copied());
+        Cover {
+            gone: segments.filter(|id| !roster.has(id)).sorted().collect(),
+            segments: Vec::new(),
+            unposted: runs.iter().flat_map(|run| unposted(run, roster)).copied().collect(),
+            runs: runs.into_iter().cloned().collect(),
         }
-        draft.job.segments.push(*entry);
-    }
-    let entries = segments.iter().map(|entry| (entry.segment.id, entry)).collect();
+    };
     let free = runs.iter().filter(|run| !busy.contains(&run.outline.id));
-    jobs.extend(with_runs(draft, free, &entries, limits));
+    let is_old = |run: &RunEntry| run.posting_bytes.is_none();
+    jobs.extend(
+        roster.merges(free, |run| &run.segments, fit_together, is_old).into_iter().map(job),
+    );
     jobs
 }
 
-/// `draft` with the smallest of `runs` that should join it, and a job for each other run that is
-/// mostly out of date or lacks postings.
-fn with_runs<'a>(
-    mut draft: Draft,
-    runs: impl Iterator<Item = &'a RunEntry>,
-    entries: &HashMap<ObjectId, &SegmentEntry>,
-    limits: Limits,
-) -> Vec<Cover> {
-    let gone = |run: &'a RunEntry| run.segments.iter().filter(|id| !entries.contains_key(id));
-    let kept = |run: &'a RunEntry| run.segments.iter().filter_map(|id| entries.get(id).copied());
-    let size = |run: &'a RunEntry| Size::of_run(run, &kept(run).collect_vec());
-    let runs = runs.sorted_by_cached_key(|run| size(run).rows).collect_vec();
-    let (mut taken, new_rows) = (0, draft.size.rows);
-    for (index, size) in runs.iter().map(|run| size(run)).enumerate() {
-        let Some(joined) = draft.size.joined(size, limits) else { break };
-        if size.rows <= GROWTH * draft.size.rows {
-            taken = index + 1;
+/// The jobs for `new` segments. Any segment fits alone.
+fn first_runs(new: Vec<SegmentEntry>, limits: Limits) -> Vec<Cover> {
+    let (mut jobs, mut size) = (Vec::<Cover>::new(), Size::default());
+    for entry in new {
+        let own = Size::of_segment(&entry, limits);
+        size = size.plus(own);
+        match jobs.last_mut().filter(|_| size.fits(limits)) {
+            Some(job) => job.segments.push(entry),
+            None => {
+                jobs.push(Cover { segments: vec![entry], ..Cover::default() });
+                size = own;
+            }
         }
-        draft.size = joined;
-    }
-    let lacks_postings = |run: &RunEntry| run.posting_bytes.is_none();
-    let job_of = |runs: &[&'a RunEntry], segments| Cover {
-        runs: runs.iter().map(|run| (*run).clone()).collect(),
-        gone: runs.iter().flat_map(|run| gone(run)).copied().sorted().collect(),
-        segments,
-        unposted: runs
-            .iter()
-            .filter(|it| lacks_postings(it))
-            .flat_map(|it| kept(it))
-            .copied()
-            .collect(),
-    };
-    let is_outdated = |run| lacks_postings(run) || 2 * gone(run).count() > run.segments.len();
-    let outdated = runs[taken..].iter().filter(|run| is_outdated(run));
-    let mut jobs = outdated.map(|run| job_of(&[run], Vec::new())).collect_vec();
-    // Queries visit each new segment until it has a run, so none waits for a long merge.
-    let merged_rows: u64 = runs[..taken].iter().map(|run| size(run).rows).sum();
-    if new_rows > 0 && merged_rows > GROWTH * GROWTH * new_rows {
-        jobs.push(job_of(&[], std::mem::take(&mut draft.job.segments)));
-    }
-    if taken > 0 || !draft.job.segments.is_empty() {
-        jobs.push(job_of(&runs[..taken], draft.job.segments));
     }
     jobs
+}
+
+/// The segments that `run` keeps, if it lacks their postings.
+fn unposted<'a>(run: &'a RunEntry, roster: &'a Roster) -> impl Iterator<Item = &'a SegmentEntry> {
+    roster.kept(&run.segments).filter(|_| run.posting_bytes.is_none())
 }
 
 #[cfg(test)]
-pub(super) mod tests {
-    use lakepin_blocks::{Block, ObjectRef};
-
+mod tests {
     use super::*;
-
-    pub fn object(bytes: u64) -> ObjectRef {
-        ObjectRef { id: ObjectId::random(), header: Block { offset: bytes, len: 0 } }
-    }
-
-    pub fn segment(rows: u32) -> SegmentEntry {
-        let (segment, mask) = (object(0), None);
-        let (row_map, fingerprints) = (segment, segment);
-        SegmentEntry {
-            segment,
-            row_map,
-            mask,
-            fingerprints,
-            rows,
-            live: rows,
-            text_bytes: 0,
-            is_format_2: true,
-        }
-    }
+    use crate::plan::roster::tests::{object, roster, segment};
 
     /// Runs jobs until none is left, and returns how many segments they wrote.
     fn settle(segments: &[SegmentEntry], runs: &mut Vec<RunEntry>, limits: Limits) -> usize {
         let mut written = 0;
-        while let Some(job) = covers(segments, runs, &HashSet::new(), limits).pop() {
+        while let Some(job) = covers(&roster(segments), runs, &HashSet::new(), limits).pop() {
             let is_alone = job.runs.len() + job.segments.len() == 1;
             assert!(is_alone || job.memory_bytes() <= limits.memory_bytes);
             runs.retain(|run| !job.runs.contains(run));
@@ -266,7 +226,7 @@ pub(super) mod tests {
             settle(half, &mut own, limits);
             runs.extend(own);
         }
-        let jobs = covers(&segments, &runs, &HashSet::new(), limits);
+        let jobs = covers(&roster(&segments), &runs, &HashSet::new(), limits);
         let inputs = jobs.iter().map(|job| (job.segments.len(), job.runs.len())).collect_vec();
         assert_eq!(inputs, [(2, 0), (0, 2)]);
     }
@@ -278,7 +238,9 @@ pub(super) mod tests {
         let mut runs = Vec::new();
         settle(&segments, &mut runs, limits);
         runs[0].posting_bytes = None;
-        let [job] = &covers(&segments[1..], &runs, &HashSet::new(), limits)[..] else { panic!() };
+        let [job] = &covers(&roster(&segments[1..]), &runs, &HashSet::new(), limits)[..] else {
+            panic!()
+        };
         assert_eq!((&job.runs, &job.unposted[..]), (&runs, &segments[1..]));
         assert_eq!(settle(&segments[1..], &mut runs, limits), 9);
     }

@@ -3,7 +3,7 @@
 //! New segments become a new level at once, so that queries need not visit them. Levels then merge as
 //! runs do. The tree is trained again when the table has changed by about its own size.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
@@ -12,11 +12,10 @@ use lakepin_segment::VectorColumn;
 use lakepin_segment::vector::Coverage;
 use lakepin_version::{CellDirectory, Level, SegmentEntry};
 
+use super::roster::{Roster, rows_of};
 use super::sizes::groups;
 use crate::jobs::{Enter, MergeShards, Train};
 
-/// A level is left alone if it has this many times the rows of all the smaller ones together.
-const GROWTH: u64 = 4;
 /// For estimates: few tables have smaller cells on average.
 const CELL_ROWS: u64 = 64;
 /// One task enters no more rows, so that many indexers share a large table.
@@ -40,49 +39,26 @@ pub enum Step {
     Merge(Vec<Level>),
 }
 
-/// The steps that a table with these `segments` and this `directory` calls for. They leave out the
+/// The steps that a table with this `roster` and this `directory` calls for. They leave out the
 /// segments and the levels that are `busy`.
 pub fn steps(
-    segments: &[SegmentEntry],
+    roster: &Roster,
     directory: Option<&CellDirectory>,
     busy: &HashSet<ObjectId>,
 ) -> Vec<Step> {
-    let whole = Coverage::whole(segments.len(), rows_of(segments));
+    let whole = Coverage::whole(roster.segments().len(), rows_of(roster.segments()));
     let Some(directory) = directory else {
         return Vec::from_iter(whole.favours_directory().then_some(Step::Train));
     };
     let mut steps = Vec::from_iter((directory.rows_until_training == 0).then_some(Step::Train));
-    let covered: HashSet<_> = directory.segments().collect();
-    let is_new =
-        |entry: &&SegmentEntry| [&covered, busy].iter().all(|it| !it.contains(&entry.segment.id));
-    let new = segments.iter().filter(is_new).copied().collect_vec();
-    steps.extend((!new.is_empty()).then_some(Step::Enter(new)));
-
-    let rows: HashMap<_, _> =
-        segments.iter().map(|it| (it.segment.id, u64::from(it.rows))).collect();
-    let kept =
-        |level: &Level| level.segments.iter().filter_map(|id| rows.get(id).copied()).collect_vec();
+    let new = roster.lots_without(directory.segments().chain(busy.iter().copied()));
+    steps.extend(new.into_iter().map(Step::Enter));
     let free = directory.levels.iter().filter(|level| !busy.contains(&level.id()));
-    let levels = free.sorted_by_cached_key(|level| kept(level).iter().sum::<u64>()).collect_vec();
-    let (mut taken, mut smaller) = (0, 0);
-    for (index, level) in levels.iter().enumerate() {
-        let own: u64 = kept(level).iter().sum();
-        if index > 0 && own <= GROWTH * smaller {
-            taken = index + 1;
-        }
-        smaller += own;
-    }
+    let merges = roster.merges(free, |level| &level.segments, |_| true, |_| false);
     steps.extend(
-        (taken > 0).then(|| Step::Merge(levels[..taken].iter().copied().cloned().collect())),
+        merges.into_iter().map(|levels| Step::Merge(levels.into_iter().cloned().collect())),
     );
-    let outdated =
-        levels[taken..].iter().filter(|level| 2 * kept(level).len() < level.segments.len());
-    steps.extend(outdated.map(|level| Step::Merge(vec![(*level).clone()])));
     steps
-}
-
-pub fn rows_of(segments: &[SegmentEntry]) -> u64 {
-    segments.iter().map(|entry| u64::from(entry.rows)).sum()
 }
 
 /// An estimate of the codes of so many rows' cells.
@@ -178,7 +154,7 @@ mod tests {
     use lakepin_segment::vector::Metric;
 
     use super::*;
-    use crate::plan::cover::tests::{object, segment};
+    use crate::plan::roster::tests::{object, roster, segment};
 
     fn level(segments: Vec<ObjectId>, shards: usize) -> Level {
         Level {
@@ -202,7 +178,7 @@ mod tests {
     /// Carries out steps until none is left, and returns how many segments they wrote.
     fn settle(segments: &[SegmentEntry], directory: &mut CellDirectory) -> usize {
         let (kept, mut written) = (segments.iter().map(|entry| entry.segment.id).collect_vec(), 0);
-        while let Some(step) = steps(segments, Some(directory), &HashSet::new()).pop() {
+        while let Some(step) = steps(&roster(segments), Some(directory), &HashSet::new()).pop() {
             let mut ids = match step {
                 Step::Train => unreachable!("no row was counted"),
                 Step::Enter(new) => new.iter().map(|entry| entry.segment.id).collect_vec(),
@@ -236,7 +212,7 @@ mod tests {
     #[test]
     fn only_a_table_that_gains_by_it_gets_a_directory() {
         let plan = |count, rows| {
-            steps(&(0..count).map(|_| segment(rows)).collect_vec(), None, &HashSet::new())
+            steps(&roster(&(0..count).map(|_| segment(rows)).collect_vec()), None, &HashSet::new())
         };
         assert!(plan(2, 1_000_000).is_empty() && plan(300, 100).is_empty());
         assert_eq!([plan(20, 1_000_000), plan(300, 1_000)], [[Step::Train], [Step::Train]]);

@@ -7,5 +7,6 @@ pub mod history;
 pub mod ledger;
 pub mod levels;
 pub mod matching;
+pub mod roster;
 pub mod shape;
 pub mod sizes;

@@ -17,6 +17,8 @@ pub const FRESH_TASK_ROWS: u64 = 250_000;
 const FRESH_TASKS: u64 = 128;
 /// How many segments of one tier make one of the next.
 const FAN_IN: usize = 8;
+/// A large table lets up to this many wait, if one merge then makes them a segment that is done growing.
+const MOST_FAN_IN: usize = 64;
 /// Fewer segments than this are not worth a merge.
 const LEAST_FAN_IN: usize = 3;
 /// Segments below this size share the lowest tier.
@@ -136,10 +138,15 @@ impl Size {
 ///
 /// Segments of like size merge, oldest first, once they number [`FAN_IN`] or fill a segment. One
 /// that is mostly dead and has no such company is rewritten alone.
+///
+/// Each merge indexes its rows again, and query nodes download them again. So where the table has
+/// many segments anyway, small ones wait until a single merge is all that they need.
 pub fn merges(segments: &[Size], most_rows: u64) -> Vec<Vec<usize>> {
     let tier =
         |index: &usize| (segments[*index].live / LOWEST_TIER_ROWS).checked_ilog(FAN_IN as u64);
-    let can_grow = |index: &usize| segments[*index].live <= most_rows / LEAST_FAN_IN as u64;
+    let grown_rows = most_rows / LEAST_FAN_IN as u64;
+    let can_grow = |index: &usize| segments[*index].live <= grown_rows;
+    let most_waiting = (segments.len() / 2).min(MOST_FAN_IN) as u64;
     let growing = (0..segments.len()).filter(can_grow).sorted_by_key(tier);
     let mut merges = Vec::new();
     for (_, peers) in &growing.chunk_by(tier) {
@@ -151,7 +158,9 @@ pub fn merges(segments: &[Size], most_rows: u64) -> Vec<Vec<usize>> {
             }
             group.push(index);
             group_rows += segments[index].live;
-            if group.len() == FAN_IN {
+            let waits = group_rows <= grown_rows
+                && group_rows * most_waiting > grown_rows * group.len() as u64;
+            if group.len() >= FAN_IN && !waits {
                 merges.push(std::mem::take(&mut group));
                 group_rows = 0;
             }
@@ -239,6 +248,16 @@ mod tests {
             println!("{most_segments} segments at most, {rewrites:.1} rewrites a row");
             assert!(rewrites < 5.0, "{runs:?}");
         }
+    }
+
+    #[test]
+    fn a_large_table_rewrites_its_new_rows_once() {
+        let size = |rows| Size { rows, live: rows };
+        let plan = |old, new| {
+            let segments = [vec![size(8_000_000); old], vec![size(200_000); new]].concat();
+            merges(&segments, 16_000_000).iter().map(Vec::len).collect_vec()
+        };
+        assert_eq!([plan(125, 26), plan(125, 30), plan(12, 10)], [vec![], vec![27], vec![8]]);
     }
 
     #[test]

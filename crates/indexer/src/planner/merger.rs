@@ -9,9 +9,8 @@ use futures::FutureExt;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_version::{Coming, SegmentEntry};
-use tokio::task::JoinSet;
-use tracing::Instrument;
 
+use super::chores::{Chores, Ended};
 use super::tasks::Tasks;
 use crate::jobs::{Built, Job, Merge, Rebase};
 use crate::plan::contents::Contents;
@@ -21,8 +20,6 @@ use crate::{Error, Result};
 
 /// The most merges that are under way at once.
 const MOST_MERGES: usize = 64;
-/// How long the inputs of a merge that failed are left alone.
-pub const RETRY_PAUSE: Duration = Duration::from_secs(15);
 /// Query nodes copy a segment of up to this size in the time that any new version waits for them.
 const LARGEST_UNANNOUNCED_BYTES: u64 = 128 << 20;
 /// How fast they are taken to copy a larger one, beside their other work.
@@ -31,21 +28,17 @@ const COPY_BYTES_PER_SECOND: f64 = 100e6;
 /// The merges under way.
 #[derive(Default)]
 pub struct Merger {
-    running: JoinSet<Finished>,
-    /// The inputs of those merges.
-    busy: HashSet<ObjectId>,
+    chores: Chores<Plan, SegmentEntry>,
     /// The merges that are finished, and wait for query nodes to copy them.
     pub announced: Vec<Coming>,
 }
 
-/// A merge that has ended.
-pub struct Finished {
+/// What a merge was started with.
+pub struct Plan {
     /// The inputs as they were when their rows were last looked at.
     inputs: Vec<SegmentEntry>,
     /// The version that they were then part of.
     seen: Arc<Contents>,
-    /// The segment that holds those rows, unless the merge failed.
-    merged: Option<SegmentEntry>,
     was_rebased: bool,
     tasks: Tasks,
 }
@@ -55,7 +48,7 @@ impl Merger {
     pub fn start(&mut self, contents: &Arc<Contents>, new_tasks: impl Fn() -> Tasks) {
         let sizing = new_tasks();
         let most_rows = sizing.largest_task_rows().min(sizing.shape.max_segment_rows.into());
-        let is_free = |entry: &&SegmentEntry| !self.busy.contains(&entry.segment.id);
+        let is_free = |entry: &&SegmentEntry| !self.chores.busy().contains(&entry.segment.id);
         let free = contents.segments.iter().filter(is_free).collect_vec();
         let dimensions = sizing.dimensions.estimate(&sizing.shape.columns);
         let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
@@ -78,17 +71,17 @@ impl Merger {
         if groups.is_empty() && !busy.any(is_old) {
             groups.extend(free.iter().position(|entry| is_old(entry)).map(|index| vec![index]));
         }
-        for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.running.len())) {
+        for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.chores.count())) {
             let inputs = group.into_iter().map(|index| *free[index]).collect_vec();
             let (seen, tasks) = (contents.clone(), new_tasks());
             let work = merge(inputs.clone(), seen.clone(), tasks.clone());
-            self.spawn(Finished { inputs, seen, merged: None, was_rebased: false, tasks }, work);
+            self.spawn(Plan { inputs, seen, was_rebased: false, tasks }, work);
         }
     }
 
     /// The next merge to end, or `None` if none is under way.
-    pub async fn next(&mut self) -> Option<Result<Finished>> {
-        Some(self.running.join_next().await?.map_err(Error::from))
+    pub async fn next(&mut self) -> Option<Result<Ended<Plan, SegmentEntry>>> {
+        self.chores.next().await
     }
 
     /// Returns `contents` with a merged segment in place of its inputs, and the batch to publish it
@@ -100,39 +93,38 @@ impl Merger {
     /// they do so again, it is rebased while the versions wait, or a busy table would never merge.
     pub async fn adopt(
         &mut self,
-        finished: Finished,
+        Ended { plan, made, .. }: Ended<Plan, SegmentEntry>,
         contents: &Arc<Contents>,
         fresh_tasks: impl Fn() -> Tasks,
     ) -> Result<Option<(Contents, Vec<Arc<Batch>>)>> {
-        let ids: HashSet<ObjectId> = finished.inputs.iter().map(|entry| entry.segment.id).collect();
-        self.busy.retain(|id| !ids.contains(id));
+        let ids: HashSet<ObjectId> = plan.inputs.iter().map(|entry| entry.segment.id).collect();
         let is_input = |entry: &SegmentEntry| ids.contains(&entry.segment.id);
         let inputs =
             contents.segments.iter().filter(|entry| is_input(entry)).copied().collect_vec();
         let announcement = self.announced.extract_if(.., |one| ids.contains(&one.inputs[0])).last();
-        let Some(merged) = finished.merged.filter(|_| !inputs.is_empty()) else {
+        let Some(merged) = made.filter(|_| !inputs.is_empty()) else {
             return Ok(None);
         };
-        let input_ids = finished.inputs.iter().map(|entry| entry.segment.id).collect();
+        let input_ids = plan.inputs.iter().map(|entry| entry.segment.id).collect();
         let mut coming = Coming { merged, inputs: input_ids };
         if announcement.is_none()
-            && let Some(notice) = notice(&finished.tasks, merged.segment.size())
+            && let Some(notice) = notice(&plan.tasks, merged.segment.size())
         {
             self.announced.push(coming);
-            self.spawn(finished, tokio::time::sleep(notice).map(move |()| Ok(merged)));
+            self.spawn(plan, tokio::time::sleep(notice).map(move |()| Ok(merged)));
             return Ok(None);
         }
-        let mut batches = vec![finished.tasks.batch.clone()];
-        if inputs != finished.inputs {
-            tracing::debug!(again = finished.was_rebased, "rows died or moved during a merge");
-            let finder = finished.tasks.planner.row_finder(merged.row_map).await?;
-            let gone = finished.seen.files_gone_in(contents, finder.files());
-            let gone_rows = finished.seen.live_rows_in(&gone);
+        let mut batches = vec![plan.tasks.batch.clone()];
+        if inputs != plan.inputs {
+            tracing::debug!(again = plan.was_rebased, "rows died or moved during a merge");
+            let finder = plan.tasks.planner.row_finder(merged.row_map).await?;
+            let gone = plan.seen.files_gone_in(contents, finder.files());
+            let gone_rows = plan.seen.live_rows_in(&gone);
             let job = Job::Rebase(Rebase { merged, inputs: inputs.clone(), gone, gone_rows });
-            if !finished.was_rebased {
+            if !plan.was_rebased {
                 self.announced.extend(announcement);
-                let (seen, tasks) = (contents.clone(), finished.tasks.clone());
-                let again = Finished { inputs, seen, merged: None, was_rebased: true, ..finished };
+                let (seen, tasks) = (contents.clone(), plan.tasks.clone());
+                let again = Plan { inputs, seen, was_rebased: true, ..plan };
                 self.spawn(again, async move { tasks.run(job).await });
                 return Ok(None);
             }
@@ -143,11 +135,8 @@ impl Merger {
         let mut next = Contents::clone(contents);
         coming.replace_inputs(&mut next.segments);
         if inputs.iter().any(|entry| contents.strays.contains_key(&entry.segment.id)) {
-            let vectors = finished.tasks.vectors_of(&merged).await?;
-            finished
-                .tasks
-                .settle_dimensions(&mut next, [(merged.segment.id, vectors)].into())
-                .await?;
+            let vectors = plan.tasks.vectors_of(&merged).await?;
+            plan.tasks.settle_dimensions(&mut next, [(merged.segment.id, vectors)].into()).await?;
         }
         if next.live_rows() != contents.live_rows() {
             return Err(Error::Bug("a merged segment has other rows than its inputs".into()));
@@ -158,18 +147,11 @@ impl Merger {
 
     fn spawn(
         &mut self,
-        finished: Finished,
+        plan: Plan,
         work: impl Future<Output = Result<SegmentEntry>> + Send + 'static,
     ) {
-        self.busy.extend(finished.inputs.iter().map(|entry| entry.segment.id));
-        let run = async move {
-            let merged = work.await.inspect_err(|error| tracing::warn!(%error, "a merge failed"));
-            if merged.is_err() {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            Finished { merged: merged.ok(), ..finished }
-        };
-        self.running.spawn(run.in_current_span());
+        let inputs = plan.inputs.iter().map(|entry| entry.segment.id).collect();
+        self.chores.start("merge segments", inputs, plan, work);
     }
 }
 

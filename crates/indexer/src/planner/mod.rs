@@ -7,6 +7,7 @@
 mod alter;
 mod backfill;
 mod base;
+mod chores;
 mod coverer;
 mod dimensions;
 mod keys;
@@ -87,8 +88,8 @@ impl Planner {
 
     /// How far the work under way has come.
     pub fn progress(&self) -> Progress {
-        let (rows_done, rows) = self.exchange.rows(Urgency::Fresh);
-        let (background_rows_done, background_rows) = self.exchange.rows(Urgency::Background);
+        let (rows_done, rows) = self.exchange.rows(|it| it == Urgency::Fresh);
+        let (background_rows_done, background_rows) = self.exchange.rows(|it| it != Urgency::Fresh);
         Progress { rows_done, rows, background_rows_done, background_rows }
     }
 

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use lakepin_lake::{Inventory, Manifest, Table};
 use lakepin_version::{Definition, Root};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -33,6 +33,7 @@ use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::contents::Contents;
 use crate::plan::history::since;
+use crate::plan::roster::Roster;
 use crate::plan::shape::Shape;
 use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::work::Batch;
@@ -49,6 +50,8 @@ const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 /// More new snapshots than this are covered by one transition, and the others get their versions
 /// later.
 const MOST_TRANSITIONS_AT_ONCE: usize = 16;
+/// Each run or level takes a version to publish, so a busy table's new segments are gathered for this long.
+const ROUND_PAUSE: Duration = Duration::from_secs(3);
 
 /// What a pipeline builds, and for whom.
 pub struct Pipeline {
@@ -184,7 +187,8 @@ impl Pipeline {
         let mut ready = std::pin::pin!(ready);
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
-        let mut registrar = Registrar::default();
+        let (mut registrar, mut roster) = (Registrar::default(), Arc::<Roster>::default());
+        let mut next_round = None;
         let tasks = |version: &PlannedVersion, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
         };
@@ -206,10 +210,13 @@ impl Pipeline {
                 }
                 Some(batch) = key_merger.adopt_next(&keys) => batches.push(batch?),
                 Some(finished) = coverer.next() => {
-                    batches.extend(coverer.adopt(finished?, &mut version.contents));
+                    batches.extend(Coverer::adopt(finished?, &mut version.contents));
                 }
                 Some(finished) = registrar.next() => {
                     batches.extend(registrar.adopt(finished?, &mut version.contents));
+                }
+                () = sleep_until(next_round.unwrap_or_else(Instant::now)), if next_round.is_some() => {
+                    next_round = None;
                 }
                 Some(finished) = merger.next() => {
                     let fresh = || tasks(&version, Urgency::Fresh);
@@ -234,8 +241,13 @@ impl Pipeline {
                 latest.send_replace(version.contents.clone());
                 self.planner.note_sealed(&version.contents);
             }
-            coverer.start(&version.contents, || tasks(&version, Urgency::Background));
-            registrar.start(&version.contents, || tasks(&version, Urgency::Background));
+            if next_round.is_none() {
+                roster = Arc::new(version.roster(&roster));
+                let tasks = |urgency| tasks(&version, urgency);
+                let has_begun = coverer.start(&roster, &version.contents.runs, tasks)
+                    | registrar.start(&roster, &version.contents, tasks);
+                next_round = has_begun.then(|| Instant::now() + ROUND_PAUSE);
+            }
             // A merged segment would lack a dropped column that the version still serves.
             if version.root.columns == self.shape.columns {
                 merger.start(&version.contents, || tasks(&version, Urgency::Background));

@@ -1,7 +1,6 @@
 //! Keeps the directory of cells up to date beside the fresh work. Like a run, it says nothing that a
 //! later commit could make false, so what is built goes into whatever version is newest by then.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -9,137 +8,113 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_segment::VectorColumn;
 use lakepin_version::{CellDirectory, Level, SegmentEntry};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
-use tracing::Instrument;
 
-use super::coverer::ROUND_PAUSE;
-use super::merger::{RETRY_PAUSE, notice};
+use super::chores::{Chores, Ended};
+use super::merger::notice;
 use super::tasks::Tasks;
 use crate::jobs::Job;
+use crate::machine::Urgency;
 use crate::plan::contents::Contents;
-use crate::plan::levels::{Sizing, Step, rows_of, steps};
+use crate::plan::levels::{Sizing, Step, steps};
+use crate::plan::roster::{Roster, rows_of};
 use crate::work::Batch;
 use crate::{Error, Result};
+
+const WHAT: &str = "build the directory of cells";
 
 /// The steps that are under way.
 #[derive(Default)]
 pub struct Registrar {
-    /// `None` ends the pause between two rounds.
-    running: JoinSet<Option<Finished>>,
-    /// The segments and levels that those steps read, and a name for each column that is in training.
-    busy: HashSet<ObjectId>,
-    is_pausing: bool,
+    /// Each makes the directory with its new level alone. Their inputs are segments, levels, and a
+    /// name for each column that is in training.
+    chores: Chores<Plan, CellDirectory>,
     /// What is finished, and waits for query nodes to mount it.
     pub announced: Vec<CellDirectory>,
 }
 
-/// A step that has ended.
-pub struct Finished {
-    inputs: Vec<ObjectId>,
-    /// The directory with the new level alone, unless the step failed.
-    made: Option<CellDirectory>,
-    is_trained: bool,
-    entered_rows: u64,
+/// What a step was started with.
+pub struct Plan {
+    is_training: bool,
+    /// The rows that it enters, without those that a merge has only moved.
+    new_rows: u64,
     tasks: Tasks,
 }
 
 impl Registrar {
-    /// Starts the steps that `contents` call for, each with `new_tasks`.
-    pub fn start(&mut self, contents: &Arc<Contents>, new_tasks: impl Fn() -> Tasks) {
-        if self.is_pausing {
-            return;
-        }
-        for &column in &new_tasks().shape.columns.vectors {
+    /// Starts the steps that `contents` need for `roster`, each with `new_tasks`. Says whether there are any.
+    pub fn start(
+        &mut self,
+        roster: &Arc<Roster>,
+        contents: &Contents,
+        new_tasks: impl Fn(Urgency) -> Tasks,
+    ) -> bool {
+        // All columns plan first, since they enter the same segments.
+        let mut planned = Vec::new();
+        for &column in &new_tasks(Urgency::Background).shape.columns.vectors {
             let Some(&dimensions) = contents.dimensions.0.get(&column.field) else { continue };
             let is_current =
                 |it: &&CellDirectory| (it.column, it.dimensions) == (column, dimensions);
             let directory = contents.cells.iter().find(is_current);
-            for step in steps(&contents.segments, directory, &self.busy) {
-                let (inputs, entered_rows) = match &step {
-                    Step::Train => (vec![ObjectId::derived(column.field)], 0),
-                    Step::Enter(new) => {
-                        (new.iter().map(|it| it.segment.id).collect(), rows_of(new))
-                    }
-                    Step::Merge(levels) => (levels.iter().map(Level::id).collect(), 0),
-                };
-                if !self.busy.contains(&inputs[0]) {
-                    let (is_trained, tasks) = (step == Step::Train, new_tasks());
-                    let work = carry_out(
-                        step,
-                        (column, dimensions),
-                        directory.cloned(),
-                        contents.clone(),
-                        tasks.clone(),
-                    );
-                    self.spawn(
-                        Finished { inputs, made: None, is_trained, entered_rows, tasks },
-                        work,
-                    );
-                    self.is_pausing = true;
+            let steps = steps(roster, directory, self.chores.busy()).into_iter();
+            planned.extend(steps.map(|step| (step, (column, dimensions), directory)));
+        }
+        let before = self.chores.count();
+        for (step, column, directory) in planned {
+            let training = ObjectId::derived(column.0.field);
+            let (inputs, urgency, new_rows) = match &step {
+                Step::Train if self.chores.busy().contains(&training) => continue,
+                Step::Train => (vec![training], Urgency::Background, 0),
+                Step::Enter(new) => {
+                    let served = new.iter().filter(|entry| contents.segments.contains(entry));
+                    (new.iter().map(|it| it.segment.id).collect(), Urgency::Prompt, rows_of(served))
                 }
-            }
+                Step::Merge(levels) => {
+                    let rows = levels.iter().map(|level| roster.rows(&level.segments)).sum();
+                    (levels.iter().map(Level::id).collect(), Urgency::of_directory(rows), 0)
+                }
+            };
+            let plan =
+                Plan { is_training: step == Step::Train, new_rows, tasks: new_tasks(urgency) };
+            let work =
+                carry_out(step, column, directory.cloned(), roster.clone(), plan.tasks.clone());
+            self.chores.start(WHAT, inputs, plan, work);
         }
-        if self.is_pausing {
-            self.running.spawn(sleep(ROUND_PAUSE).map(|()| None));
-        }
+        self.chores.count() > before
     }
 
-    /// The next thing to end, or `None` if nothing is under way.
-    pub async fn next(&mut self) -> Option<Result<Option<Finished>>> {
-        Some(self.running.join_next().await?.map_err(Error::from))
+    /// The next step to end, or `None` if none is under way.
+    pub async fn next(&mut self) -> Option<Result<Ended<Plan, CellDirectory>>> {
+        self.chores.next().await
     }
 
     /// Puts what a step made into `contents` in place of its inputs, and returns the batch to publish
     /// it with. A large level is first only announced, since queries would wait too long for it.
     pub fn adopt(
         &mut self,
-        finished: Option<Finished>,
+        Ended { inputs, plan, made }: Ended<Plan, CellDirectory>,
         contents: &mut Arc<Contents>,
     ) -> Option<Arc<Batch>> {
-        let Some(mut finished) = finished else {
-            self.is_pausing = false;
-            return None;
-        };
-        self.busy.retain(|id| !finished.inputs.contains(id));
-        let made = finished.made.take()?;
+        let made = made?;
         let was_announced = self.announced.extract_if(.., |it| *it == made).count() > 0;
         let stripe_bytes = made.shards_of(0).map(ObjectRef::size).sum();
-        if let Some(notice) = notice(&finished.tasks, stripe_bytes).filter(|_| !was_announced) {
+        if let Some(notice) = notice(&plan.tasks, stripe_bytes).filter(|_| !was_announced) {
             self.announced.push(made.clone());
-            self.spawn(finished, sleep(notice).map(|()| Ok(Some(made))));
+            self.chores.start(WHAT, inputs, plan, sleep(notice).map(|()| Ok(made)));
             return None;
         }
         let cells = &mut Arc::make_mut(contents).cells;
-        if finished.is_trained {
+        if plan.is_training {
             cells.retain(|old| old.column.field != made.column.field);
             cells.push(made);
         } else {
             let directory = cells.iter_mut().find(|directory| directory.tree == made.tree)?;
-            directory.levels.retain(|level| !finished.inputs.contains(&level.id()));
+            directory.levels.retain(|level| !inputs.contains(&level.id()));
             directory.levels.extend(made.levels);
             directory.rows_until_training =
-                directory.rows_until_training.saturating_sub(finished.entered_rows);
+                directory.rows_until_training.saturating_sub(plan.new_rows);
         }
-        Some(finished.tasks.batch)
-    }
-
-    fn spawn(
-        &mut self,
-        finished: Finished,
-        work: impl Future<Output = Result<Option<CellDirectory>>> + Send + 'static,
-    ) {
-        self.busy.extend(&finished.inputs);
-        let run = async move {
-            let warn =
-                |error: &Error| tracing::warn!(%error, "cannot build the directory of cells");
-            let made = work.await.inspect_err(warn).ok().flatten();
-            if made.is_none() {
-                sleep(RETRY_PAUSE).await;
-            }
-            Some(Finished { made, ..finished })
-        };
-        self.running.spawn(run.in_current_span());
+        Some(plan.tasks.batch)
     }
 }
 
@@ -148,16 +123,17 @@ async fn carry_out(
     step: Step,
     (column, dimensions): (VectorColumn, usize),
     directory: Option<CellDirectory>,
-    contents: Arc<Contents>,
+    roster: Arc<Roster>,
     tasks: Tasks,
-) -> Result<Option<CellDirectory>> {
+) -> Result<CellDirectory> {
     let sizing = Sizing { memory_bytes: tasks.planner.site.machine.task_memory_bytes() };
     let directory = match directory.filter(|_| step != Step::Train) {
         Some(directory) => directory,
         None => {
-            let train = sizing.train(column, dimensions, &contents.segments);
+            let train = sizing.train(column, dimensions, roster.segments());
             let (stripes, rows_until_training) = (train.stripes, train.rows);
-            let Some(tree) = tasks.run(Job::Train(train)).await? else { return Ok(None) };
+            let tree: Option<_> = tasks.run(Job::Train(train)).await?;
+            let tree = tree.ok_or_else(|| Error::Refused("the sample has no vectors".into()))?;
             CellDirectory {
                 column,
                 dimensions,
@@ -170,14 +146,11 @@ async fn carry_out(
     };
     let builder = Builder { tasks, sizing, directory: &directory };
     let level = match step {
-        Step::Train => builder.enter(&contents.segments).await?,
+        Step::Train => builder.enter(roster.segments()).await?,
         Step::Enter(segments) => builder.enter(&segments).await?,
-        Step::Merge(levels) => {
-            let kept: HashSet<_> = contents.segments.iter().map(|entry| entry.segment.id).collect();
-            builder.merge(&levels, |segment| kept.contains(segment)).await?
-        }
+        Step::Merge(levels) => builder.merge(&levels, |segment| roster.has(segment)).await?,
     };
-    Ok(Some(CellDirectory { levels: vec![level], ..directory }))
+    Ok(CellDirectory { levels: vec![level], ..directory })
 }
 
 struct Builder<'a> {

@@ -7,12 +7,13 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
 use lakepin_lake::Table;
 use lakepin_segment::Columns;
-use lakepin_version::{Definition, Root};
+use lakepin_version::{CellDirectory, Definition, Root};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::keys::Keys;
 use crate::Result;
 use crate::plan::contents::Contents;
+use crate::plan::roster::Roster;
 use crate::plan::shape::Shape;
 use crate::work::Batch;
 
@@ -67,9 +68,18 @@ impl PlannedVersion {
         (self.root, self.contents) = (root, Arc::new(contents));
     }
 
+    /// Its roster, which follows `last`. Announced merges are on it, so that they arrive covered.
+    pub fn roster(&self, last: &Roster) -> Roster {
+        let Contents { segments, runs, cells, .. } = &*self.contents;
+        let coming = self.root.coming.iter().map(|coming| coming.merged);
+        let in_runs = runs.iter().flat_map(|run| run.segments.iter().copied());
+        let named = in_runs.chain(cells.iter().flat_map(CellDirectory::segments));
+        last.next(segments.iter().copied().chain(coming).collect(), named)
+    }
+
     /// Lays out the root, and starts to store what is new in it as part of the last of `batches`.
     pub fn seal(&mut self, batches: Vec<Arc<Batch>>) -> Sealed {
-        let objects = Arc::make_mut(&mut self.contents).write();
+        let objects = Arc::make_mut(&mut self.contents).write(&self.root.coming);
         let batch = batches.last().expect("every version has a batch").clone();
         let stored = AbortOnDropHandle::new(tokio::spawn(async move { batch.put(objects).await }));
         let (contents, files) = (&self.contents, self.contents.files());

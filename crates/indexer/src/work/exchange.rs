@@ -83,9 +83,9 @@ impl Exchange {
         self.live_batches().into_iter().flat_map(of_batch).map(|object| object.id).collect()
     }
 
-    /// The rows done and the rows asked for, over all unpublished work of one urgency.
-    pub fn rows(&self, urgency: Urgency) -> (u64, u64) {
-        let batches = self.live_batches().into_iter().filter(|batch| batch.urgency == urgency);
+    /// The rows done and the rows asked for, over all unpublished work whose urgency `counts`.
+    pub fn rows(&self, counts: impl Fn(Urgency) -> bool) -> (u64, u64) {
+        let batches = self.live_batches().into_iter().filter(|batch| counts(batch.urgency));
         batches.fold((0, 0), |(done, asked), batch| {
             let ledger = batch.ledger.lock();
             (done + ledger.rows_done, asked + ledger.rows_asked)

@@ -81,7 +81,7 @@ impl File {
             ["planner"] => Self::Planner,
             ["pulse"] => Self::Pulse,
             [name, "task", urgency, order, rows, memory_bytes] => {
-                let urgency = if urgency == "0" { Urgency::Fresh } else { Urgency::Background };
+                let urgency = *Urgency::ALL.get(urgency.parse::<usize>().ok()?)?;
                 let (rows, memory_bytes) = (rows.parse().ok()?, memory_bytes.parse().ok()?);
                 let demand = Demand { urgency, rows, memory_bytes };
                 Self::Task(name.parse().ok()?, Offer { demand, order: order.parse().ok()? })

@@ -16,7 +16,7 @@ use super::folder::{File, Listing, Offer, TaskName};
 use super::pace::Pace;
 use crate::Result;
 use crate::jobs::Task;
-use crate::machine::{Demand, Permit};
+use crate::machine::{Demand, Permit, Urgency};
 use crate::site::Site;
 
 /// The pause between listings while tasks are offered or likely.
@@ -146,7 +146,10 @@ impl<'a> Worker<'a> {
         let open = open.filter(|(name, offer)| !self.defers(name, offer.demand));
         // Each worker orders equals in its own way, so that they seldom reach for the same task.
         let rank = |(name, offer): &(TaskName, Offer)| {
-            (offer.demand.urgency, offer.order, ObjectId::derived((self.site.me, name)))
+            let Demand { urgency, rows, .. } = offer.demand;
+            // No commit waits for the others, so none of those queues behind many far larger ones.
+            let size = rows.checked_ilog2().filter(|_| urgency != Urgency::Fresh);
+            (urgency, size, offer.order, ObjectId::derived((self.site.me, name)))
         };
         let open = open.sorted_by_cached_key(rank);
         // A few at a time, or the first workers to look would take all and the others would idle.

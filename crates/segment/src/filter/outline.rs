@@ -144,6 +144,11 @@ impl FilterPart {
         self.key_count
     }
 
+    /// How many bytes [`Self::for_each_key`] reads.
+    pub fn key_bytes(&self) -> u64 {
+        self.bins.iter().map(|bin| u64::from(bin.block.len)).sum()
+    }
+
     /// Whether it has few enough keys for a directory to list them.
     pub fn has_listable_keys(&self) -> bool {
         self.key_count <= FEW_KEYS.max(self.rows / LISTED_ROWS_A_KEY)

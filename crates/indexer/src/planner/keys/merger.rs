@@ -1,21 +1,18 @@
 //! Merges the runs of the key index in the background, so that a key is looked up in few of them.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, ObjectWriter};
 use lakepin_lake::Inventory;
-use tokio::task::JoinSet;
-use tracing::Instrument;
 
 use super::Keys;
 use super::run::Run;
 use crate::Result;
 use crate::jobs::{Job, MergeKeys};
 use crate::key_run::{self, KeyedFile, RunHeader};
-use crate::planner::merger::RETRY_PAUSE;
+use crate::planner::chores::{Chores, Ended};
 use crate::planner::tasks::Tasks;
 use crate::work::Batch;
 
@@ -28,16 +25,10 @@ const SHARD_ROWS: u64 = 4_000_000;
 
 /// The merges under way.
 #[derive(Default)]
-pub struct KeyMerger {
-    running: JoinSet<Finished>,
-    /// The first objects of their inputs.
-    busy: HashSet<ObjectRef>,
-}
+pub struct KeyMerger(Chores<Plan, Arc<Run>>);
 
-struct Finished {
+struct Plan {
     inputs: Vec<Arc<Run>>,
-    /// None if the merge failed.
-    merged: Option<Arc<Run>>,
     batch: Arc<Batch>,
 }
 
@@ -67,7 +58,7 @@ impl KeyMerger {
     /// Starts the merges that `keys` call for, each with `new_tasks`.
     pub fn start(&mut self, keys: &Keys, head: &Head<'_>, new_tasks: impl Fn() -> Tasks) {
         let mut free = keys.0.lock().runs.clone();
-        free.retain(|run| !self.busy.contains(&run.objects[0]));
+        free.retain(|run| !self.0.busy().contains(&run.objects[0].id));
         let is_gone = |run: &mut Arc<Run>| {
             head.lost_files && !run.header.files.iter().any(|file| head.keeps(file))
         };
@@ -94,19 +85,18 @@ impl KeyMerger {
     /// with. Returns `None` if no merge is under way.
     pub async fn adopt_next(&mut self, keys: &Keys) -> Option<Result<Arc<Batch>>> {
         loop {
-            let Finished { inputs, merged, batch } = match self.running.join_next().await? {
-                Ok(finished) => finished,
-                Err(error) => return Some(Err(error.into())),
-            };
-            inputs.iter().for_each(|run| _ = self.busy.remove(&run.objects[0]));
-            let Some(merged) = merged else { continue };
-            keys.0.lock().replace(&inputs, Some(merged));
-            return Some(Ok(batch));
+            match self.0.next().await? {
+                Ok(Ended { made: None, .. }) => {}
+                Ok(Ended { plan, made, .. }) => {
+                    keys.0.lock().replace(&plan.inputs, made);
+                    return Some(Ok(plan.batch));
+                }
+                Err(error) => return Some(Err(error)),
+            }
         }
     }
 
     fn spawn(&mut self, inputs: Vec<Arc<Run>>, head: &Head<'_>, tasks: Tasks) {
-        self.busy.extend(inputs.iter().map(|run| run.objects[0]));
         let mut header = RunHeader { kind: inputs[0].header.kind.clone(), files: Vec::new() };
         let mut rows = 0;
         let mut keep = |file: &KeyedFile| {
@@ -126,15 +116,9 @@ impl KeyMerger {
             shards: shards as usize,
             rows: rows / shards,
         };
-        let run = async move {
-            let merged = merge(header, job, &tasks).await;
-            if let Err(error) = &merged {
-                tracing::warn!(%error, "a merge of keys failed");
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            Finished { inputs, merged: merged.ok(), batch: tasks.batch }
-        };
-        self.running.spawn(run.in_current_span());
+        let ids = inputs.iter().map(|run| run.objects[0].id).collect();
+        let plan = Plan { inputs, batch: tasks.batch.clone() };
+        self.0.start("merge keys", ids, plan, async move { merge(header, job, &tasks).await });
     }
 }
 
