@@ -15,7 +15,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_segment::Address;
 use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
+use tokio::sync::RwLock;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
@@ -48,6 +48,9 @@ const QUERY_DEADLINE_MS: u64 = 30_000;
 /// A group may have to wait for the groups before it, however long those take.
 const GROUP_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
+/// What the other queries of a batch can cause.
+const CROWDING: [ErrorCode; 2] = [ErrorCode::DeadlineExceeded, ErrorCode::Overloaded];
+
 /// A query's place in the batch, and its request if that could be read.
 type Member = (usize, std::result::Result<SearchRequest, QueryError>);
 
@@ -58,7 +61,8 @@ struct Batch {
     now: DateTime<Utc>,
     client: ClientId,
     encoding: Encoding,
-    second_tries: Semaphore,
+    /// Queries share it for their first try. A second try has it alone.
+    turns: RwLock<()>,
 }
 
 impl Node {
@@ -79,9 +83,8 @@ impl Node {
         let version = version.and_then(|version| version.check_confines().map(|()| version));
         let version = version.map_err(|failure| failure.for_client(as_written))?;
         let (node, now) = (self.clone(), now.unwrap_or_else(Utc::now));
-        let second_tries = Semaphore::new(self.admission.cores.count);
-        let batch =
-            Arc::new(Batch { node, version, as_written, now, client, encoding, second_tries });
+        let turns = RwLock::default();
+        let batch = Arc::new(Batch { node, version, as_written, now, client, encoding, turns });
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)
             .flat_map(move |queries| batch.clone().answer_all(queries).flatten_stream());
@@ -181,18 +184,19 @@ impl Batch {
         })
     }
 
-    /// A query that runs out of time in company gets a second try, beside few others.
+    /// A query that lacks time or memory in company runs again while the rest of the batch waits.
     async fn line(&self, (index, request): Member, shared: &Shared) -> Bytes {
         let has_max_distance = request.as_ref().is_ok_and(SearchRequest::has_max_distance);
         let answer = async {
             let request = request?;
-            match self.answer(index, &request, Some(shared)).await {
-                Err(error) if error.code == ErrorCode::DeadlineExceeded => {
-                    let _turn = self.second_tries.acquire().await;
-                    self.answer(index, &request, None).await
-                }
-                outcome => outcome,
+            let turn = self.turns.read().await;
+            let in_company = self.answer(index, &request, Some(shared)).await;
+            drop(turn);
+            if !in_company.as_ref().is_err_and(|error| CROWDING.contains(&error.code)) {
+                return in_company;
             }
+            let _turn = self.turns.write().await;
+            self.answer(index, &request, None).await
         };
         let outcome = without_panic(answer).await;
         super::count_outcome(&outcome);
@@ -212,6 +216,9 @@ impl Batch {
         let mut query = self.node.compute(is_short(request), plan).await?;
         query.shared = shared.filter(|_| query.as_written == self.as_written);
         let mut answer = query.answer().await.map_err(|failure| failure.for_client(true))?;
+        if shared.is_some() && !answer.body.skipped.is_empty() {
+            return Err(ErrorCode::Overloaded.because("it may be whole without company"));
+        }
         answer.body.index = Some(index);
         let is_brief = answer.body.hits.len() <= BRIEF_HITS;
         self.node.compute(is_brief, || self.encoding.answer(answer)).await
