@@ -80,6 +80,16 @@ def test_matches_and_scores_equal_a_scan(service, table, columns):
     assert all(check(service, table, Oracle.of(table), **columns).values())
 
 
+@pytest.mark.parametrize("columns", [{}, {"columns": ["task", "notes"]}])
+def test_any_word_of_a_typed_sentence_matches(service, table, columns):
+    oracle, counts = Oracle.of(table), []
+    for query in ['the 12" cup', "(towel OR -glass", "sl*p 抓取 CAFÉ café", "cup", "?!", ""]:
+        request = {"text": {"query": query, "mode": "any", **columns}, "count": True, "limit": 50}
+        oracle.check(request, answer := service.search(table, **request))
+        counts.append(answer["count"])
+    assert all(counts[:4]) and counts[4:] == [0, 0]
+
+
 def test_plain_words_tell_accents_apart_until_the_index_is_altered(lake, service):
     table = indexed(lake, service, "robots.plain", "--plain=notes")
     assert [column["plain"] for column in service.status(table)["index"]["text"]] == [True, False]

@@ -133,6 +133,7 @@ def test_as_of_serves_the_head_of_that_time(lake, service, table):
         assert service.search(table, **as_of(time_ms))["snapshot"]["id"] == str(snapshot)
     assert outcome(service, table, **as_of(created - 1)) == "not_found"
     assert "ISO 8601" in refusal(service, table, snapshot={"as_of": "yesterday"}).message
+    assert "in the future" in refusal(service, table, **as_of(undone + 3_600_000)).message
     flags = [f"--url={service.urls[0]}", f"--as-of={as_of(appended)['snapshot']['as_of']}"]
     found = lake.lakepin("search", ".".join(table.name()), *flags, "--all", "--format=jsonl")
     assert len(found.stdout.splitlines()) == 400

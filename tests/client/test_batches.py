@@ -2,7 +2,9 @@
 
 import json
 import re
+import threading
 
+import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
@@ -67,6 +69,60 @@ def test_a_batch_gives_what_single_searches_give_for_half_the_reads(lake, servic
     singles, single_reads = with_reads(lambda: [service.search(table, **it) for it in queries])
     lines, batch_reads = with_reads(lambda: lines_of(post(service, queries=queries), len(queries)))
     assert lines == singles and 0 < batch_reads <= single_reads / 2
+
+
+def test_scattered_examples_do_not_make_a_batch_read_the_whole_file(lake, service):
+    rows = frames(0, 40_000, dimensions=256).select(["frame_id", "embedding"])
+    table = lake.create_table("robots.wide", rows)
+    service.index(table, "--vector=embedding", "--filter=frame_id")
+    usable = rows.drop_null()["frame_id"].to_numpy()
+    picks = np.random.default_rng(1).choice(usable, (8, 5), replace=False)
+    likes = [[f"frame_id = {frame}" for frame in five] for five in picks]
+    queries = [{"like": like, "select": [], "limit": 1} for like in likes]
+    handle = lakepin.Client(service.urls).table("robots.wide")
+
+    def bytes_read(ask):
+        lake.store("reset")
+        ask()
+        return lake.store_stats(key="parquet$")["bytes_read"]
+
+    alone = bytes_read(lambda: [handle.search(**query) for query in queries])
+    assert 0 < bytes_read(lambda: handle.batch(queries)) <= 2.5 * alone
+
+
+@pytest.mark.parametrize("allow_partial", [False, True])
+def test_a_query_that_was_held_up_in_company_is_answered_alone(
+    lake, service, table, examples, allow_partial
+):
+    query = {"vector": {"like": examples[0]}, "allow_partial": allow_partial}
+    whole = service.search(table, **query)
+    lake.store("faults", [{"fault": "stall", "stall_ms": 60_000, "key": "parquet$"}])
+    threading.Timer(3, lake.store, ["faults", []]).start()
+    assert lines_of(post(service, queries=[query | {"deadline_ms": 4000}] * 3), 3) == [whole] * 3
+
+
+def test_a_batch_takes_a_csv_of_keys_and_a_matrix(lake, service, handle, examples, tmp_path):
+    def from_shell(path, *flags):
+        flags = [f"--batch={path}", f"--url={service.urls[0]}", "--format=jsonl", *flags]
+        lines = lake.lakepin("search", "robots.frames", *flags).stdout.splitlines()
+        hits = sorted(map(json.loads, lines), key=lambda hit: hit["query"])
+        return [hit["row"]["frame_id"] for hit in hits]
+
+    def ids(queries):
+        return handle.batch(queries).to_arrow()["frame_id"].to_pylist()
+
+    keys = [int(like.split()[-1]) for like in examples[:3]]
+    expected, path = ids([{"like": like} for like in examples[:3]]), tmp_path / "keys.csv"
+    path.write_text("\r\n".join(map(str, ["frame_id", *keys, ""])), encoding="utf-8-sig")
+    assert from_shell(path) == ids(path) == ids(pyarrow.table({"frame_id": keys})) == expected
+    path.write_text("\n".join(["note;frame_id", *(f"a, b;{key}" for key in keys)]))
+    assert from_shell(path, "--batch-key=frame_id") == expected
+
+    matrix, path = np.random.default_rng(0).normal(size=(3, 32)), tmp_path / "prompts.npy"
+    expected = ids([{"vector": vector} for vector in matrix])
+    for stored in [matrix.astype(np.float32), np.asfortranarray(matrix)]:
+        np.save(path, stored)
+        assert from_shell(path) == ids(path) == ids(stored) == expected
 
 
 def test_a_wrong_query_fails_alone(service, table):

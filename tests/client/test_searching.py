@@ -163,3 +163,63 @@ def test_threads_share_a_client(handle):
     with ThreadPoolExecutor(8) as pool:
         results = pool.map(lambda n: handle.search(filter=f"frame_id = {n}"), range(1000, 1200))
     assert [ids(result) for result in results] == [[n] for n in range(1000, 1200)]
+
+
+def test_a_refused_token_is_renewed_once(service, table):
+    tokens = ["expired", TOKEN, "never asked for"]
+    frames = lakepin.Client(service.urls, token=lambda: tokens.pop(0)).table("robots.frames")
+    assert [len(frames.search()) for _ in service.urls] == [10] * 3 and len(tokens) == 1
+    tokens[:] = [TOKEN]
+    frames._nodes._nodes[0]._token._value = "expired"
+    assert len(frames.batch([{}], ref="main")[0]) == 10 and not tokens
+    with pytest.raises(lakepin.Unauthorized):
+        lakepin.Client(service.urls, token=lambda: "wrong").tables()
+
+
+def test_any_hit_is_an_example_without_a_key(lake, service):
+    table = lake.create_table("robots.keyless", frames(0, 60).select(["embedding"]).drop_null())
+    table.append(frames(60, 60).select(["embedding"]).drop_null())
+    service.index(table, "--vector=embedding")
+    handle = lakepin.Client(service.urls, token=TOKEN).table("robots.keyless")
+    rows = handle.search(select=["embedding"], limit=200).to_list()
+    for row in [row for row in rows if row["_position"] in (0, 1, 55)]:
+        itself, *others = handle.search(vector=row["embedding"], exact=True, limit=6).to_list()
+        assert handle.search(like=lakepin.example(row), exact=True, limit=5).to_list() == others
+        assert lakepin.example(itself) == lakepin.example(row)
+    for wrong in [{"_position": 60}, {"_file": "s3://lake/other.parquet"}]:
+        with pytest.raises(lakepin.BadRequest, match="picks none"):
+            handle.search(like=lakepin.example(rows[0] | wrong))
+
+
+@pytest.mark.parametrize("weights", [(1, 0.25), (0.5, 3)])
+def test_weights_scale_each_ranking_of_a_fusion(lake, service, table, client, weights):
+    oracle, text = Oracle.of(table), {"query": 'the 12" towel', "mode": "any"}
+    rankings = [oracle.ranking({"vector": {"values": VECTOR}}), oracle.ranking({"text": text})]
+    summed, largest = np.zeros(len(oracle.rows)), np.zeros(len(oracle.rows))
+    for weight, ranking in zip(weights, rankings, strict=True):
+        rows, shares = [row for row, _ in ranking], weight / (61 + np.arange(len(ranking)))
+        summed[rows[:100]] += shares[:100]
+        largest[rows] = np.maximum(largest[rows], shares)
+    scores = np.maximum(summed, largest)
+    best = np.argsort(-scores, kind="stable")[:300]
+
+    query = {"text": text["query"], "text_mode": "any", "rank": "fusion", "exact": True}
+    query |= {"vector_weight": weights[0], "text_weight": weights[1], "limit": 100}
+    handle = client.table("robots.frames")
+    pages = islice(handle.pages(vector=VECTOR, **query), 3)
+    hits = [hit for page in pages for hit in page.to_list()]
+    assert [hit["frame_id"] for hit in hits] == oracle.rows["frame_id"].take(best).to_pylist()
+    assert [hit["_score"] for hit in hits] == pytest.approx(scores[best].tolist())
+
+    flags = [f"--{name.replace('_', '-')}={it}" for name, it in query.items() if it is not True]
+    flags += [f"--vector={VECTOR.tolist()}", f"--url={service.urls[0]}", f"--token={TOKEN}"]
+    lines = lake.lakepin("search", "robots.frames", *flags, "--exact", "--format=jsonl").stdout
+    assert [json.loads(it)["score"] for it in lines.splitlines()] == [
+        h["_score"] for h in hits[:100]
+    ]
+
+    for wrong in [{"text_weight": 0}, {"rank": None}]:
+        with pytest.raises(lakepin.BadRequest, match="weights"):
+            handle.search(vector=VECTOR, **query | wrong)
+    assert len(handle.search(vector=VECTOR, **query | {"text": "?!"})) == 100
+    assert len(handle.search(vector=VECTOR, text="?!", text_mode="any")) == 0

@@ -63,7 +63,10 @@ class Oracle:
         ranked = [(row, None) for row in self.where(request.get("filter"), order)]
         if text := request.get("text"):
             columns = text.get("columns", [text.get("column", self.text)])
-            scores = words.bm25([*map(self.tokens, columns)], text["query"], self.plain)
+            query = text["query"]
+            if text.get("mode") == "any":
+                query = " OR ".join(words.tokens(query, self.plain)) or "unheardof"
+            scores = words.bm25([*map(self.tokens, columns)], query, self.plain)
             ranked = [
                 (row, None if order else scores[row])
                 for row, _ in ranked

@@ -11,7 +11,7 @@ use lakepin_blocks::{Block, ObjectRef};
 use lakepin_cells::CellSearch;
 use lakepin_cluster::NodeId;
 use lakepin_segment::Address;
-use lakepin_segment::filter::{Count, Expression, Key, Predicate};
+use lakepin_segment::filter::{Count, Expression, Key, Pick, Predicate};
 use lakepin_segment::text::{Statistics, TextQuery};
 use lakepin_segment::vector::{Approximate, Request, Round};
 use lakepin_version::{Root, Wanted};
@@ -126,7 +126,7 @@ impl Step {
 pub enum Task {
     /// For each of the `filters`, up to two [`Example`]s that it picks. Without `reads_store`, there
     /// is no answer unless all that it needs is at hand.
-    Example { filters: Vec<Predicate>, vectors: Vectors, reads_store: bool },
+    Example { filters: Vec<Pick>, vectors: Vectors, reads_store: bool },
     /// Nothing, once the session has the matching rows for a search of this vector column.
     Prefetch { field: i32 },
     /// For each segment, its index and the live [`Statistics`] of the matching text's columns. If it
@@ -151,7 +151,8 @@ impl Task {
         const LIGHT_EXAMPLES: usize = 16;
         match self {
             Self::Example { filters, .. } => {
-                filters.len() <= LIGHT_EXAMPLES && !filters.iter().any(Predicate::scans_keys)
+                filters.len() <= LIGHT_EXAMPLES
+                    && !filters.iter().filter_map(Pick::filter).any(Predicate::scans_keys)
             }
             Self::Prefetch { .. } | Self::Statistics { .. } => true,
             Self::Nearest { request, round, distinct_by, .. } => {

@@ -20,6 +20,7 @@ from .errors import (
     Unauthorized,
     Unreachable,
 )
+from .examples import example
 from .export import Export
 from .query import Query
 from .result import Result
@@ -49,4 +50,5 @@ __all__ = [
     "Truncated",
     "Unauthorized",
     "Unreachable",
+    "example",
 ]

@@ -1,7 +1,7 @@
 """The client, and its handle on one table."""
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import quote
 
@@ -9,7 +9,9 @@ import pyarrow as pa
 
 from . import export, snapshots
 from .batch import Batch, Sender
+from .bearer import Token
 from .errors import BadRequest, Error, IndexBehind, NotFound, SnapshotAbandoned, Truncated
+from .examples import Queries, queries_in
 from .export import Export, FilePath
 from .nodes import Attempt, Node, Nodes
 from .query import SNAPSHOT_NAMES, Query, request_for
@@ -24,22 +26,23 @@ class Client:
     """Connections to a cluster's query nodes. Threads may share it.
 
     `nodes` is a URL or several, and defaults to `LAKEPIN_URL`. `token` defaults to
-    `LAKEPIN_TOKEN`. A call retries temporary errors on other nodes for `timeout_s`. `ca_file` holds
-    the certificates to trust in place of the system's.
+    `LAKEPIN_TOKEN`. If it is a function, that is called for the first token, and again whenever a
+    node refuses the last. A call retries temporary errors on other nodes for `timeout_s`. `ca_file`
+    holds the certificates to trust in place of the system's.
     """
 
     def __init__(
         self,
         nodes: str | Sequence[str] | None = None,
         *,
-        token: str | None = None,
+        token: str | Callable[[], str] | None = None,
         timeout_s: float = 60,
         ca_file: str | None = None,
     ) -> None:
         nodes = nodes or os.environ.get("LAKEPIN_URL") or DEFAULT_URL
         urls = nodes.split(",") if isinstance(nodes, str) else nodes
-        token = token or os.environ.get("LAKEPIN_TOKEN")
-        self._nodes = Nodes([Node(url.strip(), token, ca_file) for url in urls], timeout_s)
+        bearer = Token(token or os.environ.get("LAKEPIN_TOKEN"))
+        self._nodes = Nodes([Node(url.strip(), bearer, ca_file) for url in urls], timeout_s)
         self._tables: dict[str, Table] = {}
 
     def table(self, name: str) -> "Table":
@@ -137,7 +140,7 @@ class Table:
 
     def batch(
         self,
-        queries: Iterable[Query],
+        queries: Queries,
         *,
         progress: bool | None = None,
         skip_errors: bool = False,
@@ -146,8 +149,12 @@ class Table:
     ) -> Batch:
         """Runs many queries on one snapshot, with fewer store requests than one by one.
 
-        Each is a dictionary of `search`'s arguments, which go before the `shared` ones. Only those
-        may name the snapshot. A query that fails raises its error, unless `skip_errors` is set. By
+        `queries` may be a matrix with a vector a row, a table of keys with an example a row, or the
+        path of a `.npy` or `.csv` file that holds one.
+
+        Otherwise each is a dictionary of `search`'s arguments, which go before the `shared` ones.
+        Only those may name the snapshot.
+        A query that fails raises its error, unless `skip_errors` is set. By
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
@@ -157,7 +164,7 @@ class Table:
             newest = self.search(limit=0, select=[], at_least=shared.get("at_least")).snapshot
             choice = newest and {"at_least": str(newest.snapshot_id)}
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
-        whole: list[Query] = [unnamed | query for query in queries]
+        whole: list[Query] = [unnamed | query for query in queries_in(queries)]
         requests = [request_for(query) for query in whole]
         sender = Sender(f"{self._path}/batch", requests, {"snapshot": choice}, skip_errors)
         batch = sender.run(self._nodes, progress)

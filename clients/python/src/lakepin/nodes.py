@@ -11,10 +11,12 @@ from typing import Any, TypeVar
 import pyarrow as pa
 import urllib3
 
+from .bearer import Token
 from .errors import TemporaryError, Unreachable, error_in
 from .query import encode
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
+HEADERS = {"Accept": ARROW_STREAM, "Content-Type": "application/json"}
 DEFAULT_DEADLINE_MS = 5_000
 LONGEST_DEADLINE_S = 60.0
 CONNECT_S = 2.0
@@ -30,42 +32,29 @@ T = TypeVar("T")
 class Node:
     """One query node, or a load balancer before several."""
 
-    def __init__(self, url: str, token: str | None, ca_file: str | None) -> None:
+    def __init__(self, url: str, token: Token, ca_file: str | None) -> None:
         self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self.avoid_until = 0.0
         address = urllib3.util.parse_url(self.url)
         self._prefix = address.path or ""
-        headers = {"Accept": ARROW_STREAM, "Content-Type": "application/json"}
-        if token:
-            headers["Authorization"] = f"Bearer {token}"
+        self._token = token
         tls = {"ca_certs": ca_file} if address.scheme == "https" else {}
         self.pool = urllib3.connection_from_url(
-            self.url, maxsize=KEPT_CONNECTIONS, headers=headers, retries=False, **tls
+            self.url, maxsize=KEPT_CONNECTIONS, retries=False, **tls
         )
 
     def call(self, path: str, body: bytes | None, wait_s: float) -> bytes:
         """Posts `body`, or gets `path` if there is none."""
-        timeout = urllib3.Timeout(connect=CONNECT_S, read=wait_s + GRACE_S)
-        method = "GET" if body is None else "POST"
         try:
-            reply = self.pool.urlopen(method, self._prefix + path, body, timeout=timeout)
+            return self._open(path, body, wait_s, preload_content=True).data
         except urllib3.exceptions.HTTPError as cause:
             self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
             raise Unreachable(f"{self.url}: {cause}") from cause
-        if reply.status != 200:
-            raise error_in(self.url, reply.status, reply.data)
-        return reply.data
 
     def stream(self, path: str, body: bytes) -> Iterator[pa.Table]:
         """Posts a batch, and gives each query's Arrow stream as it comes."""
-        timeout = urllib3.Timeout(connect=CONNECT_S, read=LONGEST_DEADLINE_S + GRACE_S)
         try:
-            url = self._prefix + path
-            with self.pool.urlopen(
-                "POST", url, body, timeout=timeout, preload_content=False
-            ) as reply:
-                if reply.status != 200:
-                    raise error_in(self.url, reply.status, reply.data)
+            with self._open(path, body, LONGEST_DEADLINE_S, preload_content=False) as reply:
                 while (
                     b"done" not in (answer := pa.ipc.open_stream(reply).read_all()).schema.metadata
                 ):
@@ -73,6 +62,29 @@ class Node:
         except (urllib3.exceptions.HTTPError, pa.ArrowException, OSError) as cause:
             self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
             raise Unreachable(f"{self.url}: {cause}") from cause
+
+    def _open(
+        self, path: str, body: bytes | None, wait_s: float, *, preload_content: bool
+    ) -> urllib3.BaseHTTPResponse:
+        """A successful reply. A token that is refused is renewed once."""
+
+        def send(token: str | None) -> urllib3.BaseHTTPResponse:
+            return self.pool.urlopen(
+                "GET" if body is None else "POST",
+                self._prefix + path,
+                body,
+                HEADERS | ({"Authorization": f"Bearer {token}"} if token else {}),
+                timeout=urllib3.Timeout(connect=CONNECT_S, read=wait_s + GRACE_S),
+                preload_content=preload_content,
+            )
+
+        reply = send(token := self._token.current())
+        if reply.status == 401 and (renewed := self._token.renewed(token)) != token:
+            reply.drain_conn()
+            reply = send(renewed)
+        if reply.status != 200:
+            raise error_in(self.url, reply.status, reply.data)
+        return reply
 
 
 @dataclass(frozen=True)

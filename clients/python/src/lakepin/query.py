@@ -21,7 +21,8 @@ class Query(TypedDict, total=False):
     vector: Sequence[float] | Array | None
     """Ranks by distance to these numbers."""
     like: str | Sequence[str] | None
-    """Ranks by distance to the one row that a filter picks, or to the mean of several such rows."""
+    """Ranks by distance to the one row that a filter picks, or to the mean of several such rows.
+    `lakepin.example` writes the filter for a hit."""
     unlike: str | Sequence[str] | None
     """Counter-examples, picked in the same way."""
     max_distance: float | None
@@ -29,6 +30,8 @@ class Query(TypedDict, total=False):
     vector_column: str | None
     text: str | None
     """Words that a row must hold. Without a vector, BM25 ranks."""
+    text_mode: Literal["grammar", "any"] | None
+    """With `any`, `text` is plain text, of which a row needs any one word."""
     text_column: str | None
     text_columns: Sequence[str] | None
     """Several text columns. A word may stand in any of them."""
@@ -43,6 +46,9 @@ class Query(TypedDict, total=False):
     distinct_by: str | None
     order_by: str | None
     rank: Literal["fusion"] | None
+    vector_weight: float | None
+    """How much the vector ranking counts under fusion. The default is 1."""
+    text_weight: float | None
     count: bool | None
     facets: Sequence[str] | None
     exact: bool | None
@@ -72,6 +78,9 @@ _PARTS = {
     "max_distance": ("vector", "max_distance"),
     "vector_column": ("vector", "column"),
     "text": ("text", "query"),
+    "text_mode": ("text", "mode"),
+    "vector_weight": ("weights", "vector"),
+    "text_weight": ("weights", "text"),
     "text_column": ("text", "column"),
     "text_columns": ("text", "columns"),
     "at_least": ("snapshot", "at_least"),
@@ -122,7 +131,7 @@ def encode(request: Any) -> str:
     try:
         return json.dumps(request, separators=(",", ":"), allow_nan=False, default=plain)
     except ValueError as cause:
-        raise BadRequest("vector: its values and `max_distance` must be finite") from cause
+        raise BadRequest("vector: its values, `max_distance` and weights must be finite") from cause
 
 
 def plain(value: Any) -> Any:

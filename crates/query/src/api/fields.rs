@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch, parse_time};
+use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time};
 use crate::limits::BATCH_QUERIES;
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
@@ -49,6 +49,14 @@ pub(super) fn vector<'de, D: Deserializer<'de>>(
 
 pub(super) fn text<'de, D: Deserializer<'de>>(field: D) -> Result<Option<TextSearch>, D::Error> {
     object(field, r#"{"query": "…"}"#)
+}
+
+pub(super) fn weights<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Weights>, D::Error> {
+    let weights = object::<_, Weights>(field, r#"{"vector": 1, "text": 0.5}"#)?;
+    match weights.into_iter().flat_map(Weights::both).find(|weight| *weight <= 0.0) {
+        Some(weight) => Err(Error::custom(format!("a weight is above 0, not {weight}"))),
+        None => Ok(weights),
+    }
 }
 
 pub(super) fn snapshot<'de, D: Deserializer<'de>>(

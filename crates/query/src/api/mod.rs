@@ -19,7 +19,8 @@ pub use error::{ErrorCode, QueryError, without_panic};
 pub use json::JsonRows;
 pub use reading::{Reading, SearchedColumn};
 pub use request::{
-    Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextSearch, VectorSearch,
+    Priority, Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, TextSearch, VectorSearch,
+    Weights,
 };
 pub use status::{
     ColumnStatus, IndexStatus, TableStatus, TagStatus, TextColumnStatus, VectorColumnStatus,

@@ -64,6 +64,13 @@ pub struct SearchRequest {
     /// How to combine the vector and text rankings.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rank: Option<Rank>,
+    /// How much each of the fused rankings counts.
+    #[serde(
+        default,
+        deserialize_with = "fields::weights",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub weights: Option<Weights>,
     /// The `next_cursor` of the previous page of this same request.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
@@ -103,7 +110,8 @@ pub struct VectorSearch {
     #[serde(default, deserialize_with = "fields::floats", skip_serializing_if = "Option::is_none")]
     pub values: Option<Vec<f32>>,
     /// A filter that picks exactly one row, or a list of up to 100 such filters. The mean of those
-    /// rows' vectors is used, and the rows are left out of the hits.
+    /// rows' vectors is used, and the rows are left out of the hits. Any hit is picked by
+    /// `_file = '…' AND _position = 17`, also in a table without a key.
     #[serde(default, deserialize_with = "fields::filters", skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<fields::Filters>)]
     pub like: Vec<String>,
@@ -129,6 +137,36 @@ pub struct TextSearch {
     pub columns: Option<Vec<String>>,
     /// Words, which are all required, `"phrases"`, `prefix*`, `AND`, `OR`, `NOT` or `-`, and parentheses.
     pub query: String,
+    /// How `query` is read. Default `grammar`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mode: Option<TextMode>,
+}
+
+/// How a text query is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TextMode {
+    /// All words are required, and quotes, operators and `*` have their meanings.
+    Grammar,
+    /// Plain text. A row needs any one of its words, and nothing is a syntax error.
+    Any,
+}
+
+/// What each ranking's share of a fused score is multiplied by.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Weights {
+    /// Above 0. Default 1.
+    pub vector: Option<f64>,
+    /// Above 0. Default 1.
+    pub text: Option<f64>,
+}
+
+impl Weights {
+    /// That of the vector ranking, and that of the text ranking.
+    pub fn both(self) -> [f64; 2] {
+        [self.vector, self.text].map(|weight| weight.unwrap_or(1.0))
+    }
 }
 
 /// A way to combine rankings.

@@ -15,6 +15,9 @@ pub struct TableStatus {
     pub name: String,
     /// The served version's columns. Empty until a version is served.
     pub schema: Vec<ColumnStatus>,
+    /// The columns that the schema declares to identify a row, if any.
+    #[serde(default)]
+    pub key: Vec<String>,
     /// What the served version indexes.
     pub index: IndexStatus,
     /// The served snapshot.

@@ -4,7 +4,8 @@ use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, Utc};
 
 /// Reads an ISO 8601 time. One without a zone is in UTC, and a date alone means its start.
 pub fn parse_time(text: &str) -> Result<DateTime<Utc>, String> {
-    let plain = text.trim().to_ascii_uppercase().replacen(' ', "T", 1);
+    let plain = text.to_ascii_uppercase();
+    let plain = plain.trim().trim_end_matches("UTC").trim_end().replacen(' ', "T", 1);
     let with_format = |format: &str| {
         let zoned = DateTime::parse_from_str(&plain, &format!("{format} %#z"));
         let in_utc = || NaiveDateTime::parse_from_str(&plain, format).map(|time| time.and_utc());
@@ -30,6 +31,7 @@ mod tests {
         for text in [
             "2027-01-04",
             " 2027-01-04 00:00 ",
+            "2027-01-04 00:00:00 UTC",
             "2027-01-04t00:00:00.000z",
             "2027-01-04T01:00:00+01:00",
             "2027-01-04 01:00:00 +0100",

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
-use lakepin_segment::filter::Predicate;
+use lakepin_segment::filter::Pick;
 use lakepin_segment::vector::{self, Approximate, Metric};
 use lakepin_segment::{Address, VectorColumn};
 
@@ -76,7 +76,7 @@ impl Query<'_> {
     pub async fn picked_rows(
         &self,
         session: u64,
-        filters: &[Predicate],
+        filters: &[Pick],
         field: i32,
     ) -> Result<Vec<Vec<Example>>> {
         let mut picked = vec![Vec::new(); filters.len()];
@@ -90,7 +90,7 @@ impl Query<'_> {
     async fn examples(&self, session: u64, plan: &VectorPlan) -> Result<Vec<Example>> {
         let (filters, field) = ([&plan.like[..], &plan.unlike].concat(), plan.column.field);
         let known =
-            |filter: &Predicate| self.shared?.examples.picked_by(&(field, filter.clone())).cloned();
+            |filter: &Pick| self.shared?.examples.picked_by(&(field, filter.clone())).cloned();
         let picked: Vec<_> = match filters.iter().map(known).collect() {
             Some(picked) => picked,
             None => self.picked_rows(session, &filters, field).await?,
@@ -116,11 +116,11 @@ impl Query<'_> {
     async fn find_examples(
         &self,
         session: u64,
-        filters: Vec<Predicate>,
+        filters: Vec<Pick>,
         field: i32,
     ) -> Result<Vec<Vec<Vec<Example>>>> {
         let holders =
-            join_all(filters.iter().map(|like| self.segments_with(Some(like), None))).await;
+            join_all(filters.iter().map(|like| self.segments_with(like.filter(), None))).await;
         let holders = RowSet::union(&holders);
         let find = async |reads_store| {
             let vectors = Vectors::of(&self.version.root, field);

@@ -99,8 +99,8 @@ impl Cursor {
 
 /// The parts of the request that decide the ranking.
 fn ranking(table: &str, request: &SearchRequest) -> Vec<u8> {
-    let SearchRequest { vector, text, filter, distinct_by, order_by, rank, .. } = request;
-    to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank))
+    let SearchRequest { vector, text, filter, distinct_by, order_by, rank, weights, .. } = request;
+    to_bytes(&(table, vector, text, filter, distinct_by, order_by, rank, weights))
 }
 
 /// Ascending numbers as the gaps between them, which take fewer bytes.

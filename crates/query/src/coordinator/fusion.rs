@@ -1,8 +1,8 @@
 //! Reciprocal rank fusion of the vector ranking and the BM25 ranking.
 //!
-//! A row scores `1 / (60 + rank)` for each ranking whose window holds it. A row in neither window
-//! scores for its better rank alone, which puts it after all the others. The fused order is then the
-//! same however deep the two rankings are read, so it can be paged.
+//! A row scores `weight / (60 + rank)` for each ranking whose window holds it, and at least what its
+//! best ranking would give it alone. A rank that was not read then gives less than any row that is
+//! returned has, so the fused order is the same however deep the two rankings are read, and can be paged.
 
 use std::collections::BTreeMap;
 
@@ -65,6 +65,7 @@ impl Query<'_> {
         });
         let mut fused = fuse(
             [by_vector.unique_by(|entry| entry.id).take(depth).collect(), by_text.collect()],
+            self.request.weights.unwrap_or_default().both(),
             window,
         );
         fused.retain(|(id, _)| !self.progress.has_seen(*id));
@@ -76,8 +77,8 @@ impl Query<'_> {
 }
 
 /// The entries of the vector ranking and the text ranking as one, best first. A group is shown by
-/// its better-ranked row.
-fn fuse(rankings: [Vec<Entry>; 2], window: usize) -> Vec<(u64, Hit)> {
+/// the row that gains more.
+fn fuse(rankings: [Vec<Entry>; 2], weights: [f64; 2], window: usize) -> Vec<(u64, Hit)> {
     let mut places: BTreeMap<u64, [Option<(usize, Entry)>; 2]> = BTreeMap::new();
     for (side, ranking) in rankings.into_iter().enumerate() {
         for (rank, entry) in (1..).zip(ranking) {
@@ -86,11 +87,13 @@ fn fuse(rankings: [Vec<Entry>; 2], window: usize) -> Vec<(u64, Hit)> {
         }
     }
     let fused = places.into_iter().filter_map(|(id, sides)| {
-        let (best_rank, best) = sides.iter().flatten().min_by_key(|(rank, _)| *rank)?;
-        let ranks = sides.iter().flatten().map(|(rank, _)| *rank);
-        let in_window =
-            ranks.filter(|rank| *rank <= window).map(|rank| 1.0 / (RANK_OFFSET + rank as f64));
-        let score = in_window.sum::<f64>().max(1.0 / (RANK_OFFSET + *best_rank as f64));
+        let shares = sides.iter().zip(weights).filter_map(|(side, weight)| {
+            let (rank, entry) = side.as_ref()?;
+            Some((weight / (RANK_OFFSET + *rank as f64), *rank <= window, entry))
+        });
+        let (largest, _, best) = shares.clone().min_by(|a, b| b.0.total_cmp(&a.0))?;
+        let in_window = shares.filter(|(_, counts, _)| *counts).map(|(share, ..)| share);
+        let score = in_window.sum::<f64>().max(largest);
         let [vector_score, text_score] = sides
             .each_ref()
             .map(|side| side.as_ref().filter(|(_, entry)| entry.address == best.address)?.1.score);
@@ -120,17 +123,18 @@ mod tests {
             rng.shuffle(&mut ids);
             ids
         });
-        let fused = |depth: usize| {
+        let fused = |depth: usize, weights| {
             let entry = |&id: &u64| Entry {
                 id,
                 address: Address { file: "f".into(), position: id },
                 score: None,
             };
             let rankings = orders.each_ref().map(|ids| ids[..depth].iter().map(entry).collect());
-            fuse(rankings, 20).into_iter().map(|(id, hit)| (id, hit.score)).collect_vec()
+            fuse(rankings, weights, 20).into_iter().map(|(id, hit)| (id, hit.score)).collect_vec()
         };
-        for depth in [20, 21, 57, 200] {
-            assert_eq!(fused(depth)[..depth], fused(300)[..depth]);
+        let weights = [[1.0, 1.0], [1.0, 0.8], [0.05, 1.0], [3.0, 1.0]];
+        for (depth, weights) in [20, 21, 57, 200].into_iter().cartesian_product(weights) {
+            assert_eq!(fused(depth, weights)[..depth], fused(300, weights)[..depth]);
         }
     }
 }

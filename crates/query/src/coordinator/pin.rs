@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use chrono::{DateTime, SubsecRound, Utc};
 use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Resolution, Wanted};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -18,6 +19,8 @@ const STARTING_WAIT: Duration = Duration::from_secs(1);
 const RESOLVE_EVERY: Duration = Duration::from_millis(500);
 /// A question to the catalog that has been open for this long outdates the answer before it.
 const UNANSWERED_AFTER: Duration = Duration::from_secs(1);
+/// How far a client's or a writer's clock may be ahead of this node's.
+const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) async fn pin(
@@ -33,7 +36,7 @@ impl Node {
             }
             Some(SnapshotChoice::Exact(id)) => Wanted::Exact(id.0),
             Some(SnapshotChoice::Ref(name)) => Wanted::Ref(name.clone()),
-            Some(SnapshotChoice::AsOf(time)) => Wanted::AsOf(time.timestamp_millis()),
+            Some(SnapshotChoice::AsOf(time)) => Wanted::AsOf(past_ms(*time)?),
         };
         if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh(0))
             && version.snapshot_id() == Some(*id)
@@ -119,6 +122,16 @@ impl Node {
             Err(cause.unwrap_or_else(|| unserved().into()))
         })
     }
+}
+
+/// Nobody knows yet which snapshot will be the head at a later time.
+fn past_ms(time: DateTime<Utc>) -> Result<i64> {
+    let now = Utc::now().trunc_subsecs(0);
+    if time > now + CLOCK_SLACK {
+        let cause = format!("{time} lies in the future: it is now {now}");
+        return Err(super::plan::bad("snapshot.as_of", cause).into());
+    }
+    Ok(time.timestamp_millis())
 }
 
 /// The served version, once it is at least of `generation` and proved fresh. This waits only while

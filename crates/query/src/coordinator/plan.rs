@@ -4,7 +4,7 @@ use chrono::{DateTime, Utc};
 use iceberg::spec::{Schema, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{
-    Expression, Now, Predicate, check_single_valued, resolve_column, resolve_indexed,
+    Expression, Now, Pick, Predicate, check_single_valued, resolve_column, resolve_indexed,
 };
 use lakepin_segment::text::TextQuery;
 use lakepin_segment::vector::Metric;
@@ -12,7 +12,7 @@ use lakepin_segment::{Columns, VectorColumn};
 use lakepin_version::Root;
 
 use super::aim::example_name;
-use crate::api::{ErrorCode, QueryError, SearchRequest, TextSearch, VectorSearch};
+use crate::api::{ErrorCode, QueryError, SearchRequest, TextMode, TextSearch, VectorSearch};
 use crate::limits;
 use crate::mount::Version;
 use crate::protocol::{Matching, Order, Vectors};
@@ -26,6 +26,8 @@ pub struct Plan {
     pub matching: Matching,
     pub ranking: Ranking,
     pub max_distance: Option<f64>,
+    /// Whether vectors are searched exhaustively.
+    exact: bool,
     pub limit: usize,
     pub select: Vec<i32>,
     pub distinct_by: Option<i32>,
@@ -48,8 +50,8 @@ pub struct VectorPlan {
     pub column: VectorColumn,
     /// Either these or `like` are present.
     pub values: Option<Vec<f32>>,
-    pub like: Vec<Predicate>,
-    pub unlike: Vec<Predicate>,
+    pub like: Vec<Pick>,
+    pub unlike: Vec<Pick>,
 }
 
 impl Plan {
@@ -77,6 +79,9 @@ impl Plan {
             let cause = "fusion also ranks rows by their words alone: leave out one of the two";
             return Err(bad("vector.max_distance", cause));
         }
+        if request.weights.is_some() && request.rank.is_none() {
+            return Err(bad("weights", "they weigh the rankings of `\"rank\": \"fusion\"`"));
+        }
         let ranking = match (vector, &request.text, &request.order_by, request.rank) {
             (Some(_), _, Some(_), _) => {
                 return Err(bad("order_by", "the vector already ranks the hits"));
@@ -103,6 +108,7 @@ impl Plan {
             matching,
             ranking,
             max_distance,
+            exact: request.exact,
             limit,
             select: match &request.select {
                 Some(select) => names.select(select)?,
@@ -127,6 +133,12 @@ impl Plan {
             (None, None) => "take all live rows",
         };
         let ranking = match &self.ranking {
+            Ranking::Nearest(_) if self.exact => {
+                "scan every matching row, rerank by the table's vectors all that may be hits"
+            }
+            Ranking::Fusion(_) if self.exact => {
+                "scan every matching row's vector, rank by BM25, fuse the ranks"
+            }
             Ranking::Nearest(_) => "scan the nearest matching cells, rerank by the table's vectors",
             Ranking::Fusion(_) => "rank by vector and by BM25, fuse the ranks",
             Ranking::Bm25 => "rank by BM25 with live statistics",
@@ -162,13 +174,16 @@ impl Names<'_> {
         })
     }
 
-    fn examples(&self, field: &str, filters: &[String]) -> Result<Vec<Predicate>> {
+    fn examples(&self, field: &str, filters: &[String]) -> Result<Vec<Pick>> {
         if filters.len() > limits::EXAMPLES {
             let cause = format!("at most {} filters, not {}", limits::EXAMPLES, filters.len());
             return Err(bad(&format!("vector.{field}"), cause));
         }
-        let name = |index| example_name(field, index, filters.len());
-        filters.iter().enumerate().map(|(index, sql)| self.predicate(&name(index), sql)).collect()
+        let pick = |(index, sql): (usize, &String)| {
+            Pick::parse(sql, self.schema, &self.columns.filters, &self.now)
+                .map_err(|cause| bad(&example_name(field, index, filters.len()), cause))
+        };
+        filters.iter().enumerate().map(pick).collect()
     }
 
     fn checked(&self, values: &[f32], column: VectorColumn) -> Result<Vec<f32>> {
@@ -208,7 +223,11 @@ impl Names<'_> {
         };
         let column = |name| self.one_of("text", name, &self.columns.texts, |it| it.field);
         let columns: Vec<_> = names.into_iter().map(column).try_collect()?;
-        TextQuery::parse(&search.query, &columns).map_err(|cause| bad("text.query", cause))
+        let query = match search.mode {
+            None | Some(TextMode::Grammar) => TextQuery::parse(&search.query, &columns),
+            Some(TextMode::Any) => TextQuery::any_word(&search.query, &columns),
+        };
+        query.map_err(|cause| bad("text.query", cause))
     }
 
     fn predicate(&self, part: &str, sql: &str) -> Result<Predicate> {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use lakepin_segment::Address;
-use lakepin_segment::filter::Predicate;
+use lakepin_segment::filter::Pick;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -26,7 +26,7 @@ const SEARCHING: usize = 16;
 const MOST_SHARED_ROWS: usize = 1_024;
 
 /// A vector column, and a filter that picks an example.
-type ExampleFilter = (i32, Predicate);
+type ExampleFilter = (i32, Pick);
 
 /// The rows that some filters pick.
 #[derive(Default)]

@@ -52,6 +52,7 @@ impl Table {
                     r#type: type_name(&field.field_type),
                 })
                 .collect(),
+            key: root.map(|root| key_of(&root.schema)).unwrap_or_default(),
             index: root
                 .map(|it| IndexStatus::new(&it.columns, &it.schema, root))
                 .unwrap_or_default(),
@@ -69,6 +70,11 @@ impl Table {
             error: trouble.map(ToString::to_string).or_else(|| facts.indexer_error.clone()),
         }
     }
+}
+
+fn key_of(schema: &iceberg::spec::Schema) -> Vec<String> {
+    let fields: std::collections::BTreeSet<_> = schema.identifier_field_ids().collect();
+    fields.into_iter().filter_map(|field| Some(schema.name_by_field_id(field)?.into())).collect()
 }
 
 fn type_name(kind: &Type) -> String {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lakepin_blocks::{Reads, Result, all};
-use lakepin_segment::filter::Predicate;
+use lakepin_segment::filter::Pick;
 use lakepin_segment::vector::{self, Request, Round, Segments, VectorPart};
 
 use super::matching::{self, Groups};
@@ -23,13 +23,17 @@ impl Leaf<'_> {
     pub(super) fn examples(
         &self,
         reads: &Reads,
-        like: &Predicate,
+        like: &Pick,
         vectors: Vectors,
     ) -> Result<Vec<Example>> {
         let segments = &self.segments;
-        let picked = all(segments
-            .iter()
-            .map(|(_, mounted)| Ok(mounted.live(mounted.filter(reads, like)?))))?;
+        let picked = all(segments.iter().map(|(_, mounted)| match like {
+            Pick::Filter(filter) => Ok(mounted.live(mounted.filter(reads, filter)?)),
+            Pick::Row(address) => {
+                let live = mounted.live(lakepin_segment::RowSet::all(mounted.segment.rows()));
+                Ok(mounted.row_map.row_at(reads, &live, address)?.into_iter().collect())
+            }
+        }))?;
         let rows = (segments.iter().zip(&picked))
             .flat_map(|(segment, rows)| rows.iter().map(move |number| (segment, number)));
         all(rows.take(2).map(|((index, mounted), number)| {

@@ -241,6 +241,21 @@ impl RowMap {
         found.map(|(ordinal, row)| Ok((row, self.address(ordinal)?))).collect()
     }
 
+    /// The one of `among` that lies at `address`. Takes one wave, and none if another segment has the file.
+    pub fn row_at(&self, reads: &Reads, among: &RowSet, address: &Address) -> Result<Option<u32>> {
+        let Address { file, position } = address;
+        if self.files().binary_search(file).is_err() {
+            return Ok(None);
+        }
+        let before = match position.checked_sub(1) {
+            Some(position) => Some(Address { file: file.clone(), position }),
+            None => (self.files().iter().rfind(|other| *other < file))
+                .map(|file| Address { file: file.clone(), position: u64::MAX }),
+        };
+        let next = self.first(reads, among, before.as_ref(), 1)?.pop();
+        Ok(next.filter(|(_, found)| found == address).map(|(row, _)| row))
+    }
+
     /// All rows that have an address, in order, with indexes into [`RowMap::files`]. Takes one wave.
     pub fn spans(&self, reads: &Reads) -> Result<Vec<Span>> {
         let blocks =

@@ -116,6 +116,29 @@ impl TextQuery {
             tokens += phrases.iter().map(|phrase| phrase.terms.len()).max().unwrap_or(0);
             Ok((!phrases.is_empty()).then_some(phrases))
         })?;
+        Self::new(condition, tokens, columns)
+    }
+
+    /// Matches the rows that hold any token of `text`, in which no character has a special meaning.
+    /// Without a token it matches none.
+    pub fn any_word(text: &str, columns: &[TextColumn]) -> Result<Self, TextError> {
+        if text.len() > MAX_QUERY_BYTES {
+            return Err(TextError::TooLong(text.len()));
+        }
+        let (mut sides, mut tokens) = (Vec::new(), 0);
+        for &TextColumn { field, analyzer } in columns.iter().unique() {
+            let words = analyzer.split(text);
+            let terms = words.iter().map(|word| Term::Word(analyzer.term(word).into()));
+            let terms = terms.unique().collect_vec();
+            tokens = tokens.max(terms.len());
+            let has = |term| Condition::Has(vec![Phrase { field, terms: vec![term] }]);
+            sides.extend(terms.into_iter().map(has));
+        }
+        let condition = if sides.len() == 1 { sides.remove(0) } else { Condition::Any(sides) };
+        Self::new(condition, tokens, columns)
+    }
+
+    fn new(condition: Condition, tokens: usize, columns: &[TextColumn]) -> Result<Self, TextError> {
         if tokens > MAX_QUERY_TOKENS {
             return Err(TextError::TooManyTokens(tokens));
         }
@@ -271,6 +294,19 @@ mod tests {
             let named =
                 matches!(refusal, Err(TextError::Syntax { position, .. }) if position == expected);
             assert!(named, "{query}: {refusal:?}");
+        }
+    }
+
+    #[test]
+    fn typed_text_has_no_grammar() {
+        let column = TextColumn { field: 1, analyzer: Analyzer::default() };
+        for (text, expected) in [
+            ("the 12\" pan", "(the|12|pan)"),
+            ("NOT (a* -b OR A", "(not|a|b|or)"),
+            (&"Cup ".repeat(200), "cup"),
+            ("?!", "()"),
+        ] {
+            assert_eq!(spell(&TextQuery::any_word(text, &[column]).unwrap().condition), expected);
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
 use arrow::ipc::reader::StreamReader;
@@ -10,7 +9,7 @@ use bytes::{Buf, Bytes};
 use indicatif::ProgressBar;
 use lakepin_query::api::{
     AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotChoice,
-    SnapshotName, VectorSearch,
+    SnapshotName,
 };
 use lakepin_query::limits::BATCH_QUERIES;
 use serde::Deserialize;
@@ -19,7 +18,6 @@ use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 use super::output::{Output, from_metadata};
-use super::query::Query;
 use super::summary::{self, MORE_REMAIN};
 use super::{Client, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS};
 use crate::exit;
@@ -29,27 +27,6 @@ use crate::http::ARROW_STREAM;
 const REQUEST_BYTES: usize = 32 << 20;
 /// With `--all`, most queries should end on their first page, and many should still share their reads.
 const FIRST_PAGE_HITS: u64 = 500;
-
-/// The queries in `file`, one a line, each with the `flags` applied. A line is a JSON request, or
-/// else a filter that picks an example.
-pub fn read(file: &Path, flags: &Query) -> anyhow::Result<BTreeMap<usize, SearchRequest>> {
-    let text = super::read_input(file)
-        .and_then(|bytes| String::from_utf8(bytes).map_err(io::Error::other));
-    let text = text.context(exit::usage(format!("cannot read {}", file.display())))?;
-    let parse = |line: &str| {
-        let vector = Some(VectorSearch { like: vec![line.to_owned()], ..VectorSearch::default() });
-        flags.applied_to(match line.starts_with('{') {
-            true => serde_json::from_str(line)?,
-            false => SearchRequest { vector, ..SearchRequest::default() },
-        })
-    };
-    let lines = text.lines().map(str::trim).enumerate().filter(|(_, line)| !line.is_empty());
-    let queries = lines.map(|(index, line)| {
-        let place = || exit::usage(format!("line {} of {}", index + 1, file.display()));
-        Ok((index, parse(line).with_context(place)?))
-    });
-    queries.collect()
-}
 
 /// Writes each query's hits as they come: its first page, or `all` its pages. The queries must agree on their `snapshot`.
 pub async fn run(

@@ -1,6 +1,7 @@
 //! `lakepin search`: a query from the shell.
 
 mod batch;
+mod batch_file;
 mod client;
 mod csv;
 mod output;
@@ -20,6 +21,7 @@ use lakepin_query::api::{AnswerBody, Priority, Reading, SearchRequest, SnapshotC
 use lakepin_query::limits::DEFAULT_HITS;
 use tokio::task::spawn_blocking;
 
+use crate::commands::column_list::{ColumnList, names};
 use crate::exit;
 use crate::settings::Settings;
 pub use client::Client;
@@ -46,9 +48,13 @@ pub struct Args {
     #[arg(long)]
     all: bool,
     /// Run the queries in this file on one snapshot, or - for standard input. A line is a JSON request
-    /// or a filter for --like, and the other flags apply to each
+    /// or a filter for --like. A .csv file holds the keys of examples, and a .npy file a vector a row.
+    /// The other flags apply to each query
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cursor", "request", "ranking"])]
     batch: Option<PathBuf>,
+    /// Read --batch as CSV, and pick each example by these columns [default: all in its header]
+    #[arg(long, value_name = "COL,…", requires = "batch")]
+    batch_key: Option<Vec<ColumnList>>,
     /// Run the query that this exported Parquet file records, on its snapshot. Flags replace its fields
     #[arg(long, value_name = "FILE", conflicts_with_all = ["all", "batch", "request"])]
     repeat: Option<PathBuf>,
@@ -68,7 +74,7 @@ pub struct Args {
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let mut client = Client::new(&args.url, &args.table, args.retries, settings)?;
     if let Some(file) = &args.batch {
-        let mut queries = batch::read(file, &args.query)?;
+        let mut queries = batch_file::read(file, names(&args.batch_key), &args.query)?;
         let output = Output::create(args.format, args.output)?;
         if let (Some(name), Some(first)) = (args.keep, queries.values().next()) {
             let trial = SearchRequest { snapshot: first.snapshot.clone(), ..Default::default() };

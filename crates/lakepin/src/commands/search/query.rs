@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use chrono::{DateTime, Utc};
-use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId, parse_time};
+use lakepin_query::api::{Rank, SearchRequest, SnapshotChoice, SnapshotId, TextMode, parse_time};
 
 use super::vector_file;
 use crate::commands::column_list::{ColumnList, names};
@@ -31,6 +31,9 @@ pub struct Query {
     /// Words, "phrases", -exclusions and OR
     #[arg(long, value_name = "QUERY", allow_hyphen_values = true)]
     text: Option<String>,
+    /// How --text is read. With `any` it is plain text, of which a row needs any one word
+    #[arg(long, value_name = "MODE", value_parser = ["grammar", "any"])]
+    text_mode: Option<String>,
     /// The text column, or several [default: the index's first]
     #[arg(long, value_name = "COL,…", alias = "text-columns")]
     text_column: Option<Vec<ColumnList>>,
@@ -38,7 +41,7 @@ pub struct Query {
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     filter: Option<String>,
     /// What now() stands for in filters, such as 2027-01-04T10:00:00Z
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     now: Option<DateTime<Utc>>,
     /// The columns of each hit [default: all but vectors and binary columns]
     #[arg(long, value_name = "COL,…")]
@@ -80,6 +83,12 @@ pub struct Query {
     /// Combine the vector and text rankings
     #[arg(long, value_name = "HOW", value_parser = ["fusion"])]
     rank: Option<String>,
+    /// How much the vector ranking counts under --rank fusion [default: 1]
+    #[arg(long, value_name = "WEIGHT")]
+    vector_weight: Option<f64>,
+    /// How much the text ranking counts under --rank fusion [default: 1]
+    #[arg(long, value_name = "WEIGHT")]
+    text_weight: Option<f64>,
     /// Continue from the next_cursor of the same query, as --format json prints it
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
     cursor: Option<String>,
@@ -138,6 +147,18 @@ impl Query {
             let text = text.as_mut().context(exit::usage("--text-column needs --text"))?;
             (text.column, text.columns) = (None, Some(columns));
         }
+        if let Some(mode) = self.text_mode {
+            let text = text.as_mut().context(exit::usage("--text-mode needs --text"))?;
+            text.mode = Some(if mode == "any" { TextMode::Any } else { TextMode::Grammar });
+        }
+        let mut weights = base.weights;
+        if self.vector_weight.or(self.text_weight).is_some() {
+            let weights = weights.get_or_insert_default();
+            weights.vector = self.vector_weight.or(weights.vector);
+            weights.text = self.text_weight.or(weights.text);
+            let are_finite = weights.both().iter().all(|weight| weight.is_finite());
+            ensure!(are_finite, exit::usage("a weight must be a finite number"));
+        }
         let snapshot = (self.at_least.map(|id| SnapshotChoice::AtLeast(SnapshotId(id))))
             .or(self.snapshot.map(|id| SnapshotChoice::Exact(SnapshotId(id))))
             .or(self.tag.map(SnapshotChoice::Ref))
@@ -158,6 +179,7 @@ impl Query {
             facets: names(&self.facets).or(base.facets),
             order_by: self.order_by.or(base.order_by),
             rank: self.rank.map(|_| Rank::Fusion).or(base.rank),
+            weights,
             cursor: self.cursor.or(base.cursor),
             exact: self.exact || base.exact,
             explain: self.explain || base.explain,

@@ -1,8 +1,8 @@
-//! A query vector from JSON or from NumPy's format.
+//! Query vectors from JSON or from NumPy's format.
 
 use anyhow::{Context, bail, ensure};
-use npyz::NpyFile;
 use npyz::half::f16;
+use npyz::{NpyFile, Order};
 
 const NPY_MAGIC: &[u8] = b"\x93NUMPY";
 
@@ -14,14 +14,44 @@ pub fn read(source: &str) -> anyhow::Result<Vec<f32>> {
     parse(&super::read_input(source.as_ref()).context(source.to_owned())?)
 }
 
+pub fn is_npy(bytes: &[u8]) -> bool {
+    bytes.starts_with(NPY_MAGIC)
+}
+
+/// The rows of a `.npy` file.
+pub fn parse_matrix(bytes: &[u8]) -> anyhow::Result<Vec<Vec<f32>>> {
+    let file = NpyFile::new(bytes)?;
+    let (rows, columns) = match *file.shape() {
+        [columns @ (1..)] => (1, columns as usize),
+        [rows, columns @ (1..)] => (rows as usize, columns as usize),
+        ref shape => bail!("its shape is {shape:?}, which is not a matrix with a vector a row"),
+    };
+    let (row_step, step) = if file.order() == Order::C { (columns, 1) } else { (1, rows) };
+    let values = npy_values(bytes)?;
+    ensure!(Some(values.len()) == rows.checked_mul(columns), "its values do not fill its shape");
+    let row = |row| {
+        let vector = (0..columns).map(|column| values[row * row_step + column * step]).collect();
+        finite(vector).with_context(|| format!("row {row}, counted from 0"))
+    };
+    (0..rows).map(row).collect()
+}
+
 fn parse(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
-    let values: Vec<f32> = if bytes.starts_with(NPY_MAGIC) {
-        parse_npy(bytes)?
+    finite(if is_npy(bytes) {
+        let shape = NpyFile::new(bytes)?.shape().to_vec();
+        ensure!(
+            shape.iter().filter(|len| **len != 1).count() <= 1,
+            "its shape is {shape:?}, which is not one vector: give a matrix to --batch"
+        );
+        npy_values(bytes)?
     } else if let Ok([batch_of_one]) = serde_json::from_slice::<[Vec<f32>; 1]>(bytes) {
         batch_of_one
     } else {
         serde_json::from_slice(bytes).context("it is neither .npy nor a JSON array of numbers")?
-    };
+    })
+}
+
+fn finite(values: Vec<f32>) -> anyhow::Result<Vec<f32>> {
     ensure!(
         values.iter().all(|value| value.is_finite()),
         "it holds a value that is not a finite float"
@@ -29,13 +59,8 @@ fn parse(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
     Ok(values)
 }
 
-fn parse_npy(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
+fn npy_values(bytes: &[u8]) -> anyhow::Result<Vec<f32>> {
     let file = NpyFile::new(bytes)?;
-    let shape = file.shape();
-    ensure!(
-        shape.iter().filter(|len| **len != 1).count() <= 1,
-        "its shape is {shape:?}, which is not one vector"
-    );
     let dtype = file.dtype().descr();
     let values: std::io::Result<Vec<f32>> = if let Ok(singles) = NpyFile::new(bytes)?.data::<f32>()
     {

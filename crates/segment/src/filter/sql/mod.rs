@@ -1,5 +1,6 @@
 //! Reads a SQL `WHERE` expression as DuckDB does.
 
+mod address;
 mod bind;
 mod column;
 mod comparison;
@@ -22,6 +23,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::predicate::Condition;
 use super::{Expression, FilterError, excerpt};
+pub(super) use address::address;
 use bind::Binder;
 pub use function::Now;
 use long_lists::LongLists;

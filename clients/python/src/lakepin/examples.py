@@ -1,0 +1,87 @@
+"""Examples and queries from the forms in which people hold them."""
+
+import os
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, Protocol, TypeAlias, cast
+
+import pyarrow as pa
+
+from .errors import BadRequest
+from .export import FilePath
+from .query import Array, Query, plain
+
+DELIMITERS = ",;\t"
+
+
+class Frame(Protocol):
+    """A table of PyArrow, pandas, Polars or the like."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
+
+
+Queries: TypeAlias = Iterable[Query] | Array | Frame | FilePath
+
+
+def example(row: Mapping[str, Any]) -> str:
+    """The filter that picks a row, for `like` and `unlike`.
+
+    A hit is picked by its `_file` and `_position`, which needs no key, and holds until that file is
+    rewritten. Any other row is picked by all the values that it has.
+    """
+    place = list(row)[-2:]
+    if [name.lstrip("_") for name in place if name.startswith("_")] == ["file", "position"]:
+        row = {name: row[name] for name in place}
+    return " AND ".join(_equality(column, value) for column, value in row.items())
+
+
+def queries_in(source: Queries) -> Iterable[Query]:
+    """A query for each vector of a matrix, or for each row of a table of keys."""
+    found: Any = _read(Path(source)) if isinstance(source, str | os.PathLike) else source
+    if hasattr(found, "__arrow_c_stream__"):
+        if hasattr(found, "reset_index"):
+            found = found.reset_index(drop=True)
+        return [{"like": example(row)} for row in pa.table(found).to_pylist()]
+    if not hasattr(found, "ndim"):
+        return cast(Iterable[Query], found)
+    if found.ndim != 2:
+        raise BadRequest(f"a batch needs a vector a row, not the shape {tuple(found.shape)}")
+    return [{"vector": vector} for vector in found]
+
+
+def _read(path: Path) -> Any:
+    if path.suffix.lower() == ".npy":
+        import numpy
+
+        return numpy.load(path)
+    if path.suffix.lower() not in (".csv", ".tsv"):
+        raise BadRequest(f"{path} is neither a .npy nor a .csv file")
+    return _read_csv(path)
+
+
+def _read_csv(path: Path) -> pa.Table:
+    """Cells stay text, which takes the type of the column that it is compared with."""
+    import csv
+
+    with path.open(encoding="utf-8-sig", newline="") as file:
+        first = next((line for line in file if line.strip()), "")
+        file.seek(0)
+        delimiter = next((mark for mark in first if mark in DELIMITERS), ",")
+        rows = [[cell.strip() for cell in row] for row in csv.reader(file, delimiter=delimiter)]
+    header, *body = [row for row in rows if any(row)] or [[]]
+    if any(name.lstrip("-").isdigit() for name in header):
+        raise BadRequest(f"the first row of {path} must name its columns")
+    if wide := next((row for row in body if any(row[len(header) :])), None):
+        raise BadRequest(f"a row of {path} has more cells than the first: {wide}")
+    named = [zip(header, row + [""] * len(header), strict=False) for row in body]
+    return pa.Table.from_pylist([{name: it or None for name, it in row if name} for row in named])
+
+
+def _equality(column: str, value: Any) -> str:
+    name = ".".join('"' + part.replace('"', '""') + '"' for part in column.split("."))
+    if value is None:
+        return f"{name} IS NULL"
+    if isinstance(value, bytes):
+        return f"{name} = x'{value.hex()}'"
+    text = str(plain(value) if hasattr(value, "tolist") else value)
+    return f"{name} = '" + text.replace("'", "''") + "'"

@@ -1,0 +1,174 @@
+//! The queries of `lakepin search --batch`, from lines, a CSV of keys or a matrix of vectors.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use itertools::Itertools;
+use lakepin_query::api::{SearchRequest, VectorSearch};
+
+use super::query::Query;
+use super::vector_file;
+use crate::exit;
+
+/// By their place in the file, from 0.
+type Queries = BTreeMap<usize, SearchRequest>;
+
+const DELIMITERS: [u8; 3] = *b",;\t";
+
+/// The queries in `file`, each with the `flags` applied. With `keys`, it is a CSV file whatever its name.
+pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Result<Queries> {
+    let has_csv_name = file.extension().is_some_and(|extension| {
+        ["csv", "tsv"].iter().any(|it| extension.eq_ignore_ascii_case(it))
+    });
+    let read = || {
+        let bytes = super::read_input(file)?;
+        if vector_file::is_npy(&bytes) {
+            return from_matrix(&bytes);
+        }
+        let (text, _, is_damaged) = encoding_rs::UTF_8.decode(&bytes);
+        ensure!(!is_damaged, "it is not UTF-8 text");
+        // Lines of filters have always been read from a file of any name.
+        let is_csv = keys.is_some() || has_csv_name && !starts_with_query(&text);
+        if is_csv { from_csv(&text, keys) } else { from_lines(&text) }
+    };
+    let queries = read().context(exit::usage(format!("cannot read {}", file.display())))?;
+    queries.into_iter().map(|(place, query)| Ok((place, flags.applied_to(query)?))).collect()
+}
+
+fn starts_with_query(text: &str) -> bool {
+    text.trim_start().lines().next().is_some_and(|line| line.contains(['=', '{']))
+}
+
+/// A line is a JSON request, or else a filter that picks an example.
+fn from_lines(text: &str) -> anyhow::Result<Queries> {
+    let parse = |(index, line): (usize, &str)| {
+        let place = || format!("line {}", index + 1);
+        ensure!(
+            line.parse::<i128>().is_err(),
+            "{} is a bare number: write `id = {line}`, or name its column with --batch-key",
+            place()
+        );
+        let query = match line.starts_with('{') {
+            true => serde_json::from_str(line).with_context(place)?,
+            false => like(line.to_owned()),
+        };
+        Ok((index, query))
+    };
+    text.lines().map(str::trim).enumerate().filter(|(_, it)| !it.is_empty()).map(parse).collect()
+}
+
+fn from_matrix(bytes: &[u8]) -> anyhow::Result<Queries> {
+    let query = |values| {
+        let vector = VectorSearch { values: Some(values), ..VectorSearch::default() };
+        SearchRequest { vector: Some(vector), ..SearchRequest::default() }
+    };
+    Ok(vector_file::parse_matrix(bytes)?.into_iter().map(query).enumerate().collect())
+}
+
+/// Each row picks an example by the columns `keys`, or by all that the header names. A single key
+/// needs no header.
+fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
+    let rows = rows_of(text)?;
+    let Some(((_, header), body)) = rows.split_first() else { return Ok(Queries::new()) };
+    let place_of = |key: &str| header.iter().position(|name| name.eq_ignore_ascii_case(key));
+    let (keys, rows) = match keys.as_deref() {
+        Some([key]) if header.len() == 1 && place_of(key).is_none() => {
+            (vec![(key.clone(), 0)], &rows[..])
+        }
+        Some(keys) => {
+            let placed = |key: &String| {
+                let known = header.iter().join(", ");
+                let place = place_of(key)
+                    .with_context(|| format!("its first row has no column `{key}`, only: {known}"));
+                anyhow::Ok((key.clone(), place?))
+            };
+            (keys.iter().map(placed).try_collect()?, body)
+        }
+        None if header.iter().any(|name| name.parse::<f64>().is_ok()) => {
+            bail!("its first row names no columns: add a header, or give --batch-key")
+        }
+        None => {
+            let named = header.iter().map(str::to_owned).zip(0..);
+            (named.filter(|(name, _)| !name.is_empty()).collect_vec(), body)
+        }
+    };
+    let query = |(line, row): &(usize, csv::StringRecord)| {
+        ensure!(
+            row.iter().skip(header.len()).all(str::is_empty),
+            "line {} has more cells than the first row",
+            line + 1
+        );
+        let tests = keys.iter().map(|(key, place)| equality(key, row.get(*place).unwrap_or("")));
+        Ok((*line, like(tests.collect_vec().join(" AND "))))
+    };
+    rows.iter().map(query).collect()
+}
+
+/// The rows that are not empty, each with its line from 0.
+fn rows_of(text: &str) -> anyhow::Result<Vec<(usize, csv::StringRecord)>> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let first = text.trim_start().lines().next().unwrap_or_default();
+    let delimiter = first.bytes().find(|byte| DELIMITERS.contains(byte)).unwrap_or(b',');
+    let mut reader = csv::ReaderBuilder::new();
+    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    let mut rows = Vec::new();
+    for row in reader.from_reader(text.as_bytes()).into_records() {
+        let row = row?;
+        let start = row.position().context("a row has no place")?;
+        // A row's position lies before the blank lines that were passed over.
+        let blank = text[start.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
+        if row.iter().any(|cell| !cell.is_empty()) {
+            rows.push((start.line() as usize - 1 + blank, row));
+        }
+    }
+    Ok(rows)
+}
+
+/// Quoted text takes the type of the column, so `007` is a number only where the column is one.
+fn equality(column: &str, cell: &str) -> String {
+    let name = column.trim_matches('"').split('.').map(|it| it.replace('"', "\"\"")).join("\".\"");
+    match cell {
+        "" => format!("\"{name}\" IS NULL"),
+        _ => format!("\"{name}\" = '{}'", cell.replace('\'', "''")),
+    }
+}
+
+fn like(filter: String) -> SearchRequest {
+    let vector = VectorSearch { like: vec![filter], ..VectorSearch::default() };
+    SearchRequest { vector: Some(vector), ..SearchRequest::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn filters(text: &str, keys: &[&str]) -> anyhow::Result<Vec<(usize, String)>> {
+        let keys = (!keys.is_empty()).then(|| keys.iter().map(|it| it.to_string()).collect());
+        let filter = |query: SearchRequest| query.vector.unwrap().like.remove(0);
+        Ok(from_csv(text, keys)?.into_iter().map(|(line, it)| (line, filter(it))).collect())
+    }
+
+    #[test]
+    fn a_csv_is_read_as_spreadsheets_and_pandas_save_it() {
+        for (text, keys, line) in [
+            ("id\n7\n", &[][..], 1),
+            ("\r\n\"id\"\r\n\r\n 7 \r\n,\r\n", &[], 3),
+            (",id\n0,7", &[], 1),
+            ("note;ID\r\"a;b\";7\r", &["id"], 1),
+            ("id\tnote\n7\ta, b\n", &["id"], 1),
+            ("7\n", &["id"], 0),
+        ] {
+            assert_eq!(filters(text, keys).unwrap(), [(line, r#""id" = '7'"#.into())], "{text}");
+        }
+        let both = r#""a"."b" = 'it''s' AND "c" IS NULL"#;
+        assert_eq!(filters("a.b,c\nit's,\n", &[]).unwrap(), [(1, both.into())]);
+        for (text, keys, cause) in [
+            ("7\n8\n", &[][..], "--batch-key"),
+            ("a,b\n7,8\n", &["id"], "only: a, b"),
+            ("id\n1,234\n", &[], "line 2 has more cells"),
+        ] {
+            assert!(filters(text, keys).unwrap_err().to_string().contains(cause), "{text}");
+        }
+    }
+}

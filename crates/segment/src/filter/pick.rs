@@ -1,0 +1,39 @@
+//! How a query names an example row.
+
+use iceberg::spec::Schema;
+use serde::{Deserialize, Serialize};
+
+use super::{FilterError, Now, Predicate, sql};
+use crate::Address;
+
+/// What should pick exactly one row.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Pick {
+    /// A filter, usually on a key.
+    Filter(Predicate),
+    /// The row's place in the table, which needs no key.
+    Row(Address),
+}
+
+impl Pick {
+    /// Binds a filter, or else `_file = '…' AND _position = 17`.
+    pub fn parse(
+        sql: &str,
+        schema: &Schema,
+        indexed: &[i32],
+        now: &Now,
+    ) -> Result<Self, FilterError> {
+        match Predicate::parse_at(sql, schema, indexed, now) {
+            Ok(filter) => Ok(Self::Filter(filter)),
+            Err(refusal) => sql::address(sql, schema).map(Self::Row).ok_or(refusal),
+        }
+    }
+
+    /// Its filter, if it is one.
+    pub fn filter(&self) -> Option<&Predicate> {
+        match self {
+            Self::Filter(filter) => Some(filter),
+            Self::Row(_) => None,
+        }
+    }
+}
