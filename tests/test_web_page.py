@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, Service, eventually, frames, program
+from harness import FRAME_INDEX, Refused, Service, eventually, frames, program
 from playwright.sync_api import expect, sync_playwright
 from pyiceberg.types import StringType
 
@@ -192,10 +192,15 @@ def test_text_stays_text_longs_stay_exact_and_a_row_needs_no_key(page, lake, ser
     expect(values(page, "episode.id").first).to_have_text(str(ODD_ID))
 
     page.locator(".hit", has_text="the cup").get_by_text("More like this").click()
-    expect(page.get_by_label("Similar to")).to_have_value("[1,0.5]")
-    expect(page.locator(".hit p")).to_have_text(["the cup", MARKUP, "a cup"])
+    expect(page.get_by_label("Similar to")).to_have_value(re.compile("' AND _position = 2$"))
+    expect(page.locator(".hit p")).to_have_text([MARKUP, "a cup"])
+    button(page, "Like").first.click()
+    button(page, "Search with these").click()
+    expect(page.locator("#chosen li.like")).to_have_count(2)
+    expect(page.locator(".hit p")).to_have_text(["a cup"])
     page.locator("#facets .value", has_text=str(ODD_ID - 1)).click()
-    expect(page.locator(".hit p")).to_have_text(["the cup", "a cup"])
+    expect(page.locator("#chosen li.where")).to_contain_text(str(ODD_ID - 1))
+    expect(page.locator(".hit p")).to_have_text(["a cup"])
 
 
 def test_the_page_asks_for_the_token_and_keeps_it_out_of_links(page, lake, table):
@@ -337,6 +342,123 @@ def test_marked_hits_become_examples_and_counter_examples(page, service, table):
     expect_hits(page, service, table, vector={"like": like})
 
 
+@pytest.mark.parametrize("width", [1360, 380])
+def test_marks_outlast_every_change_and_name_rows_by_their_key(page, lake, service, width):
+    def rows(relabelled):
+        labels = [f"{'new' if relabelled else 'old'}-{n}" for n in range(300)]
+        return frames(0, 300).append_column("label", pa.array(labels))
+
+    def expect_marks():
+        expect(page.locator("body")).to_have_attribute("aria-busy", "false")
+        expect(page.locator("#marks")).to_contain_text("1 marked like, 1 unlike")
+        expect(page.locator(".hit [aria-pressed=true]")).to_have_text(["Like", "Unlike"])
+
+    page.set_viewport_size({"width": width, "height": 800})
+    table = lake.create_table(f"robots.marked{width}", rows(False))
+    service.index(table, "--vector=embedding", "--filter=label,episode_id,frame_id")
+    visit(page, service, f"robots.marked{width}", vector="frame_id = 7", facets="episode_id")
+    expect(page.locator(".hit")).to_have_count(24)
+    like, unlike = (f"frame_id = {number}" for number in shown_ids(page)[:2])
+    button(page, "Like").nth(0).click()
+    button(page, "Unlike").nth(1).click()
+
+    page.get_by_label("Within distance").fill("0.9")
+    button(page, "Search").click()
+    expect_marks()
+    if width < 720:
+        page.get_by_text("Narrow by value").click()
+    page.locator("#facets .value").first.click()
+    expect(page.locator("#chosen .where")).to_have_count(1)
+    expect_marks()
+    page.get_by_text("Columns", exact=True).click()
+    page.locator("#columns [value=frame_id]").uncheck()
+    expect(values(page, "frame_id")).to_have_count(0)
+    expect_marks()
+    page.reload()
+    expect_marks()
+    table.refresh().overwrite(rows(True))
+    service.catch_up(table)
+    button(page, "Search the newest snapshot").click()
+    expect(values(page, "label").first).to_contain_text("new-")
+    expect_marks()
+
+    button(page, "Search with these").click()
+    chosen = ["frame_id = 7", like, unlike, "episode_id = 0"]
+    expect(page.locator("#chosen code")).to_have_text(chosen)
+    expect(page.locator("#marks")).to_be_hidden()
+    button(page, "Download…").click()
+    expect(page.get_by_role("dialog")).to_contain_text("leaves out the 3 examples")
+
+
+def test_clicks_keep_what_was_typed_but_not_sent(page, service, table):
+    visit(page, service, text="towel")
+    typed = {"Words": "towel spoon", "Similar to": "frame_id = ", "Within distance": "0."}
+    for label, text in typed.items():
+        page.get_by_label(label).fill(text)
+    page.locator("#facets .value", has_text="v7").click()
+    query = {"text": {"query": "towel"}, "filter": "model = 'v7'"}
+    expect_hits(page, service, table, **query)
+    like = f"frame_id = {shown_ids(page)[0]}"
+    button(page, "More like this").first.click()
+    expect_hits(page, service, table, **query, vector={"like": like})
+    page.go_back()
+    expect_hits(page, service, table, **query)
+    for label, text in typed.items():
+        expect(page.get_by_label(label)).to_have_value(text)
+    expect(page.locator("#unsent")).to_be_visible()
+
+    for label in ["Similar to", "Within distance"]:
+        page.get_by_label(label).fill("")
+    page.keyboard.press("Enter")
+    expect_hits(page, service, table, **query | {"text": {"query": "towel spoon"}})
+    expect(page.locator("#unsent")).to_be_hidden()
+
+
+def test_an_error_names_what_the_user_got_wrong(page, service, table):
+    with pytest.raises(Refused) as alone:
+        service.search(table, filter="force >")
+    for query, message in [
+        ({"snapshot": "2027-1-32 12:00"}, "Snapshot:.*not an ISO 8601 time"),
+        ({"snapshot": "31/01/2027"}, "Snapshot:.*not an ISO 8601 time"),
+        ({"snapshot": "2999-01-01"}, "Snapshot:.*in the future"),
+        ({"snapshot": "v2"}, "no tag or branch `v2`"),
+        (
+            {"filter": "force >", "where": "model = 'v7'"},
+            "Filter:" + re.escape(alone.value.message.removeprefix("filter: ")),
+        ),
+        ({"filter": "reviewed", "where": "gone = 1"}, "A chosen value:.*no column `gone`"),
+        ({"vector": "frame_id = 7", "like": "frame_id = -1"}, "example:frame_id = -1: .*none"),
+    ]:
+        visit(page, service, **query)
+        expect(page.get_by_role("alert")).to_contain_text(re.compile(message))
+
+
+def test_a_copy_that_fails_does_not_say_that_it_copied(page, service, table):
+    visit(page, service, vector="frame_id = 7", exact="true")
+    expect(page.locator("#explain p")).to_contain_text("scan every matching row")
+    copied(page, "Copy link")
+    expect(page.locator("#notice")).to_contain_text("Copied the link")
+    offered = []
+    page.on("dialog", lambda dialog: (offered.append(dialog.default_value), dialog.dismiss()))
+    page.evaluate("void (navigator.clipboard.writeText = () => Promise.reject(new Error()))")
+    button(page, "Copy as curl").click()
+    expect(page.locator("#notice")).to_be_empty()
+    assert eventually(lambda: page.evaluate("1") and offered)[0].startswith("curl ")
+
+
+def test_a_typed_sentence_is_fused_by_its_weight(page, service, table):
+    visit(page, service, vector="frame_id = 7", text="cup", order="fusion")
+    sentence = 'the 12" towel (blue'
+    page.get_by_label("Words").fill(sentence)
+    page.get_by_label("Text weight").fill("3")
+    page.get_by_label("Any word").check()
+    query = {"vector": {"like": "frame_id = 7"}, "text": {"query": sentence, "mode": "any"}}
+    expect_hits(page, service, table, **query, rank="fusion", weights={"text": 3})
+    assert set(page.locator("mark").all_inner_texts()) == {"the", "towel", "blue"}
+    exec(copied(page, "Copy as Python"), python := {})
+    assert python["hits"]["frame_id"].to_pylist() == shown_ids(page)
+
+
 def test_groups_are_counted_and_the_end_is_named(page, service, table):
     visit(page, service, filter="frame_id < 1500", distinct_by="episode_id")
     expect(page.locator("#summary")).to_contain_text("30 values of episode_id among 1,500 matching")
@@ -463,7 +585,11 @@ def test_the_keyboard_reaches_everything_and_the_focus_is_never_lost(page, servi
     expect(page.locator(".hit").nth(24)).to_be_focused()
     like = {"like": f"frame_id = {shown_ids(page)[24]}"}
     press(button(page, "Like").nth(24))
-    press(button(page, "Search with these"))
+    for _ in range(2):
+        page.keyboard.press("Tab")
+    expect(button(page, "Search with the marked hits")).to_be_focused()
+    expect_focus()
+    page.keyboard.press("Enter")
     expect_hits(page, service, table, text=text, filter=narrowed, vector=like)
     expect_focus()
     press(button(page, f"Remove {narrowed}"))

@@ -13,8 +13,11 @@ export const FIELDS = [
   "filter",
   "distinct_by",
   "order",
+  "text_weight",
   "snapshot",
 ];
+/** Those that it has a checkbox for. */
+export const FLAGS = ["exact", "any_word"];
 /** Filters that clicks have added: marked examples, counter-examples and facet values. */
 const CHOICES = ["like", "unlike", "where"];
 /**
@@ -37,7 +40,7 @@ export function fromAddress(table) {
   const query = {
     ...Object.fromEntries([...FIELDS, ...HELD].map((name) => [name, parts.get(name) ?? ""])),
     ...Object.fromEntries(CHOICES.map((name) => [name, list(name)])),
-    exact: parts.has("exact"),
+    ...Object.fromEntries(FLAGS.map((name) => [name, parts.has(name)])),
     select: parts.has("select") ? list("select") : usualColumns(table),
     facets: parts.has("facets") ? list("facets") : usualFacets(table),
   };
@@ -49,7 +52,7 @@ export function toAddress(table, query) {
   const address = new URLSearchParams({ table: table.name });
   for (const name of [...FIELDS, ...CHOICES, ...HELD])
     for (const value of [query[name]].flat().filter(Boolean)) address.append(name, value);
-  if (query.exact) address.set("exact", "true");
+  for (const name of FLAGS) if (query[name]) address.set(name, "true");
   const usual = { select: usualColumns(table), facets: usualFacets(table) };
   for (const name of Object.keys(usual)) {
     if (String(query[name]) === String(usual[name])) continue;

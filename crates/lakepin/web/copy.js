@@ -8,7 +8,8 @@ import { tableNamed } from "./status.js";
 /** The Python client's names for the parts of a request that HTTP nests. */
 const PYTHON_NAMES = {
   vector: { column: "vector_column", values: "vector" },
-  text: { column: "text_column", columns: "text_columns", query: "text" },
+  text: { column: "text_column", columns: "text_columns", query: "text", mode: "text_mode" },
+  weights: { text: "text_weight" },
   snapshot: { exact: "snapshot" },
 };
 
@@ -58,7 +59,8 @@ export function asPython(result) {
 
 /** Copies `text`, and says how long it will work. `what` is a noun for it. */
 export async function copy(result, what, text) {
-  await toClipboard(text);
+  find("#notice").replaceChildren();
+  if (!(await toClipboard(text))) return;
   const tag = tagOf(result);
   const life = tag
     ? `It names the tag ${tag}, and works as long as that exists.`
@@ -94,8 +96,16 @@ function pinned(result) {
   return { ...request, limit, ...(snapshot && { snapshot: choice, reading }) };
 }
 
-/** Browsers give the clipboard only to HTTPS and loopback pages. */
-const toClipboard = (text) => navigator.clipboard?.writeText(text) ?? prompt("Copy this", text);
+/** Whether it worked. Browsers give the clipboard only to HTTPS and loopback pages, and may refuse. */
+async function toClipboard(text) {
+  try {
+    await navigator.clipboard.writeText(text);
+    return true;
+  } catch {
+    prompt("The browser does not let this page copy. Copy this yourself:", text);
+    return false;
+  }
+}
 
 const shellWord = (text) =>
   /^[\w.:/-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`;

@@ -1,8 +1,9 @@
 // Saves a result's hits as a file: those on show, and then the next ones of the same ranking.
 
 import { counted, element, find, number } from "./dom.js";
+import { possibleParts } from "./names.js";
 import { causeOf } from "./problem.js";
-import { keyColumns } from "./sql.js";
+import { examplesOf } from "./request.js";
 
 /** The browser holds the whole file in memory. */
 const MAX_HITS = 100_000;
@@ -13,7 +14,8 @@ const form = dialog.querySelector("form");
 const status = dialog.querySelector("output");
 
 export function offerDownload(result) {
-  const { table, snapshot, reachable } = result;
+  const { table, query, snapshot, reachable } = result;
+  const examples = examplesOf(query).length + query.unlike.length;
   const formats = formatsFor(result);
   const { hits, format } = form.elements;
   hits.max = Math.min(reachable, MAX_HITS);
@@ -22,6 +24,7 @@ export function offerDownload(result) {
   dialog.querySelector("p").textContent =
     `The file starts with the ${counted(result.hits.length, "hit")} on show, and goes on in the ` +
     `same ranking and snapshot, up to ${number(+hits.max)}.` +
+    (examples > 0 ? ` It leaves out the ${counted(examples, "example")} that you search by.` : "") +
     (reachable > MAX_HITS ? " For more, use Copy as Python." : "");
   status.value = "";
 
@@ -68,7 +71,8 @@ function formatsFor({ table, hits: [first] }) {
   const columns = Object.keys(first.row);
   const free = (name) => (columns.includes(name) ? free(`_${name}`) : name);
   const csvLine = (values) => `${values.map(csvCell).join(",")}\n`;
-  const keys = keyColumns(table, first.row).map((column) => ({
+  const shown = possibleParts(table).filter((column) => columns.includes(column));
+  const keys = shown.map((column) => ({
     label: `only ${column}, one a line`,
     suffix: `-${column}.csv`,
     line: ({ row }) => csvLine([row[column]]),

@@ -5,6 +5,12 @@ import { bar, bytes, counted, element, find, milliseconds } from "./dom.js";
 const STAGES = {
   example: "Find the examples",
   statistics: "Count the words",
+  prefetch: "Read ahead",
+  cells: "Choose the cells",
+  scan: "Scan vectors",
+  within: "Find all within the distance",
+  words: "Rank by words",
+  test: "Test the candidates",
   rank: "Rank",
   tally: "Count the matches",
   rows: "Fetch rows",

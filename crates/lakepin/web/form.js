@@ -1,6 +1,6 @@
 // The form that a query is typed into.
 
-import { FIELDS } from "./address.js";
+import { FIELDS, FLAGS } from "./address.js";
 import { element, find, time } from "./dom.js";
 import { ALL_TEXTS, hasVector } from "./request.js";
 import { identifier, typeOf } from "./sql.js";
@@ -9,6 +9,7 @@ const OTHER_SNAPSHOT = "other";
 
 const form = find("#query");
 const fields = form.elements;
+const boxes = FIELDS.map((name) => fields[name]).filter(({ type }) => type === "text");
 const snapshots = find("#snapshots");
 /** The table and the query that the form was last filled from. */
 let filled;
@@ -29,7 +30,7 @@ export function fromForm() {
   const query = {
     ...filled.query,
     ...Object.fromEntries(FIELDS.map((name) => [name, values.get(name)?.trim() ?? ""])),
-    exact: values.has("exact"),
+    ...Object.fromEntries(FLAGS.map((name) => [name, values.has(name)])),
     select: values.getAll("select"),
     on: "",
     schema: "",
@@ -39,6 +40,7 @@ export function fromForm() {
 }
 
 export function toForm(table, query) {
+  const unsent = unsentTexts(table, query);
   filled = { table, query };
   const { vector, text, filter } = table.index;
   const counts = { vector: vector.length, text: text.length, filter: filter.length };
@@ -53,8 +55,10 @@ export function toForm(table, query) {
   fields.distinct_by.replaceChildren(option("", "row"), ...groups);
   fields.filter.title = `Filter columns: ${filter.join(", ")}`;
   for (const name of FIELDS) fields[name].value = query[name];
-  fields.exact.checked = query.exact;
+  for (const name of FLAGS) fields[name].checked = query[name];
   offerOrders(query.order);
+  for (const [box, text] of unsent) box.value = text;
+  showUnsent();
 
   const choice = ({ name, type }) => {
     const box = { type: "checkbox", name: "select", value: name, key: `select ${name}` };
@@ -64,6 +68,19 @@ export function toForm(table, query) {
   find("#columns").replaceChildren(...table.schema.map(choice));
   offerSnapshots(table);
   form.hidden = false;
+}
+
+/** The boxes whose text was typed since the last search and is not in the `next`, with that text. */
+function unsentTexts(table, next) {
+  if (table.name !== filled?.table.name) return [];
+  const isUnsent = (box) => [filled.query, next].every((it) => it[box.name] !== box.value.trim());
+  return boxes.filter(isUnsent).map((box) => [box, box.value]);
+}
+
+function showUnsent() {
+  for (const box of boxes)
+    box.classList.toggle("unsent", box.value.trim() !== filled.query[box.name]);
+  find("#unsent").hidden = !form.querySelector(".unsent");
 }
 
 /** Keeps the list of snapshots fresh, unless the user is choosing from it. */
@@ -103,6 +120,7 @@ function offerOrders(chosen = fields.order.value) {
   const usual = hasVector(query) ? "most similar" : query.text ? "best match" : "as stored";
   fields.order.replaceChildren(option("", usual), ...others);
   fields.order.value = others.some(({ value }) => value === chosen) ? chosen : "";
+  fields.text_weight.parentElement.hidden = fields.order.value !== "fusion";
 }
 
 const singleValued = (table) =>

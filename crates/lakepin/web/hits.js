@@ -1,6 +1,7 @@
 // A hit as a card: its pictures, its text with the query's words marked, and its other fields.
 
 import { bytes, element } from "./dom.js";
+import { marksOf, toggleMark } from "./marks.js";
 import { hasVector, textColumns, vectorColumn } from "./request.js";
 import { typeOf } from "./sql.js";
 import { videoIn, webAddress } from "./video.js";
@@ -20,7 +21,10 @@ const SCORES = {
 };
 const NEW_TAB = { target: "_blank", rel: "noopener noreferrer" };
 
-/** `actions.similar` takes the hit to search by. `actions.marked` is called when a mark changes. */
+/**
+ * `actions.similar` takes the hit to search by. `actions.marked` is called when a mark changes, and
+ * `actions.applyMarks` searches with the marks.
+ */
 export function card(result, hit, actions) {
   const { table, query } = result;
   const shown = pictures(table, hit.row);
@@ -28,7 +32,7 @@ export function card(result, hit, actions) {
   for (const [column, value] of Object.entries(hit.row).filter(([name]) => !shown.has(name))) {
     const searched = textColumns(table, query).find((text) => text.column === column);
     if (value && table.index.text.some((text) => text.column === column)) {
-      const parts = searched ? marked(value, query.text, searched) : value;
+      const parts = searched ? marked(value, query, searched) : value;
       texts.push(element("p", { title: column, dir: "auto" }, parts));
     } else {
       const isBytes = typeOf(table, column) === "binary" && value;
@@ -83,21 +87,24 @@ function score({ table, query }, hit) {
   );
 }
 
-function buttons({ marks }, hit, actions) {
+function buttons(result, hit, actions) {
+  const [{ table }, name] = [result, result.nameOf(hit)];
   const toggle = (kind, label) => {
-    const onclick = () => {
-      if (marks.get(hit) === kind) marks.delete(hit);
-      else marks.set(hit, kind);
-      show();
-      actions.marked();
-    };
+    const onclick = () => (toggleMark(table, name, kind), show(), actions.marked());
     return element("button", { className: kind, onclick }, label);
   };
   const toggles = [toggle("like", "Like"), toggle("unlike", "Unlike")];
-  const show = () => toggles.forEach((it) => (it.ariaPressed = marks.get(hit) === it.className));
+  // It spares the keyboard the way past all other hits, and shows only while it has the focus.
+  const shortcut = { className: "shortcut primary", onclick: actions.applyMarks };
+  const apply = element("button", shortcut, "Search with the marked hits");
+  const show = () => {
+    const mark = marksOf(table).get(name);
+    toggles.forEach((it) => (it.ariaPressed = mark === it.className));
+    apply.hidden = !mark;
+  };
   show();
   const similar = element("button", { onclick: () => actions.similar(hit) }, "More like this");
-  return element("div", {}, similar, toggles);
+  return element("div", {}, similar, toggles, apply);
 }
 
 function field(column, value) {

@@ -6,10 +6,12 @@ import { element, find } from "./dom.js";
 const BOXES = [
   [/^vector\.max_distance/, "max_distance", "Within distance"],
   [/^vector\.column/, "vector_column", "Vector column"],
-  [/^vector\.unlike/, null, "A counter-example"],
+  [/^example/, null, "A marked example"],
+  [/^where/, null, "A chosen value"],
   [/^vector/, "vector", "Similar to"],
   [/^text\.columns?/, "text_column", "Text column"],
   [/^text/, "text", "Words"],
+  [/^weights/, "text_weight", "Text weight"],
   [/^filter/, "filter", "Filter"],
   [/^distinct_by/, "distinct_by", "One hit per"],
   [/^(order_by|rank)/, "order", "Order"],

@@ -31,13 +31,15 @@ export function toRequest(table, query) {
     throw mistake("vector: counter-examples need an example to start from");
   if (!hasVector(query) && query.max_distance)
     throw mistake("vector.max_distance: a distance needs an example or a vector under Similar to");
+  const weight = () => parseNumber("weights", query.text_weight);
   return present({
     vector: hasVector(query) && vectorPart(table, query),
     text: query.text && textPart(table, query),
     filter: allOf(query.filter, query.where),
     distinct_by: query.distinct_by && identifier(table, query.distinct_by),
     [order === "fusion" ? "rank" : "order_by"]: order,
-    snapshot: snapshotChoice(query.snapshot),
+    weights: order === "fusion" && query.text_weight && { text: weight() },
+    snapshot: snapshotChoice(table, query.snapshot),
     reading: query.schema && { schema_id: Number(query.schema) },
     now: query.now,
     exact: query.exact,
@@ -53,23 +55,23 @@ function vectorPart(table, query) {
     values: isValues(query.vector) && parseValues(query.vector),
     like: filters(examplesOf(query)),
     unlike: filters(query.unlike),
-    max_distance: query.max_distance && parseDistance(query.max_distance),
+    max_distance: query.max_distance && parseNumber("vector.max_distance", query.max_distance),
   });
 }
 
-function textPart(table, { text, text_column }) {
+function textPart(table, { text, text_column, any_word }) {
   const names = table.index.text.map(({ column }) => identifier(table, column));
-  if (text_column === ALL_TEXTS) return { columns: names, query: text };
-  return { column: text_column ? identifier(table, text_column) : names[0], query: text };
+  const words = { query: text, ...(any_word && { mode: "any" }) };
+  if (text_column === ALL_TEXTS) return { columns: names, ...words };
+  return { column: text_column ? identifier(table, text_column) : names[0], ...words };
 }
 
-/** A time without a zone is in UTC, as all times on the page are. */
-function snapshotChoice(text) {
+/** What is no known tag and looks like a date or a time of day is left to the node to read as a time. */
+function snapshotChoice(table, text) {
   if (/^-?\d{6,}$/.test(text)) return { exact: text };
-  const time = text.match(/^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:[\d.]+)? ?(Z|UTC|[+-]\d\d:\d\d)?$/);
-  if (!time) return text && { ref: text };
-  const [, day, minute, seconds = ":00", zone = "Z"] = time;
-  return { as_of: `${day}T${minute}${seconds}${zone.replace("UTC", "Z")}` };
+  const isTag = table.tags.some(({ name }) => name === text);
+  const isTime = /^\d+[-/.]\d+[-/.]\d+($|[ T])|\d:\d\d|^\d{8}T\d/i.test(text);
+  return isTime && !isTag ? { as_of: text } : text && { ref: text };
 }
 
 function parseValues(json) {
@@ -80,10 +82,10 @@ function parseValues(json) {
   }
 }
 
-function parseDistance(text) {
-  const distance = Number(text.replace(",", "."));
-  if (Number.isFinite(distance)) return distance;
-  throw mistake("vector.max_distance: give a number, such as 0.2");
+function parseNumber(part, text) {
+  const number = Number(text.replace(",", "."));
+  if (Number.isFinite(number)) return number;
+  throw mistake(`${part}: give a number, such as 0.2`);
 }
 
 const mistake = (message) => new Refusal({ code: "bad_request", message });

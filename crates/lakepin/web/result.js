@@ -1,30 +1,52 @@
 // One query on one snapshot. Whatever the page shows, and whatever a click or a copy starts from,
 // comes from one of these, and never from the form or from a query that is still running.
 
-import { search } from "./api.js";
-import { toRequest } from "./request.js";
+import { Refusal, search } from "./api.js";
+import { keyParts, namesOf } from "./names.js";
+import { examplesOf, toRequest } from "./request.js";
+import { identifier } from "./sql.js";
 
 /** A ranking by vector ends here, unless a distance limits it. */
 const RANKED_HITS = 10_000;
 
 export class Result {
-  /** The hits that the user has marked, each as `like` or `unlike`. */
-  marks = new Map();
   #answers = new Map();
+  #names = new Map();
   #first;
 
   static async of(table, query, signal) {
     const request = toRequest(table, query);
-    const first = { ...request, count: true, explain: true };
-    const [sent, answer] = await searchOn(query.on, table, first, signal);
+    const select = [...request.select, ...keyParts(table).map((part) => identifier(table, part))];
+    const first = { ...request, select, count: true, explain: true };
+    const [sent, answer] = await searchOn(query.on, table, first, signal).catch(async (error) => {
+      throw await blamed(error, table, query, signal);
+    });
+    const result = new Result(table, query, request, sent, answer);
+    await result.#name(answer.hits);
     signal.throwIfAborted();
-    return new Result(table, query, request, sent, answer);
+    return result;
   }
 
   constructor(table, query, request, sent, answer) {
     Object.assign(this, { table, query, ...answer });
     this.request = answer.now ? { ...request, now: answer.now } : request;
     this.#first = sent;
+  }
+
+  /** A filter that picks only `hit`. */
+  nameOf(hit) {
+    return this.#names.get(hit);
+  }
+
+  /** Names `hits`, and drops the columns that were fetched only for that. */
+  async #name(hits) {
+    const count = async (filter) => (await this.ask({ filter, count: true, limit: 0 })).count;
+    const names = this.table.index.vector.length > 0 ? await namesOf(this.table, hits, count) : [];
+    const hidden = keyParts(this.table).filter((part) => !this.query.select.includes(part));
+    hits.forEach((hit, at) => {
+      this.#names.set(hit, names[at]);
+      for (const part of hidden) delete hit.row[part];
+    });
   }
 
   /** The query with some parts replaced, on the same snapshot. */
@@ -46,15 +68,17 @@ export class Result {
   }
 
   /** The page of the same ranking that starts at `cursor`. */
-  pageAt(cursor, limit, signal) {
-    const request = { ...this.#first, count: false, explain: false, cursor, limit };
+  pageAt(cursor, limit, signal, select = this.request.select) {
+    const request = { ...this.#first, select, count: false, explain: false, cursor, limit };
     return search(this.table.name, request, signal);
   }
 
   /** Adds the next page to the hits. */
   async extend() {
     const cursor = this.next_cursor;
-    const { hits, next_cursor, truncated } = await this.pageAt(cursor, this.request.limit);
+    const { limit, select } = this.#first;
+    const { hits, next_cursor, truncated } = await this.pageAt(cursor, limit, undefined, select);
+    await this.#name(hits);
     // A second click may have asked for the same page.
     if (cursor !== this.next_cursor) return;
     Object.assign(this, { hits: [...this.hits, ...hits], next_cursor, truncated });
@@ -71,6 +95,19 @@ export class Result {
     const ends = vector && vector.max_distance === undefined;
     return ends ? Math.min(this.total, RANKED_HITS) : this.total;
   }
+}
+
+/** The same `error`, but about what the user typed or chose, and not about what was made of both. */
+async function blamed(error, table, query, signal) {
+  const [, part, at = 0, cause] = error.message.match(/^([\w.]+)(?:\[(\d+)\])?: (.*)$/s) ?? [];
+  const about = (message) => new Refusal({ code: error.code, message });
+  const example = { "vector.like": examplesOf(query), "vector.unlike": query.unlike }[part]?.[at];
+  if (example && example !== query.vector) return about(`example: ${example}: ${cause}`);
+  if (part !== "filter" || query.where.length === 0) return error;
+  const { filter, snapshot, reading } = toRequest(table, { ...query, where: [] });
+  const typed = { filter, snapshot, reading, select: [], limit: 0 };
+  await searchOn(query.on, table, typed, signal);
+  return about(`where: ${cause}`);
 }
 
 /** Searches the snapshot `id`, if there is one. Returns the request that did it and the answer. */

@@ -6,8 +6,6 @@ const KEYWORDS = new Set(
   time timestamp to true user when where`.split(/\s+/),
 );
 
-const KEY_TYPES = ["long", "int", "string", "uuid"];
-
 const isPlain = (name) => /^[a-z_][a-z0-9_]*$/.test(name) && !KEYWORDS.has(name);
 
 const quoted = (name) => (isPlain(name) ? name : `"${name.replaceAll('"', '""')}"`);
@@ -41,10 +39,4 @@ export function allOf(filter, conditions) {
   if (!filter || conditions.length === 0) return filter || conditions.join(" AND ");
   const typed = filter.replace(/;$/, "") + (filter.includes("--") ? "\n" : "");
   return [/\bor\b/i.test(typed) ? `(${typed})` : typed, ...conditions].join(" AND ");
-}
-
-/** The filter columns of a row that may be a key, or a part of one. */
-export function keyColumns(table, row) {
-  const canBeKey = (column) => column in row && KEY_TYPES.includes(typeOf(table, column));
-  return table.index.filter.filter(canBeKey);
 }

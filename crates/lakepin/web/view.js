@@ -7,6 +7,7 @@ import { offerDownload } from "./download.js";
 import { showExplain } from "./explain.js";
 import { showFacets } from "./facets.js";
 import { card } from "./hits.js";
+import { clearMarks, markedAs, marksOf } from "./marks.js";
 import { clearProblem, showProblem } from "./problem.js";
 import { withExample, withMarks } from "./similar.js";
 import { tableNamed } from "./status.js";
@@ -33,9 +34,11 @@ export function showResult(result, page) {
       if (!signal.aborted) showProblem(error, { retry: () => attempt(work, then), newest });
     }
   };
+  const useMarks = (parts) => (clearMarks(result.table), change(parts));
   const actions = {
     similar: (hit) => attempt(() => withExample(result, hit), change),
     marked: () => showMarks(result),
+    applyMarks: () => attempt(() => withMarks(result), useMarks),
   };
   const cards = (hits) => hits.map((hit) => card(result, hit, actions));
   const showHits = () => find("#hits").replaceChildren(...cards(result.hits));
@@ -55,9 +58,9 @@ export function showResult(result, page) {
   find("#copy-python").onclick = () => copy(result, "code", asPython(result));
   find("#copy-curl").onclick = () => copy(result, "command", asCurl(result));
   const [apply, clear] = find("#marks").querySelectorAll("button");
-  apply.onclick = () => attempt(() => withMarks(result), change);
+  apply.onclick = actions.applyMarks;
   clear.onclick = () => {
-    result.marks.clear();
+    clearMarks(result.table);
     showHits();
     showMarks(result);
     find("#summary").focus({ preventScroll: true });
@@ -111,10 +114,10 @@ function showProgress({ hits, total, next_cursor, truncated }) {
   find("#more").hidden = !next_cursor;
 }
 
-function showMarks({ marks }) {
-  const count = (kind) => number([...marks.values()].filter((mark) => mark === kind).length);
+function showMarks({ table }) {
+  const count = (kind) => number(markedAs(table, kind).length);
   find("#marks p").textContent = `${count("like")} marked like, ${count("unlike")} unlike`;
-  find("#marks").hidden = marks.size === 0;
+  find("#marks").hidden = marksOf(table).size === 0;
 }
 
 /** On a narrow screen the facets lie above the hits, so they are open only while they are in use. */

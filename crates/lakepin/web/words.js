@@ -13,7 +13,9 @@ export function marked(text, query, column) {
   const shown = text.normalize("NFC");
   const found = tokens(shown, column);
   const isMarked = found.map(() => false);
-  for (const phrase of wantedPhrases(query.normalize("NFC"), column)) {
+  const typed = query.text.normalize("NFC");
+  const words = () => tokens(typed, column).map(({ word }) => `"${word}"`);
+  for (const phrase of wantedPhrases(query.any_word ? words().join(" ") : typed, column)) {
     found.forEach((_, first) => {
       const holds = phrase.every((test, at) => found[first + at] && test(found[first + at].word));
       if (holds) isMarked.fill(true, first, first + phrase.length);

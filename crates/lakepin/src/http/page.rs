@@ -24,6 +24,8 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/web/facets.js", SCRIPT, include_str!("../../web/facets.js")),
     ("/web/form.js", SCRIPT, include_str!("../../web/form.js")),
     ("/web/hits.js", SCRIPT, include_str!("../../web/hits.js")),
+    ("/web/marks.js", SCRIPT, include_str!("../../web/marks.js")),
+    ("/web/names.js", SCRIPT, include_str!("../../web/names.js")),
     ("/web/problem.js", SCRIPT, include_str!("../../web/problem.js")),
     ("/web/request.js", SCRIPT, include_str!("../../web/request.js")),
     ("/web/result.js", SCRIPT, include_str!("../../web/result.js")),
