@@ -73,6 +73,11 @@ impl Node {
         Ok(self.tables.table_named(name).await?.status())
     }
 
+    /// Brings the metrics of the node's lanes up to date.
+    pub fn record_metrics(&self) {
+        self.admission.record_metrics();
+    }
+
     /// Why another node would serve better than this one, if it would.
     pub fn handicap(&self) -> Option<QueryError> {
         self.tables.handicap()

@@ -37,6 +37,7 @@ pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
 pub(super) async fn metrics(State(app): State<Arc<App>>) -> Response {
     crate::telemetry::record_process();
+    app.node.record_metrics();
     crate::telemetry::record_cache(&app.cache);
     as_metrics(app.metrics.render() + &crate::telemetry::render_tables(app.node.tables()))
 }

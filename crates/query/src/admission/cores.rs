@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use futures::future::BoxFuture;
+use metrics::{Histogram, histogram};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
@@ -28,12 +29,17 @@ pub struct Cores {
     pub count: usize,
     /// One for each core, for the longer computations of light queries.
     turns: Semaphore,
+    turn_wait: Histogram,
 }
 
 impl Cores {
     pub fn new() -> Self {
         let count = Handle::current().metrics().num_workers();
-        Self { count, turns: Semaphore::new(count) }
+        Self {
+            count,
+            turns: Semaphore::new(count),
+            turn_wait: histogram!("lakepin_core_wait_seconds"),
+        }
     }
 
     /// Runs `compute` right here if it `is_brief`, which saves two thread switches. Otherwise it runs
@@ -44,7 +50,9 @@ impl Cores {
         }
         let asked_at = Instant::now();
         let _turn = self.turns.acquire().await;
-        meter::note_queued(asked_at.elapsed());
+        let waited = asked_at.elapsed();
+        meter::note_queued(waited);
+        self.turn_wait.record(waited);
         block_in_place(compute)
     }
 }

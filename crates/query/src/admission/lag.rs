@@ -44,6 +44,7 @@ impl Lag {
     fn note_wake(&self, now: Instant) -> Option<Instant> {
         let mut probe = self.0.lock();
         let wanted = probe.take().filter(|it| it.is_wanted || now - it.due > PROBE_EVERY)?;
+        metrics::histogram!("lakepin_thread_lag_seconds").record(now - wanted.due);
         let next = Probe {
             due: now + PROBE_EVERY,
             lags: [now - wanted.due, wanted.lags[0]],

@@ -5,10 +5,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lakepin_serving::admission::{Priority, Timing, Verdict};
+use lakepin_serving::admission::{Bill, Priority, Timing};
 use parking_lot::Mutex;
 
-use super::estimate::Usage;
 use super::thread_clock;
 
 tokio::task_local! {
@@ -28,11 +27,12 @@ pub struct Meter {
 pub struct Reading {
     /// The task's own time.
     pub own: Timing,
-    longest_poll: Duration,
     /// The thread's CPU time when the latest poll began.
     poll_began: Duration,
-    calls: Usage,
-    has_met_queue: bool,
+    /// The CPU time of one call or of one step of the task, whichever took longest.
+    pub longest_piece: Duration,
+    /// The calls that it made.
+    pub calls: Bill,
 }
 
 impl Meter {
@@ -42,11 +42,6 @@ impl Meter {
 
     pub fn read(&self) -> Reading {
         *self.reading.lock()
-    }
-
-    /// Notes that some node had no memory for the query, which counts as a queue does.
-    pub(super) fn note_full(&self) {
-        self.reading.lock().has_met_queue = true;
     }
 
     /// Runs `work` on this account.
@@ -59,29 +54,14 @@ impl Meter {
             let (worked, elapsed) = (thread_clock::worked() - cpu_before, began.elapsed());
             let pause = elapsed.saturating_sub(worked);
             let queued = thread_clock::queued_in(pause);
-            let Reading { own, longest_poll, .. } = &mut *self.reading.lock();
+            let Reading { own, longest_piece, .. } = &mut *self.reading.lock();
             own.worked += worked;
             own.queued += queued;
             own.held_up += pause - queued;
-            *longest_poll = worked.max(*longest_poll);
+            *longest_piece = worked.max(*longest_piece);
             outcome
         })
         .await
-    }
-}
-
-impl Reading {
-    /// A coordinator gives up its core after each round, however many nodes it calls.
-    pub fn usage(&self) -> Usage {
-        let Usage { total, longest_piece } = self.calls;
-        Usage {
-            total: total + self.own.worked,
-            longest_piece: longest_piece.max(self.longest_poll),
-        }
-    }
-
-    pub fn verdict(&self) -> Verdict {
-        if self.has_met_queue { Verdict::Late } else { self.own.verdict() }
     }
 }
 
@@ -104,8 +84,8 @@ pub fn worked() -> Duration {
 /// Charges the running task for a call that it made.
 pub fn charge_call(timing: Timing) {
     update(|reading| {
-        reading.calls.add_piece(timing.worked);
-        reading.has_met_queue |= timing.verdict() == Verdict::Late;
+        reading.calls.add_call(timing);
+        reading.longest_piece = reading.longest_piece.max(timing.worked);
     });
 }
 

@@ -1,24 +1,23 @@
 //! Shares a node among its clients, by what their queries cost.
 //!
-//! A query gets an [`estimate`] of its CPU time, and from that a [`Priority`] that it keeps on every
+//! A query gets one of the [`lanes`], which with its client is the [`Priority`] that it keeps on every
 //! node. The [`Gate`] says when it may start. It then runs on the [`cores`] of its lane and reserves
-//! [`memory`] in its client's name. Its [`meter`] tells the gate whether it met a queue, and corrects
-//! the estimate for the next query of its shape.
+//! [`memory`] in its client's name. Its [`meter`] tells the gate what it took and what queues it met.
 
 pub mod cores;
-mod estimate;
+mod gauges;
 mod lag;
+mod lanes;
 mod memory;
 pub mod meter;
 mod thread_clock;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::BoxFuture;
+use lakepin_serving::admission::{Bill, Gate, QueryId, Refused, Timing};
 pub use lakepin_serving::admission::{ClientId, Lane, Priority};
-use lakepin_serving::admission::{Gate, QueryId, Refused, Timing, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -26,10 +25,11 @@ use tokio::time::{Instant, timeout};
 use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::failure::Failure;
 use cores::Cores;
-use estimate::{Estimate, Estimates, Shape, expression_bytes, expressions};
+use gauges::Gauges;
 use lag::Lag;
+use lanes::{Lanes, Shape, expression_bytes, expressions};
 pub use memory::{Memory, Reservation, SMALL_REQUEST_BYTES, Use};
-use meter::Meter;
+use meter::{Meter, Reading};
 
 /// What the queries on a node may hold together.
 const MEMORY_BYTES: u64 = 1536 << 20;
@@ -39,7 +39,9 @@ pub struct Admission {
     pub cores: Cores,
     pub lag: Lag,
     memory: Memory,
-    estimates: Estimates,
+    lanes: Lanes,
+    /// By [`Lane`].
+    gauges: [Gauges; 3],
     state: Mutex<State>,
 }
 
@@ -55,7 +57,17 @@ pub struct Ticket {
     id: QueryId,
     shape: Shape,
     meter: Arc<Meter>,
-    is_answered: bool,
+    /// When it left the line.
+    began: Option<Instant>,
+    ending: Ending,
+}
+
+#[derive(PartialEq, Eq)]
+enum Ending {
+    Answered,
+    /// Some node had no memory for it.
+    Full,
+    Other,
 }
 
 impl Admission {
@@ -66,7 +78,8 @@ impl Admission {
             cores,
             lag: Lag::default(),
             memory: Memory::new(MEMORY_BYTES),
-            estimates: Estimates::default(),
+            lanes: Lanes::default(),
+            gauges: Lane::ALL.map(Gauges::new),
             state: Mutex::new(State { gate, next_id: 0, waiting }),
         })
     }
@@ -79,19 +92,23 @@ impl Admission {
         request: &SearchRequest,
         deadline: Instant,
     ) -> Result<Ticket, QueryError> {
-        let Estimate { shape, lane, cost } = self.estimates.of(client, table, request);
-        let (priority, (admit, admitted)) = (Priority { client, lane }, oneshot::channel());
-        let id = self.state.lock().arrive(priority, cost, admit).map_err(|Refused| {
+        let (shape, arrived) = (Shape::of(client, table, request), Instant::now());
+        let (lane, (admit, admitted)) = (self.lanes.of(shape, request), oneshot::channel());
+        let (priority, gauges) = (Priority { client, lane }, &self.gauges[lane as usize]);
+        let id = self.state.lock().arrive(priority, admit).map_err(|Refused| {
+            gauges.found_line_full.increment(1);
             let cause = "this node is full, and this client already has its share of the line";
             ErrorCode::Overloaded.because(cause)
         })?;
-        let meter = Meter::new(priority, None);
-        let ticket = Ticket { admission: self.clone(), id, shape, meter, is_answered: false };
-        match timeout((deadline - Instant::now()) / 2, admitted).await {
-            Ok(_) => Ok(ticket),
-            Err(_) => Err(ErrorCode::Overloaded
-                .because("this node is full, and the query spent half of its deadline in line")),
+        let (admission, meter) = (self.clone(), Meter::new(priority, None));
+        let mut ticket = Ticket { admission, id, shape, meter, began: None, ending: Ending::Other };
+        if timeout((deadline - arrived) / 2, admitted).await.is_err() {
+            gauges.gave_up_in_line.increment(1);
+            return Err(ErrorCode::Overloaded
+                .because("this node is full, and the query spent half of its deadline in line"));
         }
+        gauges.in_line.record(*ticket.began.insert(Instant::now()) - arrived);
+        Ok(ticket)
     }
 
     /// Reserves memory for the query or call that the running task belongs to.
@@ -115,9 +132,16 @@ impl Admission {
         Some(self.memory.reserve_first(meter::priority(), needed as u64).await)
     }
 
-    /// Whether many of this node's recent light queries met a queue.
+    /// Brings the gauges of the lanes up to date.
+    pub fn record_metrics(&self) {
+        for lane in Lane::ALL {
+            self.gauges[lane as usize].show(self.state.lock().gate.occupancy(lane));
+        }
+    }
+
+    /// Whether this node's recent light queries found the cores full.
     pub fn is_busy(&self) -> bool {
-        self.state.lock().gate.is_congested(Lane::Light)
+        self.state.lock().gate.occupancy(Lane::Light).is_congested
     }
 }
 
@@ -125,20 +149,18 @@ impl State {
     fn arrive(
         &mut self,
         priority: Priority,
-        cost: Duration,
         admit: oneshot::Sender<()>,
     ) -> Result<QueryId, Refused> {
         self.next_id += 1;
-        self.gate.arrive(self.next_id, priority, cost)?;
+        self.gate.arrive(self.next_id, priority)?;
         self.waiting.insert(self.next_id, admit);
         self.admit_all();
         Ok(self.next_id)
     }
 
-    fn leave(&mut self, id: QueryId, verdict: Verdict, is_answered: bool) {
+    fn leave(&mut self, id: QueryId, bill: &Bill) {
         self.waiting.remove(&id);
-        // A query that failed early says nothing of what more the cluster could take.
-        self.gate.leave(id, (is_answered || verdict == Verdict::Late).then_some(verdict));
+        self.gate.leave(id, bill);
         self.admit_all();
     }
 
@@ -160,29 +182,35 @@ impl Ticket {
         // The ticket comes back with the outcome, so that it leaves after the last poll is counted.
         let (outcome, mut ticket) =
             cores::run(self.meter.clone(), Box::pin(async { (work.await, self) })).await;
-        ticket.is_answered = outcome.is_ok();
-        if matches!(&outcome, Err(Failure::Query(error)) if error.code == ErrorCode::Overloaded) {
-            ticket.meter.note_full();
-        }
+        ticket.ending = match &outcome {
+            Ok(_) => Ending::Answered,
+            Err(failure) if failure.is_overload() => Ending::Full,
+            Err(_) => Ending::Other,
+        };
         outcome
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let reading = self.meter.read();
-        self.admission.estimates.learn(self.shape, reading.usage(), self.is_answered);
-        let lag = Timing { queued: self.admission.lag.at(Instant::now()), ..Timing::default() };
-        self.admission.state.lock().leave(
-            self.id,
-            reading.verdict().max(lag.verdict()),
-            self.is_answered,
-        );
+        let (admission, now) = (&self.admission, Instant::now());
+        let Reading { own, longest_piece, calls: mut bill, .. } = self.meter.read();
+        bill.took = now - self.began.unwrap_or(now);
+        (bill.is_answered, bill.found_no_room) =
+            (self.ending == Ending::Answered, self.ending == Ending::Full);
+        bill.add_own(Timing { queued: own.queued + admission.lag.at(now), ..own });
+        admission.lanes.learn(self.shape, longest_piece, bill.is_answered);
+        if self.began.is_some() {
+            admission.gauges[self.meter.priority.lane as usize].charge(&bill);
+        }
+        admission.state.lock().leave(self.id, &bill);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
 
     use super::*;
@@ -199,6 +227,7 @@ mod tests {
         assert_eq!(asked_at.elapsed(), time / 2);
         let (admitted, _) = tokio::join!(biased; admit(), async { drop(running.pop()) });
         drop((admitted.unwrap(), running));
-        assert!(admission.state.lock().gate.is_idle());
+        let left = admission.state.lock().gate.occupancy(Lane::Light);
+        assert_eq!((left.running, left.waiting), (0, 0));
     }
 }

@@ -1,9 +1,12 @@
 //! Which of its clients' queries a node runs, and in what order.
 
+mod bill;
 mod gate;
 mod priority;
-mod timing;
+#[cfg(test)]
+mod tests;
+mod window;
 
-pub use gate::{Gate, QueryId, Refused};
+pub use bill::{Bill, Timing};
+pub use gate::{Gate, Occupancy, QueryId, Refused};
 pub use priority::{ClientId, Lane, Priority};
-pub use timing::{Timing, Verdict};

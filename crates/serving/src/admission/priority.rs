@@ -31,6 +31,19 @@ impl Lane {
     /// The most urgent first.
     pub const ALL: [Self; 3] = [Self::Light, Self::Heavy, Self::Bulk];
 
+    /// What logs and metrics call it.
+    pub const fn name(self) -> &'static str {
+        ["light", "heavy", "bulk"][self as usize]
+    }
+
+    /// A quiet lane's window for each core: enough to fill it with queries that wait for one wave of reads.
+    pub const fn resting_per_core(self) -> usize {
+        match self {
+            Self::Light => 32,
+            Self::Heavy | Self::Bulk => 1,
+        }
+    }
+
     /// A line refuses nothing until it is this long, so a few threads that take turns never fail.
     pub const fn fewest_waiting(self) -> usize {
         match self {

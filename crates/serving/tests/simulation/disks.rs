@@ -223,8 +223,7 @@ impl World {
         };
         let link =
             queue(&mut self.nodes[node].disk.link_free_at[usize::from(is_copy)], LINK_BYTES_PER_US);
-        let object =
-            queue(self.load.object_free_at.entry(segment).or_default(), OBJECT_BYTES_PER_US);
+        let object = queue(self.object_free_at.entry(segment).or_default(), OBJECT_BYTES_PER_US);
         link.max(object) + self.random.u64(30 * MS..120 * MS)
     }
 }

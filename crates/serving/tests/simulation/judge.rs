@@ -119,6 +119,11 @@ impl Record {
         self.seconds[seconds].iter().flatten().filter(|query| query.latency.is_some()).count()
     }
 
+    /// The p99, in ms, of the answers to the queries that were due in these `seconds`.
+    pub fn p99_ms_in(&self, seconds: Range<usize>) -> Time {
+        p99_ms(&self.seconds[seconds].concat(), |it| it.latency)
+    }
+
     /// The bounds that the run broke.
     pub fn violations(&self) -> Vec<String> {
         let broken = self.figures().into_iter().filter(|(_, value, bound)| value > bound);

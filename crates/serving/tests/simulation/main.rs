@@ -4,18 +4,20 @@
 //!
 //! `SCHEDULES=10000` runs that many seeds, and `SEED=7` replays one and prints each second of it.
 
+mod cores;
 mod disks;
 mod judge;
+mod load;
 mod queries;
 mod schedule;
 mod table;
 mod world;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
 use judge::Record;
-use schedule::{Bug, Schedule, Trouble};
+use schedule::{Bug, Schedule, Trouble, Workload};
 use world::World;
 
 fn run(schedule: &Schedule) -> Record {
@@ -67,13 +69,31 @@ fn at_half_of_the_peak_the_trouble_of_one_of_four_nodes_fails_no_query_on_the_ot
 
 #[test]
 fn at_twice_the_peak_most_of_the_peak_is_answered() {
-    let cases = [3, 4, 12, 40].into_iter().cartesian_product([1.7, 2.3]);
-    cases.collect_vec().into_par_iter().for_each(|(nodes, disk_shares)| {
+    let cases = iproduct!([3, 4, 12, 40], [1.7, 2.3], [Workload::Segments, Workload::Directory]);
+    cases.collect_vec().into_par_iter().for_each(|(nodes, disk_shares, workload)| {
         let crowded = Schedule::with_faults(nodes, &[(Trouble::Crowded, 0..nodes)]);
-        let record = run(&Schedule { disk_shares, ..crowded });
+        let record = run(&Schedule { disk_shares, workload, ..crowded });
         let share_of_peak =
             0.8 * record.answered_in(3..8) as f64 / record.answered_in(16..21) as f64;
-        assert!(share_of_peak > 0.9, "{nodes} nodes, disks of {disk_shares}: {share_of_peak:.2}");
+        let (case, p99_ms) = ((nodes, disk_shares, workload), record.p99_ms_in(3..8));
+        println!("{case:?}: {share_of_peak:.2} of the peak, p99 {p99_ms} ms");
+        assert!(share_of_peak > 0.9, "{case:?}");
+    });
+}
+
+#[test]
+fn nodes_that_stall_or_are_slow_refuse_nothing_while_the_others_have_cores_to_spare() {
+    use Trouble::*;
+    let cases = [
+        vec![(IsStolenFrom, 0..8)],
+        vec![(HasChores, 0..32)],
+        vec![(IsStolenFrom, 0..8), (HasChores, 0..32), (Slows, 8..9)],
+    ];
+    cases.into_par_iter().for_each(|faults| {
+        let record = run(&Schedule::of_a_billion_rows(&faults));
+        let (failed, p99_ms) = (record.failed(), record.p99_ms_in(1..21));
+        println!("{faults:?}: {failed} failed, p99 {p99_ms} ms");
+        assert!(failed == 0 && p99_ms < 600, "{faults:?}");
     });
 }
 

@@ -4,53 +4,46 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_cluster::NodeId;
-use lakepin_serving::admission::{self, Priority, Timing};
+use lakepin_serving::admission::{Bill, Priority, Timing};
 use lakepin_serving::placement::OWNERS;
 use lakepin_serving::routing::*;
 
 use crate::judge::Outcome;
-use crate::schedule::{Bug, MS, SECOND, Schedule, Time, Trouble};
+use crate::load::{Script, Step};
+use crate::schedule::{Bug, MS, SECOND, Time, Trouble};
 use crate::table::Layout;
 use crate::world::{Event, NodeEvent, World, id, index};
 
 pub const DEADLINE: Time = 5 * SECOND;
-/// Most queries ask about this many segments at most, and one in fifty asks about all.
-const USUAL_SEGMENTS: usize = 48;
-const FILES_PER_QUERY: usize = 3;
 const DECLINE_CPU: Time = 20;
-const ROWS_CPU: Time = 100;
 /// A cold search reads this much of a segment, and decoding it takes this many times the CPU.
 const COLD_BYTES: u64 = 2 << 20;
 const COLD_CPU_FACTOR: u64 = 6;
 const ROOM_BYTES: u64 = 1 << 30;
 const SILENT_AFTER: Time = 110 * MS;
 
-/// The open-loop load.
-pub struct Load {
-    per_second: f64,
-    /// The CPU time of a warm search of one segment.
-    segment_cpu: Time,
-    cost: Duration,
-    sent: u64,
-    pub object_free_at: HashMap<u32, Time>,
-}
-
 pub struct Query {
     node: usize,
     due: Time,
     waited: Time,
     layout: Rc<Layout>,
-    /// 0 while it waits, 1 while it ranks and 2 while it fetches rows.
+    script: Script,
+    /// How many rounds it has begun.
     stage: u8,
     round: Option<Round<QueryRoutes>>,
     calls: Vec<SentCall>,
     /// The replies that its coordinator, being paused, has yet to see.
     unseen: Vec<(usize, Verdict)>,
-    verdict: admission::Verdict,
+    bill: Bill,
+}
+
+impl Query {
+    fn step(&self) -> Step {
+        self.script.steps[usize::from(self.stage) - 1]
+    }
 }
 
 struct SentCall {
@@ -73,11 +66,11 @@ pub struct Request {
     cpu: u32,
     /// The segments that it reads from the store.
     cold: u16,
-    step: Step,
+    phase: Phase,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
+enum Phase {
     /// The callee has yet to look at it.
     New,
     Declining,
@@ -107,39 +100,20 @@ impl Routes for QueryRoutes {
     }
 }
 
-impl Load {
-    /// The peak is the rate that fills the busiest node's core in any version, while all are well.
-    pub fn new(schedule: &Schedule, first_shares: &[Vec<u32>]) -> Self {
-        let (nodes, segments) = (schedule.nodes as f64, schedule.segments as f64);
-        let per_second = (40.0 * nodes).clamp(200.0, 800.0);
-        let asked = 0.98 * segments.min(USUAL_SEGMENTS as f64) + 0.02 * segments;
-        let busiest = first_shares.iter().map(Vec::len).max().unwrap_or(1) as f64 / segments;
-        let rows_cpu = (FILES_PER_QUERY as u64 * ROWS_CPU) as f64;
-        let cost = schedule.load * SECOND as f64 / per_second / busiest;
-        Self {
-            per_second,
-            segment_cpu: ((cost - rows_cpu) / asked) as Time,
-            cost: Duration::from_micros(cost as u64),
-            sent: 0,
-            object_free_at: HashMap::default(),
-        }
-    }
-}
-
 /// The coordinator's side.
 impl World {
     pub fn receive_query(&mut self) {
         let crowding = if self.nodes[0].has(Trouble::Crowded) { 2.5 } else { 1.0 };
-        let gap = -(1.0 - self.random.f64()).ln() / self.load.per_second / crowding;
-        self.at(self.now + (gap * SECOND as f64) as Time, Event::QueryDue);
+        let gap = self.exponential(SECOND as f64 / self.load.per_second / crowding);
+        self.at(self.now + gap, Event::QueryDue);
         let draws = [(); 8].map(|()| self.random.usize(..self.nodes.len()));
         let Some(node) = draws.into_iter().find(|node| self.is_ready(*node)) else {
             return self.record.note_query(self.now, Outcome::failure(draws[0]));
         };
-        self.load.sent += 1;
-        let (number, it) = (self.load.sent, &mut self.nodes[node]);
+        self.sent += 1;
+        let (number, it) = (self.sent, &mut self.nodes[node]);
         let admits_all = self.schedule.bug == Some(Bug::AdmitsAll);
-        if !admits_all && it.gate.arrive(number, Priority::default(), self.load.cost).is_err() {
+        if !admits_all && it.gate.arrive(number, Priority::default()).is_err() {
             return self.record.note_query(self.now, Outcome::failure(node));
         }
         let query = Query {
@@ -147,11 +121,12 @@ impl World {
             due: self.now,
             waited: 0,
             layout: it.layout.clone(),
+            script: self.load.script(&mut self.random),
             stage: 0,
             round: None,
             calls: Vec::new(),
             unseen: Vec::new(),
-            verdict: admission::Verdict::Prompt,
+            bill: Bill::default(),
         };
         self.queries.insert(number, query);
         if admits_all {
@@ -177,14 +152,7 @@ impl World {
         query.stage += 1;
         query.calls.clear();
         let (node, stage, layout) = (query.node, query.stage, query.layout.clone());
-        let segments = layout.segments.len();
-        let count = match stage {
-            1 if self.random.u8(..50) == 0 => segments,
-            1 => segments.min(USUAL_SEGMENTS),
-            _ => FILES_PER_QUERY,
-        };
-        let start = self.random.usize(..segments);
-        let items = (start..start + count).map(|item| (item % segments) as u32).collect_vec();
+        let items = self.load.items(query.step(), &mut self.random);
         let stand_in = self.has_bug(Bug::CoordinatorsStandIn).then_some(id(node));
         let (routes, seed) = (QueryRoutes { layout, stand_in }, self.random.u64(..));
         let work = Work { light: true, isolate_from: None, seed };
@@ -202,7 +170,6 @@ impl World {
             return;
         };
         if stage == 0 || self.now >= query.due + DEADLINE {
-            query.verdict = admission::Verdict::Late;
             return self.end_query(number, false);
         }
         let (node, unseen) = (query.node, std::mem::take(&mut query.unseen));
@@ -228,9 +195,9 @@ impl World {
         let query = self.queries.get_mut(&number).expect("it is under way");
         if round.is_done() {
             let is_whole = round.is_answered();
-            return match query.stage {
-                1 if is_whole => self.start_stage(number),
-                _ => self.end_query(number, is_whole),
+            return match is_whole && query.step() != Step::Rows {
+                true => self.start_stage(number),
+                false => self.end_query(number, is_whole),
             };
         }
         let known = query.calls.len();
@@ -253,11 +220,15 @@ impl World {
     }
 
     fn end_query(&mut self, number: u64, is_answered: bool) {
-        let Query { node, due, waited, verdict, .. } =
+        let Query { node, due, waited, mut bill, .. } =
             self.queries.remove(&number).expect("it is under way");
         let latency = is_answered.then_some(self.now - due);
         self.record.note_query(due, Outcome { node, waited, latency });
-        self.nodes[node].gate.leave(number, Some(verdict));
+        (bill.took, bill.is_answered) =
+            (Duration::from_micros(self.now - due - waited), is_answered);
+        let queued = Duration::from_micros(self.nodes[node].cores.lag());
+        bill.add_own(Timing { queued, ..Timing::default() });
+        self.nodes[node].gate.leave(number, &bill);
         self.admit(node);
     }
 
@@ -286,7 +257,7 @@ impl World {
         }
         let is_silent = &|peer: NodeId| {
             let (peer, owed_since) = (index(peer), &self.nodes[node].owed_since);
-            let is_swamped = self.nodes[peer].core_backlog > SILENT_AFTER;
+            let is_swamped = self.nodes[peer].cores.delay(self.now) > SILENT_AFTER;
             peer != node
                 && (is_swamped
                     || owed_since.get(&peer).is_some_and(|at| self.now >= at + SILENT_AFTER))
@@ -346,7 +317,7 @@ impl World {
                     call: call as u32,
                     cpu: 0,
                     cold: 0,
-                    step: Step::New,
+                    phase: Phase::New,
                 };
                 if !self.travels((caller, node), request, NodeEvent::CallArrives(request)) {
                     self.receive_call(node, request);
@@ -410,7 +381,7 @@ impl World {
             timing.queued += std::mem::take(&mut timing.held_up);
         }
         let query = self.queries.get_mut(&request.query).expect("it is under way");
-        query.verdict = query.verdict.max(timing.verdict());
+        query.bill.add_call(timing);
         // A node's calls to itself skip most of the queues that the others pass through.
         let seen = if caller == node { timing.delay() / 4 } else { timing.delay() };
         self.take_reply(request.query, request.call as usize, verdict, Some(seen));
@@ -438,45 +409,44 @@ impl World {
     }
 
     fn enqueue(&mut self, node: usize, mut request: Request) {
-        if request.step == Step::New {
-            let items =
-                self.queries[&request.query].calls[request.call as usize].items.len() as u64;
-            request.cpu =
-                (items * if request.stage == 1 { self.load.segment_cpu } else { ROWS_CPU }) as u32;
+        if request.phase == Phase::New {
+            let query = &self.queries[&request.query];
+            let items = query.calls[request.call as usize].items.len();
+            request.cpu = self.load.call_cpu(&query.script, query.step(), items) as u32;
         }
-        let it = &mut self.nodes[node];
-        it.core.push_back((request, self.now));
-        it.core_backlog += Time::from(request.cpu);
-        if it.core.len() == 1 {
-            self.start_work(node);
-        }
+        let cores = &mut self.nodes[node].cores;
+        cores.queue.push_back((request, self.now));
+        cores.backlog += Time::from(request.cpu);
+        self.start_work(node);
     }
 
-    /// Starts on the first call that is still wanted.
-    fn start_work(&mut self, node: usize) {
-        while let Some(&(request, since)) = self.nodes[node].core.front() {
-            self.nodes[node].core_backlog -= Time::from(request.cpu);
+    /// Gives each free core the first call that is still wanted.
+    pub fn start_work(&mut self, node: usize) {
+        while let Some((request, since)) = self.nodes[node].cores.next(self.now) {
+            self.nodes[node].cores.backlog -= Time::from(request.cpu);
             if self.caller_of(request).is_none() {
-                self.nodes[node].core.pop_front();
                 self.drop_request(node, request);
                 continue;
             }
             let queued = Duration::from_micros(self.now - since);
             self.call_of(request).timing.queued += queued;
             let request =
-                if request.step == Step::New { self.take(node, request) } else { request };
+                if request.phase == Phase::New { self.take(node, request) } else { request };
             let cpu =
-                if request.step == Step::Answering { request.cpu.into() } else { DECLINE_CPU };
-            self.nodes[node].core[0].0 = request;
+                if request.phase == Phase::Answering { request.cpu.into() } else { DECLINE_CPU };
             let slowness = if self.nodes[node].has(Trouble::Slows) { 10 } else { 1 };
-            return self.after(cpu * slowness, node, NodeEvent::WorkEnds);
+            let cores = &mut self.nodes[node].cores;
+            cores.free -= 1;
+            let stolen = cores.stolen;
+            self.after(cpu * slowness, node, NodeEvent::WorkEnds { request, stolen });
         }
     }
 
     /// The offsets in the call of the segments that `node` lacks, and those segments.
     fn cold_segments(&self, node: usize, request: Request) -> Vec<(u32, u32)> {
         let query = &self.queries[&request.query];
-        let items = query.calls[request.call as usize].items.iter().filter(|_| request.stage == 1);
+        let items =
+            query.calls[request.call as usize].items.iter().filter(|_| query.step() == Step::Rank);
         let segments = (0..).zip(items.map(|item| query.layout.segments[*item as usize]));
         segments.filter(|(_, segment)| self.is_cold(node, *segment)).collect()
     }
@@ -488,34 +458,46 @@ impl World {
         let would_decline = self.knows_store_is_lost(node)
             || (!cold.is_empty() && !self.has_bug(Bug::NeverDeclines));
         if call.may_decline && would_decline {
-            return Request { step: Step::Declining, ..request };
+            return Request { phase: Phase::Declining, ..request };
         }
-        let items = call.items.iter().filter(|_| request.stage == 1);
+        let reads = query.step() == Step::Rows || !cold.is_empty();
+        let items = call.items.iter().filter(|_| query.step() == Step::Rank);
         for segment in items.map(|item| query.layout.segments[*item as usize]).collect_vec() {
             self.note_asked(node, segment, self.is_cold(node, segment));
         }
-        let step =
-            if request.stage == 2 || !cold.is_empty() { Step::Reading } else { Step::Answering };
-        Request { step, ..request }
+        let phase = if reads { Phase::Reading } else { Phase::Answering };
+        Request { phase, ..request }
     }
 
-    pub fn end_work(&mut self, node: usize) {
-        let (request, _) = self.nodes[node].core.pop_front().expect("some work is under way");
+    pub fn end_work(&mut self, node: usize, request: Request, stolen_before: Time) {
+        let stolen = self.nodes[node].cores.stolen;
+        if stolen > stolen_before {
+            if self.caller_of(request).is_some() {
+                self.call_of(request).timing.queued +=
+                    Duration::from_micros(stolen - stolen_before);
+            }
+            return self.after(
+                stolen - stolen_before,
+                node,
+                NodeEvent::WorkEnds { request, stolen },
+            );
+        }
+        self.nodes[node].cores.free += 1;
         self.start_work(node);
         if self.caller_of(request).is_none() {
             return self.drop_request(node, request);
         }
-        match request.step {
-            Step::Declining if self.knows_store_is_lost(node) => {
+        match request.phase {
+            Phase::Declining if self.knows_store_is_lost(node) => {
                 self.reply(node, request, Verdict::NoStore)
             }
-            Step::Declining => {
+            Phase::Declining => {
                 let offsets =
                     self.cold_segments(node, request).into_iter().map(|it| it.0).collect();
                 self.reply(node, request, Verdict::Cold(offsets));
             }
-            Step::Reading => self.start_read(node, request),
-            Step::New | Step::Answering => self.reply(node, request, Verdict::Answered),
+            Phase::Reading => self.start_read(node, request),
+            Phase::New | Phase::Answering => self.reply(node, request, Verdict::Answered),
         }
     }
 
@@ -527,7 +509,8 @@ impl World {
         }
         self.nodes[node].disk.cold_bytes += bytes;
         request.cold = cold.len() as u16;
-        request.cpu += (cold.len() as u64 * self.load.segment_cpu * (COLD_CPU_FACTOR - 1)) as u32;
+        let warm_cpu = self.load.item_cpu(&self.queries[&request.query].script, Step::Rank);
+        request.cpu += (cold.len() as u64 * warm_cpu * (COLD_CPU_FACTOR - 1)) as u32;
         let reads =
             cold.iter().map(|(_, segment)| self.read_store(node, *segment, COLD_BYTES, false));
         let delay = reads.max().unwrap_or(0) + self.random.u64(30 * MS..120 * MS);
@@ -540,7 +523,7 @@ impl World {
             Some(_) if self.nodes[node].has(Trouble::LosesStore) => {
                 self.reply(node, request, Verdict::Unable)
             }
-            Some(_) => self.enqueue(node, Request { step: Step::Answering, ..request }),
+            Some(_) => self.enqueue(node, Request { phase: Phase::Answering, ..request }),
         }
     }
 }

@@ -19,12 +19,29 @@ pub struct Schedule {
     pub seed: u64,
     pub nodes: usize,
     pub segments: usize,
+    pub workload: Workload,
     /// The load, as a share of the peak.
     pub load: f64,
     /// A disk, in multiples of what a node is the first owner of. The reference is 2.3.
     pub disk_shares: f64,
     pub faults: Vec<Fault>,
     pub bug: Option<Bug>,
+}
+
+/// What the queries are like, and the machines that they run on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Workload {
+    /// Each ranks in some segments, at one cost, on nodes of one core.
+    Segments,
+    /// As on a billion rows: each asks the directory of cells, and then scans once or twice on most
+    /// nodes. Calls cost time of their own, a few queries cost many times the mean, and nodes have four cores.
+    Directory,
+}
+
+impl Workload {
+    pub fn cores(self) -> usize {
+        if self == Self::Directory { 4 } else { 1 }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -34,7 +51,7 @@ pub struct Fault {
     pub time: Range<Time>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trouble {
     /// The process dies, and starts again with an empty disk.
     Dies,
@@ -51,6 +68,10 @@ pub enum Trouble {
     Crowded,
     /// Messages to and from it take 15 to 35 ms.
     SlowNetwork,
+    /// Its host takes a quarter of its time, in stops of some 15 ms.
+    IsStolenFrom,
+    /// Other work stops it for some 100 ms, every few seconds.
+    HasChores,
 }
 
 /// A mistake in how the policies are wired together, which the judge has to notice.
@@ -108,7 +129,16 @@ impl Schedule {
             let time = start..start + random.u64(SECOND..10 * SECOND);
             faults.push(Fault { trouble: SlowNetwork, nodes: (0..count).collect(), time });
         }
-        Self { seed, nodes, segments, load: 0.8, disk_shares, faults, bug: None }
+        Self {
+            seed,
+            nodes,
+            segments,
+            workload: Workload::Segments,
+            load: 0.8,
+            disk_shares,
+            faults,
+            bug: None,
+        }
     }
 
     /// A cluster with the reference disks, in which a fault of 8 s begins every 2 s.
@@ -119,7 +149,34 @@ impl Schedule {
             time: second * SECOND..(second + 8) * SECOND,
         };
         let faults = (1..).step_by(2).zip(faults).map(fault).collect();
-        Self { seed: 1, nodes, segments: 6 * nodes, load: 0.8, disk_shares: 2.3, faults, bug: None }
+        Self {
+            seed: 1,
+            nodes,
+            segments: 6 * nodes,
+            workload: Workload::Segments,
+            load: 0.8,
+            disk_shares: 2.3,
+            faults,
+            bug: None,
+        }
+    }
+
+    /// The cluster that served a billion rows, with two in five of its cores busy. All faults last for
+    /// the same 20 s.
+    pub fn of_a_billion_rows(faults: &[(Trouble, Range<usize>)]) -> Self {
+        let mut faults = Self::with_faults(32, faults).faults;
+        faults.iter_mut().for_each(|fault| fault.time = SECOND..21 * SECOND);
+        let workload = Workload::Directory;
+        Self {
+            seed: 1,
+            nodes: 32,
+            segments: 500,
+            workload,
+            load: 0.7,
+            disk_shares: 2.7,
+            faults,
+            bug: None,
+        }
     }
 
     /// The nodes that some fault strikes.

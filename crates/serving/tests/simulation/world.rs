@@ -1,7 +1,7 @@
 //! The virtual clock, the cluster's nodes, and the faults.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,9 +12,11 @@ use lakepin_cluster::{Members, NodeId};
 use lakepin_serving::admission::Gate;
 use lakepin_serving::routing::Router;
 
+use crate::cores::Cores;
 use crate::disks::Disk;
 use crate::judge::Record;
-use crate::queries::{Load, Query, Request};
+use crate::load::Load;
+use crate::queries::{Query, Request};
 use crate::schedule::{Bug, MS, SECOND, Schedule, Time, Trouble};
 use crate::table::{Layout, Table};
 
@@ -52,7 +54,9 @@ pub enum Event {
 pub enum NodeEvent {
     CallArrives(Request),
     ReplyArrives(Request),
-    WorkEnds,
+    WorkEnds { request: Request, stolen: Time },
+    Stalls(Trouble),
+    Resumes(Trouble),
     ReadEnds(Request),
     Check { query: u64, stage: u8 },
     HearsOfMembers,
@@ -72,9 +76,7 @@ pub struct Node {
     pub router: Router,
     /// Since when each peer that does not answer has owed this node a reply.
     pub owed_since: HashMap<usize, Time>,
-    /// The work that waits for its one core, and the first is under way.
-    pub core: VecDeque<(Request, Time)>,
-    pub core_backlog: Time,
+    pub cores: Cores,
     /// The calls that it has taken in and not ended.
     pub calls: usize,
     pub disk: Disk,
@@ -92,6 +94,9 @@ pub struct World {
     pub members: Arc<Members>,
     pub table: Table,
     pub load: Load,
+    /// How many queries have reached a node.
+    pub sent: u64,
+    pub object_free_at: HashMap<u32, Time>,
     pub queries: BTreeMap<u64, Query>,
     pub record: Record,
 }
@@ -105,18 +110,22 @@ pub fn index(node: NodeId) -> usize {
 }
 
 impl Node {
-    fn start(node: usize, members: &Arc<Members>, layout: Rc<Layout>, now: Instant) -> Self {
+    fn start(
+        (node, cores): (usize, usize),
+        members: &Arc<Members>,
+        layout: Rc<Layout>,
+        now: Instant,
+    ) -> Self {
         Self {
             run: 0,
             troubles: Vec::new(),
             held_back: Vec::new(),
             members: members.clone(),
             layout,
-            gate: Gate::new(1),
+            gate: Gate::new(cores),
             router: Router::new(id(node), now),
             owed_since: HashMap::default(),
-            core: VecDeque::new(),
-            core_backlog: 0,
+            cores: Cores::new(cores),
             calls: 0,
             disk: Disk::default(),
         }
@@ -145,11 +154,14 @@ impl World {
         let layout = table.layout(&members, 0, None);
         let first_shares = table.first_shares(&members);
         table.size_disks(&schedule, &first_shares);
-        let nodes =
-            (0..schedule.nodes).map(|node| Node::start(node, &members, layout.clone(), epoch));
+        let cores = schedule.workload.cores();
+        let nodes = (0..schedule.nodes)
+            .map(|node| Node::start((node, cores), &members, layout.clone(), epoch));
         let mut world = Self {
             nodes: nodes.collect(),
             load: Load::new(&schedule, &first_shares),
+            sent: 0,
+            object_free_at: HashMap::default(),
             record: Record::new(&schedule, table.bytes()),
             schedule,
             random,
@@ -202,7 +214,9 @@ impl World {
         match event {
             NodeEvent::CallArrives(request) => self.receive_call(node, request),
             NodeEvent::ReplyArrives(request) => self.receive_reply(request),
-            NodeEvent::WorkEnds => self.end_work(node),
+            NodeEvent::WorkEnds { request, stolen } => self.end_work(node, request, stolen),
+            NodeEvent::Stalls(trouble) => self.stall(node, trouble),
+            NodeEvent::Resumes(trouble) => self.end_stall(node, trouble),
             NodeEvent::ReadEnds(request) => self.end_read(node, request),
             NodeEvent::Check { query, stage } => self.check(query, stage),
             NodeEvent::HearsOfMembers => self.hear_of_members(node),
@@ -221,6 +235,10 @@ impl World {
             self.now + delay,
             Event::At { node: node as u32, run: self.nodes[node].run, event },
         );
+    }
+
+    pub fn exponential(&mut self, mean: f64) -> Time {
+        (-(1.0 - self.random.f64()).ln() * mean) as Time
     }
 
     pub fn instant(&self) -> Instant {
@@ -258,6 +276,9 @@ impl World {
                 Trouble::Dies => self.restart(node),
                 Trouble::DiskShrinks => self.make_room(node, 0),
                 Trouble::Pauses if !begins => self.wake(node),
+                Trouble::IsStolenFrom | Trouble::HasChores if begins => {
+                    self.end_stall(node, struck.trouble);
+                }
                 _ => {}
             }
             if !begins {
@@ -272,7 +293,8 @@ impl World {
 
     fn restart(&mut self, node: usize) {
         let layout = self.table.layout(&self.members, self.table.served, None);
-        let fresh = Node::start(node, &self.members, layout, self.instant());
+        let cores = self.schedule.workload.cores();
+        let fresh = Node::start((node, cores), &self.members, layout, self.instant());
         let (troubles, run) =
             (std::mem::take(&mut self.nodes[node].troubles), self.nodes[node].run + 1);
         self.nodes[node] = Node { troubles, run, ..fresh };

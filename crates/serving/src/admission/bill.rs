@@ -1,0 +1,73 @@
+//! What a query took, as its calls reported it.
+
+use std::time::Duration;
+
+/// The least queue that a lack of memory counts as.
+const FULL: Duration = Duration::from_millis(100);
+
+/// The time of one piece of a query.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Timing {
+    /// How long it waited for a core, as the node that ran it measured.
+    pub queued: Duration,
+    /// How long it ran.
+    pub worked: Duration,
+    /// How long the network or a disk held it up.
+    pub held_up: Duration,
+}
+
+impl Timing {
+    /// What another node might save, for which a slow link or disk counts as a queue does.
+    pub fn delay(self) -> Duration {
+        self.queued + self.held_up
+    }
+
+    /// Only a node's own queue shows overload: admitting less would make no network or disk quicker.
+    /// Long work may wait for as long as it runs, which is what sharing a core with one other costs.
+    pub fn queue(self) -> Duration {
+        self.queued.saturating_sub(self.worked)
+    }
+}
+
+/// The account of one query.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Bill {
+    /// Its CPU time, on all nodes together.
+    pub cpu: Duration,
+    /// How long it ran, from when it left the line.
+    pub took: Duration,
+    /// A query that failed says nothing of what more the cluster could take.
+    pub is_answered: bool,
+    /// Whether some node had no memory for it, which counts as a long queue does.
+    pub found_no_room: bool,
+    calls: u32,
+    queues_of_calls: Duration,
+    own_queue: Duration,
+}
+
+impl Bill {
+    /// Adds a call that has been answered.
+    pub fn add_call(&mut self, timing: Timing) {
+        self.cpu += timing.worked;
+        self.calls += 1;
+        self.queues_of_calls += timing.queue();
+    }
+
+    /// Adds the work of the query's coordinator.
+    pub fn add_own(&mut self, timing: Timing) {
+        self.cpu += timing.worked;
+        self.own_queue = self.own_queue.max(timing.queue());
+    }
+
+    /// The queue that admitting less would shorten: that of the mean call, or the coordinator's own.
+    ///
+    /// The longest would not do. A query that visits many nodes nearly always finds one that is slow
+    /// just then, and that one is for routing to avoid. If routing cannot, its queue grows until it
+    /// shows in the mean.
+    pub fn queue(&self) -> Duration {
+        match self.found_no_room {
+            true => self.took.max(FULL),
+            false => self.own_queue.max(self.queues_of_calls / self.calls.max(1)),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The gate in front of a small model of four cores and a store.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use super::gate::MOST_WAITING;
+use super::*;
+
+const CORES: u32 = 4;
+const SECONDS: u32 = 20;
+
+/// A client that sends queries of one cost at a steady rate.
+struct Load {
+    priority: Priority,
+    cost_ms: f64,
+    per_second: f64,
+}
+
+/// What a client saw after the first eight seconds.
+#[derive(Debug, Default, Clone)]
+struct Seen {
+    cores: f64,
+    refused: usize,
+    slowest: Duration,
+}
+
+fn load(client: u64, lane: Lane, cost_ms: f64, cores: f64) -> Load {
+    let priority = Priority { client: ClientId(client), lane };
+    Load { priority, cost_ms, per_second: cores * 1000.0 / cost_ms }
+}
+
+/// Runs the gate in front of cores that serve in order of arrival, and a store after them.
+fn run(loads: &[Load], store: Duration) -> Vec<Seen> {
+    let mut random = fastrand::Rng::with_seed(1);
+    let (mut gate, mut seen) = (Gate::new(CORES as usize), vec![Seen::default(); loads.len()]);
+    let mut queries = Vec::new();
+    let mut ends = BinaryHeap::<Reverse<(Duration, QueryId, Duration, Duration)>>::new();
+    let (mut free_at, warm) = (Duration::ZERO, Duration::from_secs(8));
+    let cost = |load: usize| Duration::from_secs_f64(loads[load].cost_ms / 1e3);
+    for now in (0..u64::from(SECONDS) * 20_000).map(|tick| Duration::from_micros(tick * 50)) {
+        for (index, load) in loads.iter().enumerate() {
+            if random.f64() < load.per_second / 20_000.0 {
+                let outcome = gate.arrive(queries.len() as u64, load.priority);
+                seen[index].refused += usize::from(outcome.is_err() && now > warm);
+                queries.push((index, now));
+            }
+        }
+        while let Some(&Reverse((_, id, began, queued))) = ends.peek().filter(|end| end.0.0 <= now)
+        {
+            ends.pop();
+            let ((index, arrived), mut bill) = (queries[id as usize], Bill::default());
+            (bill.took, bill.is_answered) = (now - began, true);
+            bill.add_call(Timing { queued, worked: cost(index), ..Timing::default() });
+            gate.leave(id, &bill);
+            if now > warm {
+                seen[index].cores += cost(index).as_secs_f64() / f64::from(SECONDS - 8);
+                seen[index].slowest = seen[index].slowest.max(now - arrived);
+            }
+        }
+        while let Some(id) = gate.admit() {
+            let (start, cost) = (free_at.max(now), cost(queries[id as usize].0));
+            free_at = start + cost / CORES;
+            let end = free_at + store.mul_f64(0.7 + 0.3 * random.f64());
+            ends.push(Reverse((end, id, now, start - now)));
+        }
+    }
+    seen
+}
+
+#[test]
+fn below_the_peak_nothing_is_refused_however_slow_the_store() {
+    for store in [10, 120, 600].map(Duration::from_millis) {
+        let seen = &run(&[load(1, Lane::Light, 4.0, 3.2)], store)[0];
+        assert!(seen.refused == 0 && seen.cores > 3.1, "{seen:?}");
+        assert!(seen.slowest < store + Duration::from_millis(60), "{seen:?}");
+    }
+}
+
+#[test]
+fn at_twice_the_peak_the_cores_stay_full_and_answers_stay_quick() {
+    for clients in [1, 100] {
+        let loads = (0..clients).map(|client| load(client, Lane::Light, 4.0, 8.0 / clients as f64));
+        let seen = run(&loads.collect::<Vec<_>>(), Duration::from_millis(120));
+        assert!(seen.iter().map(|seen| seen.cores).sum::<f64>() > 3.8, "{seen:?}");
+        assert!(seen.iter().all(|seen| seen.slowest < Duration::from_secs(1)), "{seen:?}");
+    }
+}
+
+#[test]
+fn greedy_clients_split_by_cost_what_a_modest_one_leaves() {
+    let loads = [(1, 4.0, 1.0), (2, 2.0, 8.0), (3, 16.0, 20.0)];
+    let loads = loads.map(|(client, cost_ms, cores)| load(client, Lane::Light, cost_ms, cores));
+    let seen = run(&loads, Duration::from_millis(120));
+    assert!(seen[0].refused == 0 && seen[0].slowest < Duration::from_millis(250), "{seen:?}");
+    assert!(seen[1..].iter().all(|greedy| (1.25..1.75).contains(&greedy.cores)), "{seen:?}");
+}
+
+#[test]
+fn bulk_takes_what_is_left_and_is_not_refused() {
+    let loads = [load(1, Lane::Light, 4.0, 2.8), load(1, Lane::Bulk, 20.0, 2.5)];
+    let seen = run(&loads, Duration::from_millis(120));
+    assert!(seen[0].refused == 0 && seen[0].cores > 2.7, "{seen:?}");
+    assert!(seen[1].refused == 0 && seen[1].cores > 1.0, "{seen:?}");
+}
+
+#[test]
+fn a_line_that_does_not_move_is_bounded_and_empties_when_its_queries_leave() {
+    let mut gate = Gate::new(1);
+    let priority = |client| Priority { client: ClientId(client), lane: Lane::Bulk };
+    let accepted = (0..20_000).filter(|id| gate.arrive(*id, priority(1)).is_ok()).count();
+    assert_eq!(accepted, MOST_WAITING);
+    assert_eq!(gate.arrive(20_000, priority(2)), Ok(()));
+    assert_eq!([gate.admit(), gate.admit()], [Some(0), Some(20_000)]);
+    (0..=20_000).for_each(|id| gate.leave(id, &Bill::default()));
+    let left = gate.occupancy(Lane::Bulk);
+    assert_eq!((left.running, left.waiting, gate.admit()), (0, 0, None));
+}

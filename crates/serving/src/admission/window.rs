@@ -1,0 +1,73 @@
+//! How many queries of one lane a node may coordinate at once.
+//!
+//! Queries beyond those that fill the cores only stand in queues. So, as in the delay-based kinds of
+//! TCP, each query that ends takes from the window the part of its time that it stood in a queue for
+//! too long, and one that met hardly any queue widens it.
+
+use std::time::Duration;
+
+use super::bill::Bill;
+
+/// The queue that an overloaded cluster keeps, so that no core is ever idle.
+const TARGET_QUEUE: Duration = Duration::from_millis(25);
+/// Queues that other programs cause do not go away, however little is admitted.
+const SMALLEST: f64 = 2.0;
+/// The cores count as full from this share of the target.
+const CONGESTED: f64 = 0.5;
+/// No query counts for more than one in this many.
+const FEWEST_HEARD: usize = 8;
+
+pub(super) struct Window {
+    size: f64,
+    /// Its size while few queries come.
+    resting: f64,
+    /// The queue that recent queries met, as a multiple of the target.
+    fullness: f64,
+}
+
+impl Window {
+    pub fn new(resting: usize) -> Self {
+        let resting = SMALLEST.max(resting as f64);
+        Self { size: resting, resting, fullness: 0.0 }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size as usize
+    }
+
+    /// Whether the cores have been full of late.
+    pub fn is_congested(&self) -> bool {
+        self.fullness > CONGESTED
+    }
+
+    /// The least queue that the less urgent lanes are to reckon with. It reaches their target as this
+    /// lane becomes congested, so they make way before this one has to refuse.
+    pub fn pressure(&self) -> Duration {
+        TARGET_QUEUE.mul_f64(self.fullness / CONGESTED)
+    }
+
+    /// Takes in a query that has ended, of so many that were `running`. In the time that one query
+    /// takes, the window about doubles or halves at most.
+    pub fn steer(&mut self, bill: &Bill, pressure: Duration, running: usize) {
+        let (queue, weight) = (bill.queue().max(pressure), 1.0 / running.max(FEWEST_HEARD) as f64);
+        let fullness = queue.div_duration_f64(TARGET_QUEUE);
+        self.fullness += (fullness.min(2.0) - self.fullness) * weight;
+        let off_target = queue.abs_diff(TARGET_QUEUE).div_duration_f64(bill.took).min(0.5);
+        if fullness > 1.0 {
+            // Room that is not in use holds nothing back.
+            let used =
+                if self.fullness > 1.0 { self.size.min(running as f64 + 1.0) } else { self.size };
+            self.size = SMALLEST.max(used * (1.0 - off_target * weight));
+        } else if bill.is_answered {
+            let is_needed = self.size < self.resting.max(2.0 * running as f64);
+            // A slow store needs many more at once, however long each takes.
+            let idleness = (1.0 - fullness.max(self.fullness).min(1.0)).powi(4);
+            self.size *= 1.0 + weight * if is_needed { off_target.max(idleness) } else { -0.1 };
+        }
+    }
+
+    /// The lane is empty, so no query would tell that the queues have gone.
+    pub fn forget_queues(&mut self) {
+        self.fullness = 0.0;
+    }
+}

@@ -1,0 +1,66 @@
+//! A node's cores, the calls that wait for them, and the times when something else has them.
+
+use std::collections::VecDeque;
+
+use crate::queries::Request;
+use crate::schedule::{MS, Time, Trouble};
+use crate::world::{NodeEvent, World};
+
+/// A trouble that stops all of a node's cores now and then, with the mean stop and the mean time between.
+const STALLS: [(Trouble, Time, Time); 2] =
+    [(Trouble::IsStolenFrom, 15 * MS, 45 * MS), (Trouble::HasChores, 100 * MS, 3000 * MS)];
+
+pub struct Cores {
+    count: usize,
+    pub free: usize,
+    /// Each with the time when it came.
+    pub queue: VecDeque<(Request, Time)>,
+    /// The CPU time that those will take.
+    pub backlog: Time,
+    /// All stalls so far, to the end of the last.
+    pub stolen: Time,
+    stalled_until: Time,
+}
+
+impl Cores {
+    pub fn new(count: usize) -> Self {
+        Self { count, free: count, queue: VecDeque::new(), backlog: 0, stolen: 0, stalled_until: 0 }
+    }
+
+    /// The next call, if a core can start on one.
+    pub fn next(&mut self, now: Time) -> Option<(Request, Time)> {
+        self.queue.pop_front_if(|_| self.free > 0 && now >= self.stalled_until)
+    }
+
+    /// How long a task waits for a core, if one stall is left out.
+    pub fn lag(&self) -> Time {
+        self.backlog / self.count as Time
+    }
+
+    /// How long a call that comes now would wait.
+    pub fn delay(&self, now: Time) -> Time {
+        self.lag() + self.stalled_until.saturating_sub(now)
+    }
+}
+
+impl World {
+    /// Lets a node's cores run until the next stall, if `trouble` is one that stalls them.
+    pub fn end_stall(&mut self, node: usize, trouble: Trouble) {
+        self.start_work(node);
+        if let Some((.., between)) = STALLS.iter().find(|it| it.0 == trouble) {
+            let delay = self.exponential(*between as f64);
+            self.after(delay, node, NodeEvent::Stalls(trouble));
+        }
+    }
+
+    pub fn stall(&mut self, node: usize, trouble: Trouble) {
+        let stall = STALLS.iter().find(|it| it.0 == trouble && self.nodes[node].has(trouble));
+        let Some((_, mean, _)) = stall else { return };
+        let time = self.exponential(*mean as f64);
+        let cores = &mut self.nodes[node].cores;
+        cores.stalled_until = cores.stalled_until.max(self.now) + time;
+        cores.stolen += time;
+        let delay = cores.stalled_until - self.now;
+        self.after(delay, node, NodeEvent::Resumes(trouble));
+    }
+}
