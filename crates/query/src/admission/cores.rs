@@ -14,8 +14,8 @@ use tokio::task::block_in_place;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::Lane;
 use super::meter::{self, Meter};
+use super::{Lane, Priority};
 
 /// Far more than a lane coordinates, since those threads wait for calls that need one too.
 const MOST_THREADS: usize = 16 * Lane::Heavy.most_running();
@@ -76,6 +76,11 @@ pub async fn run<T: Send + 'static>(meter: Arc<Meter>, work: BoxFuture<'static, 
     }
 }
 
+/// Runs a node's own `work` as a heavy query's would be.
+pub async fn run_aside<T: Send + 'static>(work: BoxFuture<'static, T>) -> T {
+    run(Meter::new(Priority { lane: Lane::Heavy, ..Priority::default() }, None), work).await
+}
+
 /// The runtime whose blocking threads have the lane's priority. None for the light lane.
 pub fn threads_of(lane: Lane) -> Option<&'static Handle> {
     match lane {
@@ -98,7 +103,7 @@ fn threads(name: &str, niceness: i32) -> Runtime {
 mod tests {
     use std::sync::mpsc;
 
-    use super::super::{ClientId, Priority};
+    use super::super::ClientId;
     use super::*;
 
     #[tokio::test]

@@ -10,6 +10,7 @@ use lakepin_serving::residency::{Job, Lane, Role, Urgency};
 
 use super::held_signs::Signs;
 use super::owned_files::OwnedFiles;
+use crate::admission::cores;
 use crate::failure::Result;
 use crate::mount::{Objects, Part};
 
@@ -64,7 +65,20 @@ impl Missing {
         Job { key: (lane, id), lane, urgency: self.urgency, size }
     }
 
-    pub fn fetch(self, fetcher: &Fetcher) -> BoxFuture<'static, Result<()>> {
+    /// Does the chore. A long one gets a thread of low priority, so that no call waits behind it,
+    /// unless queries are already suffering for lack of it.
+    pub fn start(self, fetcher: &Fetcher) -> BoxFuture<'static, Result<()>> {
+        let is_short = matches!(
+            self.chore,
+            Chore::Mount(_, Part::Segment(..) | Part::LiveRows { .. }) | Chore::MountPageMaps(..)
+        );
+        match is_short || self.urgency == Urgency::Missed {
+            true => self.fetch(fetcher),
+            false => cores::run_aside(self.fetch(fetcher)).boxed(),
+        }
+    }
+
+    fn fetch(self, fetcher: &Fetcher) -> BoxFuture<'static, Result<()>> {
         match self.chore {
             Chore::Mount(objects, part) => async move { part.mount(&objects).await }.boxed(),
             Chore::Copy(objects, object, role) => Box::pin(async move {

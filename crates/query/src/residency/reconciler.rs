@@ -115,7 +115,7 @@ impl Reconciler {
     fn start_jobs(&mut self, least: Urgency) {
         while let Some(job) = self.backlog.start(least) {
             let missing = self.waiting.remove(&job.key).expect("the backlog has no other jobs");
-            self.running.insert(job.key, self.tasks.spawn(missing.fetch(&self.fetcher)));
+            self.running.insert(job.key, self.tasks.spawn(missing.start(&self.fetcher)));
         }
     }
 
