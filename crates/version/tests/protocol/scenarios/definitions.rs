@@ -1,0 +1,141 @@
+//! Definitions, and which of them a version has.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_name_keeps_its_definition() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let (catalog, head) = (scene.planner.catalog.clone(), scene.publish_append().await);
+    let mut sets = Vec::new();
+    for (set, filter) in [("a", "notes"), ("b", "id"), ("c", "notes")] {
+        keep(&catalog, &scene.load().0, set, None).await.unwrap();
+        sets.push((set, scene.entry(Exact(head)).unwrap()));
+        scene.alter(&[filter]).await;
+        scene.planner.step(false).await.unwrap();
+    }
+    let skipped = scene.world.append();
+    scene.world.tag("unbuilt", skipped);
+    let before = scene.load().1.definition.id;
+    scene.world.append();
+    let latest = scene.alter(&["id", "notes"]).await.id;
+    while scene.planner.step(false).await.unwrap() {}
+    assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
+    scene.world.move_main(skipped);
+    scene.planner.step(false).await.unwrap();
+    scene.idle(600).await;
+    assert_eq!(scene.entry(Ref("unbuilt".into())).unwrap().definition, before);
+    assert_eq!(scene.entry(Exact(skipped)).unwrap().definition, latest);
+    let store = scene.load().2;
+    for &(set, entry) in &sets {
+        assert_eq!(scene.entry(Ref(set.into())), Ok(entry));
+        store.header::<Root>(entry.root).await.unwrap();
+    }
+
+    scene.world.remove_refs(|name| name == "a" || name == "b");
+    keep(&catalog, &scene.load().0, "a", Some(head)).await.unwrap();
+    assert_eq!(scene.entry(Ref("a".into())), scene.entry(Exact(head)));
+    scene.idle(600).await;
+    assert!(store.header::<Root>(sets[1].1.root).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_engines_tag_keeps_its_definition_wherever_the_planner_stalls() {
+    for step in 0..50 {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        let head = scene.publish_append().await;
+        let altered = scene.alter(&["notes"]).await;
+        let (fates, invariants) =
+            (Fates::new(1), Arc::new(Mutex::new(Invariants::new(&scene.world))));
+        let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
+        let mut stalling = Planner::open(catalog, Timing::default()).await.unwrap();
+        let first_step = fates.lock().steps;
+        fates.lock().forced.push((first_step + step, Fault::Pause));
+        let tagging = async {
+            sleep(Duration::from_secs(3)).await;
+            scene.world.tag("set", head);
+            scene.entry(Ref("set".into()))
+        };
+        let (_, first) = tokio::join!(stalling.step(false), tagging);
+        fates.lock().forced.clear();
+        while stalling.step(false).await.unwrap() {}
+        assert_eq!(scene.entry(Exact(head)).unwrap().definition, altered.id);
+        let last = scene.entry(Ref("set".into())).unwrap();
+        assert!(first == Ok(last) || first == Err(NotIndexedYet(head)), "step {step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_that_takes_a_dropped_ones_name_is_indexed_whatever_renames_came_before() {
+    for renames in [&[][..], &["other", "id"], &["other", "third", "other", "id"]] {
+        let scene = Scene::indexed(World::new(9)).await;
+        let filters = || {
+            let (table, state, _) = scene.load();
+            state.definition.columns_in(&table.metadata, table.metadata.current_schema()).filters
+        };
+        renames.iter().for_each(|name| scene.world.set_column(1, Some(name)));
+        for (dropped, added) in [(1, 6), (6, 7)] {
+            scene.world.set_column(dropped, None);
+            assert_eq!(filters(), [0; 0]);
+            scene.world.set_column(added, Some("id"));
+            assert_eq!(filters(), [added]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_old_definition_serves_until_the_altered_one_is_built() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let (_, old, _) = scene.load();
+    let catalog = scene.planner.catalog.clone();
+    let new = scene.alter(&["ID", "\"a.b\""]).await;
+    assert_eq!(new.columns.filters, [1, 3]);
+    assert_eq!(alter(&catalog, &name(), |spec, _| Ok(spec)).await.unwrap().1, new);
+    scene.load();
+    let error = Some(IndexerError { definition: new.id, message: "a file is ORC".into() });
+    scene.planner.publisher.report_error(error.clone()).await.unwrap();
+    let (stale, replaces, _) = scene.next_root().await;
+    let state = scene.load().1;
+    assert_eq!(
+        (state.definition, state.current, state.error),
+        (old.definition, old.current, error)
+    );
+    scene.planner.step(false).await.unwrap();
+    let state = scene.load().1;
+    assert_eq!((state.definition, state.pending, state.error), (new, None, None));
+    let late = Publication { current: Some(&stale), replaces, older: &[] };
+    assert!(matches!(scene.planner.publisher.publish(late).await, Err(Error::Outdated(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn create_names_what_is_wrong() {
+    let catalog = Process::flawless(&World::new(9)).catalog();
+    let text =
+        |name: &str| IndexSpec { texts: vec![(name.into(), Default::default())], ..spec(&[]) };
+    let vector = |name: &str| {
+        let mut spec = spec(&[]);
+        spec.vectors.push((name.into(), spec.vectors[0].1));
+        spec
+    };
+    let refused = [
+        (spec(&["notez"]), "notes"),
+        (text("id"), "a text column is a string"),
+        (vector("notes"), "a list of floats"),
+        (vector("EMBEDDING"), "named twice"),
+        (IndexSpec::default(), "needs a vector, text or filter column"),
+        (IndexSpec { max_segment_rows: Some(0), ..spec(&[]) }, "1 to 16777216"),
+    ];
+    for (spec, cause) in refused {
+        let error = create(&catalog, &name(), &spec).await.unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    let at = |location| catalog.clone().with_index_location(Some(location));
+    assert!(at("here").err().unwrap().to_string().contains("relative"));
+    assert!(at("hdfs://x/y").err().unwrap().to_string().contains("s3://"));
+    assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
+    let definition = create(&catalog, &name(), &text("notes")).await.unwrap();
+    assert!(definition.location.starts_with("s3://lake/robots/_lakepin/frames-"));
+    assert_eq!(create(&catalog, &name(), &text("NOTES")).await, Ok(definition));
+    assert_eq!(create(&catalog, &name(), &spec(&[])).await, Err(Error::AlreadyIndexed(name())));
+    assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
+}

@@ -1,0 +1,123 @@
+//! Clean-up, drops, and what other tables, catalogs and releases make of an index.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn an_index_lives_its_whole_life_on_a_catalog_that_takes_no_tags_or_no_commits() {
+    for manner in [Manner::RefusesTags, Manner::DropsTags, Manner::ReadOnly] {
+        let world = World::new(9);
+        let first = world.append();
+        world.lake.lock().manner = manner;
+        let mut scene = Scene::indexed(world.clone()).await;
+        let catalog = Process::flawless(&world).catalog();
+        assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
+        scene.planner.step(false).await.unwrap();
+        let (second, altered) = (world.rewrite(), scene.alter(&["notes"]).await);
+        scene.planner.step(false).await.unwrap();
+        scene.idle(300).await;
+        assert_eq!(scene.entry(AtLeast(second)).unwrap().definition, altered.id);
+        assert_eq!(scene.ask(Exact(first)), Ok(first));
+        assert_eq!(scene.is_recorded(), manner != Manner::ReadOnly);
+        let commits = scene.commits();
+        scene.idle(1000).await;
+        assert_eq!(scene.commits(), commits);
+        assert!(keep(&catalog, &scene.load().0, "set", None).await.is_err());
+        drop_index(&catalog, &name()).await.unwrap();
+        assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+        assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), []);
+        assert_eq!(scene.stored(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_releases_can_read_neither_the_record_nor_the_state() {
+    #[derive(Debug, Default, serde::Deserialize)]
+    #[serde(default)]
+    struct EarlierHead {
+        #[serde(rename = "location")]
+        _location: String,
+    }
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let (table, _, store) = scene.load();
+    serde_json::from_str::<EarlierHead>(&table.metadata.properties()["lakepin.head"]).unwrap_err();
+    let file = store.storage().get(&format!("{}/state.json", store.location())).await.unwrap();
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_planner_cannot_publish_what_was_condemned_or_deleted() {
+    for (paused_s, is_deleted) in [(140, false), (600, true)] {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        let mut paused = Scene::new(&scene.world);
+        let (root, replaces, store) = paused.next_root().await;
+        scene.idle(paused_s).await;
+        let segment = root.segments[0].segment.id;
+        assert_eq!(scene.world.exists(&path_of(&store.location_of(segment))), !is_deleted);
+        let publication = Publication { current: Some(&root), replaces, older: &[] };
+        let refusal = paused.planner.publisher.publish(publication).await.unwrap_err();
+        assert!(
+            matches!(&refusal, Error::Collected(gone) if gone.contains(&root.file_lists[0].id) && gone.contains(&segment))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let mut sizes = Vec::new();
+    for _ in 0..200 {
+        scene.publish_append().await;
+        scene.world.expire();
+        scene.idle(10).await;
+        sizes.push(scene.stored());
+    }
+    assert!(sizes[100..].iter().max() <= sizes[..100].iter().max().map(|most| most + 10).as_ref());
+    let (root, replaces, store) = scene.next_root().await;
+    let files: Vec<FileEntry> = store.header(root.file_lists[0]).await.unwrap();
+    let keep =
+        [root.segments[0].segment, root.file_lists[0], files[0].page_map].map(|object| object.id);
+    for _ in 0..5 {
+        sleep(Duration::from_secs(131)).await;
+        scene.collector.collect(&keep.into()).await.unwrap();
+    }
+    let publication = Publication { current: Some(&root), replaces, older: &[] };
+    scene.planner.publisher.publish(publication).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
+    for step in 0..30 {
+        let world = World::new(9);
+        let untouched = world.lake.lock().metadata.properties().clone();
+        let mut scene = Scene::indexed(world.clone()).await;
+        scene.publish_append().await;
+        scene.publish_append().await;
+        let (root, replaces, _) = scene.next_root().await;
+        let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
+        fates.lock().forced.push((step, Fault::Loss));
+        if drop_index(&Process::new(&world, &fates, &invariants).catalog(), &name()).await.is_err()
+        {
+            let finished = drop_index(&scene.planner.catalog, &name()).await;
+            assert!(matches!(finished, Ok(()) | Err(Error::NotIndexed(_))));
+        }
+        assert_eq!(scene.stored(), 0);
+        let late = Publication { current: Some(&root), replaces, older: &[] };
+        assert!(scene.planner.publisher.publish(late).await.is_err());
+        assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+        let lake = world.lake.lock();
+        assert_eq!((lake.metadata.properties(), lake.refs().len()), (&untouched, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_with_copied_properties_leaves_the_original_index_alone() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let stored = scene.stored();
+    scene.world.apply(&[], vec![TableUpdate::AssignUuid { uuid: uuid::Uuid::new_v4() }]).unwrap();
+    assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+    drop_index(&scene.planner.catalog, &name()).await.unwrap();
+    assert_eq!(scene.stored(), stored);
+}

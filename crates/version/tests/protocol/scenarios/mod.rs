@@ -1,0 +1,111 @@
+//! Single stories, each with its expected end.
+
+mod definitions;
+mod life;
+mod recovery;
+mod resolving;
+mod tagging;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use iceberg::TableUpdate;
+use lakepin_lake::Table;
+use lakepin_version::Resolution::{
+    Abandoned, Aside, BeforeIndex, CherryPicked, Expired, NotIndexedYet, Stranded, Unknown,
+};
+use lakepin_version::Wanted::{AsOf, AtLeast, Exact, Ref};
+use lakepin_version::*;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{Fates, Fault, Process};
+use crate::invariants::Invariants;
+use crate::planner::Planner;
+use crate::world::{Manner, World, name, now, path_of, spec};
+
+struct Scene {
+    world: World,
+    planner: Planner,
+    collector: Collector,
+}
+
+impl Scene {
+    fn new(world: &World) -> Self {
+        let planner =
+            now(Planner::open(Process::flawless(world).catalog(), Timing::default())).unwrap();
+        Self { world: world.clone(), collector: Collector::new(planner.publisher.clone()), planner }
+    }
+
+    async fn indexed(world: World) -> Self {
+        create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"])).await.unwrap();
+        Self::new(&world)
+    }
+
+    fn load(&self) -> (Table, IndexState, IndexStore) {
+        now(self.planner.load()).unwrap()
+    }
+
+    async fn publish_append(&mut self) -> i64 {
+        let id = self.world.append();
+        assert!(self.planner.step(false).await.unwrap());
+        id
+    }
+
+    /// The snapshot that is served, or why none is.
+    fn ask(&self, wanted: Wanted) -> std::result::Result<i64, Resolution> {
+        self.entry(wanted).map(|entry| entry.snapshot_id.unwrap())
+    }
+
+    fn entry(&self, wanted: Wanted) -> std::result::Result<Entry, Resolution> {
+        let index = now(Index::load(&self.planner.catalog, &name())).unwrap();
+        match now(resolve(&index, &wanted)).unwrap() {
+            Resolution::Root(entry) => Ok(entry),
+            refusal => Err(refusal),
+        }
+    }
+
+    async fn alter(&self, filters: &[&str]) -> Definition {
+        alter(&self.planner.catalog, &name(), |_, _| Ok(spec(filters))).await.unwrap().1
+    }
+
+    fn is_recorded(&self) -> bool {
+        let (table, state, _) = self.load();
+        let root = state.current.unwrap().root.id.to_string();
+        table.metadata.properties().get("lakepin.head").is_some_and(|head| head.contains(&root))
+    }
+
+    /// Tends and collects for so many seconds, and returns what the last round found lost.
+    async fn idle(&mut self, seconds: u64) -> Vec<lakepin_blocks::ObjectId> {
+        let (until, mut lost) = (Instant::now() + Duration::from_secs(seconds), Vec::new());
+        while Instant::now() < until {
+            sleep(Duration::from_secs(1)).await;
+            self.planner.follower.refresh().await.unwrap();
+            self.planner.publisher.tend().await.unwrap();
+            let round = self.collector.collect(&HashSet::new()).await.unwrap();
+            lost = round.map_or(lost, |round| round.lost);
+        }
+        lost
+    }
+
+    fn tagged(&self) -> Vec<i64> {
+        tags(&self.load().0).iter().map(|tag| tag.snapshot_id).collect()
+    }
+
+    fn stored(&self) -> usize {
+        self.world.lake.lock().written.len()
+    }
+
+    fn commits(&self) -> usize {
+        self.world.lake.lock().commits
+    }
+
+    async fn next_root(&mut self) -> (Root, Option<lakepin_blocks::ObjectRef>, IndexStore) {
+        let (table, state, store) = self.load();
+        let root =
+            Root::new(&table, &state.definition, table.metadata.current_snapshot_id()).unwrap();
+        let root = self.planner.fill(root, None, &store).await.unwrap();
+        (root, state.current.map(|entry| entry.root), store)
+    }
+}
