@@ -71,7 +71,8 @@ would then lack the new columns.
 
 | Fault | Fix | Instead of |
 |---|---|---|
-| `as_of` guessed from ancestry whether the log of heads has a hole | It asks for proof: an ordinary commit on the entry before, no expiry at all, or the metadata file from before the move. Once that file is gone, a fast-forward is trusted if no sequence number is missing in it and no parent was cleared | Recording every move in the state, which grows with each fast-forward |
+| `as_of` guessed from ancestry whether the log of heads has a hole | It asks for proof: an ordinary commit on the entry before, no expiry at all, or the metadata file from before the move. | Recording every move in the state, which grows with each fast-forward |
+| Once that file was gone, it trusted a fast-forward in which no sequence number was missing and no parent cleared. A visit to an older leaf leaves neither sign | Such a time gets `snapshot_expired` | Better signs. Any expired snapshot may have been visited, and Java's expiry can remove the parent that PyIceberg cleared |
 | An older state file stranded the nodes | Generations follow the clock, and a follower takes an older file for a lost one | Letting generations fall in the nodes, which order their work by them |
 | An earlier indexer deleted later files | The record is a pair that earlier releases cannot parse, and the state has format 3. With 0.2.0 left running and a hold of 2 s, none of 30 objects went in 25 s | A note in the changelog |
 | Google's store takes one write a second to an object | Signs of life keep the slow pace there | Six files in turn, which would lengthen every listing |

@@ -8,7 +8,6 @@ use iceberg::spec::{SnapshotLog, SnapshotRef, TableMetadata};
 use itertools::Itertools;
 use lakepin_lake::{Error as LakeError, Table};
 
-use crate::lineage::Link;
 use crate::{Resolution, Result};
 
 /// The snapshot's id, or why it cannot be told.
@@ -46,16 +45,17 @@ async fn are_neighbours(table: &Table, before: &SnapshotLog, after: &SnapshotLog
     if is_commit_on_it || has_lost_none(metadata) {
         return Ok(true);
     }
-    // `main` was moved. The metadata file from just before that names the head that it left.
+    // `main` was moved, and may have visited a snapshot that has expired without a trace. Only the
+    // metadata file from just before names the head that it left.
     let mut files = metadata.metadata_log().iter().rev();
-    if let Some(file) = files.find(|file| file.timestamp_ms < after.timestamp_ms) {
-        match table.earlier_metadata(&file.metadata_file).await {
-            Ok(earlier) => return Ok(earlier.history().last() == Some(before)),
-            Err(LakeError::Missing(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
+    let Some(file) = files.find(|file| file.timestamp_ms < after.timestamp_ms) else {
+        return Ok(false);
+    };
+    match table.earlier_metadata(&file.metadata_file).await {
+        Ok(earlier) => Ok(earlier.history().last() == Some(before)),
+        Err(LakeError::Missing(_)) => Ok(false),
+        Err(error) => Err(error.into()),
     }
-    Ok(is_plain_fast_forward(metadata, before, after))
 }
 
 /// Whether no snapshot has ever expired. Format 1 has no sequence numbers that would show it.
@@ -63,21 +63,4 @@ fn has_lost_none(table: &TableMetadata) -> bool {
     let numbers = table.snapshots().map(|it| it.sequence_number()).filter(|&number| number > 0);
     let count = table.snapshots().len();
     numbers.unique().count() == count && table.last_sequence_number() == count as i64
-}
-
-/// Whether `main` moved on to a descendant, in a table that shows no sign of an expiry that leaves
-/// holes, and that has lost no snapshot which was committed in between.
-fn is_plain_fast_forward(table: &TableMetadata, before: &SnapshotLog, after: &SnapshotLog) -> bool {
-    let parent = |child: &&SnapshotRef| table.snapshot_by_id(child.parent_snapshot_id()?);
-    let line = std::iter::successors(table.snapshot_by_id(after.snapshot_id), parent);
-    let mut ancestors = line.take(table.snapshots().len()).skip(1);
-    let Some(left) = ancestors.find(|it| it.snapshot_id() == before.snapshot_id) else {
-        return false;
-    };
-    let later = table.snapshots().filter(|it| it.timestamp_ms() > after.timestamp_ms);
-    let end = later.map(|it| it.sequence_number()).min().unwrap_or(table.next_sequence_number());
-    let between = left.sequence_number()..end;
-    let retained = table.snapshots().filter(|it| between.contains(&it.sequence_number()));
-    !table.snapshots().any(|it| Link::of(it).may_be_orphan())
-        && retained.count() as i64 == between.end - between.start
 }

@@ -140,3 +140,26 @@ async fn as_of_gives_the_head_at_that_time_or_admits_that_it_is_gone() {
     let gone = || Err(Expired);
     assert_eq!(heads(&scene), [Err(Unknown), s0, gone(), gone(), gone(), gone(), s2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn as_of_does_not_take_a_visit_to_an_expired_leaf_for_a_fast_forward() {
+    let mut scene = Scene::indexed(World::new(99)).await;
+    let world = scene.world.clone();
+    let (base, leaf) = (scene.publish_append().await, scene.publish_append().await);
+    world.move_main(base);
+    let (left, staged) = (scene.publish_append().await, world.stage());
+    world.move_main(leaf);
+    world.move_main(staged);
+    scene.planner.step(false).await.unwrap();
+    world.remove_refs(|name| name != "main");
+    world.tag("base", base);
+    world.tag("left", left);
+    world.expire();
+    // The leaf was the head from 30 to 40 ms after this.
+    let at = world.lake.lock().metadata.last_updated_ms();
+    world.log_heads(&[(base, at + 10), (left, at + 20), (staged, at + 40)]);
+    let files = world.lake.lock().metadata.metadata_log().to_vec();
+    files.iter().for_each(|file| world.lose(&file.metadata_file));
+    assert_eq!(scene.ask(AsOf(at + 35)), Err(Expired));
+    assert_eq!((scene.ask(AsOf(at + 20)), scene.ask(AsOf(at + 45))), (Ok(left), Ok(staged)));
+}
