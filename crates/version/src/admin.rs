@@ -79,27 +79,38 @@ async fn name_in_table(
     table: &Table,
     state: &IndexState,
 ) -> lakepin_lake::Result<()> {
-    let guard = |table: &Table| guard_post(table).map(|post| new_guard(table, 1, post));
-    let has_guard = |table: &Table| tags(table).iter().any(|tag| tag.is_guard);
     // A copy names the index of its original until now.
-    let (inherited, mut table) = (properties::folder(table), table.clone());
-    if let Some(guard) = guard(&table).filter(|_| may_tag(&table) && !has_guard(&table)) {
-        match catalog.commit(&table, Vec::new(), vec![guard]).await {
-            Err(LakeError::Denied(_)) => {}
-            guarded => table = guarded?,
-        }
-    }
+    let (inherited, table) = (properties::folder(table), guarded(catalog, table).await?);
     if properties::folder(&table) != inherited {
         return Err(LakeError::Conflict("another index was declared meanwhile".into()));
     }
     let mut updates = properties::replacing(&table, properties::of(state));
-    updates.extend(guard(&table).filter(|_| has_guard(&table)));
+    updates.extend(next_guard(&table).filter(|_| has_guard(&table)));
     commit_guarded(catalog, &table, updates).await?;
     // An empty marker only lets running processes find the index sooner.
     if let Some(marker) = marker_of(catalog, &table) {
         table.storage_for(&marker).replace(&marker, Bytes::new(), None).await.ok();
     }
     Ok(())
+}
+
+/// The table with a guard for the next commit to assert, if it can have one.
+async fn guarded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
+    let Some(guard) = next_guard(table).filter(|_| may_tag(table) && !has_guard(table)) else {
+        return Ok(table.clone());
+    };
+    match catalog.commit(table, Vec::new(), vec![guard]).await {
+        Err(LakeError::Denied(_)) => Ok(table.clone()),
+        guarded => guarded,
+    }
+}
+
+fn next_guard(table: &Table) -> Option<TableUpdate> {
+    guard_post(table).map(|post| new_guard(table, 1, post))
+}
+
+fn has_guard(table: &Table) -> bool {
+    tags(table).iter().any(|tag| tag.is_guard)
 }
 
 async fn name_in_marker(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
@@ -179,8 +190,13 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<()> {
     while our_keys(&table).any(|key| !key.starts_with(DROPPING_PREFIX)) || !tags(&table).is_empty()
     {
         tries += 1;
-        let own = properties::folder(&table).filter(|folder| inherited.as_ref() != Some(folder));
-        match erase(catalog, &table, own.into_iter().map(reminder_of).collect()).await {
+        let erasing = async {
+            // Without a guard, this commit could land late, and erase the next index.
+            let table = guarded(catalog, &table).await?;
+            let own = properties::folder(&table).filter(|it| inherited.as_ref() != Some(it));
+            erase(catalog, &table, own.into_iter().map(reminder_of).collect()).await
+        };
+        match erasing.await {
             Ok(erased) if tries < MAX_TRIES => table = erased,
             Ok(_) => return Err(Error::Invalid("the index's properties keep coming back".into())),
             Err(error) if is_worth_another_try(&error, tries) => table = catalog.load(name).await?,

@@ -91,11 +91,7 @@ impl Publisher {
     /// [`Error::Outdated`] and [`Error::Collected`] call for a new plan. After any error the write
     /// may still land, so the caller deletes nothing.
     pub async fn publish(&self, publication: Publication<'_>) -> Result<IndexState> {
-        while let Some(root) = publication.current
-            && self.recorder.holds_up(&self.follower.latest(), root.snapshot_id())
-        {
-            self.ask_for_tags(root).await;
-        }
+        self.await_tags(publication.current).await;
         *self.next_turn.lock() = Instant::now() + self.timing.commit_gap;
         let before = self.follower.latest();
         let roots: Vec<_> = publication.older.iter().chain(publication.current).collect();
@@ -154,9 +150,27 @@ impl Publisher {
             }
             fence.check(store, state, &added).await?;
             log.spill(&mut next, table, store).await?;
+            if let Some(root) = publication.current {
+                // Last of all, since an engine may have removed our tags during all of the above.
+                self.follower.refresh_table().await?;
+                if !self.may_serve(root) {
+                    drop(fence);
+                    self.await_tags(Some(root)).await;
+                    fence = self.fence.lock().await;
+                    continue;
+                }
+            }
             if self.follower.replace(&base, next.clone()).await? {
                 return Ok(next);
             }
+        }
+    }
+
+    async fn await_tags(&self, current: Option<&Root>) {
+        while let Some(root) = current
+            && self.recorder.holds_up(&self.follower.latest(), root.snapshot_id())
+        {
+            self.ask_for_tags(root).await;
         }
     }
 
