@@ -20,9 +20,12 @@ const LONG_PAUSE: Duration = Duration::from_secs(20);
 const PIN_GAPS: u32 = 4;
 /// How many of them may come in a row, after a time with none.
 const PIN_BURST: u32 = 4;
-/// Versions stop waiting once our commits have been tried for this long, and have met this many
-/// lost races, or commits of the writers that a commit under way has lost to.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// Writers wait at our lock for about one part in this many of their time.
+const LOCK_SHARE: u32 = 24;
+/// The pause between tries while a version waits for its tags.
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
+/// Versions stop waiting once our commits have lost their races for a quarter of the hold, to at
+/// least this many others.
 const SETBACKS: u32 = 5;
 
 /// The protocol's two times.
@@ -62,6 +65,8 @@ pub(crate) struct Pace {
     waiting_since: Option<Instant>,
     /// When the commits that came ahead of their turn will have been paid for.
     in_debt_until: Instant,
+    /// When the writers' last wait at our lock will have been paid for.
+    unlocked_until: Instant,
     not_before: Instant,
     trial: Option<Trial>,
     /// The failures in a row after which a pause was due.
@@ -70,12 +75,15 @@ pub(crate) struct Pace {
 
 /// Our commits since the last one that landed.
 struct Trial {
+    /// When the first was begun, and when the last.
     since: Instant,
+    began: Instant,
+    /// When the first that lost a race was begun.
+    losing_since: Option<Instant>,
+    /// Lost races, and commits of the writers that a commit under way has lost to.
     setbacks: u32,
-    /// Setbacks, all other errors, and the writers' commits during a slow one of ours.
-    failures: u32,
     is_under_way: bool,
-    is_denied: bool,
+    last_error: Option<LakeError>,
 }
 
 impl Pace {
@@ -90,6 +98,7 @@ impl Pace {
             guard: None,
             waiting_since: None,
             in_debt_until: now,
+            unlocked_until: now,
             not_before: now,
             trial: None,
             pauses_taken: 0,
@@ -111,20 +120,22 @@ impl Pace {
         if let Some(trial) = self.trial.as_mut().filter(|trial| trial.is_under_way) {
             let commits = (written.1 - before.1).clamp(1, SETBACKS.into()) as u32;
             trial.setbacks = trial.setbacks.saturating_add(commits * u32::from(self.has_races));
-            trial.failures = trial.failures.saturating_add(commits);
         }
     }
 
-    /// Whether the catalog does not take our commits for now, so that versions go without tags.
+    /// Whether the catalog does not take our commits, so that versions go without tags: it denies
+    /// them, or has let every one lose for as long as the index can wait and still be fresh.
     ///
-    /// An outage ends, and mostly stops the writers too. So it is waited out for as long as the
-    /// index can still be fresh afterwards.
+    /// An outage or a slow commit is waited out, however long it lasts.
     pub fn has_given_up(&self) -> bool {
-        let is_hopeless = |it: &Trial| {
-            (it.setbacks >= SETBACKS && it.since.elapsed() >= PATIENCE)
-                || (it.failures >= SETBACKS && it.since.elapsed() >= self.timing.hold / 4)
-        };
-        self.trial.as_ref().is_some_and(|trial| trial.is_denied || is_hopeless(trial))
+        self.trial.as_ref().is_some_and(|trial| match trial.last_error {
+            Some(LakeError::Denied(_)) => true,
+            Some(LakeError::Conflict(_)) => {
+                let losing_for = trial.losing_since.map(|since| since.elapsed());
+                trial.setbacks >= SETBACKS && losing_for >= Some(self.timing.hold / 4)
+            }
+            _ => false,
+        })
     }
 
     /// Whether to commit now. If so, the caller then lets this [`Self::rest`].
@@ -139,7 +150,7 @@ impl Pace {
             Need::Record => now - since >= turn,
             Need::Pin => self.in_debt_until - now <= self.pin_gap() * (PIN_BURST - 1),
         };
-        now >= self.not_before && (is_still || is_due)
+        now >= self.not_before && (is_still || (is_due && now >= self.unlocked_until))
     }
 
     /// Until when to wait for the writers' next commit, because a writer that has just committed is
@@ -153,9 +164,22 @@ impl Pace {
 
     /// Takes in that a commit, which was begun at `began`, is on its way to the catalog.
     pub fn note_sent(&mut self, began: Instant) {
-        let new =
-            Trial { since: began, setbacks: 0, failures: 0, is_under_way: true, is_denied: false };
-        self.trial.get_or_insert(new).is_under_way = true;
+        let new = Trial {
+            since: began,
+            began,
+            losing_since: None,
+            setbacks: 0,
+            is_under_way: true,
+            last_error: None,
+        };
+        let trial = self.trial.get_or_insert(new);
+        (trial.began, trial.is_under_way) = (began, true);
+    }
+
+    /// Takes in that the commit which was begun at `began` has kept the writers waiting at a lock.
+    /// The next comes early enough for the index to stay fresh, whatever that costs them.
+    pub fn note_writers_wait(&mut self, began: Instant, wait: Duration) {
+        self.unlocked_until = began + (wait * LOCK_SHARE).min(self.timing.hold / 3);
     }
 
     pub fn note_reply(&mut self, error: Option<&LakeError>) {
@@ -167,24 +191,29 @@ impl Pace {
             return;
         };
         if let Some(trial) = &mut self.trial {
-            (trial.is_under_way, trial.is_denied) = (false, matches!(error, LakeError::Denied(_)));
-            let is_lost_race = matches!(error, LakeError::Conflict(_));
-            trial.setbacks = trial.setbacks.saturating_add(is_lost_race.into());
-            trial.failures = trial.failures.saturating_add(1);
+            (trial.is_under_way, trial.last_error) = (false, Some(error.clone()));
+            if matches!(error, LakeError::Conflict(_)) {
+                trial.losing_since.get_or_insert(trial.began);
+                trial.setbacks = trial.setbacks.saturating_add(1);
+            }
         }
     }
 
-    /// After a failure, the next try comes soon while a version may be waiting, and then ever later.
+    /// After a failure, the next try comes soon at first, and then ever later, but within a gap
+    /// between pins while a version may be waiting.
     pub fn rest(&mut self, has_succeeded: bool) {
-        let is_awaited = self.trial.is_some() && !self.has_given_up();
+        let is_recent = |it: &Trial| it.since.elapsed() < self.timing.hold / 4;
+        let is_awaited = self.trial.as_ref().is_some_and(is_recent) && !self.has_given_up();
         self.pauses_taken =
             if has_succeeded { 0 } else { self.pauses_taken + u32::from(!is_awaited) };
         let pause = match (has_succeeded, is_awaited) {
             (true, _) => Duration::ZERO,
-            (false, true) => PATIENCE / SETBACKS / 2,
+            (false, true) => RETRY_PAUSE,
             (false, false) => self.timing.commit_gap * (1 << self.pauses_taken.min(16)) / 4,
         };
-        self.not_before = Instant::now() + pause.min((self.timing.hold / 4).max(self.gap()));
+        let is_hopeful = self.trial.is_some() && !self.has_given_up();
+        let longest = if is_hopeful { self.pin_gap() } else { self.timing.hold / 4 };
+        self.not_before = Instant::now() + pause.min(longest.max(self.gap()));
         self.waiting_since = None;
     }
 
@@ -242,24 +271,48 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_slow_commit_is_given_up_only_if_the_writers_outrun_it() {
+    async fn only_lost_races_that_go_on_are_given_up() {
+        let (lost, down) = (LakeError::Conflict("lost".into()), LakeError::Catalog("down".into()));
+        // The seconds that each commit takes beside a busy writer, and the errors that they end with.
         let cases = [
-            (false, true, 40, false),
-            (true, true, 40, true),
-            (true, false, 320, false),
-            (true, false, 330, true),
+            (1, vec![&lost; 32], false),
+            (1, vec![&lost; 33], true),
+            (12, vec![&lost; 3], true),
+            (1, vec![&down; 600], false),
+            (1, [vec![&down; 600], vec![&lost; 9]].concat(), false),
+            (600, vec![&down], false),
         ];
-        for (writes, has_races, ticks, is_given_up) in cases {
-            let mut pace = Pace::new(Timing::default(), has_races);
-            pace.note_sent(Instant::now());
-            for tick in 0..ticks {
-                assert!(tick >= 30 || !pace.has_given_up());
-                pace.observe((None, tick * i64::from(writes)), None);
-                tokio::time::advance(TICK).await;
+        for (seconds, errors, is_given_up) in cases {
+            let (mut pace, mut written) = (Pace::new(Timing::default(), true), 0);
+            for error in errors {
+                pace.note_sent(Instant::now());
+                for _ in 0..seconds {
+                    assert!(!pace.has_given_up() || is_given_up);
+                    written += 1;
+                    pace.observe((None, written), None);
+                    tokio::time::advance(Duration::from_secs(1)).await;
+                }
+                pace.note_reply(Some(error));
             }
             assert_eq!(pace.has_given_up(), is_given_up);
             pace.note_reply(None);
             assert!(!pace.has_given_up());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn busy_writers_seldom_wait_at_our_lock_but_the_index_stays_fresh() {
+        for (wait_ms, expected_s) in [(0, 0), (500, 12), (3500, 43)] {
+            let (mut pace, began) = (Pace::new(Timing::default(), true), Instant::now());
+            pace.note_writers_wait(began, Duration::from_millis(wait_ms));
+            for written in 0.. {
+                pace.observe((None, written), None);
+                if pace.allows(Some(Need::Pin)) {
+                    break;
+                }
+                tokio::time::advance(TICK).await;
+            }
+            assert_eq!(began.elapsed().as_secs(), expected_s);
         }
     }
 }

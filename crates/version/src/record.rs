@@ -1,8 +1,8 @@
 //! The planner's commits to the table: the tags that keep expiry from the files that queries read,
 //! and the record of the index's state in its properties.
 //!
-//! A version waits for its tags, unless the catalog refuses our commits or the writers win every
-//! race. No answer depends on them.
+//! A version waits for its tags, unless the catalog refuses our commits or lets none of them win.
+//! No answer depends on them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -133,6 +133,8 @@ impl Recorder {
         }
         self.books.lock().pace.note_sent(began);
         let outcome = self.send(&index, began).await;
+        let wait = self.follower.catalog.take_writers_wait(&index.table.name);
+        self.books.lock().pace.note_writers_wait(began, wait);
         self.books.lock().pace.note_reply(outcome.as_ref().err());
         let after = outcome?;
         self.books.lock().pins.note_commit(&index.table, &after, began);

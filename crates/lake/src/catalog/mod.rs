@@ -77,6 +77,11 @@ pub trait Backend: Send + Sync {
         false
     }
 
+    /// For how long our commits have kept the table's writers waiting at a lock since the last call.
+    fn take_writers_wait(&self, _: &TableName) -> Duration {
+        Duration::ZERO
+    }
+
     /// Every table, in every namespace that can be listed.
     async fn list(&self) -> Result<Vec<Listed>>;
 
@@ -215,6 +220,11 @@ impl Catalog {
     /// Whether a commit is lost if any other lands while it is under way.
     pub fn has_races(&self) -> bool {
         self.backend.has_races()
+    }
+
+    /// For how long our commits have kept the table's writers waiting at a lock since the last call.
+    pub fn take_writers_wait(&self, name: &TableName) -> Duration {
+        self.backend.take_writers_wait(name)
     }
 
     /// Whether its requests are scarce, so that an idle table should be loaded seldom.

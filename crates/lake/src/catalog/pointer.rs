@@ -1,16 +1,31 @@
 //! Catalogs that only point at each table's metadata file: SQL databases, Glue and Hive. We read and
 //! write those files ourselves, and a commit swaps the pointer.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces, metadata_file};
 use crate::{Error, Properties, Result, Storage, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
+/// It starts over only within this time, so that its caller hears of the lost races.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long we may hold a table's row. Writers on SQLite fail after 5 s.
+pub(super) const LONGEST_TURN: Duration = Duration::from_secs(4);
+
+/// A lock on a table's pointer that ends with this value. Writers wait for it at their own swap.
+#[async_trait]
+pub(super) trait Turn: Send {
+    /// As [`Pointers::swap`].
+    async fn swap(self: Box<Self>, old: &str, new: &str) -> Result<bool>;
+}
 
 /// Where a catalog keeps the locations of its tables' metadata files.
 #[async_trait]
@@ -30,6 +45,11 @@ pub(super) trait Pointers: Send + Sync + 'static {
     /// Gives up a lock, or the wait for it.
     async fn unlock(&self, _lock: i64) -> Result<()> {
         Ok(())
+    }
+
+    /// Locks the table's pointer, if the catalog can do so although writers ask for no lock.
+    async fn take_turn(&self, _: &TableName) -> Result<Option<Box<dyn Turn>>> {
+        Ok(None)
     }
 
     /// Points the table at `new` if it points at `old`, atomically, and says whether it did.
@@ -52,44 +72,76 @@ pub(super) struct PointerCatalog<P> {
     pointers: Arc<P>,
     warehouse: Option<String>,
     storage: Storage,
+    writers_waits: Arc<Mutex<HashMap<TableName, Duration>>>,
+}
+
+/// A commit that is under way.
+struct Commit<'a> {
+    name: &'a TableName,
+    known: Option<Loaded>,
+    requirements: Vec<TableRequirement>,
+    updates: Vec<TableUpdate>,
+    lock: Option<i64>,
+    /// The metadata files to delete once no writer waits for us.
+    unused: Vec<String>,
 }
 
 impl<P: Pointers> PointerCatalog<P> {
     pub fn new(pointers: P, config: &CatalogConfig) -> Self {
-        let storage = config.storage();
-        Self { pointers: Arc::new(pointers), warehouse: config.warehouse.clone(), storage }
+        let (storage, warehouse) = (config.storage(), config.warehouse.clone());
+        Self { pointers: Arc::new(pointers), warehouse, storage, writers_waits: Arc::default() }
     }
 
-    /// The lock is taken only for the swap, so that writers hardly wait for us. After a lost race
-    /// we keep it, and so win the next.
-    async fn commit_under(
-        &self,
-        lock: &mut Option<i64>,
-        name: &TableName,
-        known: Option<Loaded>,
-        requirements: &[TableRequirement],
-        updates: &[TableUpdate],
-    ) -> Result<Loaded> {
-        for _ in 0..COMMIT_TRIES {
-            let base = self.load(name, known.clone()).await?;
-            let staged = metadata_file::stage(&base, requirements, updates).await?;
-            let swap = async {
-                self.pointers.lock(name, &staged.properties, lock).await?;
-                self.pointers.swap(name, &base.location, &staged.loaded.location).await
-            };
-            let swapped = swap.await;
-            match swapped {
-                Ok(true) => {
-                    self.discard(&staged.obsolete).await;
-                    return Ok(staged.loaded);
-                }
-                // The table may point at the new file, now or soon.
-                Err(Error::CommitUnknown(_)) => {}
-                _ => self.discard(&[staged.loaded.location]).await,
+    /// At first a lock is taken only for the swap, if at all, so that writers hardly wait for us.
+    /// After a lost race we hold one throughout, and so win the next.
+    async fn see_through(&self, commit: &mut Commit<'_>) -> Result<Loaded> {
+        let (began, mut landed) = (Instant::now(), self.try_once(commit, None).await?);
+        for _ in 1..COMMIT_TRIES {
+            if landed.is_some() || began.elapsed() > COMMIT_PATIENCE {
+                break;
             }
-            swapped?;
+            let turn = self.pointers.take_turn(commit.name).await?;
+            let (is_locked, since) = (turn.is_some() || commit.lock.is_some(), Instant::now());
+            let outcome = self.try_once(commit, turn).await;
+            if is_locked {
+                *self.writers_waits.lock().entry(commit.name.clone()).or_default() +=
+                    since.elapsed();
+            }
+            landed = outcome?;
         }
-        Err(Error::Conflict(format!("other commits got in first {COMMIT_TRIES} times")))
+        landed.ok_or_else(|| Error::Conflict("other commits kept getting in first".into()))
+    }
+
+    /// None if another commit got in between.
+    async fn try_once(
+        &self,
+        commit: &mut Commit<'_>,
+        turn: Option<Box<dyn Turn>>,
+    ) -> Result<Option<Loaded>> {
+        let Commit { name, known, requirements, updates, lock, unused } = commit;
+        let staging = async {
+            let base = self.load(name, known.clone()).await?;
+            Ok((metadata_file::stage(&base, requirements, updates).await?, base))
+        };
+        let limit = if turn.is_some() { LONGEST_TURN } else { Duration::MAX };
+        let too_slow = |_| Error::Conflict(format!("the metadata took over {limit:?} to rewrite"));
+        let (staged, base) = timeout(limit, staging).await.map_err(too_slow).flatten()?;
+        let (old, new) = (&base.location, &staged.loaded.location);
+        let swap = async {
+            self.pointers.lock(name, &staged.properties, lock).await?;
+            match turn {
+                Some(turn) => turn.swap(old, new).await,
+                None => self.pointers.swap(name, old, new).await,
+            }
+        };
+        let swapped = swap.await;
+        match swapped {
+            Ok(true) => unused.extend(staged.obsolete),
+            // The table may point at the new file, now or soon.
+            Err(Error::CommitUnknown(_)) => {}
+            _ => unused.push(new.clone()),
+        }
+        Ok(swapped?.then_some(staged.loaded))
     }
 
     async fn discard(&self, metadata_files: &[String]) {
@@ -105,6 +157,10 @@ impl<P: Pointers> PointerCatalog<P> {
 impl<P: Pointers> Backend for PointerCatalog<P> {
     fn has_races(&self) -> bool {
         true
+    }
+
+    fn take_writers_wait(&self, name: &TableName) -> Duration {
+        self.writers_waits.lock().remove(name).unwrap_or_default()
     }
 
     async fn list(&self) -> Result<Vec<Listed>> {
@@ -129,18 +185,26 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         updates: &[TableUpdate],
     ) -> Result<Loaded> {
         let (pointers, storage) = (self.pointers.clone(), self.storage.clone());
-        let catalog = Self { pointers, storage, warehouse: None };
+        let catalog =
+            Self { pointers, storage, warehouse: None, writers_waits: self.writers_waits.clone() };
         let (name, requirements, updates) = (name.clone(), requirements.to_vec(), updates.to_vec());
         // A task of its own runs to the end even if the caller gives up, and so leaves no lock behind.
         let commit = tokio::spawn(async move {
-            let mut lock = None;
-            let outcome =
-                catalog.commit_under(&mut lock, &name, known, &requirements, &updates).await;
-            if let Some(lock) = lock
+            let mut commit = Commit {
+                name: &name,
+                known,
+                requirements,
+                updates,
+                lock: None,
+                unused: Vec::new(),
+            };
+            let outcome = catalog.see_through(&mut commit).await;
+            if let Some(lock) = commit.lock
                 && let Err(error) = catalog.pointers.unlock(lock).await
             {
                 tracing::warn!(table = %name, %error, "cannot unlock, so writers wait until the lock lapses");
             }
+            catalog.discard(&commit.unused).await;
             outcome
         });
         commit.await.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))

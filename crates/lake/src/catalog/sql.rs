@@ -6,9 +6,9 @@ use async_trait::async_trait;
 use futures::TryStreamExt;
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
-use sqlx::{Any, AnyPool, Executor, Row};
+use sqlx::{Any, AnyPool, Executor, Row, Transaction};
 
-use super::pointer::Pointers;
+use super::pointer::{LONGEST_TURN, Pointers, Turn};
 use super::{CatalogConfig, Listed};
 use crate::{Error, Result, TableName};
 
@@ -42,6 +42,9 @@ const SELECT_NAMES: &str = "SELECT DISTINCT catalog_name FROM iceberg_tables ORD
 const SWAP: &str = "UPDATE iceberg_tables
     SET metadata_location = $4, previous_metadata_location = $5
     WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3 AND metadata_location = $5";
+/// It changes nothing, and holds the row until its transaction ends.
+const LOCK: &str = "UPDATE iceberg_tables SET metadata_location = metadata_location
+    WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3";
 const INSERT: &str = "INSERT INTO iceberg_tables
     (catalog_name, table_namespace, table_name, metadata_location) VALUES ($1, $2, $3, $4)
     ON CONFLICT DO NOTHING";
@@ -117,23 +120,15 @@ impl Sql {
         statement: Statement,
         failed: fn(String) -> Error,
     ) -> Result<(Vec<AnyRow>, u64)> {
-        let silence = || failed(format!("the database did not answer within {STATEMENT_LIMIT:?}"));
-        let mut connection = self.pool.acquire().await.map_err(|cause| match cause {
-            sqlx::Error::PoolTimedOut => silence(),
-            cause => failed(cause.to_string()),
-        })?;
+        let mut connection = self.pool.acquire().await.map_err(|cause| blame(cause, failed))?;
         // PostgreSQL fails a cached `SELECT *` once the catalog's schema has been migrated.
         let results = connection.fetch_many(statement.persistent(false)).try_collect::<Vec<_>>();
         let Ok(results) = tokio::time::timeout(STATEMENT_LIMIT, results).await else {
             // Back in the pool, it would hold its place for as long as the server stays silent.
             drop(connection.detach());
-            return Err(silence());
+            return Err(silence(failed));
         };
-        let results = results.map_err(|cause| {
-            let code = cause.as_database_error().and_then(|cause| cause.code());
-            let is_denial = code.is_some_and(|code| DENIALS.contains(&&*code));
-            if is_denial { Error::Denied(cause.to_string()) } else { failed(cause.to_string()) }
-        })?;
+        let results = results.map_err(|cause| blame(cause, failed))?;
         let changed = results.iter().filter_map(|result| result.as_ref().left());
         let changed = changed.map(|done| done.rows_affected()).sum();
         Ok((results.into_iter().filter_map(|result| result.right()).collect(), changed))
@@ -150,6 +145,22 @@ impl Pointers for Sql {
         Ok(self.tables(self.about(SELECT_ONE, name)).await?.pop().and_then(|table| table.location))
     }
 
+    async fn take_turn(&self, name: &TableName) -> Result<Option<Box<dyn Turn>>> {
+        let lock = async {
+            let mut transaction = self.pool.begin().await?;
+            if transaction.backend_name() == "PostgreSQL" {
+                // The server then frees the row even if this process is paused or cut off.
+                let limit = "SELECT set_config('idle_in_transaction_session_timeout', $1, true)";
+                let limit = sqlx::query(limit).bind(LONGEST_TURN.as_millis().to_string());
+                transaction.execute(limit.persistent(false)).await?;
+            }
+            transaction.execute(self.about(LOCK, name).persistent(false)).await?;
+            Ok(transaction)
+        };
+        let transaction = in_time(lock, Error::Catalog).await?;
+        Ok(Some(Box::new(LockedRow { transaction, swap: self.about(SWAP, name) })))
+    }
+
     async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
         self.change(self.about(SWAP, name).bind(new.to_owned()).bind(old.to_owned())).await
     }
@@ -162,6 +173,43 @@ impl Pointers for Sql {
 
     async fn remove(&self, name: &TableName) -> Result<bool> {
         self.change(self.about(DELETE, name)).await
+    }
+}
+
+struct LockedRow {
+    transaction: Transaction<'static, Any>,
+    swap: Statement,
+}
+
+#[async_trait]
+impl Turn for LockedRow {
+    async fn swap(self: Box<Self>, old: &str, new: &str) -> Result<bool> {
+        let Self { mut transaction, swap } = *self;
+        let swap = swap.bind(new.to_owned()).bind(old.to_owned()).persistent(false);
+        let done = in_time(transaction.execute(swap), Error::Catalog).await?;
+        in_time(transaction.commit(), Error::CommitUnknown).await?;
+        Ok(done.rows_affected() > 0)
+    }
+}
+
+async fn in_time<T>(
+    statement: impl Future<Output = sqlx::Result<T>>,
+    failed: fn(String) -> Error,
+) -> Result<T> {
+    let outcome = tokio::time::timeout(STATEMENT_LIMIT, statement).await;
+    outcome.map_err(|_| silence(failed))?.map_err(|cause| blame(cause, failed))
+}
+
+fn silence(failed: fn(String) -> Error) -> Error {
+    failed(format!("the database did not answer within {STATEMENT_LIMIT:?}"))
+}
+
+fn blame(cause: sqlx::Error, failed: fn(String) -> Error) -> Error {
+    let code = cause.as_database_error().and_then(|cause| cause.code());
+    match &cause {
+        sqlx::Error::PoolTimedOut => silence(failed),
+        _ if code.is_some_and(|code| DENIALS.contains(&&*code)) => Error::Denied(cause.to_string()),
+        _ => failed(cause.to_string()),
     }
 }
 

@@ -16,8 +16,6 @@ pub struct Claims {
     served: Option<Claim>,
     /// Those of earlier versions, and when they were superseded.
     superseded: Vec<(Claim, Instant)>,
-    /// Whether the next version may rely on tags that someone has removed since its planner looked.
-    may_be_misled: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -27,11 +25,6 @@ struct Claim {
 }
 
 impl Claims {
-    /// What is left once someone has removed our tags.
-    pub fn forgiven() -> Self {
-        Self { may_be_misled: true, ..Self::default() }
-    }
-
     pub fn check(&mut self, lake: &Lake, table: &Table) -> Verdict {
         self.superseded.retain(|(_, since)| since.elapsed() < HOLD);
         // A default query gets a version for a minute after its snapshot was the head.
@@ -52,7 +45,8 @@ impl Claims {
 
     /// Takes in that a version of the snapshot `new` has replaced one of `old`.
     pub fn supersede(&mut self, lake: &Lake, table: &Table, old: Option<i64>, new: Option<i64>) {
-        let needs_tag = !std::mem::take(&mut self.may_be_misled);
+        // Tags that go after a planner's last look, while its write is under way, are not its fault.
+        let needs_tag = lake.writer_had_seen >= lake.untagged_at;
         let claim = |snapshot_id| Claim { snapshot_id, needs_tag };
         let is_whole =
             |&id: &i64| table.metadata.snapshot_by_id(id).is_some() || is_tagged(lake, table, id);

@@ -84,6 +84,8 @@ pub struct Process {
     invariants: Option<Arc<Mutex<Invariants>>>,
     pub crashed: Arc<Notify>,
     pub is_indexer: bool,
+    /// The last commit that it has loaded.
+    seen: Arc<Mutex<usize>>,
 }
 
 const LOST: &str = "a message was lost";
@@ -105,6 +107,7 @@ impl Process {
             invariants: None,
             crashed: Arc::default(),
             is_indexer: false,
+            seen: Arc::default(),
         }
     }
 
@@ -176,7 +179,11 @@ impl Backend for Link {
     }
 
     async fn load(&self, _: &TableName, _: Option<Loaded>) -> lakepin_lake::Result<Loaded> {
-        self.process.request("load", || self.loaded()).await.ok_or(Error::Catalog(LOST.into()))
+        let load = || (self.loaded(), self.process.world.lake.lock().commits);
+        let (loaded, commits) =
+            self.process.request("load", load).await.ok_or(Error::Catalog(LOST.into()))?;
+        *self.process.seen.lock() = commits;
+        Ok(loaded)
     }
 
     async fn commit(
@@ -190,11 +197,12 @@ impl Backend for Link {
             (self.clone(), requirements.to_vec(), updates.to_vec());
         let is_tag = |update: &TableUpdate| matches!(update, TableUpdate::SetSnapshotRef { .. });
         let manner = self.process.world.lake.lock().manner;
+        let is_failing = Instant::now() < self.process.world.lake.lock().failing_until;
         match manner {
             Manner::Crowded if self.process.is_indexer => {
                 return Err(Error::Conflict("lost".into()));
             }
-            Manner::Failing => return Err(Error::Catalog("unavailable".into())),
+            _ if is_failing => return Err(Error::Catalog("unavailable".into())),
             Manner::ReadOnly => return Err(Error::Denied("no commits".into())),
             Manner::RefusesTags if updates.iter().any(is_tag) => {
                 return Err(Error::Denied("no tags".into()));
@@ -251,7 +259,9 @@ impl ObjectStore for Process {
         if self.has(Bug::NoCondition) {
             options.mode = PutMode::Overwrite;
         }
+        let seen = *self.seen.lock();
         self.store_request("put", || {
+            self.world.lake.lock().writer_had_seen = seen;
             let is_new = !self.world.exists(path);
             let written = now(self.world.bucket.put_opts(path, payload, options))?;
             self.world.lake.lock().written.extend(is_new.then(|| path.clone()));

@@ -70,8 +70,10 @@ impl Invariants {
 
     /// Someone has removed our tags, so running queries have lost their claim.
     pub fn forgive_pins(&mut self) {
+        let mut lake = self.world.lake.lock();
+        lake.untagged_at = lake.commits;
         if let Some(index) = &mut self.index {
-            index.claims = Claims::forgiven();
+            index.claims = Claims::default();
         }
     }
 

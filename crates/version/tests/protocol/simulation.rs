@@ -152,6 +152,16 @@ impl Run {
         self.invariants.lock().after_commit();
     }
 
+    /// Fails our commits for up to two minutes at a time, while the engines' land.
+    async fn outages(self) {
+        let mut random = self.random();
+        while Instant::now() < self.quiet_at {
+            let length = Duration::from_secs(random.u64(..120));
+            self.world.lake.lock().failing_until = Instant::now() + length;
+            sleep(length + Duration::from_secs(random.u64(30..200))).await;
+        }
+    }
+
     /// Keeps a retained snapshot under a name.
     async fn keeper(self, choice: u32) {
         let mut retained = self.world.lake.lock().main();
@@ -204,6 +214,9 @@ async fn play(schedule: Schedule, bug: Option<Bug>) -> Outcome {
     tokio::spawn(run.clone().operator(3));
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().restarted_planner());
+    if schedule.seed % 8 == 2 {
+        tokio::spawn(run.clone().outages());
+    }
     run.engines().await;
     let busy_steps = run.fates.lock().steps;
     run.fates.lock().rate = 0.0;
@@ -264,6 +277,14 @@ fn every_schedule_keeps_the_invariants() {
     println!("{} schedules, {steps} steps under faults, {commits} commits", outcomes.len());
     let failures: Vec<_> = outcomes.into_iter().filter_map(|outcome| outcome.0).collect();
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn schedules_that_once_failed_keep_the_invariants() {
+    for (seed, forced) in [(518, None), (1468, None), (1984, None), (1, Some((694, Fault::Pause)))]
+    {
+        assert_eq!(run(Schedule { seed, forced }, None).violations, [""; 0], "seed {seed}");
+    }
 }
 
 #[test]

@@ -51,8 +51,6 @@ pub enum Manner {
     Willing,
     /// They all lose their races with writers, but for those of an operator.
     Crowded,
-    /// They all fail, as in an outage.
-    Failing,
     RefusesTags,
     DropsTags,
     ReadOnly,
@@ -60,6 +58,8 @@ pub enum Manner {
 
 pub struct Lake {
     pub manner: Manner,
+    /// Until then all of lakepin's commits fail, as in an outage.
+    pub failing_until: Instant,
     /// The snapshots that replaced all of their parent's files.
     pub rewrites: HashSet<i64>,
     /// When each snapshot last ceased to be the head.
@@ -67,6 +67,10 @@ pub struct Lake {
     pub metadata: TableMetadata,
     pub json: Bytes,
     pub commits: usize,
+    /// The commit that last removed our tags.
+    pub untagged_at: usize,
+    /// The last commit that a process had loaded when it sent the write that has landed last.
+    pub writer_had_seen: usize,
     /// Every snapshot that there ever was.
     pub parent_of: HashMap<i64, Option<i64>>,
     /// The index's files in the order of their writing, since their random names must not decide
@@ -127,8 +131,20 @@ impl World {
         let json = serde_json::to_vec(&metadata).unwrap().into();
         let (rewrites, left_head_at, commits, parent_of, written) = Default::default();
         let manner = Manner::Willing;
-        let lake =
-            Lake { manner, rewrites, left_head_at, metadata, json, commits, parent_of, written };
+        let (untagged_at, writer_had_seen) = (0, 0);
+        let lake = Lake {
+            manner,
+            failing_until: Instant::now(),
+            untagged_at,
+            writer_had_seen,
+            rewrites,
+            left_head_at,
+            metadata,
+            json,
+            commits,
+            parent_of,
+            written,
+        };
         Self { bucket: Arc::default(), lake: Arc::new(Mutex::new(lake)) }
     }
 

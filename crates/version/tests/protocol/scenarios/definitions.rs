@@ -44,19 +44,16 @@ async fn an_engines_tag_keeps_its_definition_wherever_the_planner_stalls() {
         let mut scene = Scene::indexed(World::new(9)).await;
         let head = scene.publish_append().await;
         let altered = scene.alter(&["notes"]).await;
-        let (fates, invariants) =
-            (Fates::new(1), Arc::new(Mutex::new(Invariants::new(&scene.world))));
-        let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
-        let mut stalling = Planner::open(catalog, Timing::default()).await.unwrap();
-        let first_step = fates.lock().steps;
-        fates.lock().forced.push((first_step + step, Fault::Pause));
+        let process = scene.fallible(1);
+        let mut stalling = process.planner().await;
+        process.strike(step, Fault::Pause);
         let tagging = async {
             sleep(Duration::from_secs(3)).await;
             scene.world.tag("set", head);
             scene.entry(Ref("set".into()))
         };
         let (_, first) = tokio::join!(stalling.step(false), tagging);
-        fates.lock().forced.clear();
+        process.fates.lock().forced.clear();
         while stalling.step(false).await.unwrap() {}
         assert_eq!(scene.entry(Exact(head)).unwrap().definition, altered.id);
         let last = scene.entry(Ref("set".into())).unwrap();

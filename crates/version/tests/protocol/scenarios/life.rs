@@ -95,10 +95,9 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
         scene.publish_append().await;
         scene.publish_append().await;
         let (root, replaces, _) = scene.next_root().await;
-        let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
-        fates.lock().forced.push((step, Fault::Loss));
-        if drop_index(&Process::new(&world, &fates, &invariants).catalog(), &name()).await.is_err()
-        {
+        let process = scene.fallible(0);
+        process.strike(step, Fault::Loss);
+        if drop_index(&process.catalog, &name()).await.is_err() {
             let finished = drop_index(&scene.planner.catalog, &name()).await;
             assert!(matches!(finished, Ok(()) | Err(Error::NotIndexed(_))));
         }
@@ -120,4 +119,23 @@ async fn a_table_with_copied_properties_leaves_the_original_index_alone() {
     assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
     drop_index(&scene.planner.catalog, &name()).await.unwrap();
     assert_eq!(scene.stored(), stored);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_that_lands_late_spares_the_next_index() {
+    for (seed, step) in (0..4).flat_map(|seed| (0..14).map(move |step| (seed, step))) {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        scene.world.remove_refs(|name| name != "main");
+        let process = scene.fallible(seed);
+        process.strike(step, Fault::Pause);
+        let catalog = &scene.planner.catalog;
+        if drop_index(&process.catalog, &name()).await.is_err() {
+            drop_index(catalog, &name()).await.ok();
+        }
+        let next = create(catalog, &name(), &spec(&["notes"])).await.unwrap();
+        sleep(Duration::from_secs(600)).await;
+        let found = Index::load(catalog, &name()).await.map(|index| index.state.definition);
+        assert_eq!(found, Ok(next), "seed {seed}, step {step}");
+    }
 }

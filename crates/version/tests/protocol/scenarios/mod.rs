@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::TableUpdate;
-use lakepin_lake::Table;
+use lakepin_lake::{Catalog, Table};
 use lakepin_version::Resolution::{
     Abandoned, Aside, BeforeIndex, CherryPicked, Expired, NotIndexedYet, Stranded, Unknown,
 };
@@ -31,6 +31,25 @@ struct Scene {
     collector: Collector,
 }
 
+struct Fallible {
+    catalog: Catalog,
+    fates: Arc<Mutex<Fates>>,
+    invariants: Arc<Mutex<Invariants>>,
+}
+
+impl Fallible {
+    async fn planner(&self) -> Planner {
+        Planner::open(self.catalog.clone(), Timing::default()).await.unwrap()
+    }
+
+    /// Lets `fault` strike so many steps from now.
+    fn strike(&self, steps: usize, fault: Fault) {
+        let mut fates = self.fates.lock();
+        let step = fates.steps + steps;
+        fates.forced.push((step, fault));
+    }
+}
+
 impl Scene {
     fn new(world: &World) -> Self {
         let planner =
@@ -41,6 +60,18 @@ impl Scene {
     async fn indexed(world: World) -> Self {
         create(&Process::flawless(&world).catalog(), &name(), &spec(&["id"])).await.unwrap();
         Self::new(&world)
+    }
+
+    /// Another process, whose steps take time and are checked against the invariants.
+    fn fallible(&self, seed: u64) -> Fallible {
+        let invariants = Arc::new(Mutex::new(Invariants::new(&self.world)));
+        invariants.lock().after_commit();
+        let fates = Fates::new(seed);
+        Fallible {
+            catalog: Process::new(&self.world, &fates, &invariants).catalog(),
+            fates,
+            invariants,
+        }
     }
 
     fn load(&self) -> (Table, IndexState, IndexStore) {

@@ -64,12 +64,9 @@ async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
         scene.publish_append().await;
         let (id, generation) = (scene.world.append(), scene.load().1.generation);
         let (root, replaces, _) = scene.next_root().await;
-        let (fates, invariants) =
-            (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&scene.world))));
-        let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
-        let publisher = Planner::open(catalog, Timing::default()).await.unwrap().publisher;
-        let first_step = fates.lock().steps;
-        fates.lock().forced.push((first_step + step, Fault::Loss));
+        let process = scene.fallible(0);
+        let publisher = process.planner().await.publisher;
+        process.strike(step, Fault::Loss);
         let publish =
             || publisher.publish(Publication { current: Some(&root), replaces, older: &[] });
         if publish().await.is_err() {
@@ -81,7 +78,7 @@ async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
             publish().await.unwrap();
         }
         assert_eq!((scene.ask(AtLeast(id)), scene.load().1.replaced), (Ok(id), generation));
-        assert_eq!(invariants.lock().violations, [""; 0]);
+        assert_eq!(process.invariants.lock().violations, [""; 0]);
     }
 }
 
@@ -92,13 +89,10 @@ async fn a_paused_planner_cannot_put_an_older_record_in_the_table() {
         scene.publish_append().await;
         scene.idle(5).await;
         scene.publish_append().await;
-        let (fates, invariants) =
-            (Fates::new(seed), Arc::new(Mutex::new(Invariants::new(&scene.world))));
-        let catalog = Process::new(&scene.world, &fates, &invariants).catalog();
-        let paused = Planner::open(catalog, Timing::default()).await.unwrap().publisher;
+        let process = scene.fallible(seed);
+        let paused = process.planner().await.publisher;
         sleep(Duration::from_secs(5)).await;
-        let first_step = fates.lock().steps;
-        fates.lock().forced.push((first_step + step, Fault::Pause));
+        process.strike(step, Fault::Pause);
         let overtaking = async {
             sleep(Duration::from_secs(2)).await;
             scene.publish_append().await;

@@ -91,26 +91,22 @@ async fn versions_go_on_while_the_writers_win_every_race_and_are_tagged_after() 
         served.push(scene.world.rewrite());
         scene.planner.step(false).await.unwrap();
     }
-    assert!(began.elapsed() < Duration::from_secs(4));
+    assert!((32..35).contains(&began.elapsed().as_secs()));
     scene.world.lake.lock().manner = Manner::Willing;
-    scene.idle(5).await;
+    scene.idle(35).await;
     assert!(served.iter().all(|id| scene.tagged().contains(id)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_version_waits_out_an_outage_of_commits_but_is_never_stale() {
-    for (outage_seconds, is_tagged) in [(10, true), (30, true), (600, false)] {
+async fn a_version_waits_out_an_outage_of_commits_however_long() {
+    for outage_seconds in [10, 30, 50, 600] {
         let mut scene = Scene::indexed(World::new(9)).await;
         scene.publish_append().await;
-        let (world, began) = (scene.world.clone(), Instant::now());
-        world.lake.lock().manner = Manner::Failing;
-        tokio::spawn(async move {
-            sleep(Duration::from_secs(outage_seconds)).await;
-            world.lake.lock().manner = Manner::Willing;
-        });
+        let began = Instant::now();
+        scene.world.lake.lock().failing_until = began + Duration::from_secs(outage_seconds);
         let served = scene.publish_append().await;
-        assert!(began.elapsed() < Duration::from_secs(35));
-        assert_eq!(scene.tagged().contains(&served), is_tagged, "{outage_seconds} s");
+        assert!(began.elapsed() < Duration::from_secs(outage_seconds + 5));
+        assert!(scene.tagged().contains(&served), "{outage_seconds} s");
     }
 }
 
@@ -159,4 +155,54 @@ async fn where_expiry_follows_each_rewrite_every_served_snapshot_is_kept() {
     assert!(served.len() > 30);
     served.retain(|&id| table.metadata.snapshot_by_id(id).is_none());
     assert_eq!(served, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tags_that_go_while_a_version_is_stored_are_set_again_before_it_is_served() {
+    for after_ms in (0..1500).step_by(20) {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        scene.world.rewrite();
+        let process = scene.fallible(0);
+        let mut planner = process.planner().await;
+        let engine = async {
+            sleep(Duration::from_millis(after_ms)).await;
+            scene.world.remove_refs(|name| name != "main");
+            process.invariants.lock().forgive_pins();
+            Instant::now()
+        };
+        let publishing = async { planner.step(false).await.map(|_| Instant::now()).unwrap() };
+        let (published_at, removed_at) = tokio::join!(publishing, engine);
+        // The last read and the write take four steps.
+        if published_at > removed_at + Duration::from_millis(4 * 60) {
+            assert_eq!(scene.tagged().len(), 2, "{after_ms} ms");
+        }
+        process.invariants.lock().after_commit();
+        assert_eq!(process.invariants.lock().violations, [""; 0], "{after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_does_not_rest_on_a_pin_that_another_planner_is_releasing() {
+    for (seed, step) in (0..4).flat_map(|seed| (0..12).map(move |step| (seed, step))) {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        let first = scene.publish_append().await;
+        scene.world.rewrite();
+        scene.planner.step(false).await.unwrap();
+        scene.idle(5).await;
+        let process = scene.fallible(seed);
+        let releasing = process.planner().await.publisher;
+        releasing.tend().await.unwrap();
+        sleep(Duration::from_secs(145)).await;
+        process.strike(step, Fault::Pause);
+        let rolling_back = async {
+            sleep(Duration::from_secs(1)).await;
+            scene.world.move_main(first);
+            scene.planner.step(false).await.unwrap();
+        };
+        let _ = tokio::join!(releasing.tend(), rolling_back);
+        sleep(Duration::from_secs(600)).await;
+        let (tagged, lake) = (scene.tagged(), scene.world.lake.lock());
+        assert!(tagged.iter().any(|&id| lake.has_files_of(id, first)), "seed {seed}, step {step}");
+    }
 }
