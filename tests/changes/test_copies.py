@@ -9,9 +9,10 @@ from contextlib import closing
 
 import pytest
 from changes import writer
-from changes.checks import check, index_folder, index_objects, outcome, path_of
+from changes.checks import check, index_folder, index_objects, index_status, outcome, path_of
 from harness import FRAME_INDEX, eventually, frames
 from harness.archives import TABLE, restore
+from harness.lake import patient
 from pyiceberg.catalog import load_catalog
 
 
@@ -149,6 +150,44 @@ def test_a_catalog_that_is_restored_at_another_address_keeps_its_indexes(own_ser
     lake.lakepin("index", "drop", "robots.frames", flag)
     assert all(path.exists() for path in objects)
     check(service, table)
+
+
+@pytest.mark.parametrize("is_indexing", [True, False], ids=["beside", "instead of"])
+def test_the_indexers_of_a_cloned_catalog_do_no_harm(own_service, tmp_path, is_indexing):
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    lake = service.lake
+    table, _ = indexed(lake, service, "robots.frames")
+    folder, uri = index_folder(lake, table), f"sqlite:///{tmp_path}/clone.db"
+    if not is_indexing:
+        service.indexers[0].terminate()
+        service.indexers[0].wait()
+    shutil.copy(lake.folder / "catalog.db", tmp_path / "clone.db")
+    catalog = load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
+    catalog.commit_table = patient(catalog.commit_table)
+    clone = catalog.load_table("robots.frames")
+    clone.delete("frame_id < 100")
+    other = own_service(nodes=1, LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="1")
+    if not is_indexing:
+        # So far it is just like a restored catalog.
+        check(other, clone)
+        lake.lakepin(
+            "index",
+            "alter",
+            "robots.frames",
+            "--add-filter=video_uri",
+            "--wait",
+            f"--catalog={uri}",
+        )
+        check(other, clone)
+        check(service, table)
+        service.start_indexer(0)
+    eventually(lambda: outcome(other, clone) == "not_found")
+    writer.append(table, frames(300, 100))
+    check(service, table)
+    assert index_folder(lake, table) == folder
+    assert "video_uri" not in json.dumps(index_status(lake, table))
+    lake.lakepin("index", "create", "robots.frames", *FRAME_INDEX, "--wait", f"--catalog={uri}")
+    check(other, clone)
 
 
 @pytest.mark.parametrize("archive", ["format-1", "format-2"])

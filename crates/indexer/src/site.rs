@@ -69,7 +69,11 @@ impl Site {
         machine: &Arc<Machine>,
         timing: Timing,
     ) -> Result<Option<Arc<Self>>> {
-        let follower = match Follower::open(catalog, name).await.map_err(unless_gone) {
+        let open = async {
+            let follower = Follower::open(catalog, name).await?;
+            follower.claim().await.map(|()| follower)
+        };
+        let follower = match open.await.map_err(unless_gone) {
             Err(Error::Outdated(_)) => return Ok(None),
             follower => follower?,
         };
@@ -131,6 +135,10 @@ impl Site {
             *self.heard_catalog_at.lock() = Instant::now();
             Ok(true)
         };
+        let read_state = || async {
+            let has_changed = self.follower.refresh_state().await?;
+            self.follower.claim().await.map(|()| has_changed)
+        };
         let announce = async {
             let mut changes = self.follower.subscribe();
             while changes.changed().await.is_ok() {
@@ -139,7 +147,7 @@ impl Site {
         };
         tokio::select! {
             () = poll("table", read_table, || self.table_pause()) => {}
-            () = poll("index's state", || self.follower.refresh_state(), || WORKER_POLL_PAUSE) => {}
+            () = poll("index's state", read_state, || WORKER_POLL_PAUSE) => {}
             () = announce => {}
         }
     }

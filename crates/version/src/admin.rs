@@ -10,7 +10,7 @@ use uuid::Uuid;
 use crate::definition::{is_folder_of, parent_of};
 use crate::index::{encode, file_in, marker_of, parse};
 use crate::orphans::id_of;
-use crate::owner::{Owner, may_live_elsewhere};
+use crate::owner::Owner;
 use crate::properties::{DEFINITION, DROPPING_PREFIX, PREFIX};
 use crate::record::{commit_guarded, erase};
 use crate::tags::{guard_post, may_tag, new_guard, tags};
@@ -226,8 +226,8 @@ async fn may_be_a_copy(catalog: &Catalog, table: &Table) -> Result<bool> {
     }
     Ok(match Index::find(catalog, table.clone()).await? {
         Standing::CopyOf(_) => true,
-        Standing::Owns(index) if index.is_recorded() => {
-            may_live_elsewhere(catalog, &catalog.load(&table.name).await?, &index.state)
+        Standing::Owns(index) => {
+            index.is_recorded() && !index.state.is_at_home(catalog.fingerprint())
         }
         _ => false,
     })

@@ -73,7 +73,7 @@ impl Collector {
         if base.state.condemned != self.sentence.map(|(list, _)| list) {
             return Ok(None);
         }
-        let doomed = read_condemned(&base.store, base.state.condemned).await?;
+        let doomed = read_list(&base.store, base.state.condemned).await?;
         base.store.delete(&doomed).await?;
         // Most of the reading happens here, while the publisher is free.
         let state = self.count(&base).await?;
@@ -136,7 +136,8 @@ impl Collector {
         let (in_force, count) = loop {
             let base = publisher.follower.latest();
             let mut next = self.count(&base).await?;
-            let named = next.log.iter().chain(&next.condemned).map(|it| it.id).collect_vec();
+            let mut named = next.spare(&base.store).await?;
+            named.extend(next.log.iter().chain(&next.condemned).map(|it| it.id));
             let is_unused = |object: &&ObjectId| {
                 !(self.census.needs(object) || keep.contains(object) || named.contains(object))
             };
@@ -170,8 +171,8 @@ impl Collector {
     }
 }
 
-/// The objects on a list. A list that is gone has been served and replaced.
-pub(crate) async fn read_condemned(
+/// The objects on a list. A list of condemned ones that is gone has been served and replaced.
+pub(crate) async fn read_list(
     store: &IndexStore,
     list: Option<ObjectRef>,
 ) -> Result<Vec<ObjectId>> {

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use crate::definition::is_folder_of;
-use crate::owner::{Owner, may_live_elsewhere, original};
+use crate::owner::{Owner, original};
 use crate::tags::wall_clock_ms;
 use crate::{Error, IndexState, IndexStore, Result, properties};
 
@@ -53,6 +53,8 @@ struct StateFile {
     revision: Option<Revision>,
     /// If not, the file is lost, outdated or was never written, and the state is the last one known.
     is_whole: bool,
+    /// What it holds, if that is another catalog's state, within which ours is kept.
+    foreign: Option<Arc<IndexState>>,
     /// When this process first had this revision.
     known_since: Instant,
 }
@@ -80,8 +82,25 @@ impl Index {
         self.table.metadata.last_sequence_number() < self.state.table_sequence_number
     }
 
+    fn may_lag(&self) -> bool {
+        self.has_older_table() && self.file.known_since.elapsed() < LONGEST_CATALOG_LAG
+    }
+
     pub(crate) fn has_whole_file(&self) -> bool {
         self.file.is_whole
+    }
+
+    /// The stored state, if [`Self::state`] is only kept within it.
+    pub(crate) fn of_another_catalog(&self) -> Option<&IndexState> {
+        self.file.foreign.as_deref()
+    }
+
+    /// Takes, of the `stored` state and those that it keeps, the one that is for our table.
+    fn choose_state(&mut self, stored: IndexState) {
+        (self.state, self.file.foreign) = match stored.kept_for(&self.table) {
+            Some(kept) => (kept, Some(Arc::new(stored))),
+            None => (stored, None),
+        };
     }
 
     /// Whether `table` has an index of its own. The state that comes with it may be newer than `table`.
@@ -108,6 +127,7 @@ impl Index {
             is_marker: recorded.is_none(),
             revision,
             is_whole: stored.is_some(),
+            foreign: None,
             known_since: Instant::now(),
         };
         let Some(state) = stored.or(recorded) else { return Ok(Standing::Unindexed) };
@@ -116,7 +136,9 @@ impl Index {
             return Ok(Standing::CopyOf(original));
         }
         let store = IndexStore::new(&table, &state.definition);
-        Ok(Standing::Owns(Box::new(Self { table, state, store, file })))
+        let mut index = Self { table, state: state.clone(), store, file };
+        index.choose_state(state);
+        Ok(Standing::Owns(Box::new(index)))
     }
 
     /// Whether the index in `store` was dropped from `table`, so that its files are of use to no one.
@@ -125,7 +147,7 @@ impl Index {
         if let Found::Changed(bytes, _) = store.storage().get_if_changed(&file, None).await?
             && let Some(state) = parse(&file, &bytes)?
             && (state.owner.as_ref().is_some_and(|owner| !owner.is(&table))
-                || may_live_elsewhere(catalog, &table, &state))
+                || !state.is_at_home(catalog.fingerprint()))
         {
             return Ok(false);
         }
@@ -184,6 +206,26 @@ impl Follower {
         index.state.owner == Some(Owner::of(&self.catalog, &index.table))
     }
 
+    /// Makes the index that of this catalog, or takes it back from a clone. An indexer calls it before
+    /// it works and now and then after, and it makes no request unless there is a doubt to settle.
+    pub async fn claim(&self) -> Result<()> {
+        let address = self.catalog.fingerprint();
+        loop {
+            let base = self.latest();
+            let mut next = base.state.clone();
+            next.settle(address);
+            let is_settled = base.file.foreign.is_none() && next == base.state;
+            if is_settled && next.knows(address) {
+                return Ok(());
+            } else if base.may_lag() {
+                tokio::time::sleep(LONGEST_CATALOG_LAG / 30).await;
+                self.refresh().await?;
+            } else if self.replace(&base, next).await? {
+                return Ok(());
+            }
+        }
+    }
+
     async fn check_owner(&self, table: &Table, state: &IndexState) -> Result<()> {
         let original = original(&self.catalog, table, state).await?;
         original.map_or(Ok(()), |_| Err(Error::NotIndexed(table.name.clone())))
@@ -223,9 +265,12 @@ impl Follower {
         self.latest.send_modify(|index| {
             let is_news = |state: &IndexState| state.generation > index.state.generation;
             if let Some(state) = recorded.filter(|state| !index.file.is_whole && is_news(state)) {
-                index.state = state;
+                (index.state, index.file.foreign) = (state, None);
             }
             index.table = table;
+            if let Some(stored) = index.file.foreign.take() {
+                index.choose_state(Arc::unwrap_or_clone(stored));
+            }
         });
         Ok(true)
     }
@@ -262,7 +307,10 @@ impl Follower {
         // An older file that was put back may name objects that are gone, so it counts as lost.
         let state = state.filter(|state| state.generation >= known.state.generation);
         self.refresh_table().await?;
-        if let Some(state) = state.as_ref().filter(|state| state.owner != known.state.owner) {
+        let has_passed = |new: &&IndexState| {
+            new.owner != known.state.owner || new.disowned != known.state.disowned
+        };
+        if let Some(state) = state.as_ref().filter(has_passed) {
             self.check_owner(&self.latest().table, state).await?;
         }
         self.take(before.as_ref(), state, revision);
@@ -272,9 +320,19 @@ impl Follower {
     /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
     /// this very write, and that [`Self::latest`] is newer now.
     pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
-        if base.has_older_table() && base.file.known_since.elapsed() < LONGEST_CATALOG_LAG {
+        if base.may_lag() {
             let cause = "it shows an older table than the index has seen";
             return Err(LakeError::Catalog(cause.into()).into());
+        }
+        if !base.admits(self.catalog.fingerprint()) {
+            let cause =
+                "has passed to another catalog: `index drop` and `index create` give it its own";
+            return Err(Error::Invalid(format!("the index of {} {cause}", base.table.name)));
+        }
+        base.hand_over(&self.catalog, &mut next).await?;
+        if next.kept_for(&self.latest().table).is_some() {
+            // It was marked just now.
+            self.refresh_table().await?;
         }
         next.table_sequence_number = base.table.metadata.last_sequence_number();
         next.owner = Some(Owner::of(&self.catalog, &base.table));
@@ -317,7 +375,7 @@ impl Follower {
             if is_newer {
                 (index.file.revision, index.file.is_whole) = (now, state.is_some());
                 index.file.known_since = Instant::now();
-                index.state = state.unwrap_or_else(|| index.state.clone());
+                state.into_iter().for_each(|state| index.choose_state(state));
             }
             is_newer
         });

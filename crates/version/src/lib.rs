@@ -16,6 +16,7 @@ mod definition;
 mod error;
 mod follow;
 mod graph;
+mod handover;
 mod index;
 mod keep;
 mod lineage;

@@ -10,8 +10,7 @@ use uuid::Uuid;
 
 use crate::admin::remove_files;
 use crate::index::{file_in, parse};
-use crate::owner::Owner;
-use crate::{Index, Result, Standing, indexed_tables};
+use crate::{Index, IndexState, Result, Standing, indexed_tables};
 
 const PARALLEL_LOOKS: usize = 16;
 
@@ -71,9 +70,10 @@ async fn suspects_in(
         let folder = format!("{parent}/{name}/{id}");
         let Some(id) = id_of(&folder) else { continue };
         let files = [file_in(&folder), format!("{parent}/{uuid}.json")];
-        let owner = owner_in(storage, files, id).await?;
-        let is_ours = owner.as_ref().is_some_and(|owner| owner.catalog == catalog.fingerprint());
-        let table = owner.map(|owner| owner.table);
+        let state = state_in(storage, files, id).await?.filter(|state| state.owner.is_some());
+        let address = catalog.fingerprint();
+        let is_ours = state.as_ref().is_some_and(|it| it.knows(address) && it.is_at_home(address));
+        let table = state.and_then(|state| Some(state.owner?.table));
         if let Some(table) = &table
             && index_of(catalog, table.clone()).await? == Some(id)
         {
@@ -84,14 +84,18 @@ async fn suspects_in(
     Ok(suspects)
 }
 
-/// The owner of the index `id`, if one of the `files` holds its state.
-async fn owner_in(storage: &Storage, files: [String; 2], id: ObjectId) -> Result<Option<Owner>> {
+/// The state of the index `id`, if one of the `files` holds it.
+async fn state_in(
+    storage: &Storage,
+    files: [String; 2],
+    id: ObjectId,
+) -> Result<Option<IndexState>> {
     for file in files {
         if let Found::Changed(bytes, _) = storage.get_if_changed(&file, None).await?
             && let Some(state) = parse(&file, &bytes)?
             && id_of(&state.definition.location) == Some(id)
         {
-            return Ok(state.owner);
+            return Ok(Some(state));
         }
     }
     Ok(None)

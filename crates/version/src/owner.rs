@@ -46,7 +46,7 @@ impl Owner {
     }
 
     /// Whether this is `table`. The catalog's address does not count, since one catalog may have
-    /// several, and gets a new one when it is restored.
+    /// several, and gets a new one when it is restored. A [handover](crate::handover) tells a clone.
     pub fn is(&self, table: &Table) -> bool {
         self.table == table.name && self.has_the_folder_of(table)
     }
@@ -62,7 +62,12 @@ pub(crate) async fn original(
     table: &Table,
     state: &IndexState,
 ) -> Result<Option<TableName>> {
+    let kept = state.kept_for(table);
+    let state = kept.as_ref().unwrap_or(state);
     let owner = match &state.owner {
+        Some(owner) if state.disowns(catalog.fingerprint(), table) => {
+            return Ok(Some(owner.table.clone()));
+        }
         Some(owner) if owner.is(table) => return Ok(None),
         Some(owner) => owner.clone(),
         None => Owner::presumed(catalog, table, state).await?,
@@ -73,18 +78,11 @@ pub(crate) async fn original(
     }
     // The state may have been written since `table` was read.
     let table = &catalog.load(&table.name).await?;
-    let has_moved_here = owner.catalog == catalog.fingerprint()
+    let has_moved_here = state.knows(catalog.fingerprint())
         && (is_in_place || has_history_in(table, &owner.folder))
         && continues(table, state)
         && (owner.table == table.name || !holds(catalog, &owner.table, table, state).await?);
     Ok((!has_moved_here).then_some(owner.table))
-}
-
-/// Whether the index has seen commits in another catalog that `table` lacks. This catalog is then a
-/// restored one, or else a clone whose original still needs the files.
-pub(crate) fn may_live_elsewhere(catalog: &Catalog, table: &Table, state: &IndexState) -> bool {
-    let is_elsewhere = |owner: &Owner| owner.catalog != catalog.fingerprint();
-    state.owner.as_ref().is_some_and(is_elsewhere) && !continues(table, state)
 }
 
 /// A table that was given a new location still names its earlier files. A replica's are rewritten.

@@ -21,6 +21,8 @@ pub(crate) const PREFIX: &str = "lakepin.";
 pub(crate) const DEFINITION: &str = "lakepin.index";
 /// Starts the name of a property that holds the folder of a dropped index, until that is removed.
 pub(crate) const DROPPING_PREFIX: &str = "lakepin.dropping.";
+/// Starts the name of a [mark](crate::handover). It stays for as long as the index.
+pub(crate) const MARK_PREFIX: &str = "lakepin.address.";
 const PENDING: &str = "lakepin.pending";
 const HEAD: &str = "lakepin.head";
 const ERROR: &str = "lakepin.error";
@@ -136,6 +138,8 @@ pub(crate) fn recording(table: &Table, state: &IndexState, is_guarded: bool) -> 
         if let Some(named) = table.metadata.properties().get(DEFINITION).filter(|_| !is_guarded) {
             wanted.insert(DEFINITION.to_owned(), named.clone());
         }
+        let marks = table.metadata.properties().iter().filter(|it| it.0.starts_with(MARK_PREFIX));
+        wanted.extend(marks.map(|(key, value)| (key.clone(), value.clone())));
         replacing(table, wanted)
     };
     match head_in(table, HEAD) {

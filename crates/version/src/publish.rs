@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::ages::{Ages, overdue};
-use crate::collect::read_condemned;
+use crate::collect::read_list;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
 use crate::record::Recorder;
@@ -306,7 +306,7 @@ impl Fence {
         roots: &[ObjectRef],
     ) -> Result<()> {
         if self.condemned.0 != state.condemned {
-            let list = read_condemned(store, state.condemned).await?;
+            let list = read_list(store, state.condemned).await?;
             self.condemned = (state.condemned, list.into_iter().collect());
         }
         let current = state.current.map(|entry| entry.root);

@@ -7,6 +7,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::definition::Retired;
+use crate::handover::Handover;
 use crate::lineage::Link;
 use crate::owner::Owner;
 use crate::served::Served;
@@ -54,6 +55,15 @@ pub struct IndexState {
     /// The table that the index serves. Formats 1 and 2 did not say.
     #[serde(default)]
     pub(crate) owner: Option<Owner>,
+    /// The addresses of the catalog from which it was written before.
+    #[serde(default)]
+    pub(crate) addresses: BTreeSet<String>,
+    /// Its last passing to a new address, unless that is settled.
+    #[serde(default)]
+    pub(crate) handover: Option<Box<Handover>>,
+    /// The marks of the catalogs that proved to be clones.
+    #[serde(default)]
+    pub(crate) disowned: BTreeSet<String>,
     /// The table's last sequence number when this state was written.
     #[serde(default)]
     pub(crate) table_sequence_number: i64,
@@ -89,6 +99,9 @@ impl IndexState {
             replaced: 0,
             error: None,
             owner: None,
+            addresses: BTreeSet::new(),
+            handover: None,
+            disowned: BTreeSet::new(),
             table_sequence_number: 0,
             retired: Vec::new(),
             bound: BTreeMap::new(),

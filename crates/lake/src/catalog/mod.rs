@@ -154,8 +154,7 @@ impl Catalog {
                 return Err(Error::Config(format!("a catalog's URI starts with {schemes}")));
             }
         };
-        let catalog = Self { fingerprint: config.fingerprint().into(), ..catalog };
-        catalog.with_locations(config)
+        catalog.with_fingerprint(&config.fingerprint()).with_locations(config)
     }
 
     /// A catalog of another kind.
@@ -171,6 +170,11 @@ impl Catalog {
             homes_learnt_at: Arc::default(),
             learning_homes: Arc::default(),
         }
+    }
+
+    /// This catalog, as reached at the address with this [fingerprint](Self::fingerprint).
+    pub fn with_fingerprint(self, fingerprint: &str) -> Self {
+        Self { fingerprint: fingerprint.into(), ..self }
     }
 
     /// This catalog, with indexes kept under `folder` and not beside each table.

@@ -264,7 +264,7 @@ impl ObjectStore for Process {
             self.world.lake.lock().writer_had_seen = seen;
             let is_new = !self.world.exists(path);
             let written = now(self.world.bucket.put_opts(path, payload, options))?;
-            self.world.lake.lock().written.extend(is_new.then(|| path.clone()));
+            self.world.written.lock().extend(is_new.then(|| path.clone()));
             if path.extension() == Some("json") {
                 self.check(Invariants::after_commit);
             }
@@ -289,7 +289,7 @@ impl ObjectStore for Process {
             async move {
                 let effect = || {
                     process.check(|invariants| invariants.before_delete(&path));
-                    process.world.lake.lock().written.retain(|written| *written != path);
+                    process.world.written.lock().retain(|written| *written != path);
                     now(process.world.bucket.delete(&path))
                 };
                 process.store_request("delete", effect).await.map(|()| path)
@@ -302,8 +302,8 @@ impl ObjectStore for Process {
         let (process, folder) = (self.clone(), folder.cloned().unwrap_or_default());
         let listing = async move {
             let effect = || {
-                let lake = process.world.lake.lock();
-                let paths = lake.written.iter().filter(|path| path.prefix_matches(&folder));
+                let written = process.world.written.lock();
+                let paths = written.iter().filter(|path| path.prefix_matches(&folder));
                 Ok(paths.map(|path| now(process.world.bucket.head(path))).collect::<Vec<_>>())
             };
             process.store_request("list", effect).await.map(stream::iter)

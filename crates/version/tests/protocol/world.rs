@@ -42,6 +42,9 @@ pub fn path_of(location: &str) -> Path {
 #[derive(Clone)]
 pub struct World {
     pub bucket: Arc<InMemory>,
+    /// The index's files in the order of their writing, since their random names must not decide
+    /// the order of a listing.
+    pub written: Arc<Mutex<Vec<Path>>>,
     pub lake: Arc<Mutex<Lake>>,
 }
 
@@ -56,6 +59,7 @@ pub enum Manner {
     ReadOnly,
 }
 
+#[derive(Clone)]
 pub struct Lake {
     pub manner: Manner,
     /// Until then all of lakepin's commits fail, as in an outage.
@@ -73,9 +77,6 @@ pub struct Lake {
     pub writer_had_seen: usize,
     /// Every snapshot that there ever was.
     pub parent_of: HashMap<i64, Option<i64>>,
-    /// The index's files in the order of their writing, since their random names must not decide
-    /// the order of a listing.
-    pub written: Vec<Path>,
 }
 
 impl Lake {
@@ -129,7 +130,7 @@ impl World {
         let metadata =
             TableMetadataBuilder::from_table_creation(creation).unwrap().build().unwrap().metadata;
         let json = serde_json::to_vec(&metadata).unwrap().into();
-        let (rewrites, left_head_at, commits, parent_of, written) = Default::default();
+        let (rewrites, left_head_at, commits, parent_of) = Default::default();
         let manner = Manner::Willing;
         let (untagged_at, writer_had_seen) = (0, 0);
         let lake = Lake {
@@ -143,9 +144,16 @@ impl World {
             json,
             commits,
             parent_of,
-            written,
         };
-        Self { bucket: Arc::default(), lake: Arc::new(Mutex::new(lake)) }
+        Self { bucket: Arc::default(), written: Arc::default(), lake: Arc::new(Mutex::new(lake)) }
+    }
+
+    /// A clone of the catalog, over the same bucket.
+    pub fn with_cloned_catalog(&self) -> Self {
+        let mut lake = self.lake.lock().clone();
+        // So that its metadata files get names of their own.
+        lake.commits += 100_000;
+        Self { lake: Arc::new(Mutex::new(lake)), ..self.clone() }
     }
 
     pub fn apply(
@@ -308,7 +316,7 @@ impl World {
     pub fn lose(&self, location: &str) {
         let path = path_of(location);
         now(self.bucket.delete(&path)).unwrap();
-        self.lake.lock().written.retain(|written| *written != path);
+        self.written.lock().retain(|written| *written != path);
     }
 
     pub fn exists(&self, path: &Path) -> bool {

@@ -1,5 +1,6 @@
 //! Single stories, each with its expected end.
 
+mod addresses;
 mod definitions;
 mod life;
 mod recovery;
@@ -52,8 +53,13 @@ impl Fallible {
 
 impl Scene {
     fn new(world: &World) -> Self {
-        let planner =
-            now(Planner::open(Process::flawless(world).catalog(), Timing::default())).unwrap();
+        Self::at(world, "")
+    }
+
+    /// A planner that reaches the catalog at `address`.
+    fn at(world: &World, address: &str) -> Self {
+        let catalog = Process::flawless(world).catalog().with_fingerprint(address);
+        let planner = now(Planner::open(catalog, Timing::default())).unwrap();
         Self { world: world.clone(), collector: Collector::new(planner.publisher.clone()), planner }
     }
 
@@ -125,7 +131,7 @@ impl Scene {
     }
 
     fn stored(&self) -> usize {
-        self.world.lake.lock().written.len()
+        self.world.written.lock().len()
     }
 
     fn commits(&self) -> usize {

@@ -1,0 +1,124 @@
+//! A catalog at another address, which is the same one, a restored one or a clone.
+
+use super::*;
+
+impl Scene {
+    /// What an indexer does when it starts.
+    async fn claiming(world: &World, address: &str) -> Self {
+        let scene = Self::at(world, address);
+        scene.planner.follower.claim().await.unwrap();
+        scene
+    }
+
+    /// Leaves no version that there was before in use, and cleans up.
+    async fn replace_everything(&mut self) {
+        for _ in 0..12 {
+            self.world.rewrite();
+            self.planner.step(false).await.unwrap();
+        }
+        self.idle(200).await;
+        self.world.expire();
+        self.idle(600).await;
+    }
+
+    async fn assert_whole(&self, entry: Entry) {
+        let store = self.load().2;
+        let root: Root = store.header(entry.root).await.unwrap();
+        for object in root.segments.iter().map(|it| it.segment).chain(root.file_lists) {
+            assert!(self.world.exists(&path_of(&store.location_of(object.id))));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whatever_a_clone_does_the_original_keeps_its_versions_and_takes_its_index_back() {
+    for (commits_since, is_dropped) in [(0, false), (0, true), (11, false), (11, true)] {
+        let mut real = Scene::indexed(World::new(9)).await;
+        let mut ids = vec![real.publish_append().await];
+        real.idle(5).await;
+        let cloned = real.world.with_cloned_catalog();
+        for _ in 0..commits_since {
+            ids.push(real.publish_append().await);
+        }
+        // Ids follow sequence numbers here, and must not meet the clone's.
+        (0..30).for_each(|_| _ = cloned.stage());
+        let versions: Vec<_> = ids.iter().map(|&id| real.entry(Exact(id)).unwrap()).collect();
+        let before = real.load().1;
+
+        let mut clone = Scene::claiming(&cloned, "clone").await;
+        let altered = clone.alter(&["notes"]).await;
+        clone.replace_everything().await;
+        assert_eq!(clone.load().1.definition, altered);
+        if is_dropped {
+            drop_index(&clone.planner.catalog, &name()).await.unwrap();
+        }
+        // A node of the original may reach its catalog at any address.
+        for reader in [&real, &Scene::at(&real.world, "replica")] {
+            let state = reader.load().1;
+            assert_eq!((&state.definition, state.current), (&before.definition, before.current));
+            for (&id, &version) in ids.iter().zip(&versions) {
+                assert_eq!(reader.entry(Exact(id)), Ok(version));
+                reader.assert_whole(version).await;
+            }
+        }
+
+        real.planner.follower.claim().await.unwrap();
+        assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+        let own = create(&clone.planner.catalog, &name(), &spec(&["id"])).await.unwrap();
+        assert_ne!(own.location, before.definition.location);
+        let next = real.publish_append().await;
+        assert_eq!(real.idle(600).await, []);
+        assert_eq!(real.ask(AtLeast(next)), Ok(next));
+        assert!(ids.iter().zip(&versions).all(|(&id, &it)| real.entry(Exact(id)) == Ok(it)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_in_a_clone_that_was_never_used_leaves_the_files() {
+    let mut real = Scene::indexed(World::new(9)).await;
+    real.publish_append().await;
+    let (clone, stored) = (Scene::at(&real.world.with_cloned_catalog(), "clone"), real.stored());
+    let store = clone.load().2;
+    drop_index(&clone.planner.catalog, &name()).await.unwrap();
+    let table = clone.planner.catalog.load(&name()).await.unwrap();
+    assert!(!Index::was_dropped(&clone.planner.catalog, table, &store).await.unwrap());
+    assert_eq!(real.stored(), stored);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_catalog_at_two_addresses_has_one_index() {
+    let mut first = Scene::indexed(World::new(9)).await;
+    let old = first.publish_append().await;
+    let old = first.entry(Exact(old)).unwrap();
+    let mut second = Scene::claiming(&first.world, "proxy").await;
+    let altered = second.alter(&["notes"]).await;
+    first.publish_append().await;
+    let head = second.publish_append().await;
+    assert_eq!(first.entry(AtLeast(head)).unwrap().definition, altered.id);
+    second.replace_everything().await;
+    assert!(second.load().2.header::<Root>(old.root).await.is_err());
+    drop_index(&second.planner.catalog, &name()).await.unwrap();
+    assert_eq!(second.stored(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clones() {
+    let mut lost = Scene::indexed(World::new(9)).await;
+    let first = lost.publish_append().await;
+    let (version, backup) = (lost.entry(Exact(first)), lost.world.with_cloned_catalog());
+    let stale = lost.world.with_cloned_catalog();
+    lost.publish_append().await;
+    let mut restored = Scene::claiming(&backup, "new").await;
+    assert_eq!(restored.entry(Exact(first)), version);
+    restored.replace_everything().await;
+    let current = restored.load().1.current.unwrap();
+
+    Scene::at(&stale, "stale").planner.follower.claim().await.unwrap_err();
+    let mut clone = Scene::claiming(&backup.with_cloned_catalog(), "clone").await;
+    clone.replace_everything().await;
+    assert_eq!(restored.load().1.current, Some(current));
+    restored.assert_whole(current).await;
+    let next = restored.publish_append().await;
+    assert_eq!(restored.ask(AtLeast(next)), Ok(next));
+    assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+}
