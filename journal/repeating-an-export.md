@@ -23,4 +23,4 @@ snapshot's own and the one that was current, so a reading with either is served.
 A repeat goes by the recorded name while that leads to the recorded snapshot, since a kept name also keeps its definition. Otherwise it asks for the
 snapshot by its id.
 
-That look at the name and the query are two requests. The history checker twice moved a tag between them, and the repeat was then refused with a wrong cause. This is not fixed yet.
+That look at the name and the query are two requests. The history checker twice moved a tag between them, and the repeat was then refused with a wrong cause. Both clients now look at the name again after the first page, and start over by the id if it has moved. A test moves it at just that moment, from a relay.
