@@ -32,8 +32,22 @@ to be the owner, until a planner writes the owner down.
 An indexer could erase the inherited properties from a copy, which would save it from judging the copy again. That would make a misjudgement
 permanent, and write to a table that nobody asked us to index. Listings leave a copy out for ten seconds at a time instead.
 
-## What cannot be told
+## A clone of the whole catalog
 
-A second catalog that holds the table under the same name and folder looks exactly like a restored one. Two catalogs that write one folder also
-delete each other's files at expiry, so this is taken for the restore. Only a drop is more careful, since it cannot be undone: if the index has
-seen commits at another address that this catalog lacks, it leaves the files.
+A second catalog that holds the table under the same name and folder looks exactly like a restored one, and at first it was taken for that. Its indexers then published into the real index
+and collected the real table's versions. From the new address nothing can tell the two apart, since a catalog that is lost and one whose indexers are down are equally silent.
+
+| Option | Verdict |
+|---|---|
+| A new address needs a command that adopts the index | Not built. A renamed host, a proxy or a restore would stop the indexing until someone ran it |
+| A new address gets an index of its own | Not built. Two addresses of one catalog would take turns at rebuilding it, and a restore would cost a whole build |
+| The catalog that has had every commit gets the index | Not built. A clone that is written to first overtakes the original |
+| Wait for the original's indexers to object | Not built. They may be down |
+| The newcomer marks its table and keeps the old state inside the new one, and each reader takes the state that its table's marks choose | Chosen |
+
+Nothing has to be decided at once, so no timeout can decide wrongly. The price is that a catalog which has really moved holds the old state's objects for 30 days.
+
+The first draft listed the objects to spare within the newcomer's first write. A listing of a large index takes longer than a busy planner leaves between two writes, so that write would never have won.
+Clean-up now makes the list before it first condemns anything. A clone is disowned by its mark and not by its address, since the address of a drill may later hold a true restore.
+
+A clone at an address that is spelled the same, or one that takes no commits, still cannot be told.

@@ -2,6 +2,9 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from threading import Event
 
 import pytest
 from changes import writer
@@ -74,6 +77,30 @@ def test_versions_are_served_while_our_commits_lose_and_recorded_after(own_lake,
         catalog.refusal = None
         eventually(lambda: f"lakepin.version.{head}" in table.refresh().properties)
         assert head in pins(table)
+
+
+def test_a_slow_indexer_tags_before_it_serves_beside_a_writer_that_never_pauses(own_service):
+    service, done = own_service(nodes=1), Event()
+    lake, table = service.lake, service.lake.create_table("robots.frames", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    slow = {"fault": "stall", "stall_ms": 400, "client": "^indexer$", "key": "metadata.json$"}
+    lake.store("faults", [slow])
+
+    def write():
+        busy = lake.catalog.load_table("robots.frames")
+        busy.append(frames(300, 100))
+        while not done.is_set():
+            with suppress(CommitFailedException):
+                busy.transaction().set_properties(at=str(time.time())).commit_transaction()
+
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write)
+        try:
+            eventually(lambda: service.search(table, count=True)["count"] == 400)
+            assert table.refresh().metadata.current_snapshot_id in pins(table)
+        finally:
+            done.set()
+        writing.result()
 
 
 def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_service):
