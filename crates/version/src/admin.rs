@@ -226,8 +226,10 @@ async fn may_be_a_copy(catalog: &Catalog, table: &Table) -> Result<bool> {
     }
     Ok(match Index::find(catalog, table.clone()).await? {
         Standing::CopyOf(_) => true,
-        Standing::Owns(index) => {
-            index.is_recorded() && !index.state.is_at_home(catalog.fingerprint())
+        Standing::Owns(index) if index.is_recorded() => {
+            let (mut state, address) = (index.state.clone(), catalog.fingerprint());
+            state.settle(address);
+            index.of_another_catalog().is_some() || !state.is_only_of(address)
         }
         _ => false,
     })

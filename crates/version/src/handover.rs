@@ -54,10 +54,12 @@ impl IndexState {
             || self.addresses.contains(address)
     }
 
-    /// Whether no catalog but the one at `address` can have versions in this index.
-    pub(crate) fn is_at_home(&self, address: &str) -> bool {
-        let mut earlier = self.handovers().map(|it| &it.before).chain([self]);
-        earlier.all(|state| state.knows(address) || state.current.is_none())
+    /// Whether no catalog but the one at `address` is known to have used this index, or can have
+    /// versions in it.
+    pub(crate) fn is_only_of(&self, address: &str) -> bool {
+        let mut states = self.handovers().map(|it| &it.before).chain([self]);
+        self.handover.as_ref().is_none_or(|newest| newest.to == address)
+            && states.all(|state| state.knows(address) || state.current.is_none())
     }
 
     /// Whether `table`, at `address`, is in a catalog that was found to be a clone.

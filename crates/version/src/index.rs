@@ -147,7 +147,7 @@ impl Index {
         if let Found::Changed(bytes, _) = store.storage().get_if_changed(&file, None).await?
             && let Some(state) = parse(&file, &bytes)?
             && (state.owner.as_ref().is_some_and(|owner| !owner.is(&table))
-                || !state.is_at_home(catalog.fingerprint()))
+                || !state.is_only_of(catalog.fingerprint()))
         {
             return Ok(false);
         }

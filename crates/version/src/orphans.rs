@@ -72,7 +72,7 @@ async fn suspects_in(
         let files = [file_in(&folder), format!("{parent}/{uuid}.json")];
         let state = state_in(storage, files, id).await?.filter(|state| state.owner.is_some());
         let address = catalog.fingerprint();
-        let is_ours = state.as_ref().is_some_and(|it| it.knows(address) && it.is_at_home(address));
+        let is_ours = state.as_ref().is_some_and(|it| it.knows(address) && it.is_only_of(address));
         let table = state.and_then(|state| Some(state.owner?.table));
         if let Some(table) = &table
             && index_of(catalog, table.clone()).await? == Some(id)

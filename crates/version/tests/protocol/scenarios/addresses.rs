@@ -113,6 +113,7 @@ async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clo
     restored.replace_everything().await;
     let current = restored.load().1.current.unwrap();
 
+    drop_index(&lost.planner.catalog, &name()).await.unwrap();
     Scene::at(&stale, "stale").planner.follower.claim().await.unwrap_err();
     let mut clone = Scene::claiming(&backup.with_cloned_catalog(), "clone").await;
     clone.replace_everything().await;
