@@ -88,16 +88,16 @@ def new_lake(lakepin: Path, args: argparse.Namespace) -> Iterator[SharedLake]:
 
 
 def starvation(lakepin: Path, args: argparse.Namespace) -> Json:
-    with new_lake(lakepin, args) as lake:
-        alone = len(lake.write_for(args.seconds))
-    with new_lake(lakepin, args) as lake:
+    """The writers also run alone at the same time, so that other work slows both alike."""
+    with new_lake(lakepin, args) as unindexed, new_lake(lakepin, args) as lake:
         lake.start_service()
         stall = {"fault": "stall", "stall_ms": args.delay_ms, "client": "^indexer$"}
         call(f"{lake.store_url}/_faults", "POST", [stall | {"key": "metadata.json$"}])
         lake.rest.delays_s["indexer"] = args.delay_ms / 1000
         answers: list[tuple[Json, float]] = []
         with repeating(lambda: answers.append((lake.search(), time.monotonic())), 10):
-            commits = lake.write_for(args.seconds)
+            with ThreadPoolExecutor() as pool:
+                alone, commits = pool.map(lambda it: it.write_for(args.seconds), (unindexed, lake))
             refused = sum("error" in answer for answer, _ in answers)
             time.sleep(PATIENCE_S)
     served = [(at, one["snapshot"]["sequence_number"]) for one, at in answers if "hits" in one]
@@ -107,7 +107,7 @@ def starvation(lakepin: Path, args: argparse.Namespace) -> Json:
     ]
     p50, p99 = np.percentile(delays, [50, 99], method="higher").round(1).tolist()
     return {"searchable_p50_s": p50, "searchable_p99_s": p99, "refused": refused} | {
-        "commits_alone": alone,
+        "commits_alone": len(alone),
         "commits_beside": len(commits),
     }
 

@@ -179,7 +179,9 @@ impl Pace {
     /// Takes in that the commit which was begun at `began` has kept the writers waiting at a lock.
     /// The next comes early enough for the index to stay fresh, whatever that costs them.
     pub fn note_writers_wait(&mut self, began: Instant, wait: Duration) {
-        self.unlocked_until = began + (wait * LOCK_SHARE).min(self.timing.hold / 3);
+        // A commit and the publication after it take about five times as long as the lock is held.
+        let freshest = (self.timing.hold * 2 / 5).saturating_sub(wait * 5);
+        self.unlocked_until = began + (wait * LOCK_SHARE).min(freshest);
     }
 
     pub fn note_reply(&mut self, error: Option<&LakeError>) {
@@ -302,7 +304,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn busy_writers_seldom_wait_at_our_lock_but_the_index_stays_fresh() {
-        for (wait_ms, expected_s) in [(0, 0), (500, 12), (3500, 43)] {
+        for (wait_ms, expected_s) in [(0, 0), (500, 12), (3500, 34)] {
             let (mut pace, began) = (Pace::new(Timing::default(), true), Instant::now());
             pace.note_writers_wait(began, Duration::from_millis(wait_ms));
             for written in 0.. {
