@@ -23,6 +23,9 @@ pub(super) const LONGEST_TURN: Duration = Duration::from_secs(4);
 /// A lock on a table's pointer that ends with this value. Writers wait for it at their own swap.
 #[async_trait]
 pub(super) trait Turn: Send {
+    /// As [`Pointers::get`]. It needs no second connection, for which others may be waiting.
+    fn metadata_file(&self) -> Option<String>;
+
     /// As [`Pointers::swap`].
     async fn swap(self: Box<Self>, old: &str, new: &str) -> Result<bool>;
 }
@@ -119,8 +122,12 @@ impl<P: Pointers> PointerCatalog<P> {
         turn: Option<Box<dyn Turn>>,
     ) -> Result<Option<Loaded>> {
         let Commit { name, known, requirements, updates, lock, unused } = commit;
+        let locked = turn.as_ref().map(|turn| turn.metadata_file());
         let staging = async {
-            let base = self.load(name, known.clone()).await?;
+            let base = match locked {
+                Some(location) => self.load_from(location, name, known.clone()).await?,
+                None => self.load(name, known.clone()).await?,
+            };
             Ok((metadata_file::stage(&base, requirements, updates).await?, base))
         };
         let limit = if turn.is_some() { LONGEST_TURN } else { Duration::MAX };
@@ -142,6 +149,20 @@ impl<P: Pointers> PointerCatalog<P> {
             _ => unused.push(new.clone()),
         }
         Ok(swapped?.then_some(staged.loaded))
+    }
+
+    async fn load_from(
+        &self,
+        location: Option<String>,
+        name: &TableName,
+        known: Option<Loaded>,
+    ) -> Result<Loaded> {
+        let location = location.ok_or_else(|| Error::NoSuchTable(name.clone()))?;
+        if let Some(known) = known.filter(|known| known.location == location) {
+            return Ok(known);
+        }
+        let json = self.storage.get_json(&location).await?;
+        Ok(Loaded { location, json, storage: self.storage.clone(), etag: None })
     }
 
     async fn discard(&self, metadata_files: &[String]) {
@@ -168,13 +189,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
     }
 
     async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
-        let location = self.pointers.get(name).await?;
-        let location = location.ok_or_else(|| Error::NoSuchTable(name.clone()))?;
-        if let Some(known) = known.filter(|known| known.location == location) {
-            return Ok(known);
-        }
-        let json = self.storage.get_json(&location).await?;
-        Ok(Loaded { location, json, storage: self.storage.clone(), etag: None })
+        self.load_from(self.pointers.get(name).await?, name, known).await
     }
 
     async fn commit(

@@ -155,10 +155,12 @@ impl Pointers for Sql {
                 transaction.execute(limit.persistent(false)).await?;
             }
             transaction.execute(self.about(LOCK, name).persistent(false)).await?;
-            Ok(transaction)
+            let rows =
+                transaction.fetch_all(self.about(SELECT_ONE, name).persistent(false)).await?;
+            let location = rows.iter().find_map(table_in).and_then(|table| table.location);
+            Ok(LockedRow { transaction, location, swap: self.about(SWAP, name) })
         };
-        let transaction = in_time(lock, Error::Catalog).await?;
-        Ok(Some(Box::new(LockedRow { transaction, swap: self.about(SWAP, name) })))
+        Ok(Some(Box::new(in_time(lock, Error::Catalog).await?)))
     }
 
     async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
@@ -178,13 +180,18 @@ impl Pointers for Sql {
 
 struct LockedRow {
     transaction: Transaction<'static, Any>,
+    location: Option<String>,
     swap: Statement,
 }
 
 #[async_trait]
 impl Turn for LockedRow {
+    fn metadata_file(&self) -> Option<String> {
+        self.location.clone()
+    }
+
     async fn swap(self: Box<Self>, old: &str, new: &str) -> Result<bool> {
-        let Self { mut transaction, swap } = *self;
+        let Self { mut transaction, swap, .. } = *self;
         let swap = swap.bind(new.to_owned()).bind(old.to_owned()).persistent(false);
         let done = in_time(transaction.execute(swap), Error::Catalog).await?;
         in_time(transaction.commit(), Error::CommitUnknown).await?;

@@ -134,6 +134,29 @@ async fn table_in(catalog: &Catalog, folder: &tempfile::TempDir, name: &str) -> 
 }
 
 #[tokio::test]
+async fn on_a_sql_catalog_a_commit_that_lost_a_race_wins_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut catalogs = vec![sqlite(&folder).await];
+    if let Ok(uri) = std::env::var("LAKEPIN_TEST_POSTGRES") {
+        let config = CatalogConfig { create: true, ..CatalogConfig::new(uri) };
+        catalogs.push(Catalog::connect(&config).await.unwrap());
+    }
+    for catalog in catalogs {
+        let table = table_in(&catalog, &folder, &format!("t{}", fastrand::u64(..))).await;
+        // More than the pool has connections, and than a commit has tries.
+        let commit = |n| catalog.commit(&table, Vec::new(), vec![set(&format!("key-{n}"), "")]);
+        futures::future::try_join_all((0..16).map(commit)).await.unwrap();
+        let after = catalog.load(&table.name).await.unwrap();
+        assert_eq!(
+            after.metadata.properties().keys().filter(|it| it.starts_with("key-")).count(),
+            16
+        );
+        assert!(catalog.take_writers_wait(&table.name) > Duration::ZERO);
+        assert_eq!(catalog.take_writers_wait(&table.name), Duration::ZERO);
+    }
+}
+
+#[tokio::test]
 async fn an_unreadable_table_hides_no_other() {
     let folder = tempfile::tempdir().unwrap();
     let catalog = sqlite(&folder).await;
