@@ -12,6 +12,7 @@
 mod codes;
 mod lanes;
 mod matching;
+mod meter;
 mod odds;
 mod probe;
 mod search;
@@ -23,6 +24,7 @@ mod tree;
 mod writer;
 
 pub use matching::{CellSearch, Matches};
+pub use meter::{Meter, Stage};
 pub use search::{Member, Stripe};
 pub use shard::Shard;
 pub use source::Source;

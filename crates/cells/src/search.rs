@@ -12,6 +12,7 @@ use lakepin_segment::vectorised;
 
 use crate::lanes::{self, Aim};
 use crate::matching::{CellSearch, Matches};
+use crate::meter::{Meter, Stage};
 use crate::odds::{Odds, Tally};
 use crate::probe::{Picks, Probe, ones};
 use crate::shard::Shard;
@@ -70,15 +71,40 @@ pub struct Stripe<'a> {
 impl Stripe<'_> {
     /// Lists the best cells that may match. Takes one wave at most.
     pub fn list(&self, reads: &Reads, search: &CellSearch) -> Result<Listing> {
+        self.list_metered(reads, search, &mut ())
+    }
+
+    /// The same, of which a `meter` hears.
+    pub fn list_metered(
+        &self,
+        reads: &Reads,
+        search: &CellSearch,
+        meter: &mut dyn Meter,
+    ) -> Result<Listing> {
         let cell_rows = self.tree.habits.cell_rows;
         let matches = |it: &Member| it.shard.matches(reads, search, it.indexes, cell_rows);
-        self.list_among(search, &all(self.members.iter().map(matches))?)
+        let matches = all(self.members.iter().map(matches))?;
+        meter.lap(
+            Stage::Sets,
+            matches.iter().flat_map(|it| it.words.as_deref()).map(size_of_val).sum(),
+            0,
+        );
+        self.scan(search, &matches, meter)
     }
 
     /// The same, given each member's `matches`.
     pub fn list_among(&self, search: &CellSearch, matches: &[Matches]) -> Result<Listing> {
+        self.scan(search, matches, &mut ())
+    }
+
+    fn scan(
+        &self,
+        search: &CellSearch,
+        matches: &[Matches],
+        meter: &mut dyn Meter,
+    ) -> Result<Listing> {
         self.check(search)?;
-        let mut scan = Scan::new(self, search, matches);
+        let mut scan = Scan::new(self, search, matches, meter);
         scan.ordinary();
         if scan.is_far() {
             scan.rest(|member, place| member.shard.outliers[place]);
@@ -118,6 +144,7 @@ struct Scan<'a> {
     stripe: &'a Stripe<'a>,
     search: &'a CellSearch,
     matches: &'a [Matches],
+    meter: &'a mut dyn Meter,
     probe: Probe,
     /// What a key of zero stands for, as segments measure keys.
     origin: f64,
@@ -147,7 +174,12 @@ struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    fn new(stripe: &'a Stripe, search: &'a CellSearch, matches: &'a [Matches]) -> Self {
+    fn new(
+        stripe: &'a Stripe,
+        search: &'a CellSearch,
+        matches: &'a [Matches],
+        meter: &'a mut dyn Meter,
+    ) -> Self {
         let (tree, rotated) = (stripe.tree, search.request.rotated());
         let (point, origin) = match tree.space.axis {
             Some(_) => {
@@ -169,6 +201,7 @@ impl<'a> Scan<'a> {
         });
         scores.truncate(groups.len());
         hopes.truncate(groups.len());
+        meter.lap(Stage::Groups, groups.len() * tree.groups.codes(false).stride, 0);
 
         let portion = (STRIPE_MARGIN / tree.stripes as f32).min(1.0);
         let count: f32 = matches.iter().map(|it| it.count as f32).sum();
@@ -179,6 +212,7 @@ impl<'a> Scan<'a> {
             stripe,
             search,
             matches,
+            meter,
             probe,
             origin,
             hoped_cosine: hoped_cosine(tree.dimensions) as f32,
@@ -327,7 +361,8 @@ impl<'a> Scan<'a> {
 
     /// Scores the picked entries of a `member`, and keeps those that both layers put within the limit.
     fn score(&mut self, member: &Member) {
-        let Self { probe, picks, survivors, found, hoped_cosine, limit, step, .. } = self;
+        let Self { probe, picks, survivors, found, hoped_cosine, limit, step, meter, .. } = self;
+        meter.lap(Stage::Picking, 0, 0);
         let (layers, terms) = (member.shard.layers(), probe.terms);
         let aim = Aim { cosine: *hoped_cosine, bound: terms.hope_at(*limit) };
         lanes::score(probe, layers[0], picks, aim, |first, scored| {
@@ -336,6 +371,17 @@ impl<'a> Scan<'a> {
                 survivors.push(picks.codes[first + at], picks.parents[first + at]);
             }
         });
+        let apart = picks
+            .codes
+            .iter()
+            .zip(picks.codes.iter().skip(1))
+            .filter(|(a, b)| **a + 1 != **b)
+            .count();
+        meter.lap(
+            Stage::First,
+            (picks.len() - apart) * layers[0].stride,
+            apart * (layers[0].stride + 56) / 64,
+        );
         probe.score_both(layers, survivors, |second, score, radius| {
             let key = terms.key(terms.hope(score, radius, *hoped_cosine));
             if let Some(segment) = member.indexes[second.segment as usize].filter(|_| key <= *limit)
@@ -349,6 +395,7 @@ impl<'a> Scan<'a> {
                 });
             }
         });
+        meter.lap(Stage::Second, 0, survivors.len() * (layers[1].stride + 48) / 64);
         self.scanned += picks.len();
         picks.clear();
         survivors.clear();
@@ -391,6 +438,7 @@ impl<'a> Scan<'a> {
             self.found.retain(|entry| entry.key <= limit);
         }
         self.tallied = self.found.len();
+        self.meter.lap(Stage::Odds, 0, 0);
     }
 
     /// The key, as segments measure it, of an ordinary row of a cell that has this `key`.
@@ -403,6 +451,7 @@ impl<'a> Scan<'a> {
         let (tree, matching) = (self.stripe.tree, self.matching());
         let odds = self.odds.for_more(LIKELY_HITS * self.thinness);
         let likely = odds.tally(self.found.iter().map(|it| (it.key, false)), self.deviation());
+        self.meter.lap(Stage::Odds, 0, 0);
         let from_centre = f64::from(self.probe.squared_length).sqrt() * tree.space.unit;
         Listing {
             likely_cut: likely.map_or(f64::INFINITY, |tally| self.score_key(tally.cut)),

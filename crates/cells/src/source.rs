@@ -4,6 +4,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads, Result, all};
 use lakepin_segment::Segment;
+use lakepin_segment::filter::Key;
 use lakepin_segment::vector::VectorPart;
 use rayon::prelude::*;
 
@@ -33,8 +34,52 @@ impl Source {
     pub fn of_segment(reads: &Reads, tree: &Tree, segment: &Segment) -> Result<Self> {
         let part = segment.vector(tree.field).filter(|it| it.dimensions() == Some(tree.dimensions));
         let Some(part) = part else { return Ok(Self::default()) };
-        let sets = sets_of(reads, segment, part)?;
-        Ok(Self { sets, ..Self::of_part(tree, segment.id(), part) })
+        let mut bare = Self { groups: vec![LEFT_OUT; part.cells()], ..Self::default() };
+        bare.add_sets(reads, segment, part)?;
+        Ok(Self { sets: bare.sets, ..Self::of_part(tree, segment.id(), part) })
+    }
+
+    /// Adds the cells of `part` that hold each term, and each value of the columns that have few.
+    fn add_sets(&mut self, reads: &Reads, segment: &Segment, part: &VectorPart) -> Result<()> {
+        let cell_of = part.cell_finder(reads, segment.id())?;
+        let cells_of = |rows: &mut dyn Iterator<Item = u32>| {
+            let mut cells = rows.filter_map(&cell_of).dedup().collect_vec();
+            cells.sort_unstable();
+            cells.dedup();
+            cells
+        };
+        let worded = segment.texts().for_each_term(reads, |field, term, rows| {
+            self.add_term(field, &term, &cells_of(&mut rows.iter()), rows.len().into());
+        });
+        let few_keys = segment.filters().filter(|(_, column)| column.has_listable_keys());
+        let labelled = all(few_keys.map(|(field, column)| {
+            column.for_each_key(reads, segment.id(), |key, rows| {
+                self.add_label(field, key.into_owned(), &cells_of(&mut rows.iter().copied()));
+            })?;
+            self.end_labels(field, !column.is_list() && !column.extent().has_nulls);
+            Ok(())
+        }));
+        worded.and(labelled).map(drop)
+    }
+
+    /// Notes the ascending `cells` in which so many `rows` hold a `term` of a text column.
+    pub fn add_term(&mut self, field: i32, term: &[u8], cells: &[u32], rows: u64) {
+        self.sets
+            .push((Name::Keyed(Kind::Term.key(field, term)), sets::encode(cells, rows).into()));
+    }
+
+    /// Notes the ascending `cells` that hold a value of a filter column.
+    pub fn add_label(&mut self, field: i32, key: Key, cells: &[u32]) {
+        self.sets.push((Name::Label(field, key), sets::encode(cells, 0).into()));
+    }
+
+    /// Notes that all values of a filter column have been added, and whether each row has exactly one.
+    pub fn end_labels(&mut self, field: i32, is_single_valued: bool) {
+        let every_cell = Bytes::from(sets::encode(&(0..self.groups.len() as u32).collect_vec(), 0));
+        for kind in [Kind::Listed].into_iter().chain(is_single_valued.then_some(Kind::SingleValued))
+        {
+            self.sets.push((Name::Keyed(kind.key(field, &[])), every_cell.clone()));
+        }
     }
 
     /// The cells of the vector `part` of a `segment` that has no other columns.
@@ -91,33 +136,4 @@ impl Source {
             sets,
         })
     }
-}
-
-/// The cells of `part` that hold each term, and each value of the columns that have few.
-fn sets_of(reads: &Reads, segment: &Segment, part: &VectorPart) -> Result<Vec<(Name, Bytes)>> {
-    let cell_of = part.cell_finder(reads, segment.id())?;
-    let set_of = |rows: &mut dyn Iterator<Item = u32>, count: usize| {
-        let mut cells = rows.filter_map(&cell_of).dedup().collect_vec();
-        cells.sort_unstable();
-        cells.dedup();
-        Bytes::from(sets::encode(&cells, count as u64))
-    };
-    let (mut sets, every_cell) = (Vec::new(), (0..part.cells() as u32).collect_vec());
-    let worded = segment.texts().for_each_term(reads, |field, term, rows| {
-        let set = set_of(&mut rows.iter(), rows.len() as usize);
-        sets.push((Name::Keyed(Kind::Term.key(field, &term)), set));
-    });
-    let few_keys = segment.filters().filter(|(_, column)| column.has_listable_keys());
-    let labelled = all(few_keys.map(|(field, column)| {
-        column.for_each_key(reads, segment.id(), |key, rows| {
-            sets.push((Name::Label(field, key.into_owned()), set_of(&mut rows.iter().copied(), 0)));
-        })?;
-        let is_single_valued = !column.is_list() && !column.extent().has_nulls;
-        for kind in [Kind::Listed].into_iter().chain(is_single_valued.then_some(Kind::SingleValued))
-        {
-            sets.push((Name::Keyed(kind.key(field, &[])), sets::encode(&every_cell, 0).into()));
-        }
-        Ok(())
-    }));
-    worded.and(labelled).map(|_| sets)
 }

@@ -79,10 +79,21 @@ impl Trainer {
         if part.dimensions() != Some(self.dimensions) {
             return Ok(());
         }
-        let wanted = RESIDUALS.div_ceil(parts).min(RESIDUALS - self.residuals.len());
+        let wanted = self.wanted_residuals(parts);
         let at = |index| (index as f64 + 0.5) / wanted as f64;
-        self.residuals
-            .extend(all((0..wanted).map(|index| part.residual(reads, object, at(index))))?);
+        let residuals = all((0..wanted).map(|index| part.residual(reads, object, at(index))))?;
+        self.add_with(part, residuals, share);
+        Ok(())
+    }
+
+    /// How many rows' residuals it wants of the next of so many `parts`.
+    pub fn wanted_residuals(&self, parts: usize) -> usize {
+        RESIDUALS.div_ceil(parts).min(RESIDUALS.saturating_sub(self.residuals.len()))
+    }
+
+    /// Adds a `share` of the cells of a `part` that has the right dimensions, and some of its `residuals`.
+    pub fn add_with(&mut self, part: &VectorPart, residuals: Vec<Vec<f32>>, share: f64) {
+        self.residuals.extend(residuals);
         for cell in 0..part.cells() as u32 {
             let rows = f64::from(part.cell_rows(cell));
             self.rows = [self.rows[0] + rows, self.rows[1] + rows * rows];
@@ -95,7 +106,6 @@ impl Trainer {
         self.parts.push((part.centre().to_vec(), part.typical_length()));
         self.moments.add_part(part);
         self.effort += Effort::of_all(part);
-        Ok(())
     }
 
     /// The tree for a table of so many `rows`, unless no part had a vector of the right length. Its

@@ -79,12 +79,25 @@ pub fn normalize(vector: &mut [f32]) {
 }
 
 fn hadamard(values: &mut [f32]) {
-    for level in 0..values.len().ilog2() {
-        for block in values.chunks_exact_mut(2 << level) {
-            let (low, high) = block.split_at_mut(1 << level);
-            for (a, b) in low.iter_mut().zip(high) {
-                (*a, *b) = (*a + *b, *a - *b);
-            }
+    // The short steps are only fast where the compiler knows the length.
+    const SHORT_LEVELS: u32 = 4;
+    let blocks = values.as_chunks_mut::<{ 1 << SHORT_LEVELS }>().0;
+    let done = if blocks.is_empty() { 0 } else { SHORT_LEVELS };
+    for block in blocks {
+        butterflies(block, 0);
+        butterflies(block, 1);
+        butterflies(block, 2);
+        butterflies(block, 3);
+    }
+    (done..values.len().ilog2()).for_each(|level| butterflies(values, level));
+}
+
+#[inline(always)]
+fn butterflies(values: &mut [f32], level: u32) {
+    for block in values.chunks_exact_mut(2 << level) {
+        let (low, high) = block.split_at_mut(1 << level);
+        for (a, b) in low.iter_mut().zip(high) {
+            (*a, *b) = (*a + *b, *a - *b);
         }
     }
 }

@@ -100,8 +100,9 @@ impl Episode {
         let slip_start = rng.u64(frames.start..frames.end - 30);
         let (verb, place) = (VERBS[rng.usize(..VERBS.len())], PLACES[rng.usize(..PLACES.len())]);
         let mut instruction = format!("{verb} the {} {object} {place}:", COLOURS[colour].0);
-        let topic_words = rng.usize(2..=5);
-        words::append(&mut rng, topic_words, &mut instruction);
+        for _ in 0..rng.usize(2..=5) {
+            instruction.extend([" ", words::draw(&mut rng)]);
+        }
         Self {
             seed,
             number,
@@ -121,19 +122,33 @@ impl Episode {
     }
 
     /// Whether a frame is reviewed. Relabelling gives a frame a new `revision`.
-    pub(super) fn is_reviewed(&self, frame_id: u64, revision: u64) -> bool {
+    pub fn is_reviewed(&self, frame_id: u64, revision: u64) -> bool {
         Stream::Frame.rng(self.seed, [frame_id, revision]).f32() < self.reviewed_share
     }
 
     /// The episode's instruction and topic, then words that differ from frame to frame.
     pub(super) fn notes(&self, frame_id: u64, revision: u64, out: &mut String) {
-        let mut rng = Stream::Notes.rng(self.seed, [frame_id, revision]);
         out.clone_from(&self.instruction);
         if self.slip.contains(&frame_id) {
             out.extend([", ", self.object, " slipped"]);
         }
         out.push(',');
-        let frame_words = rng.usize(1..=7);
-        words::append(&mut rng, frame_words, out);
+        self.drawn_words(frame_id, revision).for_each(|word| out.extend([" ", word]));
+    }
+
+    fn drawn_words(&self, frame_id: u64, revision: u64) -> impl Iterator<Item = &'static str> {
+        let mut rng = Stream::Notes.rng(self.seed, [frame_id, revision]);
+        (0..rng.usize(1..=7)).map(move |_| words::draw(&mut rng))
+    }
+
+    /// The words that the notes of all its frames hold.
+    pub fn shared_words(&self) -> impl Iterator<Item = &str> {
+        self.instruction.split([' ', ':']).filter(|word| !word.is_empty())
+    }
+
+    /// The other words of a frame's notes.
+    pub fn frame_words(&self, frame_id: u64, revision: u64) -> impl Iterator<Item = &'static str> {
+        let slipped = self.slip.contains(&frame_id).then_some("slipped");
+        slipped.into_iter().chain(self.drawn_words(frame_id, revision))
     }
 }

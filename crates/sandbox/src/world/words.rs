@@ -56,9 +56,7 @@ pub fn word(rank: usize) -> &'static str {
     &VOCABULARY[rank]
 }
 
-/// Appends random words, each after a space.
-pub(super) fn append(rng: &mut Rng, count: usize, out: &mut String) {
-    for _ in 0..count {
-        out.extend([" ", word(zipf(rng, 0..VOCABULARY_WORDS))]);
-    }
+/// A random word.
+pub(super) fn draw(rng: &mut Rng) -> &'static str {
+    word(zipf(rng, 0..VOCABULARY_WORDS))
 }

@@ -3,8 +3,9 @@
 use lakepin_blocks::{Error, ObjectId, Reads, Result};
 use serde::{Deserialize, Serialize};
 
-use super::floats::subtract;
+use super::floats::{quantise, subtract};
 use super::moments::Spread;
+use super::part::{Cell, Header};
 use super::ranking::Effort;
 use super::rotation::{Rotation, SHRINK, width_for};
 use super::rounds::{CellId, Found, Request};
@@ -73,6 +74,28 @@ impl Request {
 }
 
 impl VectorPart {
+    /// A part that has only the outlines of some `cells`: each one's centroid, radius and number of rows.
+    /// A directory can be made of it, so that one can be measured at a size whose rows would not fit.
+    pub fn without_rows(cells: &[(Vec<f32>, f32, usize)]) -> Self {
+        let dimensions = cells.first().map_or(0, |cell| cell.0.len());
+        let (rotation, width) = (Rotation::new(dimensions), width_for(dimensions));
+        let mut centroids = vec![0.0; width * cells.len()];
+        let mut header = Header { dimensions, centre: vec![0.0; width], ..Header::default() };
+        for (cell, rotated) in cells.iter().zip(centroids.chunks_mut(width)) {
+            rotation.apply(&cell.0, 1.0, rotated);
+            let pairs = header.centre.iter_mut().zip(rotated);
+            pairs.for_each(|(centre, value)| *centre += *value / cells.len() as f32);
+        }
+        let mut bytes = vec![0; width];
+        for ((_, radius, rows), rotated) in cells.iter().zip(centroids.chunks_mut(width)) {
+            subtract(rotated, &header.centre);
+            let step = quantise(rotated, &mut bytes).step;
+            header.cells.push(Cell::new(step, vec![radius * SHRINK as f32; *rows]));
+            header.centroids.extend(&bytes);
+        }
+        Self::new(header)
+    }
+
     /// What its centroids are stored relative to.
     pub fn centre(&self) -> &[f32] {
         &self.header.centre

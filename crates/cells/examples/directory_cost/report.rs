@@ -1,0 +1,151 @@
+//! What each query took and found, and the tables of means.
+
+use std::time::Instant;
+
+use itertools::Itertools;
+use lakepin_cells::{Meter, Stage};
+use lakepin_sandbox::mix::{Kind, MixArgs};
+use lakepin_sandbox::world::World;
+use lakepin_segment::vector::{CellId, Listing};
+use rustix::time::{ClockId, clock_gettime};
+
+/// What a line of 64 bytes takes at best, if it is streamed and if it is scattered and prefetched.
+const LINE_MS: (f64, f64) = (1.7e-6, 6.5e-6);
+const STAGES: usize = Stage::ALL.len();
+
+/// The time of each stage of one query, and the lines that it had to read.
+pub struct Laps {
+    cpu_ms: f64,
+    last: Instant,
+    ms: [f64; STAGES],
+    streamed: [f64; STAGES],
+    scattered: [f64; STAGES],
+}
+
+fn cpu_ms() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}
+
+impl Laps {
+    pub fn start() -> Self {
+        let [ms, streamed, scattered] = [[0.0; STAGES]; 3];
+        Self { cpu_ms: cpu_ms(), last: Instant::now(), ms, streamed, scattered }
+    }
+
+    /// The CPU's clock is too slow to read for each stage, so its time is shared out by the wall's.
+    fn stop(mut self) -> Self {
+        self.cpu_ms = cpu_ms() - self.cpu_ms;
+        let scale = self.cpu_ms / self.ms.iter().sum::<f64>();
+        self.ms.iter_mut().for_each(|ms| *ms *= scale);
+        self
+    }
+
+    fn limit(&self, stage: usize) -> f64 {
+        self.streamed[stage] * LINE_MS.0 + self.scattered[stage] * LINE_MS.1
+    }
+}
+
+impl Meter for Laps {
+    fn lap(&mut self, stage: Stage, streamed_bytes: usize, scattered_lines: usize) {
+        let now = Instant::now();
+        self.ms[stage as usize] +=
+            (now - std::mem::replace(&mut self.last, now)).as_secs_f64() * 1e3;
+        self.streamed[stage as usize] += streamed_bytes as f64 / 64.0;
+        self.scattered[stage as usize] += scattered_lines as f64;
+    }
+}
+
+/// One query's search of all stripes.
+pub struct Outcome {
+    laps: Laps,
+    entries: u64,
+    head: usize,
+    listed: usize,
+    /// The place of each true hit's cell in the list, if it is there.
+    places: Vec<Option<usize>>,
+}
+
+impl Outcome {
+    /// Merges the `listings` as a coordinator does that has asked for so many `cells`.
+    pub fn of(laps: Laps, listings: &[Listing], cells: usize, truth: &[CellId]) -> Self {
+        let laps = laps.stop();
+        let last = |it: &Listing| it.cells.iter().map(|cell| cell.0).fold(f32::MIN, f32::max);
+        let end = listings.iter().filter(|it| !it.is_complete).map(last).fold(f32::MAX, f32::min);
+        let all = listings.iter().flat_map(|it| &it.cells).filter(|cell| cell.0 <= end);
+        let list = all.sorted_by(|a, b| a.0.total_cmp(&b.0)).collect_vec();
+        let head_end = listings.iter().map(|it| it.head_end).fold(f32::MAX, f32::min);
+        Self {
+            laps,
+            entries: listings.iter().map(|it| it.scanned).sum(),
+            head: list.partition_point(|cell| cell.0 <= head_end).max(cells / 4).min(list.len()),
+            listed: list.len(),
+            places: truth.iter().map(|hit| list.iter().position(|cell| cell.1 == *hit)).collect(),
+        }
+    }
+
+    fn recall(&self, cells: usize) -> f64 {
+        let found = self.places.iter().flatten().filter(|place| **place < cells).count();
+        if self.places.is_empty() { 1.0 } else { found as f64 / self.places.len() as f64 }
+    }
+}
+
+type Column = (String, usize, Box<dyn Fn(&Outcome) -> f64>);
+
+fn column(name: &str, digits: usize, of: impl Fn(&Outcome) -> f64 + 'static) -> Column {
+    (name.into(), digits, Box::new(of))
+}
+
+/// Prints the means of each kind and of the mix. A query that asks the segments instead has no outcome:
+/// it counts for no kind, and costs the mix nothing.
+pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
+    let lists = [
+        column("CPU ms", 2, |it| it.laps.cpu_ms),
+        column("limit", 2, |it| (0..STAGES).map(|stage| it.laps.limit(stage)).sum()),
+        column("MB", 1, |it| it.laps.streamed.iter().sum::<f64>() * 64e-6),
+        column("k lines", 0, |it| it.laps.scattered.iter().sum::<f64>() / 1e3),
+        column("k entries", 0, |it| it.entries as f64 / 1e3),
+        column("head", 0, |it| it.head as f64),
+        column("listed", 0, |it| it.listed as f64),
+        column("in 1,024", 3, |it| it.recall(1024)),
+        column("in head", 3, |it| it.recall(it.head)),
+        column("in list", 3, |it| it.recall(it.listed)),
+    ];
+    table(world, outcomes, &lists, 7);
+    let stages = Stage::ALL.into_iter().enumerate().flat_map(|(index, stage)| {
+        let limit = column("limit", 2, move |it| it.laps.limit(index));
+        [column(&format!("{stage:?}"), 2, move |it| it.laps.ms[index]), limit]
+    });
+    table(world, outcomes, &stages.collect_vec(), 2 * STAGES);
+}
+
+/// The first `costs` columns are summed for the mix, and the others averaged.
+fn table(world: &World, outcomes: &[(Kind, Option<Outcome>)], columns: &[Column], costs: usize) {
+    let line = |name: &str, fields: Vec<String>| {
+        let width = |column: &Column| column.0.len().max(5) + 2;
+        let fields =
+            fields.iter().zip(columns).map(|(it, column)| format!("{it:>0$}", width(column)));
+        println!("{name:16}{}", fields.format(""));
+    };
+    let numbers = |values: &[f64]| {
+        values.iter().zip(columns).map(|(value, column)| format!("{value:.0$}", column.1)).collect()
+    };
+    line("", columns.iter().map(|column| column.0.clone()).collect());
+    let (mix, mut sums, mut weights) =
+        (MixArgs { kinds: Vec::new(), query_seed: 0 }, vec![0.0; columns.len()], 0.0);
+    for kind in outcomes.iter().map(|it| it.0).sorted().dedup() {
+        let all = outcomes.iter().filter(|it| it.0 == kind).collect_vec();
+        let own = all.iter().filter_map(|it| it.1.as_ref()).collect_vec();
+        let mean = |column: &Column| {
+            own.iter().map(|it| column.2(it)).sum::<f64>() / own.len().max(1) as f64
+        };
+        let means = columns.iter().map(mean).collect_vec();
+        let weight = mix.share(world, kind) * own.len() as f64 / all.len() as f64;
+        sums.iter_mut().zip(&means).for_each(|(sum, mean)| *sum += weight * mean);
+        weights += weight;
+        line(&kind.to_string(), numbers(&means));
+    }
+    sums[costs..].iter_mut().for_each(|sum| *sum /= weights);
+    line("the mix", numbers(&sums));
+    println!();
+}

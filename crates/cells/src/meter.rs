@@ -1,0 +1,34 @@
+//! Lets a caller see where a search spends its time.
+
+/// A kind of work in a search.
+#[derive(Debug, Clone, Copy)]
+pub enum Stage {
+    /// Finding the entries that may match.
+    Sets,
+    /// Ranking the regions and the groups.
+    Groups,
+    /// Choosing the next groups, and their matching entries.
+    Picking,
+    /// Scoring the entries' first layers.
+    First,
+    /// Scoring both layers of the best.
+    Second,
+    /// Tallying those, and making the list.
+    Odds,
+}
+
+impl Stage {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 6] =
+        [Self::Sets, Self::Groups, Self::Picking, Self::First, Self::Second, Self::Odds];
+}
+
+/// Hears of each piece of a search's work.
+pub trait Meter {
+    /// The work since the last call was of this `stage`, and had to read so much memory.
+    fn lap(&mut self, stage: Stage, streamed_bytes: usize, scattered_lines: usize);
+}
+
+impl Meter for () {
+    fn lap(&mut self, _: Stage, _: usize, _: usize) {}
+}
