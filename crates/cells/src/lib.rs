@@ -10,6 +10,7 @@
 //! It only ever says that a cell *may* match, and the segment then decides each row.
 
 mod codes;
+mod entries;
 mod lanes;
 mod matching;
 mod meter;

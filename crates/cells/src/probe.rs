@@ -40,8 +40,8 @@ impl Picks {
         let mut start = codes.start;
         while start < codes.end {
             let (place, shift) = (start as usize / 64, start % 64);
-            let two = u128::from(words[place])
-                | u128::from(words[(place + 1).min(words.len() - 1)]) << 64;
+            let at = |place: usize| u128::from(words.get(place).copied().unwrap_or(0));
+            let two = at(place) | at(place + 1) << 64;
             let mut word = (two >> shift) as u64 & !u64::MAX.unbounded_shl(codes.end - start);
             let end = self.len() + word.count_ones() as usize;
             loop {

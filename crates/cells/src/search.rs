@@ -84,11 +84,7 @@ impl Stripe<'_> {
         let cell_rows = self.tree.habits.cell_rows;
         let matches = |it: &Member| it.shard.matches(reads, search, it.indexes, cell_rows);
         let matches = all(self.members.iter().map(matches))?;
-        meter.lap(
-            Stage::Sets,
-            matches.iter().flat_map(|it| it.words.as_deref()).map(size_of_val).sum(),
-            0,
-        );
+        meter.lap(Stage::Sets, matches.iter().flat_map(Matches::words).map(size_of_val).sum(), 0);
         self.scan(search, &matches, meter)
     }
 
@@ -317,7 +313,7 @@ impl<'a> Scan<'a> {
             let own = &from[..from.partition_point(|group| group - first + 1 < starts.len())];
             for some in own.chunks(GROUPS_A_LOT) {
                 let groups = Groups { starts, scores: &self.scores[first..], chosen: some, first };
-                pick(groups, matches.words.as_deref(), &mut self.picks);
+                pick(groups, matches.words(), &mut self.picks);
                 if self.picks.len() >= LOT {
                     self.score(member);
                 }
@@ -334,7 +330,9 @@ impl<'a> Scan<'a> {
             let (first, starts, mut group) = (self.first_group(member), &member.shard.starts, 0);
             let entries = member.shard.entries();
             for place in 0..entries.div_ceil(64) as usize {
-                let matching = matches.words.as_ref().map_or(u64::MAX, |words| words[place]);
+                let matching = matches
+                    .words()
+                    .map_or(u64::MAX, |words| words.get(place).copied().unwrap_or(0));
                 let own = ones(matching & word(member, place)).map(|bit| (64 * place + bit) as u32);
                 for entry in own.take_while(|entry| *entry < entries) {
                     while starts[group + 1] <= entry {

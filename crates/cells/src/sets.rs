@@ -25,7 +25,7 @@ pub enum Name {
 }
 
 /// What a set of the dictionary holds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub enum Kind {
     /// The cells that hold a term.
     Term,
@@ -79,16 +79,6 @@ impl<'a> Stored<'a> {
             [BITMAP, words @ ..] => Ok((Self::Bitmap(words.as_chunks().0), rows)),
             [GAPS, gaps @ ..] => Ok((Self::Gaps(gaps.as_chunks().0), rows)),
             _ => Err(Error::corrupt("a set of entries is of no known kind")),
-        }
-    }
-
-    /// How many entries it has, or a few more.
-    pub fn len(self) -> u32 {
-        match self {
-            Self::Bitmap(words) => {
-                words.iter().map(|it| u64::from_le_bytes(*it).count_ones()).sum()
-            }
-            Self::Gaps(gaps) => gaps.len() as u32,
         }
     }
 
