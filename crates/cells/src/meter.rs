@@ -25,10 +25,11 @@ impl Stage {
 
 /// Hears of each piece of a search's work.
 pub trait Meter {
-    /// The work since the last call was of this `stage`, and had to read so much memory.
-    fn lap(&mut self, stage: Stage, streamed_bytes: usize, scattered_lines: usize);
+    /// The work since the last call was of this `stage`. It had to read so much `memory`: bytes that
+    /// follow one another, and scattered lines.
+    fn lap(&mut self, stage: Stage, memory: &dyn Fn() -> (usize, usize));
 }
 
 impl Meter for () {
-    fn lap(&mut self, _: Stage, _: usize, _: usize) {}
+    fn lap(&mut self, _: Stage, _: &dyn Fn() -> (usize, usize)) {}
 }

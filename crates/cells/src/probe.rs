@@ -3,85 +3,52 @@
 //! A *score* is a squared distance, or under dot a negative inner product. A point with a radius is
 //! *hoped* to hold something that leans to the query, and hopes rank groups and entries.
 
-use std::ops::Range;
+use lakepin_segment::vector::kernels::{add_bytes, dot, quantise_to};
 
-use itertools::izip;
-use lakepin_segment::vector::kernels::{Rows, add_bytes, dot, masked_sums, quantise_to};
+use crate::lanes::LANES;
 
-use crate::codes::{First, SECOND_WEIGHT, Second, end_of};
-
-/// Both layers are scored this many codes at a time.
-const CHUNK: usize = 32;
-
-/// Codes to be scored, each with its parent's score.
-#[derive(Default)]
-pub struct Picks {
-    pub codes: Vec<u32>,
-    pub parents: Vec<f32>,
+/// A query that is ready to score codes. Under dot it has length 1, and its part along the table's centre
+/// is kept apart.
+pub struct Probe {
+    /// The query, and then what its rounding left, where that matters.
+    pub passes: Vec<Pass>,
+    pub squared_length: f32,
+    pub terms: Terms,
+    #[cfg(target_arch = "x86_64")]
+    pub tables: std::cell::OnceCell<Option<Vec<crate::lanes::avx512::Tables>>>,
 }
 
-impl Picks {
-    #[inline]
-    pub fn push(&mut self, code: u32, parent: f32) {
-        self.codes.push(code);
-        self.parents.push(parent);
-    }
+/// A vector that is rounded to seven bits, so that a sum of four values fits a byte.
+pub struct Pass {
+    pub bytes: Vec<i8>,
+    pub step: f32,
+    squared_length: f32,
+    sum: i32,
+    /// What a sum of its bytes under a code's signs adds to a score, for each unit of the code's factor.
+    weight: f32,
+}
 
-    pub fn extend(&mut self, codes: Range<u32>, parent: f32) {
-        self.codes.extend(codes);
-        self.parents.resize(self.codes.len(), parent);
-    }
-
-    /// Adds those of `codes` whose bits are set in `words`.
-    ///
-    /// How many a word has is too random to branch on, so it always writes four.
-    #[inline(always)]
-    pub fn extend_among(&mut self, words: &[u64], codes: Range<u32>, parent: f32) {
-        let mut start = codes.start;
-        while start < codes.end {
-            let (place, shift) = (start as usize / 64, start % 64);
-            let at = |place: usize| u128::from(words.get(place).copied().unwrap_or(0));
-            let two = at(place) | at(place + 1) << 64;
-            let mut word = (two >> shift) as u64 & !u64::MAX.unbounded_shl(codes.end - start);
-            let end = self.len() + word.count_ones() as usize;
-            loop {
-                self.codes.extend(std::array::from_fn::<_, 4, _>(|_| {
-                    let bit = word.trailing_zeros();
-                    word &= word.wrapping_sub(1);
-                    start + bit
-                }));
-                self.parents.extend([parent; 4]);
-                if word == 0 {
-                    break;
-                }
-            }
-            self.codes.truncate(end);
-            self.parents.truncate(end);
-            start += 64;
+impl Pass {
+    fn new(vector: &[f32], is_dot: bool) -> Self {
+        let mut bytes = vec![0; vector.len()];
+        let rounded = quantise_to(63.0, vector, &mut bytes);
+        Self {
+            bytes,
+            step: rounded.step,
+            squared_length: rounded.sum_of_squares as f32 * rounded.step * rounded.step,
+            sum: rounded.sum,
+            weight: rounded.step * if is_dot { -1.0 } else { -2.0 },
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.codes.len()
+    /// Adds its part to some codes' `sums`, given the sums of its bytes at their `set_bits`.
+    #[inline(always)]
+    pub fn add(&self, set_bits: [i32; LANES], sums: &mut [f32; LANES]) {
+        for lane in 0..LANES {
+            sums[lane] +=
+                self.weight * set_bits[lane].wrapping_mul(2).wrapping_sub(self.sum) as f32;
+        }
     }
-
-    pub fn clear(&mut self) {
-        self.codes.clear();
-        self.parents.clear();
-    }
-}
-
-/// A query, rounded to seven bits, so that a sum of four values fits a byte. Under dot it has length 1, and its part along the table's centre is
-/// kept apart.
-pub struct Probe {
-    pub bytes: Vec<i8>,
-    pub step: f32,
-    pub squared_length: f32,
-    pub terms: Terms,
-    /// What the rounding left, where that matters. Scores then take a pass for each.
-    pub rest: Option<Box<Probe>>,
-    #[cfg(target_arch = "x86_64")]
-    pub tables: std::cell::OnceCell<Option<crate::lanes::avx512::Tables>>,
 }
 
 /// What turns a code's sum into its score and its hope.
@@ -89,19 +56,12 @@ pub struct Probe {
 pub struct Terms {
     pub is_dot: bool,
     pub of_bias: f32,
-    of_sum: f32,
-    sum_of_all: i32,
 }
 
 impl Terms {
     #[inline(always)]
-    pub fn score(self, parent: f32, bias: f32, factor: f32, signed_sum: f32) -> f32 {
-        parent + self.of_bias * bias + self.of_sum * factor * signed_sum
-    }
-
-    #[inline(always)]
-    pub fn signed(self, sum: i32) -> f32 {
-        sum.wrapping_mul(2).wrapping_sub(self.sum_of_all) as f32
+    pub fn score(self, parent: f32, bias: f32, factor: f32, sum: f32) -> f32 {
+        parent + self.of_bias * bias + factor * sum
     }
 
     /// The score of what lies at `radius` from a point of `score`, and leans to the query with this
@@ -115,6 +75,7 @@ impl Terms {
     }
 
     /// A hope as a length.
+    #[inline(always)]
     pub fn key(self, hope: f32) -> f32 {
         if self.is_dot { hope } else { hope.abs().sqrt().copysign(hope) }
     }
@@ -133,20 +94,11 @@ impl Probe {
         if let Some((axis, along)) = axis.zip(along) {
             rest.iter_mut().zip(axis).for_each(|(value, axis)| *value -= along * axis);
         }
-        let mut bytes = vec![0; point.len()];
-        let rounded = quantise_to(63.0, &rest, &mut bytes);
-        let terms = Terms {
-            is_dot: axis.is_some(),
-            of_bias: along.unwrap_or(1.0),
-            of_sum: rounded.step * if axis.is_some() { -1.0 } else { -2.0 },
-            sum_of_all: rounded.sum,
-        };
+        let pass = Pass::new(&rest, axis.is_some());
         Self {
-            bytes,
-            step: rounded.step,
-            squared_length: rounded.sum_of_squares as f32 * rounded.step * rounded.step,
-            terms,
-            rest: None,
+            squared_length: pass.squared_length,
+            passes: vec![pass],
+            terms: Terms { is_dot: axis.is_some(), of_bias: along.unwrap_or(1.0) },
             #[cfg(target_arch = "x86_64")]
             tables: Default::default(),
         }
@@ -154,49 +106,15 @@ impl Probe {
 
     /// The square of how far the rounding has moved it, about.
     pub fn squared_error(&self) -> f32 {
-        self.step * self.step * self.bytes.len() as f32 / 12.0
+        self.passes[0].step.powi(2) * self.passes[0].bytes.len() as f32 / 12.0
     }
 
     /// The probe for distances from `point`, with what its rounding left.
-    pub fn with_rest(mut self, point: &[f32]) -> Self {
-        let mut left = point.to_vec();
-        add_bytes(&mut left, &self.bytes, -self.step);
-        let mut rest = Self::new(&left, None);
-        rest.terms.of_bias = 0.0;
-        (self.squared_length, self.rest) = (dot(point, point) as f32, Some(rest.into()));
-        self
-    }
-
-    /// Itself, and then any rest.
-    pub fn passes(&self) -> impl Iterator<Item = &Self> {
-        [self].into_iter().chain(self.rest.as_deref())
-    }
-
-    /// Scores `picks` by both layers. `visit` gets each with its score and its radius.
-    #[inline]
-    pub fn score_both(
-        &self,
-        layers: [Rows; 2],
-        picks: &Picks,
-        mut visit: impl FnMut(Second, f32, f32),
-    ) {
-        let (mut sums, mut scores) = ([[0; CHUNK]; 2], [0.0; CHUNK]);
-        let end = |code: u32| end_of::<Second>(layers[1].get(code));
-        for (some, parents) in picks.codes.chunks(CHUNK).zip(picks.parents.chunks(CHUNK)) {
-            scores[..some.len()].copy_from_slice(parents);
-            for Self { bytes, terms, .. } in self.passes() {
-                for (layer, sums) in layers.iter().zip(&mut sums) {
-                    masked_sums(bytes, *layer, some, &mut sums[..some.len()]);
-                }
-                for (&code, score, &coarse, &fine) in izip!(some, &mut scores, &sums[0], &sums[1]) {
-                    let sum = terms.signed(coarse) + SECOND_WEIGHT * terms.signed(fine);
-                    *score = terms.score(*score, end(code).bias, end(code).factor, sum);
-                }
-            }
-            for (&code, score) in some.iter().zip(scores) {
-                visit(end(code), score, end_of::<First>(layers[0].get(code)).radius());
-            }
-        }
+    pub fn with_rest(point: &[f32]) -> Self {
+        let (mut probe, mut left) = (Self::new(point, None), point.to_vec());
+        add_bytes(&mut left, &probe.passes[0].bytes, -probe.passes[0].step);
+        probe.passes.push(Pass::new(&left, false));
+        Self { squared_length: dot(point, point) as f32, ..probe }
     }
 }
 

@@ -10,8 +10,9 @@ use lakepin_segment::vector::{Effort, Metric, Spread};
 use serde::{Deserialize, Serialize};
 
 use crate::codes::{Anchor, First, code_bytes};
-use crate::lanes::{self, Aim};
-use crate::probe::{Picks, Probe};
+use crate::lanes::{LANES, Lanes, with_lanes};
+use crate::picks::{Picks, Scored};
+use crate::probe::Probe;
 
 /// A point looks for its group in so many regions.
 const PROBED_REGIONS: usize = 12;
@@ -60,7 +61,7 @@ impl Points {
     pub fn products(&self, probe: &Probe) -> Vec<f32> {
         let (picks, mut sums) = ((0..self.len() as u32).collect_vec(), vec![0; self.len()]);
         let mut products = vec![0.0; self.len()];
-        for pass in probe.passes() {
+        for pass in &probe.passes {
             byte_products(&pass.bytes, self.rows(), &picks, &mut sums);
             for (product, sum, step) in izip!(&mut products, &sums, &self.steps) {
                 *product += *sum as f32 * step * pass.step;
@@ -84,7 +85,7 @@ impl Points {
         let (probe, distances) = measured(Probe::new(point, None));
         let least = probe.squared_error() / HARMLESS_ROUNDING;
         match distances.iter().any(|distance| *distance < least) {
-            true => measured(probe.with_rest(point)),
+            true => measured(Probe::with_rest(point)),
             false => (probe, distances),
         }
     }
@@ -200,8 +201,9 @@ impl Groups {
     }
 
     /// All groups of a `stripe`, given the `scores` of the regions.
+    #[inline(always)]
     pub fn picks(&self, stripe: u32, scores: &[f32]) -> Picks {
-        let mut picks = Picks::default();
+        let mut picks = Picks::with_capacity(self.of_stripe(stripe).len());
         for (region, score) in scores.iter().enumerate() {
             picks.extend(self.of_region(stripe as usize, region), *score);
         }
@@ -218,14 +220,20 @@ impl Groups {
             (0..self.stripes()).for_each(|it| picks.extend(self.of_region(it, region), distance));
         }
         let mut best = (f32::INFINITY, 0);
-        let aim = Aim { cosine: 0.0, bound: f32::INFINITY };
-        lanes::score(&probe, self.codes(false), &picks, aim, |first, scored| {
-            for (&distance, &group) in izip!(&scored.scores, &picks.codes[first..]) {
-                if distance < best.0 {
-                    best = (distance, group);
+        with_lanes!(&probe, |lanes| picks.score(
+            lanes,
+            probe.terms,
+            self.codes(false),
+            #[inline(always)]
+            |Scored { codes, scores, .. }| {
+                if lanes.at_most(scores, best.0) != 0 {
+                    for lane in 0..LANES {
+                        best =
+                            if scores[lane] < best.0 { (scores[lane], codes[lane]) } else { best };
+                    }
                 }
-            }
-        });
+            },
+        ));
         best
     }
 

@@ -16,6 +16,7 @@ const STAGES: usize = Stage::ALL.len();
 /// The time of each stage of one query, and the lines that it had to read.
 pub struct Laps {
     cpu_ms: f64,
+    start: Instant,
     last: Instant,
     ms: [f64; STAGES],
     streamed: [f64; STAGES],
@@ -30,15 +31,21 @@ fn cpu_ms() -> f64 {
 impl Laps {
     pub fn start() -> Self {
         let [ms, streamed, scattered] = [[0.0; STAGES]; 3];
-        Self { cpu_ms: cpu_ms(), last: Instant::now(), ms, streamed, scattered }
+        Self {
+            cpu_ms: cpu_ms(),
+            start: Instant::now(),
+            last: Instant::now(),
+            ms,
+            streamed,
+            scattered,
+        }
     }
 
-    /// The CPU's clock is too slow to read for each stage, so its time is shared out by the wall's.
+    /// The CPU's clock is too slow to read for each stage, so each gets its share of the wall's time.
     fn stop(mut self) -> Self {
-        self.cpu_ms = cpu_ms() - self.cpu_ms;
-        let scale = self.cpu_ms / self.ms.iter().sum::<f64>();
-        self.ms.iter_mut().for_each(|ms| *ms *= scale);
-        self
+        let running = (cpu_ms() - self.cpu_ms) / (self.start.elapsed().as_secs_f64() * 1e3);
+        self.ms.iter_mut().for_each(|ms| *ms *= running);
+        Self { cpu_ms: self.ms.iter().sum(), ..self }
     }
 
     fn limit(&self, stage: usize) -> f64 {
@@ -47,12 +54,12 @@ impl Laps {
 }
 
 impl Meter for Laps {
-    fn lap(&mut self, stage: Stage, streamed_bytes: usize, scattered_lines: usize) {
-        let now = Instant::now();
-        self.ms[stage as usize] +=
-            (now - std::mem::replace(&mut self.last, now)).as_secs_f64() * 1e3;
+    fn lap(&mut self, stage: Stage, memory: &dyn Fn() -> (usize, usize)) {
+        self.ms[stage as usize] += self.last.elapsed().as_secs_f64() * 1e3;
+        let (streamed_bytes, scattered_lines) = memory();
         self.streamed[stage as usize] += streamed_bytes as f64 / 64.0;
         self.scattered[stage as usize] += scattered_lines as f64;
+        self.last = Instant::now();
     }
 }
 

@@ -1,0 +1,185 @@
+//! The lanes of a processor with AVX-512. It looks up the sums of four signs at a time in tables.
+
+use std::arch::x86_64::*;
+
+use bytemuck::{Pod, cast};
+use lakepin_segment::vector::kernels::Rows;
+
+use super::{LANES, Lanes, Read};
+use crate::probe::Probe;
+
+/// For each four values of a query, their sum under each of the 16 patterns of bits.
+pub struct Tables {
+    /// By 32-bit word of a code: the tables of its bytes' low halves, and of their high halves.
+    words: Vec<[__m512i; 2]>,
+    /// What was added to all of them together, so that none is negative.
+    lift: i32,
+}
+
+impl Tables {
+    /// No value of `query` is beyond ±63.
+    #[target_feature(enable = "avx512bw,avx512vbmi")]
+    fn of(query: &[i8]) -> Self {
+        const PATTERNS: [u64; 4] = [0xAAAA, 0xCCCC, 0xF0F0, 0xFF00];
+        let half = |values: &[i8; 32], half: usize| {
+            let values = _mm512_castsi256_si512(cast(*values));
+            (0..4).fold(_mm512_setzero_si512(), |sums, bit| {
+                let places: [u8; 64] =
+                    std::array::from_fn(|at| (at / 16 * 8 + 4 * half + bit) as u8);
+                let value = _mm512_permutexvar_epi8(cast(places), values);
+                let lifted = _mm512_sub_epi8(sums, _mm512_min_epi8(value, _mm512_setzero_si512()));
+                _mm512_mask_add_epi8(lifted, PATTERNS[bit] * 0x0001_0001_0001_0001, lifted, value)
+            })
+        };
+        let words = query.as_chunks().0.iter().map(|values| [half(values, 0), half(values, 1)]);
+        Self { words: words.collect(), lift: query.iter().map(|it| -i32::from(*it).min(0)).sum() }
+    }
+}
+
+/// There is one only if the processor has every feature that [`Wide::enter`] is compiled for, which
+/// makes the instructions in this file safe.
+#[derive(Clone, Copy)]
+pub struct Wide<'a> {
+    probe: &'a Probe,
+    /// For each of its passes.
+    tables: &'a [Tables],
+}
+
+impl<'a> Wide<'a> {
+    pub fn of(probe: &'a Probe) -> Option<Self> {
+        let tables = probe.tables.get_or_init(|| {
+            let is_able = is_x86_feature_detected!("avx512bw")
+                && is_x86_feature_detected!("avx512vl")
+                && is_x86_feature_detected!("avx512vbmi")
+                && is_x86_feature_detected!("avx512vbmi2")
+                && is_x86_feature_detected!("avx512vnni")
+                && is_x86_feature_detected!("bmi2")
+                && is_x86_feature_detected!("popcnt");
+            // SAFETY: the processor has the features that the function is compiled for.
+            is_able
+                .then(|| probe.passes.iter().map(|it| unsafe { Tables::of(&it.bytes) }).collect())
+        });
+        Some(Self { probe, tables: tables.as_deref()? })
+    }
+
+    #[inline(always)]
+    pub fn enter<T>(self, body: impl FnOnce() -> T) -> T {
+        #[target_feature(
+            enable = "avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,bmi2,popcnt"
+        )]
+        fn enter<T>(body: impl FnOnce() -> T) -> T {
+            body()
+        }
+        // SAFETY: see the type.
+        unsafe { enter(body) }
+    }
+}
+
+impl Lanes for Wide<'_> {
+    #[inline(always)]
+    fn read(self, codes: Rows, picks: &[u32; LANES]) -> Read {
+        let words = self.tables[0].words.len();
+        let last = codes.bytes.len().checked_sub(codes.stride);
+        let last =
+            last.filter(|_| codes.stride >= 4 * words + 8 && words >= 2).expect("whole codes");
+        // SAFETY: see the type. Each start is at most that of the last code. Words come in pairs, so the
+        // 16 bytes from any fourth word on are within the code, and so are its last 16.
+        unsafe {
+            let starts = starts(picks, codes.stride, last);
+            let mut sums = [0.0; LANES];
+            for (pass, tables) in self.probe.passes.iter().zip(self.tables) {
+                let mut totals = [_mm512_set1_epi32(-tables.lift), _mm512_setzero_si512()];
+                let (quads, pair) = tables.words.as_chunks::<4>();
+                for (index, quad) in quads.iter().enumerate() {
+                    let words = transposed(codes.bytes.as_ptr().add(16 * index), &starts);
+                    for word in 0..4 {
+                        add_word(&mut totals, words[word], &quad[word]);
+                    }
+                }
+                if let [first, second] = pair {
+                    let words = transposed(codes.bytes.as_ptr().add(16 * quads.len()), &starts);
+                    add_word(&mut totals, words[0], first);
+                    add_word(&mut totals, words[1], second);
+                }
+                pass.add(cast(_mm512_add_epi32(totals[0], totals[1])), &mut sums);
+            }
+            Read {
+                sums,
+                ends: cast(transposed(codes.bytes.as_ptr().add(codes.stride - 16), &starts)),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn at_most(self, values: [f32; LANES], bound: f32) -> u16 {
+        // SAFETY: see the type.
+        unsafe { _mm512_cmp_ps_mask::<_CMP_LE_OQ>(cast(values), _mm512_set1_ps(bound)) }
+    }
+
+    #[inline(always)]
+    fn kept<T: Pod>(self, values: [T; LANES], mask: u16) -> [T; LANES] {
+        // SAFETY: see the type.
+        cast(unsafe { _mm512_mask_compress_epi32(cast(values), mask, cast(values)) })
+    }
+
+    #[inline(always)]
+    fn places(self, word: u64) -> [u8; 64] {
+        const PLACES: [u8; 64] = {
+            let (mut places, mut place) = ([0; 64], 0);
+            while place < 64 {
+                (places[place], place) = (place as u8, place + 1);
+            }
+            places
+        };
+        // SAFETY: see the type.
+        cast(unsafe { _mm512_mask_compress_epi8(cast(PLACES), word, cast(PLACES)) })
+    }
+}
+
+/// Where each of the `picks` starts, but not beyond `last`.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn starts(picks: &[u32; LANES], stride: usize, last: usize) -> [usize; LANES] {
+    let (stride, last) = (_mm512_set1_epi64(stride as i64), _mm512_set1_epi64(last as i64));
+    let [low, high]: [__m256i; 2] = cast(*picks);
+    let low = _mm512_min_epu64(_mm512_mul_epu32(_mm512_cvtepu32_epi64(low), stride), last);
+    let high = _mm512_min_epu64(_mm512_mul_epu32(_mm512_cvtepu32_epi64(high), stride), last);
+    // Taking them out of the registers one by one would cost more than reading them from memory.
+    std::hint::black_box(cast([low, high]))
+}
+
+/// The four words at each of 16 `starts` from `base`, one word of all of them to a register.
+///
+/// # Safety
+/// There are 16 bytes at each.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+unsafe fn transposed(base: *const u8, starts: &[usize; LANES]) -> [__m512i; 4] {
+    // SAFETY: the caller's promise.
+    let words = |lane: usize| unsafe { _mm_loadu_si128(base.add(starts[lane]).cast()) };
+    let row = |at: usize| {
+        let row = _mm512_inserti32x4::<1>(_mm512_castsi128_si512(words(at)), words(4 + at));
+        _mm512_inserti32x4::<3>(_mm512_inserti32x4::<2>(row, words(8 + at)), words(12 + at))
+    };
+    let (a, b, c, d) = (row(0), row(1), row(2), row(3));
+    let low = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
+    let high = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
+    [
+        _mm512_unpacklo_epi64(low[0], low[1]),
+        _mm512_unpackhi_epi64(low[0], low[1]),
+        _mm512_unpacklo_epi64(high[0], high[1]),
+        _mm512_unpackhi_epi64(high[0], high[1]),
+    ]
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi,avx512vnni")]
+fn add_word(totals: &mut [__m512i; 2], word: __m512i, tables: &[__m512i; 2]) {
+    for (half, bits) in [word, _mm512_srli_epi16::<4>(word)].into_iter().enumerate() {
+        // Each byte's low four bits, and which of the word's four tables they look into.
+        let (low, table) = (_mm512_set1_epi8(15), _mm512_set1_epi32(0x3020_1000));
+        let places = _mm512_ternarylogic_epi32::<0xEA>(bits, low, table);
+        let values = _mm512_permutexvar_epi8(places, tables[half]);
+        totals[half] = _mm512_dpbusd_epi32(totals[half], values, _mm512_set1_epi8(1));
+    }
+}

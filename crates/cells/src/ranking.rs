@@ -1,0 +1,111 @@
+//! The groups of one stripe, ranked for a query and handed out best first.
+
+use itertools::Itertools;
+use lakepin_segment::vector::kernels::dot;
+
+use crate::lanes::{LANES, Lanes, append, each, with_lanes};
+use crate::picks::Scored;
+use crate::probe::Probe;
+use crate::tree::{Tree, direction};
+
+/// A group's best member is hoped to lean to the query by so many deviations.
+const GROUP_LEAN: f32 = 2.5;
+/// The hope at which a share of the groups ends comes from a sample of about so many.
+const SAMPLED_GROUPS: usize = 1024;
+
+pub struct Ranking {
+    pub probe: Probe,
+    /// What a key of zero stands for, as segments measure keys.
+    pub origin: f64,
+    /// The deviation of the cosine between a row's residual and the way to the query.
+    pub lean: f32,
+    /// The score and the hope of each group. The hopes fill their last lanes with NaN.
+    pub scores: Vec<f32>,
+    hopes: Vec<f32>,
+    /// Some hopes, of which the first `sorted` are the least.
+    sample: Vec<f32>,
+    sorted: usize,
+    /// All groups up to this hope have been handed out.
+    reached: f32,
+}
+
+impl Ranking {
+    /// The groups of a `stripe` for a `rotated` query.
+    pub fn new(tree: &Tree, stripe: u32, rotated: Vec<f32>) -> Self {
+        let (point, origin) = match tree.space.axis {
+            Some(_) => {
+                let point = direction(&rotated);
+                let origin = -dot(&point, &tree.space.centre);
+                (point, origin)
+            }
+            None => (tree.space.point(rotated), 0.0),
+        };
+        let (probe, regions) = tree.probe(&point);
+        let (lean, terms) = (lean(tree, point, &regions), probe.terms);
+        let room = tree.groups.of_stripe(stripe).len() + LANES;
+        let [mut scores, mut hopes] = [(); 2].map(|()| Vec::with_capacity(room));
+        let cosine = (GROUP_LEAN * lean).min(1.0);
+        with_lanes!(&probe, |lanes| tree.groups.picks(stripe, &regions).score(
+            lanes,
+            terms,
+            tree.groups.codes(terms.is_dot),
+            #[inline(always)]
+            |Scored { scores: own, radii, count, .. }| {
+                append(&mut scores, own, count);
+                append(&mut hopes, each(|it| terms.hope(own[it], radii[it], cosine)), count);
+            },
+        ));
+        let sample = hopes.iter().copied().step_by(hopes.len() / SAMPLED_GROUPS + 1).collect();
+        hopes.resize(hopes.len().next_multiple_of(LANES), f32::NAN);
+        Self { probe, origin, lean, scores, hopes, sample, sorted: 0, reached: f32::NEG_INFINITY }
+    }
+
+    /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.
+    pub fn up_to(&mut self, share: f32) -> Vec<u32> {
+        let rank = ((share * self.sample.len() as f32) as usize).max(self.sorted);
+        let bound =
+            match self.sample.get_mut(self.sorted..).filter(|it| rank - self.sorted < it.len()) {
+                Some(rest) => *rest.select_nth_unstable_by(rank - self.sorted, f32::total_cmp).1,
+                None => f32::INFINITY,
+            };
+        let (reached, mut groups) = (self.reached, Vec::new());
+        with_lanes!(&self.probe, |lanes| {
+            for (first, hopes) in (0..).step_by(LANES).zip(self.hopes.as_chunks().0) {
+                let mask = lanes.at_most(*hopes, bound) & !lanes.at_most(*hopes, reached);
+                let numbers = lanes.kept(each(|lane| first + lane as u32), mask);
+                append(&mut groups, numbers, mask.count_ones() as usize);
+            }
+        });
+        (self.reached, self.sorted) = (bound.max(reached), rank);
+        groups
+    }
+
+    pub fn is_left(&self, group: usize) -> bool {
+        self.hopes[group] > self.reached
+    }
+
+    /// Hands out all that are left, without naming them.
+    pub fn end(&mut self) {
+        self.reached = f32::INFINITY;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.reached == f32::INFINITY
+    }
+}
+
+/// The deviation of the cosine between a row's residual and the way from its cell to `point`. Rows
+/// spread more along some axes than along others, so it differs from query to query.
+fn lean(tree: &Tree, mut point: Vec<f32>, region_scores: &[f32]) -> f32 {
+    if tree.space.axis.is_none() {
+        let nearest = region_scores.iter().position_min_by(|a, b| a.total_cmp(b)).unwrap_or(0);
+        point
+            .iter_mut()
+            .zip(tree.groups.regions.get(nearest))
+            .for_each(|(value, region)| *value -= region);
+    }
+    let cosines = tree.habits.residuals.products(&Probe::new(&direction(&point), None));
+    let variance =
+        cosines.iter().map(|cosine| cosine * cosine).sum::<f32>() / cosines.len().max(1) as f32;
+    variance.max((tree.dimensions as f32).recip() / 4.0).sqrt()
+}

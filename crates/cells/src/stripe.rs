@@ -1,0 +1,85 @@
+//! What one node searches together.
+
+use lakepin_blocks::{Error, Reads, Result, all};
+use lakepin_segment::vector::Listing;
+
+use crate::matching::{CellSearch, Matches};
+use crate::meter::{Meter, Stage};
+use crate::search;
+use crate::shard::Shard;
+use crate::tree::Tree;
+
+/// A shard, as one query sees it.
+pub struct Member<'a> {
+    /// The shard.
+    pub shard: &'a Shard,
+    /// By its number for a segment: the index in the version, if the query asks about that segment.
+    pub indexes: &'a [Option<u32>],
+}
+
+/// What one node searches together.
+pub struct Stripe<'a> {
+    /// The tree.
+    pub tree: &'a Tree,
+    /// Which of its stripes this is.
+    pub number: u32,
+    /// The shards of that stripe.
+    pub members: Vec<Member<'a>>,
+}
+
+impl Stripe<'_> {
+    /// Lists the best cells that may match. Takes one wave at most.
+    pub fn list(&self, reads: &Reads, search: &CellSearch) -> Result<Listing> {
+        self.list_metered(reads, search, &mut ())
+    }
+
+    /// The same, of which a `meter` hears.
+    pub fn list_metered(
+        &self,
+        reads: &Reads,
+        search: &CellSearch,
+        meter: &mut dyn Meter,
+    ) -> Result<Listing> {
+        let cell_rows = self.tree.habits.cell_rows;
+        let matches = |it: &Member| it.shard.matches(reads, search, it.indexes, cell_rows);
+        let matches = all(self.members.iter().map(matches))?;
+        let bytes = || matches.iter().flat_map(Matches::words).map(size_of_val).sum();
+        meter.lap(Stage::Sets, &|| (bytes(), 0));
+        self.scan(search, &matches, meter)
+    }
+
+    /// The same, given each member's `matches`.
+    pub fn list_among(&self, search: &CellSearch, matches: &[Matches]) -> Result<Listing> {
+        self.scan(search, matches, &mut ())
+    }
+
+    fn scan(
+        &self,
+        search: &CellSearch,
+        matches: &[Matches],
+        meter: &mut dyn Meter,
+    ) -> Result<Listing> {
+        self.check(search)?;
+        Ok(search::list(self, search, matches, meter))
+    }
+
+    /// Where a `member`'s groups start among its own.
+    pub(crate) fn first_group(&self, member: &Member) -> u32 {
+        member.shard.groups().start - self.tree.groups.of_stripe(self.number).start
+    }
+
+    fn check(&self, search: &CellSearch) -> Result<()> {
+        let Self { tree, number, members } = self;
+        let fits = |Member { shard, indexes }: &Member| {
+            let (all, own) = (tree.groups.of_stripe(*number), shard.groups());
+            (shard.header.width, shard.segments().len()) == (tree.space.width(), indexes.len())
+                && all.start <= own.start
+                && own.end <= all.end
+        };
+        let is_whole = *number < tree.stripes && members.iter().all(fits);
+        match is_whole && search.request.query.values.len() == tree.dimensions {
+            true => Ok(()),
+            false => Err(Error::corrupt("a stripe's shards or its query do not fit its tree")),
+        }
+    }
+}
