@@ -20,6 +20,8 @@ const LEAST_GROUPS: f32 = 12.0;
 const LEAST_ENTRIES_A_CELL: usize = 16;
 /// The later half of the work may have found these shares: of the expected hits, and of the best cells.
 const LATE_SHARES: (f32, f32) = (0.025, 0.03);
+/// Groups say less of a query that is far from all, so its hits thin out slowly. It gets this much of those.
+const ODD_LATE_SHARE: f32 = 0.25;
 /// Those best cells are one for so many that must be listed.
 const LISTED_A_WITNESS: f32 = 4.0;
 /// The shares of the expected hits that may lie behind the list, and behind its head.
@@ -151,22 +153,29 @@ impl<'a> Scan<'a> {
         self.sieve.found.len() >= self.least_cells()
             && self.tally.as_ref().is_some_and(|tally| {
                 let witnesses = self.asked_cells() as f32 / LISTED_A_WITNESS;
-                tally.late_hits() <= LATE_SHARES.0 && tally.late_among(witnesses) <= LATE_SHARES.1
+                let is_within = |share: f32| {
+                    tally.late_hits() <= share * LATE_SHARES.0
+                        && tally.late_among(witnesses) <= share * LATE_SHARES.1
+                };
+                is_within(ODD_LATE_SHARE) || is_within(1.0) && !self.is_odd()
             })
+    }
+
+    /// Whether the query lies further from every group than an outlier does from its own.
+    fn is_odd(&self) -> bool {
+        let odd = self.stripe.tree.habits.outlying_offset + self.usual_radius().powi(2);
+        !self.ranking.probe.terms.is_dot && self.ranking.scores.iter().all(|score| *score > odd)
     }
 
     /// Whether the query is an outlier itself, or the best rows are weak. Its hits may then be rows
     /// that are odd in the same way, in any group.
     fn is_far(&self) -> bool {
         let (tree, request, ranking) = (self.stripe.tree, &self.search.request, &self.ranking);
-        let odd = tree.habits.outlying_offset + self.usual_radius().powi(2);
-        let is_odd = || ranking.scores.iter().all(|score| *score > odd);
         let is_weak = |tally: &Tally| {
             let cut = self.score_key(tally.cut);
             tree.habits.spread.is_weak(request.metric, cut, self.search.is_distinct)
         };
-        !ranking.has_ended()
-            && (self.tally.as_ref().is_none_or(is_weak) || !ranking.probe.terms.is_dot && is_odd())
+        !ranking.has_ended() && (self.tally.as_ref().is_none_or(is_weak) || self.is_odd())
     }
 
     /// Scans those of the best `share` of the groups that are left.
