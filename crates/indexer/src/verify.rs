@@ -97,7 +97,7 @@ impl Check<'_> {
         self.report.lock().segments = root.segments.len();
         self.file_lists(root, &files).await?;
         let mut fields = root.columns.fields();
-        fields.retain(|field| root.schema.field_by_id(*field).is_some());
+        fields.retain(|field| root.schema.field_by_id(field.abs()).is_some());
         let mapped = self.segments(root, &fields).await?;
         let Some(mut mapped) = mapped else { return Ok(()) };
 

@@ -10,12 +10,13 @@ const isPlain = (name) => /^[a-z_][a-z0-9_]*$/.test(name) && !KEYWORDS.has(name)
 
 const quoted = (name) => (isPlain(name) ? name : `"${name.replaceAll('"', '""')}"`);
 
-export const typeOf = (table, column) => table.schema.find(({ name }) => name === column)?.type;
+export const typeOf = (table, column) =>
+  [...table.schema, ...table.nested].find(({ name }) => name === column)?.type;
 
 /** A dot may be part of a column's own name, or lead into a struct. */
 export function identifier(table, column) {
   const top = table.schema.find(({ name }) => column.startsWith(`${name}.`));
-  if (typeOf(table, column) || !top) return quoted(column);
+  if (!top || table.schema.some(({ name }) => name === column)) return quoted(column);
   return [top.name, ...column.slice(top.name.length + 1).split(".")].map(quoted).join(".");
 }
 

@@ -145,10 +145,10 @@ impl SegmentBuilder {
         let fields = columns.fields();
         let input = |field| {
             let absent = || BuildError(format!("the schema has no column with field id {field}"));
-            let spec = schema.field_by_id(field).ok_or_else(absent)?;
-            let name = schema.name_by_field_id(field).unwrap_or(&spec.name).to_owned();
+            let kind = crate::filter::column_type(schema, field).ok_or_else(absent)?;
+            let name = schema.name_by_field_id(field.abs()).unwrap_or_default().to_owned();
             let index = fields.iter().take_while(|&&other| other != field).count();
-            Ok::<_, BuildError>((Input { field, name, index }, &*spec.field_type))
+            Ok::<_, BuildError>((Input { field, name, index }, kind))
         };
         let (mut vectors, mut texts, mut filters) = (Vec::new(), Vec::new(), Vec::new());
         for column in &columns.vectors {
@@ -159,7 +159,7 @@ impl SegmentBuilder {
         }
         for &field in &columns.filters {
             let (input, field_type) = input(field)?;
-            filters.push((input, FilterBuilder::new(field_type)));
+            filters.push((input, FilterBuilder::new(&field_type)));
         }
         Ok(Self { rows: 0, column_count: fields.len(), vectors, texts, filters })
     }

@@ -42,7 +42,8 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
             let existing = index.state.pending.unwrap_or(index.state.definition);
             let parent = parent_of(&wanted.location);
             let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
-            let is_same = is_there && existing.with_newest_folding().is_like(&wanted);
+            let declared = existing.with_newest_folding().without_shapes();
+            let is_same = is_there && declared.is_like(&wanted.without_shapes());
             return is_same.then_some(existing).ok_or_else(|| Error::AlreadyIndexed(name.clone()));
         }
         // An earlier try may still land, so every try declares the same index.

@@ -137,6 +137,11 @@ impl Definition {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
     }
 
+    /// What its flags gave before lists and structs had their shapes indexed.
+    pub(crate) fn without_shapes(&self) -> Self {
+        Self { columns: self.columns.only(|field| !filter::is_shape(field)), ..self.clone() }
+    }
+
     /// What the flags that gave this definition in format 2 give today.
     pub(crate) fn with_newest_folding(&self) -> Self {
         let mut renewed = self.clone();
@@ -153,7 +158,7 @@ impl Definition {
     /// The request that gives this definition again, in the table's current schema.
     pub fn spec(&self, table: &TableMetadata) -> IndexSpec {
         let schema = table.current_schema();
-        let name = |field| typed_name(schema.as_struct().fields(), field);
+        let name = |field| typed_name(schema, field);
         let Columns { vectors, texts, filters } = self.columns_in(table, schema);
         IndexSpec {
             vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
@@ -187,15 +192,9 @@ pub(crate) fn is_folder_of(table: &Table, location: &str) -> bool {
     })
 }
 
-fn typed_name(fields: &[iceberg::spec::NestedFieldRef], id: i32) -> Option<String> {
-    fields.iter().find_map(|field| {
-        let quoted = format!("\"{}\"", field.name.replace('"', "\"\""));
-        match &*field.field_type {
-            _ if field.id == id => Some(quoted),
-            Type::Struct(inner) => Some(format!("{quoted}.{}", typed_name(inner.fields(), id)?)),
-            _ => None,
-        }
-    })
+fn typed_name(schema: &Schema, field: i32) -> Option<String> {
+    let quoted = |name: &&str| format!("\"{}\"", name.replace('"', "\"\""));
+    Some(filter::column_path(schema, field)?.iter().map(quoted).join("."))
 }
 
 impl IndexSpec {
@@ -203,8 +202,8 @@ impl IndexSpec {
         let invalid = |error: filter::FilterError| Error::Invalid(error.to_string());
         let field = |name: &str, fits: fn(&Type) -> bool, needed: &str| {
             let id = filter::resolve_column(name, schema).map_err(invalid)?;
-            match schema.field_by_id(id).map(|field| &*field.field_type) {
-                Some(found) if !fits(found) => {
+            match filter::column_type(schema, id) {
+                Some(found) if !fits(&found) => {
                     Err(Error::Invalid(format!("column {name} is {found}, but {needed}")))
                 }
                 _ => Ok(id),
@@ -230,7 +229,8 @@ impl IndexSpec {
                 columns.filters.push(field);
             }
         }
-        columns.filters = columns.filters.into_iter().unique().collect();
+        let shapes = filter::shapes_of(schema, &columns.filters);
+        columns.filters = columns.filters.into_iter().unique().chain(shapes).collect();
         let vectors = columns.vectors.iter().map(|column| column.field).duplicates();
         let texts = columns.texts.iter().map(|column| column.field).duplicates();
         if let Some(twice) = vectors.chain(texts).next() {

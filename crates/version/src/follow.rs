@@ -2,6 +2,7 @@
 
 use iceberg::spec::{Schema, TableMetadata};
 use itertools::Itertools;
+use lakepin_segment::filter::{is_shape, shapes_of};
 use lakepin_segment::{Columns, SegmentBuilder, TextColumn, VectorColumn};
 
 use crate::Definition;
@@ -16,7 +17,14 @@ impl Definition {
         let vectors =
             vectors.iter().filter_map(|v| Some(VectorColumn { field: follow(v.field)?, ..*v }));
         let texts = texts.iter().filter_map(|t| Some(TextColumn { field: follow(t.field)?, ..*t }));
-        let filters = filters.iter().filter_map(|field| follow(*field));
+        let (shapes, named): (Vec<i32>, Vec<i32>) = filters.iter().partition(|it| is_shape(**it));
+        let mut filters = (named.into_iter().filter_map(follow))
+            .filter(|&field| fits(Columns { filters: vec![field], ..Columns::default() }))
+            .unique()
+            .collect_vec();
+        if !shapes.is_empty() {
+            filters.extend(shapes_of(schema, &filters));
+        }
         Columns {
             vectors: vectors
                 .filter(|&column| fits(Columns { vectors: vec![column], ..Columns::default() }))
@@ -26,10 +34,7 @@ impl Definition {
                 .filter(|&column| fits(Columns { texts: vec![column], ..Columns::default() }))
                 .unique_by(|column| column.field)
                 .collect(),
-            filters: filters
-                .filter(|&field| fits(Columns { filters: vec![field], ..Columns::default() }))
-                .unique()
-                .collect(),
+            filters,
         }
     }
 

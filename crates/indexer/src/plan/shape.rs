@@ -80,9 +80,9 @@ impl Shape {
     /// a segment lacks counts as null, as one is in the rows from before it was added.
     pub fn has_columns_of(&self, root: &Root) -> bool {
         let (old, new) = (root.columns_in(&self.schema), &self.columns);
-        let is_null = |field| {
-            field > root.last_column_id
-                && Signature::of(&self.schema, field).is_some_and(|it| it.defaults().count() == 0)
+        let is_null = |field: i32| {
+            field.abs() > root.last_column_id
+                && Signature::of(&self.schema, field).is_some_and(|it| it.is_null_if_absent())
         };
         new.vectors.iter().all(|column| old.vectors.contains(column) || is_null(column.field))
             && new.texts.iter().all(|column| old.texts.contains(column) || is_null(column.field))

@@ -132,7 +132,7 @@ impl Planner {
             return Ok(base);
         };
         target.shape = Shape::new(table, definition, written_with)?;
-        let is_dropped = |field| shape.schema.field_by_id(field).is_none();
+        let is_dropped = |field: i32| shape.schema.field_by_id(field.abs()).is_none();
         let root = &base.version.root;
         if target.shape.columns.fields().into_iter().any(is_dropped)
             && root.snapshot_id() != table.metadata.current_snapshot_id()

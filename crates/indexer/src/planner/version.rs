@@ -60,7 +60,7 @@ impl PlannedVersion {
             && root.name_mapping == self.root.name_mapping
         {
             let as_written = self.root.columns_in(&root.snapshot_schema);
-            let dropped = as_written.only(|field| root.schema.field_by_id(field).is_none());
+            let dropped = as_written.only(|field| root.schema.field_by_id(field.abs()).is_none());
             root.columns.vectors.extend(dropped.vectors);
             root.columns.texts.extend(dropped.texts);
             root.columns.filters.extend(dropped.filters);

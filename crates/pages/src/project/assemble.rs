@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, MapArray, NullBufferBuilder,
-    StructArray, UInt32Array, new_null_array,
+    Array, ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, ListArray, MapArray,
+    NullBufferBuilder, StructArray, UInt32Array, new_null_array,
 };
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{nullif, take};
@@ -45,6 +45,11 @@ struct Place {
 }
 
 impl Place {
+    /// That of the elements of a `list` at this place.
+    fn inside(self, list: Presence) -> Self {
+        Self { repetition: self.repetition + 1, definition: list.defined + 1 }
+    }
+
     fn holds(self, run: &Run) -> bool {
         run.repetition <= self.repetition && run.definition >= self.definition
     }
@@ -62,13 +67,21 @@ impl Assembler<'_> {
             Source::Stored { mapped_to: Some(id), data_type, .. }
                 if matches!(self.facts.constant(*id), Some(Some(_))) =>
             {
-                return self.absent(*id, &new_null_array(data_type, 1), None, len);
+                return self.absent(*id, &new_null_array(data_type, 1), None, place, len);
             }
             Source::Stored { presence, name, data_type, parts, .. } => {
                 (*presence, name, data_type, parts)
             }
             Source::Absent { id, default, parent } => {
-                return self.absent(*id, default, *parent, len);
+                return self.absent(*id, default, *parent, place, len);
+            }
+            &Source::Shape { presence, is_list } => {
+                let nulls = self.nulls(presence, place, len)?;
+                let lengths = match is_list {
+                    true => self.offsets(presence, place)?.lengths().map(|it| it as i32).collect(),
+                    false => vec![0; len],
+                };
+                return Ok(Arc::new(Int32Array::try_new(lengths.into(), nulls)?));
             }
         };
         let nulls = self.nulls(presence, place, len)?;
@@ -90,9 +103,7 @@ impl Assembler<'_> {
                 )?))
             }
             (Parts::List(element), DataType::List(field) | DataType::Map(field, _)) => {
-                let inner =
-                    Place { repetition: place.repetition + 1, definition: presence.defined + 1 };
-                let offsets = offsets(&self.slots[presence.slot].0, place, inner)?;
+                let (inner, offsets) = (place.inside(presence), self.offsets(presence, place)?);
                 let elements = self.array(element, inner, offsets[offsets.len() - 1] as usize)?;
                 if matches!(data_type, DataType::List(_)) {
                     return Ok(Arc::new(ListArray::try_new(
@@ -107,6 +118,10 @@ impl Assembler<'_> {
             }
             _ => unreachable!("a plan's parts follow its types"),
         }
+    }
+
+    fn offsets(&self, list: Presence, place: Place) -> Parsed<OffsetBuffer<i32>> {
+        offsets(&self.slots[list.slot].0, place, place.inside(list))
     }
 
     fn nulls(&self, presence: Presence, place: Place, len: usize) -> Parsed<Option<NullBuffer>> {
@@ -128,6 +143,7 @@ impl Assembler<'_> {
         id: i32,
         default: &ArrayRef,
         parent: Option<Presence>,
+        place: Place,
         len: usize,
     ) -> Parsed<ArrayRef> {
         let value = match self.facts.constant(id) {
@@ -136,7 +152,7 @@ impl Assembler<'_> {
             _ => return Ok(new_null_array(default.data_type(), len)),
         };
         let repeated = take(&value, &UInt32Array::from_value(0, len), None)?;
-        let nulls = parent.map(|parent| self.nulls(parent, Place::default(), len)).transpose()?;
+        let nulls = parent.map(|parent| self.nulls(parent, place, len)).transpose()?;
         match nulls.flatten() {
             Some(nulls) => Ok(nullif(&repeated, &BooleanArray::new(!nulls.inner(), None))?),
             None => Ok(repeated),

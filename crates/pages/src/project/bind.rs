@@ -2,10 +2,11 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Fields};
-use iceberg::spec::{Literal, NestedField, NestedFieldRef, Type};
+use iceberg::spec::{NestedField, NestedFieldRef, Type};
 
 use super::Wanted;
-use super::constant::{child_default, literal_array};
+use super::constant::literal_array;
+use super::target::Target;
 use crate::error::{Fault, Parsed, ensure};
 use crate::format::{FileSchema, Leaf, Node, Shape};
 
@@ -30,6 +31,8 @@ pub enum Source {
     },
     /// `default` has one element. It applies only to the rows in which `parent` is not null.
     Absent { id: i32, default: ArrayRef, parent: Option<Presence> },
+    /// The length of a list, or 0 for a struct.
+    Shape { presence: Presence, is_list: bool },
 }
 
 /// A field is not null where the leaf in `slot` has at least the level `defined`.
@@ -54,8 +57,8 @@ impl Plan {
         );
         let mut binder = Binder { wanted, schema, leaves: Vec::new() };
         let mut columns = Vec::new();
-        for (path, column) in wanted.paths.iter().zip(wanted.schema.fields()) {
-            columns.push((path[path.len() - 1].id, binder.column(path, column.data_type())?));
+        for (target, column) in wanted.targets.iter().zip(wanted.schema.fields()) {
+            columns.push((target.id(), binder.column(target, 0, None, column.data_type())?));
         }
         Ok(Self { leaves: binder.leaves, columns })
     }
@@ -63,8 +66,10 @@ impl Plan {
     /// For each column, whether the file stores it, and the leaf and level that tell where it is null.
     pub(super) fn origins(&self) -> impl Iterator<Item = (bool, Option<(usize, u8)>)> {
         let place = |presence: &Presence| (self.leaves[presence.slot], presence.defined);
-        self.columns.iter().map(move |(_, source)| match source {
-            Source::Stored { presence, .. } => (true, Some(place(presence))),
+        self.columns.iter().map(move |(_, source)| match source.element() {
+            Source::Stored { presence, .. } | Source::Shape { presence, .. } => {
+                (true, Some(place(presence)))
+            }
             Source::Absent { parent, .. } => (false, parent.as_ref().map(place)),
         })
     }
@@ -77,27 +82,45 @@ struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    fn column(&mut self, path: &[NestedFieldRef], data_type: &DataType) -> Parsed<Source> {
-        let target = &path[path.len() - 1];
-        let mut parent: Option<&Node> = None;
-        let mut siblings = &self.schema.fields;
-        for (depth, field) in path.iter().enumerate() {
-            let Some(node) = self.find(siblings, field.id) else {
-                let default = default_at(&path[depth..]);
-                let parent = parent.filter(|_| default.is_some()).map(|node| self.presence(node));
-                let default = literal_array(default, &target.field_type, data_type)?;
-                return Ok(Source::Absent { id: target.id, default, parent });
-            };
-            parent = Some(node);
-            match &node.shape {
-                _ if field.id == target.id => {
-                    return self.field(node, field, data_type);
-                }
-                Shape::Struct(children) => siblings = children,
-                _ => break,
+    /// The values of `target`, whose path's field at `depth` belongs in the struct `parent`.
+    fn column(
+        &mut self,
+        target: &Target,
+        depth: usize,
+        parent: Option<&'a Node>,
+        data_type: &DataType,
+    ) -> Parsed<Source> {
+        let not_nested =
+            || Fault::malformed(format!("the column around {} is not a struct", target.name()));
+        let siblings = match parent.map(|parent| &parent.shape) {
+            None => &self.schema.fields,
+            Some(Shape::Struct(children)) => children,
+            Some(_) => return Err(not_nested()),
+        };
+        let field = &target.path[depth];
+        let Some(node) = self.find(siblings, field.id) else {
+            let default = target.default_from(depth);
+            let parent = parent.filter(|_| default.is_some()).map(|node| self.presence(node));
+            let default = literal_array(default.as_ref(), &target.type_from(depth), data_type)?;
+            return Ok(Source::Absent { id: target.id(), default, parent });
+        };
+        let is_last = depth + 1 == target.path.len();
+        match (&node.shape, &*field.field_type, data_type) {
+            _ if is_last && !target.is_shape => self.field(node, field, data_type),
+            (Shape::Struct(_), Type::Struct(_), _) | (Shape::List(_), Type::List(_), _)
+                if is_last =>
+            {
+                Ok(self.shape(node))
             }
+            (Shape::Struct(_), Type::Struct(_), _) => {
+                self.column(target, depth + 1, Some(node), data_type)
+            }
+            (Shape::List(element), Type::List(_), DataType::List(arrow)) => {
+                let inner = self.column(target, depth + 2, Some(element), arrow.data_type())?;
+                Ok(self.source(node, data_type, Parts::List(Box::new(inner))))
+            }
+            _ => Err(not_nested()),
         }
-        Err(Fault::malformed(format!("the column around {} is not a struct", target.name)))
     }
 
     /// After a rename, a file may have columns by several of a field's names. Other engines then
@@ -116,6 +139,14 @@ impl<'a> Binder<'a> {
             self.leaves.len() - 1
         });
         Presence { slot, defined: node.defined }
+    }
+
+    /// Any leaf below a field describes it, so one that is read anyway is best.
+    fn shape(&mut self, node: &Node) -> Source {
+        let read = self.leaves.iter().position(|&leaf| has_leaf(node, leaf));
+        let read = read.map(|slot| Presence { slot, defined: node.defined });
+        let is_list = matches!(node.shape, Shape::List(_));
+        Source::Shape { presence: read.unwrap_or_else(|| self.presence(node)), is_list }
     }
 
     /// A field of the table or of a struct, which a partition may have as its source.
@@ -205,22 +236,24 @@ impl<'a> Binder<'a> {
 impl Source {
     fn slot(&self) -> Option<usize> {
         match self {
-            Self::Stored { presence, .. } => Some(presence.slot),
+            Self::Stored { presence, .. } | Self::Shape { presence, .. } => Some(presence.slot),
             Self::Absent { .. } => None,
+        }
+    }
+
+    /// That of its innermost list's elements, or itself.
+    fn element(&self) -> &Self {
+        match self {
+            Self::Stored { parts: Parts::List(element), .. } => element.element(),
+            _ => self,
         }
     }
 }
 
-/// The default of the last field of `path`, all of which the file lacks.
-pub(super) fn default_at(path: &[NestedFieldRef]) -> Option<&Literal> {
-    let mut default = path[0].initial_default.as_ref()?;
-    for pair in path.windows(2) {
-        let (Literal::Struct(values), Type::Struct(parent)) = (default, &*pair[0].field_type)
-        else {
-            return None;
-        };
-        let index = parent.fields().iter().position(|field| field.id == pair[1].id)?;
-        default = child_default(values, index, &pair[1])?;
+fn has_leaf(node: &Node, leaf: usize) -> bool {
+    match &node.shape {
+        Shape::Leaf => node.first_leaf as usize == leaf,
+        Shape::Struct(children) => children.iter().any(|child| has_leaf(child, leaf)),
+        Shape::List(element) => has_leaf(element, leaf),
     }
-    Some(default)
 }

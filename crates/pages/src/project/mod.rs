@@ -6,6 +6,7 @@ mod bind;
 mod constant;
 mod convert;
 mod signature;
+mod target;
 
 use std::sync::Arc;
 
@@ -13,9 +14,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use foldhash::HashMap;
 use iceberg::arrow::schema_to_arrow_schema;
 use iceberg::metadata_columns::get_metadata_field;
-use iceberg::spec::{
-    MappedField, NameMapping, NestedFieldRef, PrimitiveType, Schema, StructType, Type,
-};
+use iceberg::spec::{MappedField, NameMapping, NestedField, PrimitiveType, Schema};
 use lakepin_blocks::ObjectId;
 use parking_lot::RwLock;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -23,6 +22,7 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 pub(crate) use bind::Plan;
 pub use constant::{Constant, FileFacts};
 pub use signature::Signature;
+use target::Target;
 
 use crate::PageMap;
 use crate::error::{Error, Parsed, Result};
@@ -38,8 +38,7 @@ pub struct Projection(Arc<Wanted>);
 
 #[derive(Debug)]
 struct Wanted {
-    /// For each column, the structs around its field and then the field.
-    paths: Vec<Vec<NestedFieldRef>>,
+    targets: Vec<Target>,
     schema: SchemaRef,
     /// The names that a field has in files without ids.
     mapped_names: Option<HashMap<i32, Vec<String>>>,
@@ -55,16 +54,22 @@ impl Wanted {
 impl Projection {
     /// Projects `fields`, which are top-level, nested in structs, or reserved: `_row_id`,
     /// `_last_updated_sequence_number`, and a position delete file's `file_path` and `pos`.
+    ///
+    /// A field in a list of structs is read as the list of its values. The negative of a list's or a
+    /// struct's id reads its shape: the list's length or 0, and null where the field is null.
     pub fn new(schema: &Schema, fields: &[i32], mapping: Option<&NameMapping>) -> Result<Self> {
-        let mut paths = Vec::new();
+        let mut targets = Vec::new();
         let mut columns = Vec::new();
         for &id in fields {
-            let reserved = || get_metadata_field(id).ok().map(|field| vec![field.clone()]);
-            let path = path_to(schema.as_struct(), id).or_else(reserved).ok_or_else(|| {
-                Error::Invalid(format!("field {id} is not a column or a field of a struct"))
-            })?;
-            columns.push(column(&path).map_err(|error| Error::Invalid(error.to_string()))?);
-            paths.push(path);
+            let reserved = || {
+                Some(Target { path: vec![get_metadata_field(id).ok()?.clone()], is_shape: false })
+            };
+            let target =
+                Target::find(schema.as_struct(), id).or_else(reserved).ok_or_else(|| {
+                    Error::Invalid(format!("field {id} is not a column or a field of a struct"))
+                })?;
+            columns.push(column(&target).map_err(|error| Error::Invalid(error.to_string()))?);
+            targets.push(target);
         }
         let mapped_names = mapping.map(|mapping| {
             let mut names = HashMap::default();
@@ -72,7 +77,7 @@ impl Projection {
             names
         });
         let schema = Arc::new(arrow::datatypes::Schema::new(columns));
-        Ok(Self(Arc::new(Wanted { paths, schema, mapped_names, plans: RwLock::default() })))
+        Ok(Self(Arc::new(Wanted { targets, schema, mapped_names, plans: RwLock::default() })))
     }
 
     /// One nullable column a field, named by its full dotted name.
@@ -83,7 +88,7 @@ impl Projection {
     /// Whether `other`, which projects the same fields, looks for them by the same names in files
     /// without ids.
     pub fn has_names_of(&self, other: &Self) -> bool {
-        let mut fields = self.0.paths.iter().flatten();
+        let mut fields = self.0.targets.iter().flat_map(|target| &target.path);
         fields.all(|field| self.0.names_of(field.id) == other.0.names_of(field.id))
     }
 
@@ -114,19 +119,10 @@ impl Projection {
     }
 }
 
-fn path_to(parent: &StructType, id: i32) -> Option<Vec<NestedFieldRef>> {
-    parent.fields().iter().find_map(|field| match &*field.field_type {
-        _ if field.id == id => Some(vec![field.clone()]),
-        Type::Struct(inner) => Some([vec![field.clone()], path_to(inner, id)?].concat()),
-        _ => None,
-    })
-}
-
-fn column(path: &[NestedFieldRef]) -> iceberg::Result<Field> {
-    let alone = Schema::builder().with_fields(path.last().cloned()).build()?;
-    let names: Vec<&str> = path.iter().map(|field| field.name.as_str()).collect();
-    let column = with_uuids(schema_to_arrow_schema(&alone)?.field(0), &alone);
-    Ok(column.with_name(names.join(".")).with_nullable(true))
+fn column(target: &Target) -> iceberg::Result<Field> {
+    let field = NestedField::optional(target.field().id, target.name(), target.type_from(0));
+    let alone = Schema::builder().with_fields([field.into()]).build()?;
+    Ok(with_uuids(schema_to_arrow_schema(&alone)?.field(0), &alone))
 }
 
 /// Marks the UUIDs in `field` with Arrow's extension type, which tells them from other 16 bytes.

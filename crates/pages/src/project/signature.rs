@@ -4,10 +4,9 @@ use arrow::array::ArrayRef;
 use iceberg::arrow::type_to_arrow_type;
 use iceberg::spec::{ListType, MapType, NestedField, PrimitiveType, Schema, Type};
 
-use super::bind::default_at;
 use super::constant::literal_array;
 use super::convert::cast_exactly;
-use super::path_to;
+use super::target::Target;
 
 const WIDEST_DECIMAL: u32 = 38;
 
@@ -19,21 +18,32 @@ pub struct Signature {
     /// Its value in a file that lacks it, for each struct around it that the file may lack as well,
     /// and then for the field alone. Each has one row.
     defaults: Vec<ArrayRef>,
+    is_in_list: bool,
 }
 
 impl Signature {
-    /// That of a column, or of a field of a struct. None if `schema` lacks it or cannot be read.
+    /// That of a field that can be projected. None if `schema` lacks it or cannot be read.
     pub fn of(schema: &Schema, field: i32) -> Option<Self> {
-        let path = path_to(schema.as_struct(), field)?;
-        let declared = &*path.last()?.field_type;
-        let widest = widest(declared);
-        let (narrow, wide) =
-            (type_to_arrow_type(declared).ok()?, type_to_arrow_type(&widest).ok()?);
+        let target = Target::find(schema.as_struct(), field)?;
         let default = |depth| {
-            let value = literal_array(default_at(&path[depth..]), declared, &narrow).ok()?;
-            cast_exactly(&value, &wide).ok()
+            let declared = target.type_from(depth);
+            let (narrow, wide) =
+                (type_to_arrow_type(&declared).ok()?, type_to_arrow_type(&widest(&declared)).ok()?);
+            let value = literal_array(target.default_from(depth).as_ref(), &declared, &narrow);
+            cast_exactly(&value.ok()?, &wide).ok()
         };
-        Some(Self { defaults: (0..path.len()).map(default).collect::<Option<_>>()?, widest })
+        // The shapes of a list and of a struct have one type, and must still differ.
+        let widest = match &*target.field().field_type {
+            Type::Struct(_) if target.is_shape => PrimitiveType::Boolean.into(),
+            _ => widest(&target.type_from(0)),
+        };
+        let defaults = (0..target.path.len()).map(default).collect::<Option<_>>()?;
+        Some(Self { widest, defaults, is_in_list: target.is_in_list() })
+    }
+
+    /// Whether it is null in every row of a file that lacks it.
+    pub fn is_null_if_absent(&self) -> bool {
+        !self.is_in_list && self.defaults().next().is_none()
     }
 
     /// The values, other than null, that it has in files that lack it.

@@ -111,7 +111,22 @@ async fn nested_fields_evolve() {
     assert_eq!(nested.schema().field(0).name(), "s.new");
     let expected = [vec![Some(4), None], vec![None, None]];
     file.check(&nested, &expected.map(|values| Arc::new(Int32Array::from(values)) as _)).await;
-    assert!(matches!(Projection::new(&schema(later), &[6], None), Err(Error::Invalid(_))));
+
+    let shapes = Projection::new(&schema(later), &[-1, -3, -12], None).unwrap();
+    let expected = [vec![Some(0), None], vec![Some(3), Some(0)], vec![None, None]];
+    file.check(&shapes, &expected.map(|values| Arc::new(Int32Array::from(values)) as _)).await;
+
+    let with_default =
+        later.replace(r#""type": "int"},"#, r#""type": "int", "initial-default": 2},"#);
+    let in_list = Projection::new(&schema(&with_default), &[11], None).unwrap();
+    let DataType::List(element) = in_list.schema().field(0).data_type() else { panic!() };
+    let values = Arc::new(Int32Array::from(vec![Some(2), None, Some(2)]));
+    let offsets = arrow::buffer::OffsetBuffer::from_lengths([3, 0]);
+    file.check(&in_list, &[Arc::new(ListArray::new(element.clone(), offsets, values, None))]).await;
+
+    for id in [4, 9, -6, -7] {
+        assert!(matches!(Projection::new(&schema(later), &[id], None), Err(Error::Invalid(_))));
+    }
 }
 
 #[tokio::test]

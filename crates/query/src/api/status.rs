@@ -2,6 +2,7 @@
 
 use iceberg::spec::Schema;
 use lakepin_segment::Columns;
+use lakepin_segment::filter::column_path;
 use lakepin_version::Root;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -15,6 +16,9 @@ pub struct TableStatus {
     pub name: String,
     /// The served version's columns. Empty until a version is served.
     pub schema: Vec<ColumnStatus>,
+    /// The filter columns that lie within others. One in a list of structs is itself a list.
+    #[serde(default)]
+    pub nested: Vec<ColumnStatus>,
     /// The columns that the schema declares to identify a row, if any.
     #[serde(default)]
     pub key: Vec<String>,
@@ -74,7 +78,7 @@ pub struct IndexStatus {
 impl IndexStatus {
     /// Those of `columns` that `schema` still has. Only a `root` knows the vectors' dimensions.
     pub fn new(columns: &Columns, schema: &Schema, root: Option<&Root>) -> Self {
-        let name = |field| schema.name_by_field_id(field).map(String::from);
+        let name = |field| Some(column_path(schema, field)?.join("."));
         let vector = columns.vectors.iter().filter_map(|column| {
             Some(VectorColumnStatus {
                 column: name(column.field)?,

@@ -2,6 +2,7 @@
 
 use iceberg::spec::Type;
 use itertools::Itertools;
+use lakepin_segment::filter::{column_path, column_type};
 
 use super::Table;
 use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
@@ -52,6 +53,7 @@ impl Table {
                     r#type: type_name(&field.field_type),
                 })
                 .collect(),
+            nested: root.map(nested_filters).unwrap_or_default(),
             key: root.map(|root| key_of(&root.schema)).unwrap_or_default(),
             index: root
                 .map(|it| IndexStatus::new(&it.columns, &it.schema, root))
@@ -70,6 +72,15 @@ impl Table {
             error: trouble.map(ToString::to_string).or_else(|| facts.indexer_error.clone()),
         }
     }
+}
+
+fn nested_filters(root: &lakepin_version::Root) -> Vec<ColumnStatus> {
+    let status = |&field: &i32| {
+        let path = column_path(&root.schema, field).filter(|path| path.len() > 1)?;
+        let r#type = type_name(&column_type(&root.schema, field)?);
+        Some(ColumnStatus { name: path.join("."), r#type })
+    };
+    root.columns.filters.iter().filter_map(status).collect()
 }
 
 fn key_of(schema: &iceberg::spec::Schema) -> Vec<String> {

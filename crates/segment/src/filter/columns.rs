@@ -3,12 +3,13 @@
 use iceberg::spec::{NestedFieldRef, Schema, Type};
 use itertools::Itertools;
 
+use super::nesting::{column_path, column_type, fields_in};
 use super::{FilterError, excerpt};
 
 /// How many names a message lists.
 const LISTED_COLUMNS: usize = 12;
 
-/// The field id of the column or struct field that `name` spells.
+/// The field id of the column or struct field that `name` spells. The struct may be a list's element.
 ///
 /// Dots part a struct from its field, or belong to a name such as `observation.state`. Double
 /// quotes keep a name in one piece. Case matters only between columns that differ in nothing else.
@@ -45,6 +46,12 @@ pub fn check_indexable(schema: &Schema, field: i32) -> Result<(), FilterError> {
                 "`{name}` is a struct; name one of its fields: {fields}"
             )));
         }
+        Type::List(list) if list.element_field.field_type.is_struct() => {
+            let fields = listed(schema, &leaves(schema, field));
+            return Err(FilterError(format!(
+                "`{name}` is a list of structs; name one of their fields: {fields}"
+            )));
+        }
         Type::List(_) => "a list of nested values",
         Type::Map(_) => "a map of nested values",
         Type::Variant(_) => "a variant",
@@ -64,15 +71,15 @@ pub fn check_single_valued(schema: &Schema, field: i32) -> Result<(), FilterErro
     Err(FilterError(format!("`{name}` is a list or a map; name a column that has one value a row")))
 }
 
-/// The fields within the struct `field`, at any depth, that can be filter columns. Any other field,
-/// or a struct without such fields, stands for itself.
+/// The fields within the struct or list of structs `field`, at any depth, that can be filter columns.
+/// Any other field, or one without such fields, stands for itself.
 pub fn leaves(schema: &Schema, field: i32) -> Vec<i32> {
-    let Ok(Type::Struct(fields)) = type_of(schema, field) else { return vec![field] };
+    let fields = schema.field_by_id(field).map_or(&[][..], |it| fields_in(&it.field_type));
     let scalar = |id: &i32| match type_of(schema, *id) {
         Ok(Type::List(list)) => list.element_field.field_type.is_primitive(),
-        other => other.is_ok_and(Type::is_primitive),
+        other => other.is_ok_and(|kind| kind.is_primitive()),
     };
-    let leaves = nested_ids(fields.fields()).into_iter().filter(scalar).collect_vec();
+    let leaves = nested_ids(fields).into_iter().filter(scalar).collect_vec();
     if leaves.is_empty() { vec![field] } else { leaves }
 }
 
@@ -130,10 +137,9 @@ fn find(fields: &[NestedFieldRef], path: &[String], same: &dyn Fn(&str, &str) ->
     for parts in 1..=path.len().min(most_parts) {
         let (name, rest) = (path[..parts].join("."), &path[parts..]);
         for field in fields.iter().filter(|field| same(&field.name, &name)) {
-            match &*field.field_type {
-                _ if rest.is_empty() => found.push(field.id),
-                Type::Struct(inner) => found.extend(find(inner.fields(), rest, same)),
-                _ => {}
+            match rest {
+                [] => found.push(field.id),
+                _ => found.extend(find(fields_in(&field.field_type), rest, same)),
             }
         }
     }
@@ -184,7 +190,8 @@ fn nested_ids(fields: &[NestedFieldRef]) -> Vec<i32> {
 }
 
 fn listed(schema: &Schema, fields: &[i32]) -> String {
-    let names = fields.iter().filter_map(|&field| schema.name_by_field_id(field));
+    let fields = fields.iter().filter(|field| schema.field_by_id(**field).is_some()).collect_vec();
+    let names = fields.iter().map(|field| name_of(schema, **field));
     let shown = names.take(LISTED_COLUMNS).map(|name| format!("`{name}`")).join(", ");
     match fields.len().saturating_sub(LISTED_COLUMNS) {
         0 => shown,
@@ -192,11 +199,11 @@ fn listed(schema: &Schema, fields: &[i32]) -> String {
     }
 }
 
-pub(super) fn name_of(schema: &Schema, field: i32) -> &str {
-    schema.name_by_field_id(field).unwrap_or_default()
+pub(super) fn name_of(schema: &Schema, field: i32) -> String {
+    column_path(schema, field).unwrap_or_default().join(".")
 }
 
-pub(super) fn type_of(schema: &Schema, field: i32) -> Result<&Type, FilterError> {
-    let found = schema.field_by_id(field).map(|field| &*field.field_type);
+pub(super) fn type_of(schema: &Schema, field: i32) -> Result<Type, FilterError> {
+    let found = column_type(schema, field);
     found.ok_or_else(|| FilterError(format!("the schema has no field with id {field}")))
 }

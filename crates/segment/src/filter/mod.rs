@@ -12,6 +12,7 @@ mod evaluate;
 mod expression;
 mod facets;
 mod key;
+mod nesting;
 mod outline;
 mod part;
 mod pick;
@@ -29,6 +30,7 @@ pub use columns::{check_indexable, check_single_valued, leaves, resolve_column, 
 pub use expression::Expression;
 pub use facets::Count;
 pub use key::Key;
+pub use nesting::{column_path, column_type, is_shape, shapes_of};
 pub use outline::{Extent, KeySet, Test};
 pub use part::FilterPart;
 pub use pick::Pick;

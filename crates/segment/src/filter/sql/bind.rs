@@ -7,11 +7,11 @@ use std::cell::Cell;
 
 use iceberg::spec::Schema;
 use itertools::Itertools;
-use sqlparser::ast::{BinaryOperator, Expr, Function, InTarget, UnaryOperator};
+use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 
-use super::column::Shape;
 use super::comparison::Comparison;
-use super::function::{Now, plain_arguments};
+use super::function::Now;
+use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::long_lists::LongLists;
 use super::operand::{Operand, Subject, is_condition};
@@ -83,7 +83,7 @@ impl Binder<'_> {
                 self.between(expr, low, high, outcome != *negated)
             }
             Expr::In { expr, target: InTarget::List(list), negated, global: false } => {
-                self.among(&self.scalar(expr)?, list.iter(), outcome != *negated)
+                self.among(&self.scalar(expr)?, &self.literals(list)?, outcome != *negated)
             }
             Expr::In { .. } => Err(unsupported(test, "list the values, as in IN (1, 2, 3)")),
             Expr::Like { negated, any: false, expr, pattern, escape_char }
@@ -94,7 +94,9 @@ impl Binder<'_> {
             Expr::SimilarTo { .. } | Expr::RLike { .. } => {
                 Err(unsupported(test, "use LIKE or ILIKE, or a text query to find words"))
             }
-            Expr::Function(function) if is_condition(test) => self.contains(function, outcome),
+            Expr::Function(function) if let Some(test) = ListTest::of(function) => {
+                self.list_test(function, test, outcome)
+            }
             Expr::Identifier(_)
             | Expr::CompoundIdentifier(_)
             | Expr::CompoundFieldAccess { .. }
@@ -104,6 +106,9 @@ impl Binder<'_> {
     }
 
     fn null(&self, expr: &Expr) -> Bound {
+        if let Some(shape) = self.container(expr)? {
+            return Ok(shape.expression.is_null());
+        }
         Ok(match self.operand(expr)? {
             Operand::Column(column) => column.expression.is_null(),
             Operand::Literal(literal) => Condition::Constant(literal == Literal::Null),
@@ -159,12 +164,7 @@ impl Binder<'_> {
         Ok(Condition::joined(join_for(true, outcome), tests))
     }
 
-    fn among<'e>(
-        &self,
-        subject: &Operand,
-        list: impl Iterator<Item = &'e Expr>,
-        outcome: bool,
-    ) -> Bound {
+    pub fn literals(&self, list: &[Expr]) -> Result<Vec<Literal>, FilterError> {
         let mut literals = Vec::new();
         for item in list {
             let Some(values) = self.lists.behind(item) else {
@@ -175,7 +175,11 @@ impl Binder<'_> {
                 literals.push(self.literal(&value)?);
             }
         }
-        let (subject, equal) = subject.equal_ranges(&literals)?;
+        Ok(literals)
+    }
+
+    pub fn among(&self, subject: &Operand, literals: &[Literal], outcome: bool) -> Bound {
+        let (subject, equal) = subject.equal_ranges(literals)?;
         let keys = KeyRanges::new(equal.into_iter().flatten().map(closed));
         Ok(match subject {
             _ if outcome => subject.within(keys),
@@ -187,21 +191,6 @@ impl Binder<'_> {
             _ => subject.within(keys.complement()),
         })
     }
-
-    fn contains(&self, function: &Function, outcome: bool) -> Bound {
-        let Some(&[list, value]) = plain_arguments(function).as_deref() else {
-            return Err(unsupported(function, "write list_contains(column, value)"));
-        };
-        if self.literal(value)? == Literal::Null {
-            return Err(unsupported(function, "no element equals NULL: look for a value"));
-        }
-        match self.operand(list)? {
-            Operand::Column(column) if column.shape == Shape::List => {
-                self.among(&Operand::Column(column), [value].into_iter(), outcome)
-            }
-            _ => Err(unsupported(function, "its first argument is not a list column: use = or IN")),
-        }
-    }
 }
 
 fn closed(range: std::ops::Range<Key>) -> KeyRange {
@@ -209,7 +198,7 @@ fn closed(range: std::ops::Range<Key>) -> KeyRange {
 }
 
 /// De Morgan's laws: a conjunction is false when any operand is.
-fn join_for(conjunction: bool, outcome: bool) -> Join {
+pub(super) fn join_for(conjunction: bool, outcome: bool) -> Join {
     if conjunction == outcome { Join::All } else { Join::Any }
 }
 

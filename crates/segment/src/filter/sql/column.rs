@@ -16,7 +16,7 @@ pub(super) struct FilterColumn {
     pub expression: Expression,
     pub name: String,
     /// The type of the column, of its list's elements or of its map's values.
-    scalar: PrimitiveType,
+    pub scalar: PrimitiveType,
     /// That of the expression's values.
     pub kind: Kind,
     pub shape: Shape,
@@ -89,7 +89,7 @@ impl Binder<'_> {
         check_indexed(self.schema, field, self.indexed)?;
         let primitive =
             |kind: &Type| kind.as_primitive_type().cloned().unwrap_or(PrimitiveType::Binary);
-        let (scalar, shape) = match type_of(self.schema, field)? {
+        let (scalar, shape) = match &type_of(self.schema, field)? {
             Type::List(list) => (primitive(&list.element_field.field_type), Shape::List),
             Type::Map(map) => {
                 let key = Kind::of_column(&primitive(&map.key_field.field_type));
@@ -97,7 +97,7 @@ impl Binder<'_> {
             }
             scalar => (primitive(scalar), Shape::Scalar),
         };
-        let (name, kind) = (name_of(self.schema, field).to_owned(), Kind::of_column(&scalar));
+        let (name, kind) = (name_of(self.schema, field), Kind::of_column(&scalar));
         Ok(FilterColumn { expression: Expression::column(field), name, scalar, kind, shape })
     }
 }

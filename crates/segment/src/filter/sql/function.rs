@@ -20,7 +20,8 @@ use crate::filter::expression::Function;
 use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO};
 use crate::filter::{FilterError, Key};
 
-const FUNCTIONS: &str = "the functions are lower, upper, date_trunc, now, today and list_contains";
+pub(super) const FUNCTIONS: &str = "the functions are lower, upper, date_trunc, now, today, len, list_contains, \
+    list_has_any and list_has_all";
 pub(super) const ARITHMETIC: &str =
     "an integer takes % n, and a date or timestamp takes + or - INTERVAL 7 DAY";
 const TIMESTAMP: Kind = Kind::Timestamp { nanos: false, zoned: false };
@@ -63,6 +64,12 @@ impl Binder<'_> {
             ("now" | "current_timestamp", []) => Ok(self.now.as_operand(ZONED)),
             ("today" | "current_date", []) => {
                 as_date(self.now.as_operand(ZONED)).ok_or_else(not_a_time)
+            }
+            ("len" | "length" | "array_length", [list]) => {
+                self.length(call, list).map(Operand::Column)
+            }
+            ("list_transform" | "list_apply" | "array_transform", [list, lambda]) => {
+                self.transformed(call, list, lambda).map(Operand::Column)
             }
             ("date", [time]) => as_date(argument(time)?).ok_or_else(not_a_time),
             (name @ ("lower" | "upper"), [text]) => match argument(text)? {

@@ -6,6 +6,7 @@ mod column;
 mod comparison;
 mod function;
 mod like;
+mod lists;
 mod literal;
 mod long_lists;
 mod number;

@@ -8,6 +8,7 @@ use super::bind::{Binder, bare};
 use super::column::{FilterColumn, Shape};
 use super::comparison::Comparison;
 use super::function::{ARITHMETIC, as_date};
+use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::unsupported;
 use crate::filter::columns::resolve_path;
@@ -17,8 +18,6 @@ use crate::filter::ranges::KeyRanges;
 use crate::filter::{FilterError, Key, excerpt};
 
 const MAX_FUNCTIONS: usize = 16;
-/// DuckDB's names for one function.
-const LIST_CONTAINS: [&str; 4] = ["list_contains", "list_has", "array_contains", "array_has"];
 
 pub(super) enum Operand {
     Column(FilterColumn),
@@ -174,7 +173,7 @@ impl Binder<'_> {
         match self.operand_at(expr, depth)? {
             Operand::Column(FilterColumn { shape: Shape::List, name, .. }) => {
                 Err(FilterError(format!(
-                    "`{name}` is a list; test it with list_contains({}, value) or IS NULL",
+                    "`{name}` is a list; test it with list_contains({}, value), list_has_any, len or IS NULL",
                     excerpt(expr)
                 )))
             }
@@ -219,9 +218,7 @@ pub(super) fn path_of(expr: &Expr) -> Option<Vec<String>> {
 /// Whether `expr` is a test or joins tests, as opposed to a value.
 pub(super) fn is_condition(expr: &Expr) -> bool {
     match bare(expr) {
-        Expr::Function(function) => {
-            LIST_CONTAINS.contains(&function.name.to_string().to_lowercase().as_str())
-        }
+        Expr::Function(function) => ListTest::of(function).is_some(),
         Expr::BinaryOp { op, .. } => {
             matches!(op, BinaryOperator::And | BinaryOperator::Or) || Comparison::of(op).is_some()
         }

@@ -1,0 +1,64 @@
+//! Fields within structs and lists of structs, and the shapes of those.
+//!
+//! The values of a field tell neither how long a list around it is, nor whether a struct around it is
+//! null. So an index also has a column for the *shape* of each: a list's length, or 0 for a struct,
+//! and null where that is null. Its id is the negative of the field's.
+
+use iceberg::spec::{ListType, NestedField, NestedFieldRef, PrimitiveType, Schema, Type};
+use itertools::Itertools;
+
+/// Whether the filter column `field` is the shape of another field.
+pub fn is_shape(field: i32) -> bool {
+    field < 0
+}
+
+/// The shapes of the lists among `fields`, and of the structs and the list around each.
+pub fn shapes_of(schema: &Schema, fields: &[i32]) -> Vec<i32> {
+    let paths = fields.iter().flat_map(|field| up_to_list(schema, *field));
+    let shaped = paths.filter(|it| matches!(*it.field_type, Type::Struct(_) | Type::List(_)));
+    shaped.map(|field| -field.id).unique().collect()
+}
+
+/// The type of a row's value of `field`. That of a field in a list of structs is a list.
+pub fn column_type(schema: &Schema, field: i32) -> Option<Type> {
+    if is_shape(field) {
+        return schema.field_by_id(field.checked_neg()?).map(|_| PrimitiveType::Int.into());
+    }
+    let path = path_to(schema.as_struct().fields(), field)?;
+    let (own, around) = path.split_last()?;
+    Some(around.iter().rfold(Type::clone(&own.field_type), |inner, outer| {
+        let Type::List(list) = &*outer.field_type else { return inner };
+        let element = NestedField::list_element(list.element_field.id, inner, false);
+        Type::List(ListType::new(element.into()))
+    }))
+}
+
+/// The names of the fields around `field`, and its own. A shape has none.
+pub fn column_path(schema: &Schema, field: i32) -> Option<Vec<&str>> {
+    let path = path_to(schema.as_struct().fields(), field)?;
+    Some(path.into_iter().map(|field| field.name.as_str()).collect())
+}
+
+/// The fields of a struct, or of the structs in a list.
+pub(super) fn fields_in(kind: &Type) -> &[NestedFieldRef] {
+    match kind {
+        Type::Struct(inner) => inner.fields(),
+        Type::List(list) if let Type::Struct(inner) = &*list.element_field.field_type => {
+            inner.fields()
+        }
+        _ => &[],
+    }
+}
+
+/// The path to `field`, as far as its first list.
+pub(super) fn up_to_list(schema: &Schema, field: i32) -> Vec<&NestedFieldRef> {
+    let path = path_to(schema.as_struct().fields(), field).into_iter().flatten();
+    path.take_while_inclusive(|field| !matches!(*field.field_type, Type::List(_))).collect()
+}
+
+fn path_to(fields: &[NestedFieldRef], id: i32) -> Option<Vec<&NestedFieldRef>> {
+    fields.iter().find_map(|field| match field.id == id {
+        true => Some(vec![field]),
+        false => path_to(fields_in(&field.field_type), id).map(|rest| [vec![field], rest].concat()),
+    })
+}

@@ -1,0 +1,119 @@
+//! Tests and functions of lists, and of the structs that hold filter columns.
+
+use iceberg::spec::Type;
+use itertools::Itertools;
+use sqlparser::ast::{Expr, Function};
+
+use super::bind::{Binder, Bound, bare, join_for};
+use super::column::{FilterColumn, Shape};
+use super::function::{FUNCTIONS, plain_arguments};
+use super::literal::Literal;
+use super::operand::{Operand, path_of};
+use super::unsupported;
+use crate::filter::FilterError;
+use crate::filter::columns::{name_of, resolve_path};
+use crate::filter::nesting::{fields_in, up_to_list};
+use crate::filter::predicate::{Condition, Join};
+
+/// What a list must hold.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ListTest {
+    One,
+    Any,
+    All,
+}
+
+impl ListTest {
+    /// By any of DuckDB's names for it.
+    pub fn of(function: &Function) -> Option<Self> {
+        let name = function.name.to_string().to_lowercase();
+        match name.strip_prefix("list_").or(name.strip_prefix("array_"))? {
+            "contains" | "has" => Some(Self::One),
+            "has_any" => Some(Self::Any),
+            "has_all" => Some(Self::All),
+            _ => None,
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub fn list_test(&self, function: &Function, test: ListTest, outcome: bool) -> Bound {
+        let refused = |remedy| unsupported(function, remedy);
+        let arguments = plain_arguments(function).unwrap_or_default();
+        let arguments = arguments.into_iter().map(bare).collect_vec();
+        let (list, mut values) = match (test, &arguments[..]) {
+            (ListTest::One, &[list, value]) => (list, vec![self.literal(value)?]),
+            (ListTest::One, _) => return Err(refused("write list_contains(column, value)")),
+            (_, &[list, Expr::Array(values)]) | (ListTest::Any, &[Expr::Array(values), list]) => {
+                (list, self.literals(&values.elem)?)
+            }
+            _ => return Err(refused("give a list column and then values, as in ['a', 'b']")),
+        };
+        if test == ListTest::One && values == [Literal::Null] {
+            return Err(refused("no element equals NULL: look for a value"));
+        }
+        values.retain(|value| *value != Literal::Null);
+        let column = self.operand(list)?;
+        let Operand::Column(FilterColumn { shape: Shape::List, expression, .. }) = &column else {
+            return Err(refused("its first argument is not a list column: use = or IN"));
+        };
+        if test != ListTest::All {
+            return self.among(&column, &values, outcome);
+        }
+        let each = values.chunks(1).map(|value| self.among(&column, value, outcome));
+        let all = each.process_results(|each| Condition::joined(join_for(true, outcome), each))?;
+        Ok(Condition::joined(Join::All, [expression.is_null().is(false), all]))
+    }
+
+    /// `len(list)`.
+    pub fn length(&self, call: &Function, list: &Expr) -> Result<FilterColumn, FilterError> {
+        let field = path_of(list).map(|path| resolve_path(&path, self.schema)).transpose()?;
+        match field.and_then(|field| up_to_list(self.schema, field).pop()) {
+            Some(list) if matches!(*list.field_type, Type::List(_)) => self.shape(list.id),
+            _ => Err(unsupported(call, &format!("it takes a list column; {FUNCTIONS}"))),
+        }
+    }
+
+    /// The shape of `expr`, if that names a struct or a list of structs.
+    pub fn container(&self, expr: &Expr) -> Result<Option<FilterColumn>, FilterError> {
+        let field = path_of(expr).and_then(|path| resolve_path(&path, self.schema).ok());
+        let outer = field.and_then(|field| up_to_list(self.schema, field).pop());
+        let container = outer.filter(|it| !fields_in(&it.field_type).is_empty());
+        container.map(|container| self.shape(container.id)).transpose()
+    }
+
+    /// `list_transform(detections, lambda d: d.label)`, which is DuckDB's `detections.label`.
+    pub fn transformed(
+        &self,
+        call: &Function,
+        list: &Expr,
+        lambda: &Expr,
+    ) -> Result<FilterColumn, FilterError> {
+        let path = || {
+            let Expr::Lambda(lambda) = bare(lambda) else { return None };
+            let ([parameter], list, body) =
+                (&lambda.params[..], path_of(list)?, path_of(&lambda.body)?)
+            else {
+                return None;
+            };
+            let field = self.schema.field_by_id(resolve_path(&list, self.schema).ok()?)?;
+            let is_of_element = matches!(*field.field_type, Type::List(_))
+                && body[0].eq_ignore_ascii_case(&parameter.name.value);
+            is_of_element.then(|| [&list, &body[1..]].concat())
+        };
+        let remedy = "it can only take a field of a list's structs, as detections.label does";
+        let path = path().ok_or_else(|| unsupported(call, remedy))?;
+        self.column_of(resolve_path(&path, self.schema)?)
+    }
+
+    fn shape(&self, field: i32) -> Result<FilterColumn, FilterError> {
+        let name = name_of(self.schema, field);
+        if !self.indexed.contains(&-field) {
+            return Err(FilterError(format!(
+                "the index lacks the length and the nulls of `{name}` itself; \
+                 run `lakepin index alter` with --add-filter {name}"
+            )));
+        }
+        Ok(FilterColumn { name: format!("len({name})"), ..self.column_of(-field)? })
+    }
+}
