@@ -3,6 +3,7 @@
 import base64
 import csv
 import json
+import os
 import re
 import shlex
 import signal
@@ -13,7 +14,8 @@ from urllib.parse import urlencode
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, Refused, Service, eventually, frames, program
+from harness import FRAME_INDEX, LAKEPIN, Refused, Service, eventually, frames, program
+from harness.processes import Processes
 from playwright.sync_api import expect, sync_playwright
 from pyiceberg.types import StringType
 
@@ -595,3 +597,20 @@ def test_the_keyboard_reaches_everything_and_the_focus_is_never_lost(page, servi
     press(button(page, f"Remove {narrowed}"))
     expect_hits(page, service, table, text=text, vector=like)
     expect_focus()
+
+
+def test_a_hit_of_the_demo_plays_its_video_from_its_frame(page, tmp_path):
+    with Processes(tmp_path, os.environ | {"TMPDIR": str(tmp_path)}) as processes:
+        demo = processes.start("demo", [LAKEPIN, "demo", "--rows=2000"])
+        printed = (tmp_path / "demo.log").read_text
+        url = eventually(lambda: re.search(r"The web page: +(\S+)", printed()), timeout=300)[1]
+        page.goto(f"{url}#filter=frame_id+%3D+90")
+        with page.expect_popup() as opened:
+            page.locator(".play").click()
+        video = opened.value.locator("video")
+        expect(video).to_have_js_property("videoWidth", 256)
+        video.evaluate("video => ((video.muted = true), video.play())")
+        expect(video).to_have_js_property("ended", True)
+        assert video.evaluate("video => [video.error, video.played.start(0)]") == [None, 3]
+        demo.send_signal(signal.SIGINT)
+        demo.wait()

@@ -13,6 +13,7 @@ mod table;
 #[cfg(test)]
 mod testing;
 mod turn;
+pub mod videos;
 pub mod world;
 mod write;
 

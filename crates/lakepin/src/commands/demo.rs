@@ -13,6 +13,7 @@ use crate::process;
 use crate::settings::Settings;
 
 const TABLE: &str = "robots.frames";
+const SEED: u64 = 1;
 const QUERY_NODES: usize = 3;
 const ANY_PORT: &str = "127.0.0.1:0";
 const COLUMNS: &str = "--vector embedding --metric cosine --text notes \
@@ -78,7 +79,10 @@ impl Demo {
         ])?;
 
         announce(format_args!("Writing {rows} robot frames to the Iceberg table {TABLE}"));
-        let write = format!("sandbox write {TABLE} --location s3://lake/robots/frames");
+        let listener = tokio::net::TcpListener::bind(ANY_PORT).await?;
+        let videos = format!("--seed {SEED} --videos http://{}", listener.local_addr()?);
+        tokio::spawn(lakepin_sandbox::videos::serve(listener, SEED));
+        let write = format!("sandbox write {TABLE} --location s3://lake/robots/frames {videos}");
         self.child("writer", &format!("{write} --rows {rows}"))?.announcement().await?;
 
         announce(format_args!("Indexing them, and starting {QUERY_NODES} query nodes"));

@@ -79,7 +79,7 @@ impl Download {
 }
 
 /// The bytes that a `Range` header asks for. As in S3, a malformed one is ignored.
-fn parse_range(header: &str, size: u64) -> Option<Range<u64>> {
+pub(crate) fn parse_range(header: &str, size: u64) -> Option<Range<u64>> {
     match header.strip_prefix("bytes=")?.split_once('-')? {
         ("", suffix) => Some(size.saturating_sub(suffix.parse().ok()?)..size),
         (first, "") => Some(first.parse().ok()?..size),

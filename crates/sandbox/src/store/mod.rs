@@ -32,6 +32,7 @@ use tokio::time::Instant;
 use call::Call;
 use counters::Counters;
 pub use counters::{Count, Statistics};
+pub(crate) use download::parse_range;
 use error::S3Error;
 use faults::{Fault, Faults};
 use objects::Objects;

@@ -10,6 +10,7 @@ mod embedder;
 mod events;
 mod gaussian;
 mod labels;
+mod mp4;
 mod picture;
 mod random;
 mod rows;
@@ -124,6 +125,11 @@ impl World {
         }
         let jitter = Stream::Start.rng(self.seed, [episode]).u64(..=2 * START_JITTER_FRAMES);
         episode * EPISODE_FRAMES + jitter - START_JITTER_FRAMES
+    }
+
+    /// An episode's thumbnails as an MP4 video.
+    pub fn video(&self, episode: u64) -> Vec<u8> {
+        picture::film(&self.episode_of(self.first_frame(episode)))
     }
 
     /// A frame's embedding, of length 1.

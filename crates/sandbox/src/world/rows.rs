@@ -50,6 +50,11 @@ type Frame = (u64, Arc<Episode>);
 impl World {
     /// The rows of some frames. Each `revision` has other labels and notes, and the same vectors.
     pub fn rows(&self, frame_ids: &[u64], revision: u64) -> RecordBatch {
+        self.rows_with(frame_ids, revision, None)
+    }
+
+    /// The same, with the addresses of `videos` on the web if those are served there.
+    pub fn rows_with(&self, frame_ids: &[u64], revision: u64, videos: Option<&str>) -> RecordBatch {
         let mut frames: Vec<Frame> = Vec::with_capacity(frame_ids.len());
         for &id in frame_ids {
             let same = frames.last().filter(|(_, episode)| episode.frames.contains(&id));
@@ -69,7 +74,7 @@ impl World {
             Arc::new(StringArray::from_iter_values(episodes().map(|e| site_name(e.site)))),
             Arc::new(Int32Array::from_iter_values(episodes().map(|e| e.robot as i32))),
             notes(&frames, revision),
-            video_uris(&frames),
+            video_uris(&frames, videos),
             thumbnails(&frames),
             self.embeddings(&frames),
         ];
@@ -104,12 +109,18 @@ fn notes(frames: &[Frame], revision: u64) -> ArrayRef {
     Arc::new(column.finish())
 }
 
-fn video_uris(frames: &[Frame]) -> ArrayRef {
+fn video_uris(frames: &[Frame], videos: Option<&str>) -> ArrayRef {
     let mut column = StringBuilder::new();
     for (id, episode) in frames {
         let (robot, number, frame) = (episode.robot, episode.number, id - episode.frames.start);
-        write!(column, "s3://videos/robot-{robot:03}/episode-{number:08}.mp4#frame={frame}")
-            .expect("a write to memory");
+        let seconds = frame as f64 / f64::from(picture::FRAMES_A_SECOND);
+        match videos {
+            Some(url) => write!(column, "{url}/episode-{number:08}.mp4#t={seconds:.3}"),
+            None => {
+                write!(column, "s3://videos/robot-{robot:03}/episode-{number:08}.mp4#frame={frame}")
+            }
+        }
+        .expect("a write to memory");
         column.append_value("");
     }
     Arc::new(column.finish())

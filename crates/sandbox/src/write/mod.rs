@@ -55,6 +55,9 @@ pub struct WriteArgs {
     /// How many episodes of a new table are interleaved by time, as a fleet sends them
     #[arg(long, default_value = "1")]
     streams: NonZeroU64,
+    /// Where the episodes' videos are served, as `lakepin demo` does [default: nowhere, at s3://]
+    #[arg(long, value_name = "URL")]
+    videos: Option<String>,
     /// Whose Parquet defaults to follow
     #[arg(long, value_enum, default_value_t = Layout::Pyiceberg)]
     layout: Layout,
@@ -266,9 +269,10 @@ impl Writer {
     }
 
     async fn write_frames(&self, table: &Table, ids: Vec<u64>, revision: u64) -> Result<DataFile> {
-        let generated = self.generated.clone();
+        let (generated, videos) = (self.generated.clone(), self.args.videos.clone());
         let batches = (0..ids.len()).step_by(BATCH_ROWS).map(move |start| {
-            Ok(generated.world.rows(&ids[start..ids.len().min(start + BATCH_ROWS)], revision))
+            let ids = &ids[start..ids.len().min(start + BATCH_ROWS)];
+            Ok(generated.world.rows_with(ids, revision, videos.as_deref()))
         });
         files::write_data(table, self.args.layout, batches).await
     }
