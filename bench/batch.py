@@ -27,7 +27,8 @@ def examples(rng: random.Random, rows: int, args: argparse.Namespace) -> list[la
         for step in rng.sample(range(EPISODE_FRAMES), args.per_episode)
     ]
     rng.shuffle(frames)
-    return [{"like": f"frame_id = {frame}", "deadline_ms": 60_000} for frame in frames]
+    picks = ([frame, *rng.sample(range(rows), args.likes - 1)] for frame in frames)
+    return [{"like": [f"frame_id = {it}" for it in pick], "deadline_ms": 60_000} for pick in picks]
 
 
 def costs(deployment: Deployment, ask: Callable[[], object], queries: int) -> Json:
@@ -62,7 +63,7 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
             queries = examples(rng, rows, args)
             runs[name].append(run := costs(deployment, partial(way, queries), len(queries)))
             say(f"{name:<11}" + ", ".join(f"{value:.2f} {unit}" for unit, value in run.items()))
-    for unit in ("store requests", "CPU ms"):
+    for unit in ("store requests", "store KB", "CPU ms"):
         singles, batch = (median(run[unit] for run in way) for way in runs.values())
         say(f"{unit} a query, batch over one by one: {batch / max(singles, 1e-9):.3f}")
     return runs
@@ -73,6 +74,7 @@ if __name__ == "__main__":
     add = parser.add_argument
     add("--examples", type=int, default=5000, help="new ones for each measurement")
     add("--per-episode", type=int, default=1, help="examples that lie within one episode's length")
+    add("--likes", type=int, default=1, help="rows that each query is like")
     add("--clients", type=int, default=16, help="that send single searches at once")
     add("--rounds", type=int, default=3, help="times that each way is measured, in turn")
     parser.set_defaults(warm_up=10)

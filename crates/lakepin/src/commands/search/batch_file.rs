@@ -69,7 +69,7 @@ fn from_matrix(bytes: &[u8]) -> anyhow::Result<Queries> {
 /// Each row picks an example by the columns `keys`, or by all that the header names. A single key
 /// needs no header.
 fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
-    let rows = rows_of(text)?;
+    let rows = rows_of(text, keys.as_deref().unwrap_or_default())?;
     let Some(((_, header), body)) = rows.split_first() else { return Ok(Queries::new()) };
     let place_of = |key: &str| header.iter().position(|name| name.eq_ignore_ascii_case(key));
     let (keys, rows) = match keys.as_deref() {
@@ -105,9 +105,16 @@ fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
     rows.iter().map(query).collect()
 }
 
-/// The rows that are not empty, each with its line from 0.
-fn rows_of(text: &str) -> anyhow::Result<Vec<(usize, csv::StringRecord)>> {
+/// The rows that are not empty, each with its line from 0. Any title above a line that names the
+/// `keys` is left out.
+fn rows_of(text: &str, keys: &[String]) -> anyhow::Result<Vec<(usize, csv::StringRecord)>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let names_keys = |line: &str| {
+        let cells = line.split(DELIMITERS.map(char::from)).map(|it| it.trim().trim_matches('"'));
+        keys.iter().all(|key| cells.clone().any(|cell| cell.eq_ignore_ascii_case(key)))
+    };
+    let title_lines = text.lines().position(names_keys).unwrap_or(0);
+    let text = text.lines().skip(title_lines).join("\n");
     let first = text.trim_start().lines().next().unwrap_or_default();
     let delimiter = first.bytes().find(|byte| DELIMITERS.contains(byte)).unwrap_or(b',');
     let mut reader = csv::ReaderBuilder::new();
@@ -119,7 +126,7 @@ fn rows_of(text: &str) -> anyhow::Result<Vec<(usize, csv::StringRecord)>> {
         // A row's position lies before the blank lines that were passed over.
         let blank = text[start.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
         if row.iter().any(|cell| !cell.is_empty()) {
-            rows.push((start.line() as usize - 1 + blank, row));
+            rows.push((title_lines + start.line() as usize - 1 + blank, row));
         }
     }
     Ok(rows)
@@ -157,6 +164,7 @@ mod tests {
             (",id\n0,7", &[], 1),
             ("note;ID\r\"a;b\";7\r", &["id"], 1),
             ("id\tnote\n7\ta, b\n", &["id"], 1),
+            ("sep=;\nFailures, May\n\nnote;id\na;7\n", &["id"], 4),
             ("7\n", &["id"], 0),
         ] {
             assert_eq!(filters(text, keys).unwrap(), [(line, r#""id" = '7'"#.into())], "{text}");
