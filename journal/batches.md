@@ -18,7 +18,7 @@ All figures are for 3M rows of 256 dimensions and scattered examples, on a machi
 
 ## Choice
 
-The first and the third. A store charges for a request what about 30 ms of a core cost, and nothing for bytes within a region, so the wide reads pay
+The first and the third, which was later bounded (see [Bytes](#bytes)). A store charges for a request what about 30 ms of a core cost, and nothing for bytes within a region, so the wide reads pay
 for themselves. They are limited to bulk work, whose reads in flight are bounded.
 
 A query of a batch runs the ordinary code, and only its look-up of examples and its fetch of rows go through the group. If the shared fetch fails, each
@@ -40,5 +40,29 @@ failed that succeed alone. These are single runs of 1,024 prompts with a deadlin
 
 A group now waits for its turn without a limit, and each line leaves when it is ready, so that a slow group does not look like a dead node.
 
-With five examples a query, a batch still reads over 4 MB a query, since the gaps between its rows are just under the 2 MiB that are read across. Looking
-all examples up together did not change that. A limit on the bytes read for each byte wanted would, but was not built.
+Those last 7 still had company. The second try now runs while the rest of the batch waits, behind a read-write lock, and also follows a lack of memory or
+a partial answer. Putting the late queries off to the end would need no lock, but a batch in which all are late would then be silent for longer than
+clients wait. Of 256 random vectors with a deadline of 2 s on 3M rows, 2 failed even alone, at a load average of 200 on 32 cores. Bulk work yields to
+everything else, so that is the limit of what a batch can promise.
+
+## Bytes
+
+With five examples a query, a batch read 4.1 MB a query against 0.07, since the gaps between its rows were just under the 2 MiB that were read across.
+Looking all examples up together did not change that. The choice above counted only a store's price, and not the network or the memory of reads in flight.
+
+Now a wave first joins as any query does, and then reads the narrowest gaps until its bytes have doubled. The new figures are single runs of a
+development build on that overloaded machine. Each is a batch's share of what the same queries take one by one.
+
+| Examples, on 3M rows | Requests: 2 MiB | doubling | Bytes: 2 MiB | doubling |
+|---|--:|--:|--:|--:|
+| 5,000, ten to an episode | 0.10 | 0.25 | 1.6 | 0.47 |
+| 5,000 scattered | 0.13 | 0.61 | 15 | 1.2 |
+| 1,500 scattered | 0.38 | 0.85 | 17 | 1.8 |
+| Five a query | | 0.89 | About 60 | 1.2 |
+
+So scattered examples no longer halve the requests. No rule can give both, since their rows lie hundreds of kilobytes apart.
+
+## Near-duplicates
+
+The recipe asks with `exact`, which gives each query a group of its own. Leaving that out kept the same rows, but took 60 s against 42 s for
+10,000 rows, in one run each on the overloaded machine. It stays as it is.
