@@ -5,9 +5,12 @@ import argparse
 import json
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import runner
-from deployment import Deployment, Json, cpu_seconds, say
+from deployment import Deployment, Json, call, cpu_seconds, say
+from large_lake import repeating
 
 APPENDERS = 3
 UPKEEP = {"relabel_every": "2s", "compact_every": "30s", "expire_every": "30s"}
@@ -32,6 +35,31 @@ def await_writers(deployment: Deployment, writers: list[subprocess.Popen[bytes]]
         time.sleep(0.1)
 
 
+@contextmanager
+def watching_upkeep(deployment: Deployment) -> Iterator[Json]:
+    """What the indexers leave uncovered and ask of the store. It is filled in after the block."""
+    status = f"{deployment.nodes[0].url}/v1/tables/{deployment.name}"
+    stats = f"{deployment.store_url}/_stats?client=^indexer$"
+
+    def count() -> Json:
+        counts = json.loads(call(stats))
+        return {
+            "listings_a_second": counts["operations"]["List"]["requests"],
+            "requests_a_second": counts["requests"],
+            "written_bytes_a_second": counts["bytes_written"],
+        }
+
+    uncovered: list[int] = []
+    report: Json = {}
+    before, started = count(), time.monotonic()
+    with repeating(lambda: uncovered.append(json.loads(call(status))["uncovered_segments"]), 2):
+        yield report
+    seconds = time.monotonic() - started
+    report |= {name: round((now - before[name]) / seconds) for name, now in count().items()}
+    report["mean_uncovered_segments"] = round(sum(uncovered) / len(uncovered), 1)
+    report["most_uncovered_segments"] = max(uncovered)
+
+
 def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     roles: list[Json] = [
         {"rate": args.ingest, "turn": f"{n}/{APPENDERS}"} for n in range(APPENDERS)
@@ -44,7 +72,10 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
         for n, role in enumerate([*roles, UPKEEP])
     ]
     times = {"warm_up": f"{args.warm_up}s", "duration": f"{args.seconds}s"}
-    with deployment.loading(quiet=True, rate=args.rate, check=args.check, **times) as report:
+    with (
+        watching_upkeep(deployment) as upkeep,
+        deployment.loading(quiet=True, rate=args.rate, check=args.check, **times) as report,
+    ):
         if args.kill_planner or args.kill_worker:
             time.sleep(args.seconds / 2)
             name = planner(deployment)
@@ -56,8 +87,9 @@ def scenario(deployment: Deployment, args: argparse.Namespace) -> Json:
     used = [round(cpu_seconds(one.pid) - before[name]) for name, one in indexers.items()]
     say(f"{deployment.index_size()['segments']} segments; the indexers used {used} CPU s")
     say(f"commit to searchable: {json.dumps(report['commit_to_searchable'])}")
+    say(f"upkeep: {json.dumps(upkeep)}")
     await_writers(deployment, writers)
-    return {"loads": [report], "indexer_cpu_seconds": used}
+    return {"loads": [report], "indexer_cpu_seconds": used, "upkeep": upkeep}
 
 
 if __name__ == "__main__":
