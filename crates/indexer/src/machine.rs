@@ -45,10 +45,6 @@ impl Urgency {
     pub fn of_directory(rewritten_rows: u64) -> Self {
         if rewritten_rows <= MOST_PROMPT_ROWS { Self::Prompt } else { Self::Background }
     }
-
-    fn threads(self) -> usize {
-        usize::from(self == Self::Background)
-    }
 }
 
 /// The threads of one urgency. Those of the background compute only when a core would idle.
@@ -133,10 +129,9 @@ pub struct Machine {
     /// How many cores its tasks keep busy.
     pub cores: usize,
     memory_bytes: u64,
-    /// By urgency.
+    /// By urgency, as are the threads.
     loads: Mutex<[Load; 3]>,
-    /// Those of normal priority, and those of the background.
-    threads: [Threads; 2],
+    threads: [Threads; 3],
 }
 
 impl Machine {
@@ -151,13 +146,18 @@ impl Machine {
             cores,
             memory_bytes: config.memory_bytes,
             loads: Mutex::default(),
-            threads: [start(Urgency::Fresh)?, start(Urgency::Background)?],
+            threads: [start(Urgency::Fresh)?, start(Urgency::Prompt)?, start(Urgency::Background)?],
         }))
     }
 
     /// The most memory that the tasks of each urgency but the first take together, and so the most that one should need.
     pub fn task_memory_bytes(&self) -> u64 {
         self.memory_bytes / 2
+    }
+
+    /// The most memory for the filters with which the planner of a table looks up keys.
+    pub fn key_filter_bytes(&self) -> u64 {
+        self.memory_bytes / 8
     }
 
     /// The running tasks a core that a new one of this `urgency` would compete with. Any other task
@@ -213,9 +213,9 @@ impl Permit {
         task: impl AsyncFnOnce(&ThreadPool) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (mut sender, receiver) = oneshot::channel();
-        let (machine, threads) = (self.machine.clone(), self.demand.urgency.threads());
-        machine.threads[threads].runtime.spawn_blocking(move || {
-            let Threads { runtime, pool, .. } = &self.machine.threads[threads];
+        let (machine, urgency) = (self.machine.clone(), self.demand.urgency as usize);
+        machine.threads[urgency].runtime.spawn_blocking(move || {
+            let Threads { runtime, pool, .. } = &self.machine.threads[urgency];
             let result = runtime.block_on(async {
                 tokio::select! {
                     biased;

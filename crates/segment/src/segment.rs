@@ -187,16 +187,21 @@ impl SegmentBuilder {
             return Err(BuildError(format!("a segment holds at most {MAX_SEGMENT_ROWS} rows")));
         }
         self.rows += rows as u32;
-        for (input, builder) in &mut self.vectors {
-            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
-        }
-        for (input, builder) in &mut self.texts {
-            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
-        }
-        for (input, builder) in &mut self.filters {
-            builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
-        }
-        Ok(())
+        let vectors = || {
+            self.vectors.iter_mut().try_for_each(|(input, builder)| {
+                builder.push(&batch[input.index]).map_err(|error| input.blame(error))
+            })
+        };
+        let others = || {
+            for (input, builder) in &mut self.texts {
+                builder.push(&batch[input.index]).map_err(|error| input.blame(error))?;
+            }
+            self.filters.iter_mut().try_for_each(|(input, builder)| {
+                builder.push(&batch[input.index]).map_err(|error| input.blame(error))
+            })
+        };
+        let (vectors, others) = rayon::join(vectors, others);
+        vectors.and(others)
     }
 
     /// Lays out the segment as a new object.

@@ -62,9 +62,9 @@ impl Build {
                     let left = (taken..positions.len()).take(room);
                     let rows = left.take_while(|row| draft.admit(&lengths, *row)).count();
                     let columns: Vec<_> = columns.iter().map(|c| c.slice(taken, rows)).collect();
-                    draft
-                        .push(file as u32, &positions[taken..][..rows], &columns)
-                        .map_err(in_file)?;
+                    let push = || draft.push(file as u32, &positions[taken..][..rows], &columns);
+                    // Outside the pool, it would cluster on all cores and at normal priority.
+                    context.pool.install(push).map_err(in_file)?;
                     taken += rows;
                     if rows == room || draft.builder.text_memory_bytes() >= self.text_bytes {
                         drafts.remove(index).finish(context, &files, &mut built).await?;
@@ -156,9 +156,13 @@ impl Draft {
     }
 
     fn push(&mut self, file: u32, positions: &[u64], columns: &[ArrayRef]) -> Result<()> {
-        self.builder.push(columns)?;
+        let (pushed, fingerprints) = rayon::join(
+            || self.builder.push(columns),
+            || fingerprint::of_rows(&self.fields, columns, positions.len()),
+        );
+        pushed?;
         self.places.extend(positions.iter().map(|position| (file, *position)));
-        self.fingerprints.extend(fingerprint::of_rows(&self.fields, columns, positions.len())?);
+        self.fingerprints.extend(fingerprints?);
         Ok(())
     }
 
