@@ -5,6 +5,7 @@
 //! equality deletes has no runs. Data files never change, so a run is true for every version, and
 //! one that is lost costs only reading its files again.
 
+mod filter;
 mod merger;
 mod run;
 
