@@ -66,7 +66,7 @@ async fn measure(path: &str, bytes: Bytes) -> Result<()> {
 
     let (facts, all) = (FileFacts::default(), project(&schema, &table, |_| true)?.0);
     let start = ProcessTime::now();
-    let options = ScanOptions { rows: None, map_pages: true };
+    let options = ScanOptions { rows: None, map_pages: true, page_map: None };
     let (object, stored) = Scan::open(&source, &all, &facts, options).await?.page_map().await?;
     let elapsed = micros_a_row(start);
     let map = PageMap::open(&Reads::of_objects([(object.id, stored)]), object)?;

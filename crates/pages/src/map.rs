@@ -142,11 +142,45 @@ impl Pages {
         &self.data[index..=index + self.data[index + 1..].iter().take_while(continues).count()]
     }
 
+    /// The pages that a reader of `rows`, which are not empty, must go through.
+    pub fn stretch(&self, rows: &Range<u32>) -> Stretch {
+        let starts =
+            self.data[..=self.page_of(rows.start)].iter().rposition(|page| !page.continues);
+        let last = self.page_of(rows.end - 1);
+        let pages = &self.data[starts.unwrap_or(0)..last + self.spanned_from(last).len()];
+        let needs_dictionary = pages.iter().any(|page| page.needs_dictionary);
+        Stretch {
+            dictionary: self.dictionary.filter(|_| needs_dictionary).map(Extent::range),
+            data: pages[0].extent.offset..pages[pages.len() - 1].extent.range().end,
+            first_row: pages[0].first_row,
+        }
+    }
+
     /// Whether every one of `rows` starts in some page.
     pub fn cover(&self, rows: u32) -> bool {
         self.data.first().is_some_and(|page| page.first_row == 0)
             && self.data.is_sorted_by_key(|page| page.first_row)
             && self.data.last().is_some_and(|page| page.first_row <= rows)
+    }
+}
+
+/// What a scan reads of a chunk.
+pub(crate) struct Stretch {
+    /// The dictionary, if it is needed and `data` lacks it.
+    pub dictionary: Option<Range<u64>>,
+    /// Whole pages, the first of which starts with a row.
+    pub data: Range<u64>,
+    pub first_row: u32,
+}
+
+impl Stretch {
+    pub fn whole(chunk: &Chunk) -> Self {
+        Self { dictionary: None, data: chunk.range.clone(), first_row: 0 }
+    }
+
+    /// Its bytes, in order.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        self.dictionary.clone().into_iter().chain([self.data.clone()])
     }
 }
 

@@ -200,8 +200,8 @@ impl Draft {
 pub struct Merge {
     /// The segments.
     pub inputs: Vec<SegmentEntry>,
-    /// The files that hold their live rows, oldest first, without delete files.
-    pub files: Vec<LiveFile>,
+    /// The files that hold their live rows, oldest first, without delete files and with their page maps.
+    pub files: Vec<(LiveFile, ObjectRef)>,
 }
 
 impl Merge {
@@ -215,9 +215,9 @@ impl Merge {
             }
         }
         drop(reads);
-        let piece = |file: LiveFile| {
+        let piece = |(file, page_map): (LiveFile, ObjectRef)| {
             let positions = positions.remove(&file.location).filter(|live| !live.is_empty())?;
-            Some(Piece { file, positions, map_pages: false })
+            Some(Piece { page_map: Some(page_map), ..Piece::of(file, positions) })
         };
         let pieces = self.files.into_iter().filter_map(piece).collect();
         Build { pieces, segment_rows: u32::MAX, text_bytes: u64::MAX }.run(context).await

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -28,13 +29,13 @@ pub struct Context<'a> {
     pub projection: Projection,
     /// For the parts of a build that can use several cores.
     pub pool: &'a ThreadPool,
-    site: &'a Site,
+    pub site: &'a Arc<Site>,
     written: RefCell<Vec<ObjectRef>>,
     uploads: RefCell<VecDeque<AbortOnDropHandle<Result<()>>>>,
 }
 
 impl<'a> Context<'a> {
-    pub fn new(site: &'a Site, shape: &'a Shape, pool: &'a ThreadPool) -> Result<Self> {
+    pub fn new(site: &'a Arc<Site>, shape: &'a Shape, pool: &'a ThreadPool) -> Result<Self> {
         let (table, projection) = (site.table(), shape.projection()?);
         let (written, uploads) = Default::default();
         Ok(Self { table, shape, projection, pool, site, written, uploads })

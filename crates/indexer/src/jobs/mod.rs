@@ -129,7 +129,7 @@ impl Task {
     /// What it needs of a machine.
     pub fn demand(&self, urgency: Urgency) -> Demand {
         let rows = match &self.job {
-            Job::Build(build) => build.pieces.iter().map(|piece| piece.positions.len()).sum(),
+            Job::Build(build) => build.pieces.iter().map(Piece::cost).sum(),
             Job::Merge(merge) => merge.inputs.iter().map(|input| u64::from(input.live)).sum(),
             Job::Survey(pieces) => pieces.iter().map(|piece| piece.file.rows).sum(),
             Job::BuildKeys(build) => build.files.iter().map(|file| file.rows).sum(),

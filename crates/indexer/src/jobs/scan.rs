@@ -7,7 +7,7 @@ use arrow::compute::filter_record_batch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectRef;
 use lakepin_lake::{LiveFile, Table};
-use lakepin_pages::{PlannedScan, Projection, Scan, ScanOptions};
+use lakepin_pages::{PageMap, PlannedScan, Projection, Scan, ScanOptions};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,6 +15,7 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Context;
+use crate::site::Site;
 use crate::{Error, Result, fingerprint};
 
 /// How many footers are read ahead, and how many files are open at once, at most.
@@ -25,6 +26,10 @@ const BYTES_AHEAD: u64 = 128 << 20;
 /// However well a file is compressed, its first rows are taken to need this much each, decoded.
 const DECODED_ROW_BYTES: u64 = 1 << 10;
 const DECODED_ROWS_AHEAD: u64 = 4096;
+/// So many rows are mapped in the time in which one is indexed.
+const MAPPED_ROWS_A_ROW: u64 = 8;
+/// A page map is read if it may save going through this many rows before the first that is wanted.
+const LEAST_SKIPPED_ROWS: u64 = 4096;
 
 /// Some rows of one file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,14 +40,27 @@ pub struct Piece {
     pub positions: RoaringTreemap,
     /// Whether to write the file's page map too.
     pub map_pages: bool,
+    /// The page map, if the file has one already.
+    pub page_map: Option<ObjectRef>,
 }
 
 impl Piece {
+    /// Some rows of a file, with nothing said of its pages.
+    pub fn of(file: LiveFile, positions: RoaringTreemap) -> Self {
+        Self { file, positions, map_pages: false, page_map: None }
+    }
+
+    /// About as many rows as would take as long to index as it does.
+    pub fn cost(&self) -> u64 {
+        let only_maps = self.map_pages && self.positions.is_empty();
+        if only_maps { self.file.rows / MAPPED_ROWS_A_ROW } else { self.positions.len() }
+    }
+
     /// All the live rows of a new file.
     pub fn whole(file: LiveFile) -> Self {
         let mut positions = RoaringTreemap::new();
         positions.insert_range(0..file.rows);
-        Self { file, positions, map_pages: true }
+        Self { map_pages: true, ..Self::of(file, positions) }
     }
 
     /// The same without the `dead` positions.
@@ -69,9 +87,11 @@ pub fn open_all(
     pieces: &[Piece],
 ) -> impl Stream<Item = Result<Reader>> + use<> {
     let (table, projection) = (context.table.clone(), context.projection.clone());
+    let site = context.site.clone();
     // All is spawned, since the stream is not polled while a file is being read.
     let plan = move |piece| {
-        AbortOnDropHandle::new(tokio::spawn(Planned::new(table.clone(), projection.clone(), piece)))
+        let planned = Planned::new(site.clone(), table.clone(), projection.clone(), piece);
+        AbortOnDropHandle::new(tokio::spawn(planned))
     };
     let room = Arc::new(Semaphore::new(BYTES_AHEAD as usize));
     let start = move |planned: std::result::Result<Result<Planned>, JoinError>| {
@@ -93,10 +113,19 @@ struct Planned {
 }
 
 impl Planned {
-    async fn new(table: Table, projection: Projection, mut piece: Piece) -> Result<Self> {
-        let Piece { file, positions, map_pages } = &piece;
+    async fn new(
+        site: Arc<Site>,
+        table: Table,
+        projection: Projection,
+        mut piece: Piece,
+    ) -> Result<Self> {
+        let Piece { file, positions, map_pages, page_map } = &piece;
         let rows = positions.min().unwrap_or(0)..positions.max().map_or(0, |last| last + 1);
-        let options = ScanOptions { rows: Some(rows.clone()), map_pages: *map_pages };
+        let page_map = match page_map.filter(|_| rows.start >= LEAST_SKIPPED_ROWS) {
+            Some(object) => Some(site.read(object, |reads| PageMap::open(reads, object)).await?),
+            None => None,
+        };
+        let options = ScanOptions { rows: Some(rows.clone()), map_pages: *map_pages, page_map };
         let source = table.storage.source(&file.location, file.size)?;
         let (scan, deleted) = tokio::join!(
             PlannedScan::new(&source, &projection, &file.facts, options),
@@ -109,7 +138,7 @@ impl Planned {
 
     /// Starts to read, once there is `room`.
     async fn start(self, room: Arc<Semaphore>) -> Result<Reader> {
-        let Piece { file, positions: live, map_pages } = self.piece;
+        let Piece { file, positions: live, map_pages, .. } = self.piece;
         let decoded_bytes = live.len().min(DECODED_ROWS_AHEAD) * DECODED_ROW_BYTES;
         let bytes = self.scan.bytes_ahead().max(decoded_bytes).min(BYTES_AHEAD / 2);
         let _room = room.acquire_many_owned(bytes as u32).await.expect("it is never closed");

@@ -169,8 +169,8 @@ async fn merge(
     let finders = tasks.planner.row_finders(&inputs).await?;
     let locations: BTreeSet<&Arc<str>> = finders.iter().flat_map(|finder| finder.files()).collect();
     let files = locations.into_iter().filter_map(|location| contents.files().get(location));
-    let files = files.map(|entry| entry.listed());
-    let files = files.sorted_by_key(|file| file.facts.sequence_number).collect();
+    let files = files.map(|entry| (entry.listed(), entry.page_map));
+    let files = files.sorted_by_key(|(file, _)| file.facts.sequence_number).collect();
     let built: Built = tasks.run(Job::Merge(Merge { inputs, files })).await?;
     built.segments.into_iter().exactly_one().map_err(|_| Error::Bug("a merge lost its rows".into()))
 }

@@ -39,6 +39,9 @@ const KEY_TASK_ROWS: u64 = 2_000_000;
 /// The most files whose keys or deletes one task reads, since each takes round trips to the store.
 const TASK_FILES: u64 = 128;
 
+/// A file that is cut into more tasks is mapped first, since each would read a row group from its start.
+const MOST_UNMAPPED_CUTS: u64 = 3;
+
 /// How many rows of a file are read to learn what its rows are like.
 const PROBED_ROWS: u64 = 1024;
 /// How many of the files of a large rewrite are sampled so.
@@ -78,7 +81,11 @@ impl Tasks {
     /// The lengths of the first vectors of a file. They decide how many rows fit in memory.
     async fn probe(&self, file: &LiveFile) -> Result<Dimensions> {
         let source = self.planner.site.table().storage.source(&file.location, file.size)?;
-        let options = ScanOptions { rows: Some(0..file.rows.min(PROBED_ROWS)), map_pages: false };
+        let options = ScanOptions {
+            rows: Some(0..file.rows.min(PROBED_ROWS)),
+            map_pages: false,
+            page_map: None,
+        };
         let mut scan = Scan::open(&source, &self.shape.projection()?, &file.facts, options).await?;
         let Some(batch) = scan.next().await? else { return Ok(Dimensions::default()) };
         let lengths = self.shape.columns.vectors.iter().zip(batch.columns()).filter_map(
@@ -105,11 +112,24 @@ impl Tasks {
 
     /// Indexes `pieces`.
     pub async fn build(&self, pieces: Vec<Piece>) -> Result<Vec<Built>> {
-        let rows = || pieces.iter().map(|piece| piece.positions.len());
         let mut task_rows = self.largest_task_rows();
         if !self.prefers_large {
-            task_rows = task_rows.min(sizes::fresh_task_rows(rows().sum()));
+            let rows = pieces.iter().map(|piece| piece.positions.len()).sum();
+            task_rows = task_rows.min(sizes::fresh_task_rows(rows));
         }
+        let is_large = |piece: &Piece| {
+            piece.map_pages && piece.positions.len() > MOST_UNMAPPED_CUTS * task_rows
+        };
+        let build = async |lot: &[Piece]| match lot {
+            [piece] if is_large(piece) => self.map_and_build(piece.clone(), task_rows).await,
+            _ => self.build_in_tasks(lot, task_rows).await,
+        };
+        let lots = pieces.chunk_by(|one, next| !is_large(one) && !is_large(next));
+        Ok(try_join_all(lots.map(build).collect_vec()).await?.into_iter().flatten().collect())
+    }
+
+    async fn build_in_tasks(&self, pieces: &[Piece], task_rows: u64) -> Result<Vec<Built>> {
+        let rows = || pieces.iter().map(|piece| piece.positions.len());
         let segment_rows = self.shape.max_segment_rows.min(task_rows as u32);
         let cut = |Slice { input, rows }| {
             let mut piece = pieces[input].clone();
@@ -133,6 +153,16 @@ impl Tasks {
             groups = vec![groups.concat()];
         }
         self.run_all(groups.into_iter().map(job)).await
+    }
+
+    /// Maps the pages of `piece` first, so that the tasks that share it can each start at their own rows.
+    async fn map_and_build(&self, mut piece: Piece, task_rows: u64) -> Result<Vec<Built>> {
+        let pieces = vec![Piece { positions: RoaringTreemap::new(), ..piece.clone() }];
+        let built: Built =
+            self.run(Job::Build(Build { pieces, segment_rows: 1, text_bytes: 0 })).await?;
+        piece.page_map = built.pieces.iter().find_map(|(_, _, page_map)| *page_map);
+        piece.map_pages = false;
+        Ok([built].into_iter().chain(self.build_in_tasks(&[piece], task_rows).await?).collect())
     }
 
     /// Maps the pages of the files of `pieces`, and takes the fingerprints of their rows.
@@ -171,7 +201,7 @@ impl Tasks {
     ) -> Result<bool> {
         let start_of = |piece: &Piece| {
             let positions = piece.positions.iter().take(PROBED_ROWS as usize).collect();
-            Piece { file: piece.file.clone(), positions, map_pages: false }
+            Piece::of(piece.file.clone(), positions)
         };
         let sampled = pieces.iter().step_by(pieces.len().div_ceil(SAMPLED_FILES)).map(start_of);
         let sample: Vec<_> = self.run(Job::Sample(sampled.collect())).await?;

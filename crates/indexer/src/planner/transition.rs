@@ -154,7 +154,8 @@ impl Prepared {
         let unmatched = remap(&mut contents, (gone, gone_rows), surveyed, tasks).await?;
         let piece = |(location, positions): (Arc<str>, RoaringTreemap)| {
             let file = LiveFile { deletes: Vec::new(), ..files[&*location].clone() };
-            Piece { file, positions, map_pages: false }
+            let page_map = contents.files().get(&location).map(|entry| entry.page_map);
+            Piece { page_map, ..Piece::of(file, positions) }
         };
         built.extend(tasks.build(unmatched.into_iter().map(piece).collect()).await?);
 

@@ -58,6 +58,22 @@ async fn a_key_column_is_read_once_whichever_planner_meets_the_next_delete() {
     assert_eq!(after.segments[0].live, 30_000 - 27);
 }
 
+/// The file is mapped before it is cut into tasks, and its run of keys is large enough for a filter.
+#[tokio::test(flavor = "multi_thread")]
+async fn upserts_reach_their_rows_in_a_large_file() {
+    let lake = Lake::new().await;
+    let mut writer = lake.table("t").await;
+    writer.append(0..300_000).await;
+    let _indexer = lake.indexer().await;
+    assert!(head(&writer).await.segments.len() > 3);
+    for round in 0..6 {
+        let (old, new) = ((round..300_000).step_by(3_000), (0..100).map(|id| 400_000 + id));
+        upsert(&mut writer, &old.chain(new).collect::<Vec<_>>()).await;
+        assert_eq!(head(&writer).await.live_rows(), 300_100);
+    }
+    verified_head(&writer).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_delete_leaves_the_file_lists_alone() {
     let lake = Lake::new().await;

@@ -103,6 +103,11 @@ impl RowReader {
         Self { leaf, page: None, position: 0 }
     }
 
+    /// Counts the first row of the first page as this one.
+    pub fn starting_at(self, position: u32) -> Self {
+        Self { position, ..self }
+    }
+
     /// Appends `rows` to `out`. They must follow those of earlier calls.
     pub fn read(
         &mut self,

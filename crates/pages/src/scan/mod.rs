@@ -18,9 +18,9 @@ use tokio::task::JoinHandle;
 
 use crate::error::{Error, Fault, Parsed, Result};
 use crate::format::{Cells, Leaf, RowReader};
-use crate::map::{Chunk, Layout, Pages};
+use crate::map::{Chunk, Layout, Pages, Stretch};
 use crate::project::Plan;
-use crate::{FileFacts, FileSource, Projection};
+use crate::{FileFacts, FileSource, PageMap, Projection};
 use footer::{Footer, is_large_binary};
 use read_ahead::ReadAhead;
 pub(crate) use read_ahead::{AHEAD_BYTES, WINDOW_BYTES};
@@ -37,10 +37,12 @@ const QUEUED_BATCHES: usize = 4;
 /// What a scan covers.
 #[derive(Debug, Clone, Default)]
 pub struct ScanOptions {
-    /// The positions to return. `None` is all. A row group is read from its start.
+    /// The positions to return. `None` is all.
     pub rows: Option<Range<u64>>,
     /// Whether to build the page map, which reads the whole file whatever `rows` is.
     pub map_pages: bool,
+    /// The file's page map, if it has been built. Without it, a row group is read from its start.
+    pub page_map: Option<PageMap>,
 }
 
 /// A stream of a file's rows. A blocking thread decodes them, and ends when this is dropped.
@@ -144,7 +146,7 @@ pub(crate) fn map_chunk(source: FileSource, leaf: Leaf, chunk: &Chunk, rows: u32
 struct Work {
     layout: Layout,
     /// For each row group the leaves to walk. Those of the plan come first, if any rows are wanted.
-    walked: Vec<Vec<usize>>,
+    walked: Vec<Vec<(usize, Stretch)>>,
     wanted: Range<u64>,
     maps_pages: bool,
     plan: Arc<Plan>,
@@ -178,7 +180,19 @@ impl Work {
                     leaves.push(leaf);
                 }
             }
-            ranges.extend(leaves.iter().map(|&leaf| (index, group.chunks[leaf].range.clone())));
+            let known = options.page_map.as_ref().filter(|_| !options.map_pages);
+            let known = known.and_then(|map| map.layout.groups.get(index));
+            let stretch = |leaf: usize| {
+                let (chunk, known) = (&group.chunks[leaf], known?.chunks.get(leaf)?);
+                let pages = known.pages.as_ref().filter(|_| known.range == chunk.range)?;
+                Some(pages.stretch(&within(&wanted, group.positions())))
+            };
+            let whole = |leaf: usize| Stretch::whole(&group.chunks[leaf]);
+            let leaves =
+                leaves.into_iter().map(|leaf| (leaf, stretch(leaf).unwrap_or(whole(leaf))));
+            let leaves: Vec<_> = leaves.collect();
+            ranges
+                .extend(leaves.iter().flat_map(|(_, it)| it.ranges()).map(|range| (index, range)));
             walked.push(leaves);
         }
         footer.map_from_offset_index(source, &unread).await?;
@@ -217,18 +231,22 @@ impl Decoder {
         let wanted = within(&self.work.wanted, group.positions());
         let decoded = if wanted.is_empty() { 0 } else { self.work.plan.leaves.len() };
         let (mut walks, mut readers) = (Vec::new(), Vec::new());
-        for (slot, &leaf) in self.work.walked[index].iter().enumerate() {
+        for (slot, &(leaf, ref stretch)) in self.work.walked[index].iter().enumerate() {
             let (chunk, leaf) = (&group.chunks[leaf], self.work.layout.schema.leaves[leaf]);
             walks.push(
                 ChunkWalk::new(leaf, chunk, group_rows, slot < decoded)
-                    .with_recipes(self.work.maps_pages && chunk.is_wide),
+                    .with_recipes(self.work.maps_pages && chunk.is_wide)
+                    .over(stretch),
             );
-            readers.extend((slot < decoded).then(|| RowReader::new(leaf)));
+            readers.extend(
+                (slot < decoded).then(|| RowReader::new(leaf).starting_at(stretch.first_row)),
+            );
         }
         // All chunks move on together, in the order in which they are read ahead.
         let is_walked_whole = self.work.maps_pages || wanted.end == group_rows;
         let last = if is_walked_whole { group_rows } else { wanted.end };
-        let (mut start, mut room) = (0, vec![0; decoded]);
+        let starts = self.work.walked[index].iter().map(|(_, stretch)| stretch.first_row);
+        let (mut start, mut room) = (starts.max().unwrap_or(0), vec![0; decoded]);
         while start < last && !(walks.is_empty() && start >= wanted.end) {
             let stop = [wanted.start, wanted.end].into_iter().find(|&stop| stop > start);
             let end = stop.unwrap_or(last).min(start.saturating_add(self.batch_rows));
@@ -244,7 +262,7 @@ impl Decoder {
             start = end;
         }
         if is_walked_whole {
-            for (walk, &leaf) in walks.into_iter().zip(&self.work.walked[index]) {
+            for (walk, &(leaf, _)) in walks.into_iter().zip(&self.work.walked[index]) {
                 let pages = walk.finish(&mut self.reads)?;
                 self.work.layout.groups[index].chunks[leaf].pages = Some(Arc::new(pages));
             }

@@ -10,7 +10,7 @@ use super::stream::PageStream;
 use crate::error::{Parsed, ensure};
 use crate::excerpt::RecipeWriter;
 use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, PageHeader, PageKind, StoredPage};
-use crate::map::{Chunk, DataPage, Extent, Pages};
+use crate::map::{Chunk, DataPage, Extent, Pages, Stretch};
 
 /// Enough for a page header, unless it holds long statistics.
 const USUAL_HEADER_BYTES: u64 = 256;
@@ -23,6 +23,8 @@ pub struct ChunkWalk {
     /// Whether the caller reads values. If not, pages are decompressed only as far as the map needs.
     decodes: bool,
     unread: Range<u64>,
+    /// Where it goes on once those bytes are read.
+    later: Option<Range<u64>>,
     group_rows: u32,
     rows_started: u32,
     dictionary: Option<Arc<Dictionary>>,
@@ -37,12 +39,21 @@ impl ChunkWalk {
             codec: chunk.codec,
             decodes,
             unread: chunk.range.clone(),
+            later: None,
             group_rows,
             rows_started: 0,
             dictionary: None,
             recipes: None,
             pages: Pages::default(),
         }
+    }
+
+    /// Takes only a `stretch` of the chunk. Its map is then of no use, unless that is all of it.
+    pub fn over(mut self, Stretch { dictionary, data, first_row }: &Stretch) -> Self {
+        self.unread = dictionary.as_ref().unwrap_or(data).clone();
+        self.later = dictionary.as_ref().map(|_| data.clone());
+        self.rows_started = *first_row;
+        self
     }
 
     /// Also finds out, if `wanted`, how to read single rows from parts of pages.
@@ -163,7 +174,7 @@ impl ChunkWalk {
         };
         let range = start..start + header.stored_bytes() as u64;
         ensure!(range.end <= end, "the page at byte {start} ends after its column chunk");
-        self.unread.start = range.end;
+        self.unread = self.later.take_if(|_| range.end == end).unwrap_or(range.end..end);
         if !self.needs_bodies() {
             let extent = PageStream::new(reads, range).finish()?;
             return Ok((StoredPage { header, bytes: Bytes::new() }, extent));

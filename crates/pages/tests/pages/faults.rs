@@ -68,7 +68,7 @@ async fn a_nonsensical_page_map_never_panics() {
         let file =
             TestFile::write(&batch, properties.set_dictionary_enabled(rng.bool()).build()).await;
         let (projection, options) =
-            (every_field(&schema), ScanOptions { rows: None, map_pages: true });
+            (every_field(&schema), ScanOptions { rows: None, map_pages: true, page_map: None });
         let scan = Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
         let (_, stored) = scan.page_map().await.unwrap();
         for _ in 0..200 {

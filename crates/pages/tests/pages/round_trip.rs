@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use fastrand::Rng;
 use iceberg::spec::{ListType, MapType, NestedField, PrimitiveType, Schema, StructType, Type};
-use lakepin_pages::{Fetcher, Projection, Scan, ScanOptions};
+use lakepin_pages::{Fetcher, PlannedScan, Projection, Scan, ScanOptions};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::basic::{Compression, Encoding, Type as Physical};
 use parquet::file::properties::{WriterProperties, WriterVersion};
@@ -113,10 +113,30 @@ async fn scans_and_fetches_give_what_was_written() {
             assert!(cost.waves <= 1);
         }
 
-        let options = ScanOptions { rows: part, map_pages: false };
-        let mut scan = Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
-        assert_eq!(drain(&mut scan, &projection).await.unwrap().columns(), expected.columns());
+        for page_map in [None, Some(map)] {
+            let options = ScanOptions { rows: part.clone(), map_pages: false, page_map };
+            let mut scan =
+                Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
+            assert_eq!(drain(&mut scan, &projection).await.unwrap().columns(), expected.columns());
+        }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_with_a_page_map_reads_only_its_own_part_of_a_row_group() {
+    let rng = &mut Rng::with_seed(1);
+    let rows: Vec<_> = (0..10_000).map(|_| Some(random_vector(rng, 16))).collect();
+    let (schema, batch) = table(vec![vectors(&rows)]);
+    let properties = WriterProperties::builder().set_dictionary_enabled(false);
+    let properties = properties.set_write_batch_size(100).set_data_page_row_count_limit(100);
+    let (file, projection) =
+        (TestFile::write(&batch, properties.build()).await, every_field(&schema));
+    let (_, map) = file.scan(&projection, None).await.unwrap();
+    let options = ScanOptions { rows: Some(8_050..9_050), map_pages: false, page_map: Some(map) };
+    let planned = PlannedScan::new(&file.source, &projection, &file.facts, options).await.unwrap();
+    assert!(planned.bytes_ahead() < file.source.size / 8);
+    let scanned = drain(&mut planned.start().unwrap(), &projection).await.unwrap();
+    assert_eq!(scanned.columns(), batch.slice(8_050, 1_000).columns());
 }
 
 #[tokio::test]

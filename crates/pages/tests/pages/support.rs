@@ -139,7 +139,7 @@ impl TestFile {
         projection: &Projection,
         rows: Option<Range<u64>>,
     ) -> Result<(RecordBatch, PageMap)> {
-        let options = ScanOptions { rows, map_pages: true };
+        let options = ScanOptions { rows, map_pages: true, page_map: None };
         let mut scan = Scan::open(&self.source, projection, &self.facts, options).await?;
         let batch = drain(&mut scan, projection).await?;
         let (object, bytes) = scan.page_map().await?;

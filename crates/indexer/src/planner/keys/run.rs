@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
-use lakepin_blocks::{ObjectRef, Reads};
 use itertools::Itertools;
+use lakepin_blocks::{ObjectRef, Reads};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
@@ -118,7 +118,10 @@ impl Run {
         let reads = own.reads.fetch_add(keys as u64, Ordering::Relaxed) + keys as u64;
         let mut filtering = own.filtering.lock();
         let is_due = object.size() > LARGEST_KEPT_BYTES && reads * READ_COST_BYTES >= object.size();
-        if !is_due || own.filter.get().is_some() || filtering.as_ref().is_some_and(|it| !it.is_finished()) {
+        if !is_due
+            || own.filter.get().is_some()
+            || filtering.as_ref().is_some_and(|it| !it.is_finished())
+        {
             return;
         }
         own.reads.store(0, Ordering::Relaxed);
