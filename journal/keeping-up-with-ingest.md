@@ -35,6 +35,10 @@ with all cores and normal priority, and commits queued behind it there.
 | A third kind of task, with places and threads of its own | Chosen. Runs took 4.6 and up to 16 s, and levels 3.7 and 11 s, although the machine's load had doubled |
 | Cover a merged segment while it is announced | Chosen. It is the largest segment that a query could meet uncovered, and its notice was idle time |
 
+With these, 32 indexers at 200,000 rows a second left 4.8 segments uncovered on average and 13 at most, and listed the store 24 times a second. Two indexers at half that rate left 5.9 and 22.
+The machine's load was 200 to 270 then, and commit to searchable had a p99 of 16 and 20 s, so these runs say nothing about that target. The old build was run beside the second,
+and had not covered the first indexing after four minutes. None of this has been measured at a billion rows.
+
 ## How much is rewritten
 
 A simulation appends for an hour beside a billion rows, with a round every 3 s. It counts how often a new row is written into a run or a level. Each line includes those above it.
