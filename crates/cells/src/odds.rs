@@ -44,11 +44,6 @@ impl Odds {
         }
     }
 
-    /// The same for so many `times` the hits.
-    pub fn for_more(&self, times: f32) -> Self {
-        Self { wanted: times * self.wanted, ..*self }
-    }
-
     /// Counts `cells`, each a key and whether it came late, about which rows have this `deviation`.
     /// There is no tally while they are too few to hold the wanted hits.
     pub fn tally(

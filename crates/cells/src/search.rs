@@ -27,10 +27,8 @@ const LISTED_A_WITNESS: f32 = 4.0;
 /// The shares of the expected hits that may lie behind the list, and behind its head.
 const LIST_LOSS: f32 = 0.0002;
 const HEAD_LOSS: f32 = 0.02;
-/// The last hit is likely to beat the cut at which so many times the hits are expected.
-const LIKELY_HITS: f32 = 6.0;
 /// A cell of which few rows match is cheap to scan, and costs as little as one part in so many of a whole
-/// one. Its list, head and ceiling are more generous by as much, which saves the query a round.
+/// one. Its list and head are more generous by as much, which saves the query a round.
 const MOST_THINNESS: f32 = 5.0;
 /// No list is made longer than this for being thin.
 const LONGEST_THIN_LIST: f32 = 5120.0;
@@ -276,13 +274,8 @@ impl<'a> Scan<'a> {
 
     fn finish(self) -> Listing {
         let (tree, matching) = (self.stripe.tree, self.matching());
-        let odds = self.odds.for_more(LIKELY_HITS * self.thinness);
-        let likely =
-            odds.tally(self.sieve.found.iter().map(|it| (it.key, false)), self.deviation());
-        self.meter.lap(Stage::Odds, &|| (0, 0));
         let from_centre = f64::from(self.ranking.probe.squared_length).sqrt() * tree.space.unit;
         Listing {
-            likely_cut: likely.map_or(f64::INFINITY, |tally| self.score_key(tally.cut)),
             head_end: self.tally.as_ref().map_or(f32::MAX, |it| it.end(HEAD_LOSS / self.thinness)),
             is_complete: self.sieve.found.len() == matching
                 || self.ranking.has_ended() && self.sieve.limit == f32::MAX,

@@ -111,8 +111,12 @@ impl Step {
                 (self.matching.among(among, segments), Task::Tally(counting.clone()));
             return Arc::new(Self { matching, task, ..**self });
         }
-        let Task::Nearest { field, ref request, round: ref whole @ Round::Scan(_), distinct_by } =
-            self.task
+        let Task::Nearest {
+            field,
+            ref request,
+            round: ref whole @ Round::Scan { .. },
+            distinct_by,
+        } = self.task
         else {
             return self.clone();
         };
@@ -181,7 +185,11 @@ impl Task {
 
     /// How many listed cells it scans.
     pub fn cells(&self) -> usize {
-        if let Self::Nearest { round: Round::Scan(cells), .. } = self { cells.len() } else { 0 }
+        if let Self::Nearest { round: Round::Scan { cells, .. }, .. } = self {
+            cells.len()
+        } else {
+            0
+        }
     }
 
     pub fn name(&self) -> &'static str {
@@ -189,7 +197,8 @@ impl Task {
             Self::Example { .. } => "example",
             Self::Prefetch { .. } => "prefetch",
             Self::Statistics { .. } => "statistics",
-            Self::Nearest { round: Round::Scan(_) | Round::ScanAll, .. } => "scan",
+            Self::Nearest { round, .. } if round.is_glance() => "glance",
+            Self::Nearest { round: Round::Scan { .. } | Round::ScanAll, .. } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",
             Self::Test { .. } => "test",

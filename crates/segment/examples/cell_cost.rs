@@ -151,7 +151,8 @@ fn main() -> Result<()> {
             let text = text.or(asked["text"]["query"].as_str());
             let reads = Reads::new(cache.clone());
             let mut call = Call::new(values, filter, text)?;
-            call.round = Round::Scan(drive(&reads, || call.best_cells(&reads, &node, cells))?);
+            let cells = drive(&reads, || call.best_cells(&reads, &node, cells))?;
+            call.round = Round::Scan { cells, bar: Some(f64::INFINITY) };
             let found = drive(&reads, || call.scan(&reads, &node, &call.open, false))?;
             // Of the best ten rows of 32 nodes, most nodes hold none or one.
             let mut best = Request { limit: 1, ..call.open.clone() };
@@ -251,7 +252,7 @@ impl Call {
         let (filter, text) = (self.filter.as_ref(), self.text.as_ref());
         all((0..).zip(node).map(|(index, mounted @ Mounted { segment, dead, .. })| {
             let rows = match &self.round {
-                Round::Scan(cells) if !whole => {
+                Round::Scan { cells, .. } if !whole => {
                     let cells = CellId::of_segment(cells, index);
                     let few = mounted.part().rows_of(reads, segment.id(), cells)?;
                     segment.matches_among(reads, few, filter, text)?

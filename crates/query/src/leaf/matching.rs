@@ -183,7 +183,7 @@ fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step
     };
     if let Some(part) = part {
         part.hint(reads, segment.id());
-        if let Task::Nearest { round: Round::Scan(cells), .. } = &step.task {
+        if let Task::Nearest { round: Round::Scan { cells, .. }, .. } = &step.task {
             let cells = CellId::of_segment(cells, index);
             part.hint_cells(reads, segment.id(), cells, |rows| mounted.row_map.hint(reads, rows));
         }

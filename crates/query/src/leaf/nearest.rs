@@ -61,7 +61,7 @@ impl Leaf<'_> {
             Ok((with_segments(reads, scopes, field, distinct_by, begin)?, scopes.to_vec()))
         };
         let mut session;
-        let ((mut found, passes), scopes) = if let Round::Scan(cells) = round {
+        let ((mut found, passes), scopes) = if let Round::Scan { cells, .. } = round {
             session = self.session();
             let reads = &session.reads;
             let in_cells = || begin(reads, &matching::in_cells(reads, self, field, cells)?);
@@ -82,7 +82,8 @@ impl Leaf<'_> {
             let more = self.drive(&session, pass, drop).await?;
             found.add(more, &mut request);
         }
-        let cost = if found.leaves_cells() { self.suspend(session) } else { session.take_cost() };
+        let is_followed = found.leaves_cells() || round.is_glance() && session.has_fetched();
+        let cost = if is_followed { self.suspend(session) } else { session.take_cost() };
         Ok(reply(Reply { value: found, cost }))
     }
 }

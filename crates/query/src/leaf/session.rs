@@ -49,6 +49,11 @@ impl Session {
         Ok(())
     }
 
+    /// Whether it holds blocks from the store.
+    pub fn has_fetched(&self) -> bool {
+        !self.memory.lock().is_empty()
+    }
+
     /// Frees the blocks that were fetched.
     pub fn let_go(&mut self, searcher: &Searcher) {
         self.reads = Reads::new(searcher.cache.clone()).until(meter::deadline());

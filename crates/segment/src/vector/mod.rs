@@ -17,6 +17,7 @@ mod encoder;
 mod entries;
 mod excursions;
 mod floats;
+mod glance;
 mod metric;
 mod moments;
 mod order;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Metric;
 use super::candidate::Candidate;
+use super::glance::Glimpse;
 use super::moments::Moments;
 use super::part::Approximate;
 use super::ranking::{Effort, Ranked};
@@ -54,28 +55,39 @@ pub enum Round {
         /// Whether the cells' entries rank them, and not only their centroids.
         by_entries: bool,
     },
-    /// The best rows of these cells, which are in ascending order.
-    Scan(Vec<CellId>),
+    /// The best rows of some cells.
+    Scan {
+        /// In ascending order.
+        cells: Vec<CellId>,
+        /// Rows whose signs show them to score above this may be left out. Without one the scan is a
+        /// glance, which reads only signs and finds no candidates.
+        bar: Option<f64>,
+    },
     /// The best rows of all cells.
     ScanAll,
 }
 
 impl Round {
+    /// Whether it is a scan of signs alone.
+    pub fn is_glance(&self) -> bool {
+        matches!(self, Self::Scan { bar: None, .. })
+    }
+
     /// Whether it takes about a millisecond on the segments of one node.
     pub fn is_short(&self) -> bool {
         const SHORT_CELLS: usize = 1024;
         match self {
             Self::Rank { cells, by_entries, .. } => *cells <= SHORT_CELLS && !by_entries,
-            Self::Scan(cells) => cells.len() <= SHORT_CELLS,
+            Self::Scan { cells, .. } => cells.len() <= SHORT_CELLS,
             Self::ScanAll => false,
         }
     }
 
     /// The part of it that concerns `segments`.
     pub fn for_segments(&self, segments: &[u32]) -> Self {
-        let Self::Scan(cells) = self else { return self.clone() };
+        let Self::Scan { cells, bar } = self else { return self.clone() };
         let own = segments.iter().sorted_unstable().flat_map(|&it| CellId::of_segment(cells, it));
-        Self::Scan(own.copied().collect())
+        Self::Scan { cells: own.copied().collect(), bar: *bar }
     }
 }
 
@@ -92,6 +104,8 @@ pub struct Found {
     pub(super) open: Open,
     /// What each cell of a [`Round::Scan`] held, unless its radius ruled it out.
     pub(super) yields: Vec<Yield>,
+    /// The best rows of a glance.
+    pub(super) glimpses: Vec<Glimpse>,
     /// How many cells' signs were scanned.
     pub(super) scanned: u64,
 }
@@ -110,6 +124,8 @@ pub(super) struct Yield {
     pub cell: CellId,
     /// The best score that its rows' signs suggest.
     pub best: f64,
+    /// The least score that their signs allow.
+    pub floor: f64,
     /// The least score that its radius allows.
     pub bound: f64,
 }
@@ -129,6 +145,7 @@ impl Found {
         self.open.effort += other.open.effort;
         self.open.moments.add_all(other.open.moments);
         self.yields.extend(other.yields);
+        self.glimpses.extend(other.glimpses);
         self.scanned += other.scanned;
         if !other.candidates.is_empty() {
             self.candidates.extend(other.candidates);

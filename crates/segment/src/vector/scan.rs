@@ -7,6 +7,7 @@ use lakepin_blocks::{Error, Reads, Result, all};
 
 use super::candidate::{Candidate, Estimate, WIDE};
 use super::codes::{self, Coarse};
+use super::glance::{self, Glimpse};
 use super::metric::dot;
 use super::part::{FINE_BLOCK_ROWS, VectorPart};
 use super::query::{Query, Visit};
@@ -57,6 +58,10 @@ struct Scan<'a> {
     signs: Signs,
     contenders: Vec<Contender>,
     cuts: Cuts,
+    /// Rows whose floors lie above this are passed over. In a glance it is the last glimpse's score.
+    bar: f64,
+    /// Present in a glance.
+    glimpses: Option<Vec<Glimpse>>,
     yields: Vec<Yield>,
     /// Once a block is missing, the scan only works out which further ones the wave should bring.
     is_cold: bool,
@@ -66,14 +71,21 @@ struct Scan<'a> {
     residual: Vec<f32>,
 }
 
-/// Scans `cells`, which are in ascending order, in one wave.
-pub(super) fn scan(reads: &Reads, query: &Query, cells: &[CellId]) -> Result<Found> {
+/// Scans `cells`, which are in ascending order, in one wave. Without a `bar` it is a glance.
+pub(super) fn scan(
+    reads: &Reads,
+    query: &Query,
+    cells: &[CellId],
+    bar: Option<f64>,
+) -> Result<Found> {
     let mut scan = Scan {
         query,
         reads,
         signs: Signs::new(query.width),
         contenders: Vec::with_capacity(FIRST_STEP_ROWS as usize),
         cuts: query.cuts(std::iter::empty()),
+        bar: bar.unwrap_or(f64::INFINITY) / query.published(1.0),
+        glimpses: bar.is_none().then(Vec::new),
         yields: Vec::with_capacity(cells.len()),
         is_cold: false,
         unread: Vec::new(),
@@ -109,7 +121,7 @@ fn best_first<'a>(visits: &'a [Visit<'a>]) -> Vec<&'a Visit<'a>> {
 
 impl<'a> Scan<'a> {
     fn step(&mut self, visits: &[&'a Visit<'a>]) -> Result<()> {
-        let mut cells = Vec::with_capacity(visits.len());
+        let (query, mut cells) = (self.query, Vec::with_capacity(visits.len()));
         for &visit in visits {
             let cut = self.loosest_cut(visit);
             if visit.bound > cut {
@@ -131,14 +143,26 @@ impl<'a> Scan<'a> {
                 rows_ahead += next.matches;
             }
             rows_ahead -= visit.matches;
-            let best = self.signs.scan(self.query, visit, layer, *cut, |index, floor| {
-                let group = self.query.group_at(visit.target, visit.first_place() + index);
-                if floor <= self.cuts.for_group(group) {
-                    survivors.push(Survivor { floor, cell: at as u32, index, group });
+            let (cell, bar) = (visit.id(), cut.min(self.bar));
+            let [best, floor] = self.signs.scan(query, visit, layer, bar, |index, score, floor| {
+                let group = query.group_at(visit.target, visit.first_place() + index);
+                match &mut self.glimpses {
+                    Some(glimpses) if score <= bar => {
+                        let [score, margin] = [score, score - floor].map(|it| query.published(it));
+                        glimpses.push(Glimpse { cell, group, score, margin });
+                    }
+                    None if floor <= self.cuts.for_group(group).min(bar) => {
+                        survivors.push(Survivor { floor, cell: at as u32, index, group });
+                    }
+                    _ => {}
                 }
             });
-            let [best, bound] = [best, visit.bound].map(|score| self.query.published(score));
-            self.yields.push(Yield { cell: visit.id(), best, bound });
+            let [best, floor, bound] = [best, floor, visit.bound].map(|it| query.published(it));
+            self.yields.push(Yield { cell, best, floor, bound });
+        }
+        if let Some(glimpses) = &mut self.glimpses {
+            self.bar = glance::keep_best(glimpses, query.request.limit) / query.published(1.0);
+            return Ok(());
         }
         if !self.is_cold {
             match self.refine_survivors(&cells, &mut survivors) {
@@ -287,6 +311,7 @@ impl<'a> Scan<'a> {
             Candidate { cell, row, address, group, estimate, caution: WIDE }
         });
         let (candidates, scanned) = (candidates.collect(), self.yields.len() as u64);
-        Ok(Found { candidates, yields: self.yields, scanned, ..Found::default() })
+        let (yields, glimpses) = (self.yields, self.glimpses.unwrap_or_default());
+        Ok(Found { candidates, yields, glimpses, scanned, ..Found::default() })
     }
 }

@@ -14,6 +14,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use super::candidate::Candidate;
+use super::glance::Glance;
 use super::moments::Spread;
 use super::ranking::{Effort, Ranked, by_key};
 use super::rounds::{CellId, Found, Request, Round, Yield};
@@ -47,9 +48,12 @@ pub(super) struct Budget {
     pub quick: u64,
     /// Up to this, a search whose best rows are weak looks at all entries.
     pub weak: u64,
+    /// So many rows probably have enough holders that a glance saves more than its round costs.
+    pub glanced_rows: u64,
 }
 
-const BUDGET: Budget = Budget { quick: MILLISECOND as u64, weak: 64 * MILLISECOND as u64 };
+const BUDGET: Budget =
+    Budget { quick: MILLISECOND as u64, weak: 64 * MILLISECOND as u64, glanced_rows: 200_000_000 };
 
 /// The part of a search that the directory covers.
 #[derive(Debug, Clone, Copy, Default)]
@@ -117,8 +121,11 @@ pub struct Search {
     ranking: Ranking,
     /// The cells that were handed out to be scanned, with their keys if the ranking has them.
     keys: HashMap<CellId, Option<f64>>,
-    /// The ceiling that is known to hold, while the request has one that is only likely.
-    sure_ceiling: Option<f64>,
+    glance: Option<Glance>,
+    /// Whether a scan has followed the glance.
+    is_refined: bool,
+    /// That of the scans which are no glance.
+    bar: f64,
     yields: Vec<Yield>,
     scanned: u64,
 }
@@ -149,7 +156,9 @@ impl Search {
             candidates: Vec::new(),
             ranking: Ranking::default(),
             keys: HashMap::default(),
-            sure_ceiling: None,
+            glance: None,
+            is_refined: false,
+            bar: f64::INFINITY,
             yields: Vec::new(),
             scanned: 0,
         }
@@ -195,16 +204,23 @@ impl Search {
         self.candidates = std::mem::take(&mut found.candidates);
         self.yields.append(&mut found.yields);
         self.scanned += found.scanned;
-        self.round = match self.round.take() {
+        let next = match self.round.take() {
             Some(Round::Rank { cells, by_entries, .. }) => {
                 self.after_ranking(found, cells, by_entries)
             }
-            Some(scan @ Round::Scan(_)) if self.has_guessed_too_low() => Some(scan),
-            Some(Round::Scan(_)) => self.after_scan(),
-            Some(Round::ScanAll) | None => None,
+            Some(Round::Scan { bar: None, .. }) => {
+                self.glance = Some(Glance::of(found.glimpses, self.request.limit));
+                self.after_scan()
+            }
+            Some(Round::Scan { .. }) => self.after_scan(),
+            Some(Round::ScanAll) | None => return,
         };
+        self.round = next.or_else(|| {
+            let cells = Some(self.take_unrefined()).filter(|cells| !cells.is_empty())?;
+            Some(Round::Scan { cells, bar: Some(self.bar) })
+        });
         self.segments = match &self.round {
-            Some(Round::Scan(cells)) => {
+            Some(Round::Scan { cells, .. }) => {
                 Some(cells.iter().map(|cell| cell.segment).dedup().collect())
             }
             _ => self.ranking.open.clone(),
@@ -250,17 +266,6 @@ impl Search {
         if cells.get(head).is_some_and(|next| listings.iter().any(|it| next.0 < it.blur)) {
             return Some(self.rank(wanted, false, false));
         }
-        // Without a ceiling, each holder would work out its own best rows.
-        let likely = listings
-            .iter()
-            .map(|it| it.likely_cut)
-            .reduce(f64::min)
-            .map(|it| self.request.score_at(it));
-        if let Some(likely) = likely
-            .filter(|it| self.keys.is_empty() && !cells.is_empty() && *it < self.request.ceiling)
-        {
-            self.sure_ceiling = Some(std::mem::replace(&mut self.request.ceiling, likely));
-        }
         let is_unscanned = |cell: &&Ranked| !self.keys.contains_key(&cell.1);
         let unscanned_head = cells.iter().take(head).filter(is_unscanned).count();
         if !self.keys.is_empty() {
@@ -279,19 +284,6 @@ impl Search {
         }
     }
 
-    /// Whether a likely ceiling has left too few rows. It is then given up, and the scan is due again.
-    fn has_guessed_too_low(&mut self) -> bool {
-        let Some(sure) = self.sure_ceiling.take() else { return false };
-        let within = self.candidates.iter().filter(|row| row.score() <= self.request.ceiling);
-        let is_short = within.map(Candidate::id).unique().count() < self.request.limit;
-        if is_short {
-            let cut = Candidate::keep_best(&mut self.candidates, self.request.limit);
-            self.request.ceiling = sure.min(cut);
-            self.yields.clear();
-        }
-        is_short
-    }
-
     fn after_scan(&mut self) -> Option<Round> {
         if self.request.exhaustive {
             return Some(Round::ScanAll);
@@ -304,7 +296,8 @@ impl Search {
             return None;
         }
         let visits = if *by_directory { self.coverage.cost_in_segments() as u64 } else { 0 };
-        if !by_entries && effort.entry_bytes + visits <= self.budget.weak && self.is_weak() {
+        let is_affordable = effort.entry_bytes + visits <= self.budget.weak;
+        if !by_entries && is_affordable && self.unrefined_glance().is_none() && self.is_weak() {
             return Some(self.rank(GROWTH * first, true, false));
         }
         let rest = rest.iter().map(|(key, ..)| *key).collect_vec();
@@ -327,8 +320,35 @@ impl Search {
         Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries }
     }
 
-    /// Hands out the next `count` cells of the ranking, and the probes.
+    /// Scans the next `count` cells of the ranking. The first scan of a large table is only a glance.
     fn scan(&mut self, count: usize) -> Round {
+        let is_large = self.coverage.rows >= self.budget.glanced_rows;
+        let is_glance = is_large && self.keys.is_empty() && !self.request.exhaustive;
+        let mut cells = self.hand_out(count);
+        cells.sort_unstable();
+        if is_glance {
+            return Round::Scan { cells, bar: None };
+        }
+        let cells = cells.into_iter().merge(self.take_unrefined()).collect();
+        Round::Scan { cells, bar: Some(self.bar) }
+    }
+
+    /// Raises the bar as far as the rows so far demand, and gives the scanned cells that are then due
+    /// again, in ascending order.
+    fn take_unrefined(&mut self) -> Vec<CellId> {
+        let ceiling = self.request.ceiling;
+        self.bar = match &self.glance {
+            Some(glance) if !self.is_refined => glance.bar,
+            Some(glance) if ceiling > glance.worst && self.bar < ceiling => f64::INFINITY,
+            _ => return Vec::new(),
+        };
+        self.is_refined = true;
+        let due = self.yields.extract_if(.., |it| it.floor <= self.bar.min(ceiling));
+        due.map(|it| it.cell).sorted_unstable().collect()
+    }
+
+    /// The next `count` cells of the ranking, and the probes.
+    fn hand_out(&mut self, count: usize) -> Vec<CellId> {
         let mut behind = self.ranking.rest.split_off(count);
         let (stride, mut places) = (behind.len() / PROBES + 1, 1..);
         let plainest = behind.iter().map(|it| it.2).k_smallest_by(PLAINEST + 1, f32::total_cmp);
@@ -340,7 +360,7 @@ impl Search {
         self.keys.extend(next.iter().map(|(key, cell, _)| (*cell, Some(*key))));
         let scanned = std::mem::take(&mut self.ranking.scanned).into_iter();
         self.ranking.scanned = scanned.merge(next.iter().map(|(key, ..)| *key)).collect();
-        Round::Scan(next.into_iter().map(|(_, cell, _)| cell).sorted_unstable().collect())
+        next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 
     fn is_weak(&self) -> bool {
@@ -350,11 +370,19 @@ impl Search {
         self.ranking.spread.is_weak(self.request.metric, cut, has_groups)
     }
 
+    fn unrefined_glance(&self) -> Option<&Glance> {
+        self.glance.as_ref().filter(|_| !self.is_refined)
+    }
+
     /// Whether a cell that its radius rules out was scanned depends on its holder, so none counts.
     fn evidence(&self) -> Evidence {
-        let (cut, key_of) = (self.request.ceiling, self.request.keys());
+        let (cut, best) = match self.unrefined_glance() {
+            Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
+            None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
+        };
+        let key_of = self.request.keys();
         let key = |cell: &CellId| self.keys.get(cell).copied().flatten();
-        let cells = |rows| self.candidates.iter().take(rows).map(|row| row.cell).unique();
+        let cells = |rows| best.iter().copied().take(rows).unique();
         let possible = self.yields.iter().filter(|it| it.bound <= cut);
         Evidence {
             cut: key_of(cut),

@@ -58,7 +58,7 @@ impl Segments<'_> {
     ) -> Result<(Found, Vec<Vec<CellId>>)> {
         let mut found = Found::default();
         let cells = match round {
-            Round::Scan(cells) => return Ok((found, self.passes(cells))),
+            Round::Scan { cells, .. } => return Ok((found, self.passes(cells))),
             Round::ScanAll => {
                 let query = Query::new(reads, request, self, 0..self.scopes.len())?;
                 query.targets.iter().flat_map(Target::matching_cells).collect()
@@ -105,12 +105,11 @@ impl Segments<'_> {
         let segments = cells.iter().map(|cell| cell.segment).dedup();
         let scopes = segments.filter_map(|segment| self.scope_of(segment));
         let mut query = Query::new(reads, request, self, scopes)?;
-        query.is_whole = !matches!(round, Round::Scan(_));
-        let mut found = scan::scan(reads, &query, cells)?;
-        if query.is_whole {
-            found.yields.clear();
+        if let Round::Scan { bar, .. } = round {
+            return scan::scan(reads, &query, cells, *bar);
         }
-        Ok(found)
+        query.is_whole = true;
+        Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, Some(f64::INFINITY))? })
     }
 
     /// Carries out a whole round. Under a cold cache, all its passes stay in memory.

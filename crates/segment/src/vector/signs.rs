@@ -11,6 +11,8 @@ const SIGN_DEVIATIONS: f64 = 2.3;
 /// A whole scan can afford more, since it is either small or spends its time on the signs. Queries
 /// that are far from all rows share their errors, so one unlucky row is lost to all of them.
 const WHOLE_SIGN_DEVIATIONS: f64 = 3.3;
+/// Single precision moves a gain by less than this.
+const SLACK: f32 = 1e-5;
 
 /// Room to work in, with one value for each matching row.
 pub(super) struct Signs {
@@ -41,16 +43,16 @@ impl Signs {
         Self { arm, arm_bytes, picks: [0; _], sums: [0; _], gains: [0.0; _], errors: [0.0; _] }
     }
 
-    /// Shows `survive` the index and the floor of each matching row whose floor may be within `cut`.
-    /// Returns the best estimate of all.
+    /// Shows `survive` the index, the estimate and the floor of each matching row whose floor may be
+    /// within `cut`. Returns the best estimate of all, and a score that no floor is below.
     pub fn scan(
         &mut self,
         query: &Query,
         visit: &Visit,
         layer: &[u8],
         cut: f64,
-        mut survive: impl FnMut(u32, f64),
-    ) -> f64 {
+        mut survive: impl FnMut(u32, f64, f64),
+    ) -> [f64; 2] {
         let &Visit { target, cell, pivot, outer, drift, bound, .. } = visit;
         let rows = target.part.coarse_rows(layer);
         query.arm(target, cell, &mut self.arm);
@@ -70,7 +72,7 @@ impl Signs {
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
         let base = pivot.base - leverage * rounded - 10.0 * ROUNDING * lever * outer;
-        let reach = leverage * deviations * query.exposed_length(pivot, cut + drift);
+        let reach = leverage * deviations * pivot.arm_length;
         let terms = Terms {
             per_unit: (1.0 / unit) as f32,
             width: width as f32,
@@ -80,17 +82,18 @@ impl Signs {
             arm_sum: arm.sum,
         };
         let [best, lowest] = estimate(terms, sums, gains, errors);
-        let bar = ((cut + drift - base) / (lever * unit)) as f32 + 1e-5;
+        let bar = ((cut + drift - base) / (lever * unit)) as f32 + SLACK;
         if lowest <= bar {
             for (&index, &gain, &error) in itertools::izip!(picks, &*gains, &*errors) {
                 if gain - terms.of_error * error <= bar {
                     let score = base + f64::from(gain) * lever * unit;
                     let floor = query.floor(pivot, score, f64::from(error) * unit * deviations);
-                    survive(index, (floor - drift).max(bound));
+                    survive(index, score.max(bound), (floor - drift).max(bound));
                 }
             }
         }
-        pivot.base + f64::from(best) * lever * unit
+        let floor = base + f64::from(lowest - SLACK) * lever * unit - drift;
+        [pivot.base + f64::from(best) * lever * unit, floor.max(bound)]
     }
 
     /// Lists the matching rows with their factors, and tells how many they are.

@@ -22,8 +22,6 @@ pub struct Listing {
     pub unit: f64,
     /// The cells up to this key are expected to hold nearly all hits.
     pub head_end: f32,
-    /// A key, as segments measure them, that the last hit is likely to beat.
-    pub likely_cut: f64,
     /// Whether no other cell may match.
     pub is_complete: bool,
     /// How the table's rows lie.
@@ -59,16 +57,6 @@ impl Request {
             Metric::L2 => SHRINK * score.abs().sqrt().copysign(score),
             Metric::Cosine => SHRINK * (2.0 * score).abs().sqrt().copysign(score),
             Metric::Dot => SHRINK * score / length,
-        }
-    }
-
-    /// The inverse of that.
-    pub(super) fn score_at(&self, key: f64) -> f64 {
-        let length = key / SHRINK;
-        match self.metric {
-            Metric::L2 => length * length.abs(),
-            Metric::Cosine => length * length.abs() / 2.0,
-            Metric::Dot => length * super::metric::norm(&self.query.values),
         }
     }
 }

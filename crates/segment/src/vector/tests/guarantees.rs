@@ -62,7 +62,8 @@ fn the_candidates_do_not_depend_on_how_the_segments_are_dealt_out() {
             let group_of = |scope: usize, row: u32| (u64::from(row) / 500 + scope as u64) % 50;
             let mut ask = table.ask(&query, *rng.choice(&[1, 10, 300]).unwrap());
             ask.group_of = (round % 4 == 0).then_some(&group_of);
-            ask.budget = Budget { quick: rng.u64(..400_000), weak: rng.u64(..2) << 40 };
+            let [weak, glanced_rows] = [(); 2].map(|()| rng.u64(..2) << 40);
+            ask.budget = Budget { quick: rng.u64(..400_000), weak, glanced_rows };
             let share = *rng.choice(&[1.0, 0.05, 0.005]).unwrap();
             let matches = table.filter(|_| rng.f32() < share);
             let alone = table.search(&ask, &matches).candidates;
@@ -94,7 +95,8 @@ fn a_cold_scan_takes_one_wave_that_names_its_rows_and_agrees_with_a_warm_one() {
         let (query, matches) = (bell(&mut rng, 64, 1.0), table.filter(|_| rng.f32() < share));
         let named = RefCell::new(Vec::new());
         let will_need = |scope, rows| named.borrow_mut().push((scope, rows));
-        let request = Ask { budget: Budget { quick: u64::MAX, weak: 0 }, ..table.ask(&query, 10) };
+        let request =
+            Ask { budget: Budget { quick: u64::MAX, ..NO_BUDGET }, ..table.ask(&query, 10) };
         let search = |reads: &Reads| request.run(reads, &table.scopes(&matches), &will_need);
         let (cold, waves) = run_in_memory(&table.objects(), search).unwrap();
         // The first wave is that of the permutations, which `hint` puts with the postings.

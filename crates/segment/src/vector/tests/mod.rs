@@ -24,7 +24,7 @@ use super::*;
 use crate::{Address, Numbering, RowSet};
 
 /// With this, a small table is searched as one that is far too large to scan.
-const NO_BUDGET: Budget = Budget { quick: 0, weak: 0 };
+const NO_BUDGET: Budget = Budget { quick: 0, weak: 0, glanced_rows: 0 };
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 
 fn bell(rng: &mut Rng, dimensions: usize, size: f32) -> Vec<f32> {
@@ -104,6 +104,8 @@ struct Ask<'a> {
 struct Outcome {
     candidates: Vec<Candidate>,
     cells: u64,
+    /// The rows that holders have refined and sent.
+    sent: usize,
 }
 
 impl Ask<'_> {
@@ -116,6 +118,7 @@ impl Ask<'_> {
         let rows = scopes.iter().map(|scope| u64::from(scope.part.rankable_rows())).sum();
         let mut search =
             Search::within(self.budget, self.request.clone(), rows, Coverage::default());
+        let mut sent = 0;
         while let Some(round) = search.round() {
             let is_asked = |scope: &&Scope| {
                 search.segments().is_none_or(|asked| asked.contains(&scope.segment))
@@ -141,9 +144,10 @@ impl Ask<'_> {
                     round.for_segments(&held.iter().map(|scope| scope.segment).collect_vec());
                 segments.run(reads, search.request(), &round)
             }))?;
+            sent += replies.iter().map(|found| found.candidates.len()).sum::<usize>();
             search.advance(replies);
         }
-        Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish() })
+        Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish(), sent })
     }
 }
 

@@ -38,7 +38,7 @@ fn the_codes_find_the_best_rows_whatever_the_scales_of_dimensions_and_rows() {
         };
         let rows = (0..40_000).map(|index| row(index / 200)).collect_vec();
         let (table, queries) = (Table::new(metric, &rows, 20_000), (0..30).map(row));
-        let (matches, budget) = (table.filter(|_| true), Budget { quick: u64::MAX, weak: 0 });
+        let (matches, budget) = (table.filter(|_| true), Budget { quick: u64::MAX, ..NO_BUDGET });
         let recall_of = |query: Vec<f32>| {
             table.recall(&query, &Ask { budget, ..table.ask(&query, 10) }, &matches)
         };
@@ -139,7 +139,7 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
     let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
     for metric in [Metric::Cosine, Metric::Dot] {
         let table = Table::new(metric, &rows, 80_000);
-        let (matches, budget) = (table.filter(|_| true), Budget { quick: 0, weak: u64::MAX });
+        let (matches, budget) = (table.filter(|_| true), Budget { weak: u64::MAX, ..NO_BUDGET });
         let ask = |query| Ask { budget, ..table.ask(query, 10) };
         let recall: f64 =
             events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
@@ -162,4 +162,23 @@ fn vectors_too_tiny_for_their_codes_are_not_taken_for_copies() {
             assert_eq!(recall, 1.0, "{metric}, {size}");
         }
     }
+}
+
+#[test]
+fn a_glance_spares_many_holders_most_of_their_second_layers() {
+    let mut rng = Rng::with_seed(15);
+    let table = Table::new(Metric::L2, &walks(&mut rng, 320_000, 96), 10_000);
+    let matches = table.filter(|_| rng.f32() < 0.05);
+    let queries = (0..40).map(|_| bell(&mut rng, 96, 1.0)).collect_vec();
+    let [with, without] = [0, u64::MAX].map(|glanced_rows| {
+        let (budget, mut recall, mut refined) = (Budget { glanced_rows, ..NO_BUDGET }, 0.0, 0);
+        for query in &queries {
+            let ask = Ask { budget, holders: 32, ..table.ask(query, 10) };
+            recall += table.recall(query, &ask, &matches) / queries.len() as f64;
+            refined += table.search(&ask, &matches).sent;
+        }
+        assert!(recall >= 0.95, "{recall}");
+        refined
+    });
+    assert!(2 * with < without, "{with} and {without}");
 }
