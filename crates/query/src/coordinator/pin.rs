@@ -36,7 +36,9 @@ impl Node {
             }
             Some(SnapshotChoice::Exact(id)) => Wanted::Exact(id.0),
             Some(SnapshotChoice::Ref(name)) => Wanted::Ref(name.clone()),
-            Some(SnapshotChoice::AsOf(time)) => Wanted::AsOf(past_ms(*time)?),
+            Some(SnapshotChoice::AsOf(time)) => {
+                Wanted::AsOf(past_ms(*time, table.subscribe().borrow().last_commit())?)
+            }
         };
         if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh(0))
             && version.snapshot_id() == Some(*id)
@@ -124,9 +126,10 @@ impl Node {
     }
 }
 
-/// Nobody knows yet which snapshot will be the head at a later time.
-fn past_ms(time: DateTime<Utc>) -> Result<i64> {
-    let now = Utc::now().trunc_subsecs(0);
+/// Nobody knows yet which snapshot will be the head at a later time. The table's `last_commit` shows
+/// how late it is at least, also to a node whose clock is behind.
+fn past_ms(time: DateTime<Utc>, last_commit: Option<DateTime<Utc>>) -> Result<i64> {
+    let now = Utc::now().max(last_commit.unwrap_or_default()).trunc_subsecs(0);
     if time > now + CLOCK_SLACK {
         let cause = format!("{time} lies in the future: it is now {now}");
         return Err(super::plan::bad("snapshot.as_of", cause).into());
@@ -197,4 +200,16 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_that_the_table_has_reached_is_past_whatever_our_clock_says() {
+        let (time, hour) = (Utc::now() + Duration::from_secs(7200), Duration::from_secs(3600));
+        assert_eq!(past_ms(time, Some(time)).ok(), Some(time.timestamp_millis()));
+        assert!(past_ms(time, Some(time - hour)).is_err() && past_ms(time, None).is_err());
+    }
 }

@@ -195,6 +195,11 @@ impl State {
             .any(|snapshot| Some(snapshot.id.0) == version.snapshot_id())
     }
 
+    /// When the newest snapshot of `main` was committed, by its writer's clock.
+    pub fn last_commit(&self) -> Option<chrono::DateTime<chrono::Utc>> {
+        self.observation.facts.snapshots.iter().filter_map(|it| it.committed_at.parse().ok()).max()
+    }
+
     /// Whether the newest version, once mounted, can be served.
     pub fn has_fresh_observation(&self) -> bool {
         is_fresh(self.observation.proved_at()) && self.mount_error.is_none() && !self.gone
