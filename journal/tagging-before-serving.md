@@ -108,5 +108,36 @@ The history checker then found one dead cursor in about 100,000 requests (`--see
 passed meanwhile, and versions stopped waiting. On REST such a commit still lands, so the writers' commits now count as setbacks only where we swap the metadata ourselves.
 With a delay of 1.2 s on REST, the p99 from commit to searchable rose from 9.0 to 14.5 s, and the writers' share from 94 to 98% (one run each, of 60 and 45 s, on a busy machine).
 
-Of 6,000 schedules, 4 still fail. In seeds 518, 1468 and 1984 an engine removes our tags between a planner's look and its write, and expiry follows before they are back. In 0.1.0 the version and
-its tags were one commit. `"1 694 Pause"` ends without an index after a drop and a create on a catalog where the planners always lose, and is untraced.
+## The last four schedules
+
+| Of 6,000 | Fault | Fix |
+|---|---|---|
+| Seeds 518, 1468 and 1984 | An engine removed our tags while a version was being stored and checked, which took 0.4 s, 0.6 s and a pause of 153 s | The planner reads the table last of all, and waits again if the tags are gone |
+| `"1 694 Pause"` | The table had no guard, so the commit of a drop asserted nothing. It landed ten minutes late, and erased the next index | A drop sets a guard first, as `index create` does |
+
+The rule used to excuse the first version after any removal of our tags. It now does so only if the write was already under way. With outages of commits added, 10,000 schedules pass.
+
+One window stays open. In a build in between, seed 4006 removed the tags during the 37 ms of the write itself, and expired half a second later. The planner cannot tell that from a removal just
+after its write, which the rule forgives, and only a version that is published in the catalog could close it. The rule was left as it is, so another seed may fail in this way.
+A late drop can likewise still land on a table that can have no guard.
+
+The two mutations that nothing caught now each fail a scenario, though no schedule of 400. One needs a rollback to a pin at the moment of its release, and the other a pin that is gone while the guard stays.
+
+## No more giving up
+
+Versions stopped waiting after 3 s of lost races or 32 s of failures. A failure is now waited out, since a refusal with a reason is within the promises and a dead export is not.
+
+Against writers that never pause, a slow indexer can only win by a lock. It must read the metadata and write it under that lock, so the writers wait for two slow requests. Leaving them 95% then fixes how
+often we commit, and with it how long new rows wait. So tags, the writers' speed and 20 s cannot all be had, and the 20 s gave way.
+
+| Eight writers, SQL catalog, one run each | p99, delay of 500 ms | 1.2 s | Writers' share | Tagged before served |
+|---|---|---|---|---|
+| Giving up, from above | 5.2 s | 5.8 s | 101 and 98% | No |
+| A lock for every version, from the earlier entry | 11 s | 19 s | 75 and 70% | Yes |
+| A lock after a lost race, then a rest of 24 times its length and 43 s at most | 34 s | 55 s | 87 and 91% | Yes |
+| The same, with a shorter rest after a long lock | 35 s | 52 s | 99 and 97% | Yes |
+
+The third row counted the writers alone first and beside lakepin afterwards, while the machine's load rose from 90 to 170. The fourth counted both at once, at a load of about 150. The change of method explains
+the shares, since the rest can only have become shorter. No query was refused in either.
+
+The first lock read the pointer on a second connection, and commits that waited for the lock could hold all the others. REST and Glue offer no lock, so versions still go on there after 32 s of nothing but lost races.

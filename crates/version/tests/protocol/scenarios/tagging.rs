@@ -206,3 +206,14 @@ async fn a_rollback_does_not_rest_on_a_pin_that_another_planner_is_releasing() {
         assert!(tagged.iter().any(|&id| lake.has_files_of(id, first)), "seed {seed}, step {step}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_version_also_waits_for_the_pin_of_the_snapshot_that_it_supersedes() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let (served, head) = (scene.publish_append().await, scene.world.rewrite());
+    scene.idle(5).await;
+    scene.world.remove_refs(|name| name.contains("-pin-"));
+    assert_eq!(scene.tagged(), [head]);
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(scene.tagged(), [head, served]);
+}
