@@ -141,3 +141,13 @@ The third row counted the writers alone first and beside lakepin afterwards, whi
 the shares, since the rest can only have become shorter. No query was refused in either.
 
 The first lock read the pointer on a second connection, and commits that waited for the lock could hold all the others. REST and Glue offer no lock, so versions still go on there after 32 s of nothing but lost races.
+
+## The history checker afterwards
+
+These are dev builds on 32 cores at a load of 120 to 170, with `--faults 80 --seed 20270106 --retained-seconds 0 --hold-seconds 130`. None had a wrong row or a dead cursor or export, and none passed.
+
+| Seconds | Requests | Broken |
+|---|---|---|
+| 240 | 15,668 | A node whose clock was behind refused 5 past times of `as_of` as future ones. 25 of 1,728 queries were refused in good health. A node ended by SIGHUP, whose sender was not found |
+| 200 | 12,903 | The same refusal of `as_of`, 3 times |
+| 240, once the table's last commit counted as a clock | 15,261 | 142 replies came over 2 s late, and 351 of 1,696 queries were refused in good health. The load is the likely cause, but that was not shown |
