@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The conditions of a fleet's real table, each beside a plain one: files that hold the frames, a
-store that fails during a first indexing, long text, small files, frames in huge pages, and
-vectors whose pages are read whole."""
+store that fails during a first indexing, long text, many columns, small files, frames in huge
+pages, and vectors whose pages are read whole."""
 
 import argparse
 import json
@@ -20,13 +20,13 @@ import pyarrow.parquet as pq
 import large_lake
 import runner
 from bulk_table import ARROW_SCHEMA, SCHEMA, File, arrow_field
-from deployment import Json, call, peak_memory_bytes
+from deployment import Json, call, cpu_seconds, peak_memory_bytes
 from large_lake import Lake
 
 Results = Iterator[tuple[str, Json]]
 
 INGEST_ROWS, FRAME_FILE_ROWS, FRAME_FILE_BYTES = 200_000, 400, 512 << 20
-EXTRA = "extra"
+EXTRA, MANY_COLUMNS = "extra", 1500
 
 
 def stats(lake: Lake, client: str, key: str = "") -> Json:
@@ -86,44 +86,53 @@ def failing_store(lake: Lake, args: argparse.Namespace) -> Results:
     yield "afterwards", {"seconds": round(seconds, 1), "busiest_share": max(read) / sum(read)}
 
 
-def with_extra(lake: Lake, kind: str, values: pa.Array) -> File:
-    """A file with one more column, in pages and a dictionary as PyIceberg writes them."""
-    writer, column = lake.writer, {"id": 6, "name": EXTRA, "type": kind, "required": False}
-    writer.metadata["schemas"] = [SCHEMA | {"fields": [*SCHEMA["fields"], column]}]  # type: ignore[misc]
-    writer.metadata["last-column-id"] = column["id"]
-    file = writer.data_file(writer.new_ids(len(values)))
+def with_extra(lake: Lake, kind: str, *columns: pa.Array) -> File:
+    """A file with more columns, in pages and dictionaries as PyIceberg writes them."""
+    writer, names = lake.writer, [f"{EXTRA}{number or ''}" for number in range(len(columns))]
+    fields: list[Json] = [
+        {"id": id, "name": name, "type": kind, "required": False}
+        for id, name in enumerate(names, 6)
+    ]
+    writer.metadata["schemas"] = [SCHEMA | {"fields": [*SCHEMA["fields"], *fields]}]  # type: ignore[misc]
+    writer.metadata["last-column-id"] = fields[-1]["id"]
+    file = writer.data_file(writer.new_ids(len(columns[0])))
     path = writer.path(file.location)
     rows = pq.read_table(path, schema=ARROW_SCHEMA)
-    rows = rows.append_column(arrow_field(EXTRA, values.type, 6), values)
-    options: Json = {"use_dictionary": ["notes", EXTRA], "write_batch_size": 20_000}
+    for field, values in zip(fields, columns, strict=True):
+        rows = rows.append_column(arrow_field(field["name"], values.type, field["id"]), values)
+    options: Json = {"use_dictionary": ["notes", *names], "write_batch_size": 20_000}
     pq.write_table(rows, path, compression="zstd", store_schema=False, **options)
     return replace(file, size=path.stat().st_size)
 
 
-def timed_queries(lake: Lake, args: argparse.Namespace) -> Json:
-    """Open-loop queries for ten random rows with their vectors, each timed from when it was due."""
+def timed_queries(
+    lake: Lake, args: argparse.Namespace, select: list[str] | None = ARROW_SCHEMA.names
+) -> Json:
+    """Open-loop queries for ten random rows, each timed from when it was due."""
 
     def send(due: float) -> tuple[float, bool]:
         time.sleep(max(0, due - time.monotonic()))
         ids = ",".join(map(str, random.sample(range(lake.writer.rows_written), 10)))
-        answer = lake.search(filter=f"id IN ({ids})", limit=10, select=ARROW_SCHEMA.names)
+        answer = lake.search(filter=f"id IN ({ids})", limit=10, select=select)
         return 1000 * (time.monotonic() - due), "error" in answer
 
     started, before = time.monotonic(), stats(lake, "query")["bytes_read"]
+    cpu_before = cpu_seconds(pid := lake.nodes[0].process.pid)
     with ThreadPoolExecutor(256) as pool:
         due = (started + number / args.rate for number in range(args.rate * args.seconds))
         times, failed = zip(*pool.map(send, due), strict=True)
     median, p99 = np.percentile(times, [50, 99]).round()
     read = (stats(lake, "query")["bytes_read"] - before) / len(times) / 1e6
-    peak = peak_memory_bytes(lake.nodes[0].process.pid) >> 20
-    return {"median_ms": median, "p99_ms": p99, "failed": sum(failed), "mb": read, "peak_mib": peak}
+    cpu_ms = round(1000 * (cpu_seconds(pid) - cpu_before) / len(times), 1)
+    used = {"cpu_ms": cpu_ms, "mb": read, "peak_mib": peak_memory_bytes(pid) >> 20}
+    return {"median_ms": median, "p99_ms": p99, "failed": sum(failed)} | used
 
 
-def serve(lake: Lake, files: list[File]) -> None:
+def serve(lake: Lake, files: list[File], more_row_bytes: int = 0) -> None:
     """Starts one node with the reference caches, and lets it fill them."""
     lake.commit(*files)
     lake.filters = ["id", "label"]
-    lake.table_bytes = lake.writer.rows_written * (4 * lake.args.dimensions + 20)
+    lake.table_bytes = lake.writer.rows_written * (4 * lake.args.dimensions + 20 + more_row_bytes)
     lake.start_service()
     before = None
     with lake.fast_store():
@@ -143,6 +152,15 @@ def long_text(lake: Lake, args: argparse.Namespace) -> Results:
     texts = pa.array([random.randbytes(500).hex() for _ in range(50_000)])
     serve(lake, [with_extra(lake, "string", texts) for _ in range(args.rows // 50_000)])
     yield "queries", timed_queries(lake, args)
+
+
+def many_columns(lake: Lake, args: argparse.Namespace) -> Results:
+    """The default `select` on 1,500 columns of floats, which the disk holds with `--roomy`."""
+    shape = (MANY_COLUMNS, 10_000)
+    values = (np.random.default_rng(n).random(shape, "f4") for n in range(args.rows // shape[1]))
+    files = [with_extra(lake, "float", *map(pa.array, columns)) for columns in values]
+    serve(lake, files, 16 * MANY_COLUMNS if args.roomy else 0)
+    yield "queries", timed_queries(lake, args, None)
 
 
 def small_files(lake: Lake, args: argparse.Namespace) -> Results:
@@ -203,7 +221,16 @@ def huge_pages(lake: Lake, args: argparse.Namespace) -> Results:
 
 CONDITIONS: dict[str, Callable[[Lake, argparse.Namespace], Results]] = {
     one.__name__: one
-    for one in (large_files, failing_store, plain, long_text, small_files, odd_vectors, huge_pages)
+    for one in (
+        large_files,
+        failing_store,
+        plain,
+        long_text,
+        many_columns,
+        small_files,
+        odd_vectors,
+        huge_pages,
+    )
 }
 
 if __name__ == "__main__":
@@ -219,6 +246,7 @@ if __name__ == "__main__":
     add("--seconds", type=int, default=20, help="of queries, of ingest or of the store's failure")
     add("--layout", choices=["doubles", "split", "gzip"], help="of `odd_vectors`")
     add("--small-pages", action="store_true", help="for `odd_vectors`, as `doctor` advises")
+    add("--roomy", action="store_true", help="for `many_columns`")
     add("--repeats", type=int, default=1)
     add("--out", type=Path, help="append each run's figures to this file, as a line of JSON")
     large_lake.main(parser.parse_args())
