@@ -33,4 +33,17 @@ No other query failed in either run. Each picture still reads the whole page. Pi
 ## Vectors that are read whole
 
 Gzip, byte-stream-split and doubles cost 6 to 7 MB a query. Gzip refers to earlier output everywhere, and doubles that were floats are full of matches, so neither can be entered in the middle by a small
-recipe. A split page might be, with one piece for each byte of the type, but that is not built. Pages of 16 KiB bring all three to 0.15 MB or less, and `doctor` now advises by the codec that the files have.
+recipe. A split page has too many as well: libzstd finds 15,800 matches in 1 MiB of split floats at level 1 and 41,200 at level 3,
+against 42,400 and 131,000 in doubles and none in plain floats. A recipe can afford 4,096. Pages of 16 KiB bring all three to 0.15 MB or less, and `doctor` now advises by the codec that the files have.
+
+## A table of 1,500 columns
+
+The default `select` takes every column, so ten rows are 15,000 cells in as many pages. `many_columns` has 100,000 rows of such floats, and asks twice a second.
+
+| The disk cache | Release | CPU ms a query | From the store |
+|---|---|---|---|
+| Has the reference size, which follows the indexed columns alone | 0.2.0 | 1,108, and all fail at their deadline | 210 MB |
+| Holds the columns | 0.2.0 and this one | 114 to 183, with some copying still under way | 2 to 8 MB |
+
+In the first row the cost is Parquet's: a cell cannot be had without its page. In the second, a cell costs 7 µs, of which the two system calls and finding its place on the disk are over half.
+Keeping a file's narrow columns by rows would make that one read a row. It would also change how pages are warmed, admitted and evicted, and was not built.
