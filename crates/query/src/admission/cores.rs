@@ -53,8 +53,20 @@ impl Cores {
         let waited = asked_at.elapsed();
         meter::note_queued(waited);
         self.turn_wait.record(waited);
-        block_in_place(compute)
+        // Handing this worker's tasks to another thread leaves both with cold caches.
+        if self.turns.available_permits() < self.count.div_ceil(2) {
+            return block_in_place(compute);
+        }
+        rouse_another_worker();
+        compute()
     }
+}
+
+/// Has another worker watch the sockets and timers, and take the tasks that wait for this one. The
+/// runtime keeps a worker's newest task for it alone, and calls for help when there is a second.
+fn rouse_another_worker() {
+    tokio::spawn(async {});
+    tokio::spawn(async {});
 }
 
 /// Runs `work` in the lane of `meter`, and charges it there. If the caller stops waiting, `work` is
@@ -105,6 +117,30 @@ mod tests {
 
     use super::super::ClientId;
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn long_computations_on_every_core_hold_up_no_timer_and_no_task() {
+        let (cores, (started, mut has_started)) =
+            (Arc::new(Cores::new()), tokio::sync::mpsc::unbounded_channel());
+        let mut running = Vec::new();
+        for _ in 0..cores.count {
+            let (cores, started, (resume, may_resume)) =
+                (cores.clone(), started.clone(), mpsc::channel::<()>());
+            let task = tokio::spawn(async move {
+                // The worker that a timer has woken is the one that was watching them all.
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+                tokio::spawn(async move { started.send(()) });
+                cores.compute(false, move || may_resume.recv()).await
+            });
+            has_started.recv().await;
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            running.push((resume, task));
+        }
+        for (resume, task) in running {
+            resume.send(()).unwrap();
+            task.await.unwrap().unwrap();
+        }
+    }
 
     #[tokio::test]
     async fn heavy_work_keeps_its_priority_and_can_be_given_up_while_it_computes() {
