@@ -1,0 +1,67 @@
+//! The process's allocator.
+
+use std::alloc::{GlobalAlloc, Layout};
+
+use tikv_jemallocator::Jemalloc;
+
+/// jemalloc's largest size that shares pages with others, and so could not grow in place.
+const SMALL_BYTES: usize = 14 << 10;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+/// Each arena keeps its own freed pages for a while, and by default there are four a core. A query
+/// on a large segment takes tens of megabytes, which by default come as new pages every time.
+// SAFETY: jemalloc declares this symbol weak, as a pointer to a C string, for programs to define.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; OPTIONS.len()] = OPTIONS;
+
+#[cfg(target_os = "linux")]
+const OPTIONS: &[u8; 85] =
+    b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728,thp:always\0";
+#[cfg(not(target_os = "linux"))]
+const OPTIONS: &[u8; 74] =
+    b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728\0";
+
+/// jemalloc, which has a short path only for plain allocating and freeing. Small blocks are zeroed and
+/// moved with those two.
+struct Allocator;
+
+// SAFETY: every block comes from jemalloc, and goes back to it with the layout that it was given.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match layout.size() {
+            ..=SMALL_BYTES => unsafe { Plain.alloc_zeroed(layout) },
+            _ => unsafe { Jemalloc.alloc_zeroed(layout) },
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        match layout.size() {
+            ..=SMALL_BYTES => unsafe { Plain.realloc(block, layout, size) },
+            _ => unsafe { Jemalloc.realloc(block, layout, size) },
+        }
+    }
+}
+
+/// Has the trait's own ways to zero and to move.
+struct Plain;
+
+// SAFETY: as above.
+unsafe impl GlobalAlloc for Plain {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+}
