@@ -75,8 +75,10 @@ def explained(urls: list[str], queries: Iterable[bytes]) -> list[Json]:
 def roofline(explains: list[Json], limits: Limits, cpu_ms: float) -> str:
     """Each stage's means a query, beside its limit. `cpu_ms` is what the nodes used for one."""
     stages: dict[str, Json] = defaultdict(lambda: dict.fromkeys(COLUMNS, 0.0))
+    longest: dict[str, float] = defaultdict(float)
     for explain in explains:
         for stage in explain["stages"]:
+            longest[stage["name"]] = max(longest[stage["name"]], stage["elapsed_ms"])
             for name, value in (stage | {"rounds": 1}).items():
                 if name in COLUMNS:
                     stages[stage["name"]][name] += value / len(explains)
@@ -97,7 +99,9 @@ def roofline(explains: list[Json], limits: Limits, cpu_ms: float) -> str:
         [
             f"  {'':11}{''.join(f'{title:>9}' for title, _, _ in COLUMNS.values())}",
             *(line(name, stage) for name, stage in [*stages.items(), ("all", total)]),
-            f"  sockets, HTTP and the runtime take the other {cpu_ms - counted_ms:.2f} ms",
+            f"  sockets, HTTP and the runtime take the other {cpu_ms - counted_ms:.2f} ms;"
+            f" {statistics.mean(it['waves'] > 1 for it in explains):.1%} waited for several waves",
+            f"  the longest took, in ms: {', '.join(f'{n} {ms:.0f}' for n, ms in longest.items())}",
         ]
     )
 
