@@ -18,7 +18,9 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 pub use cache::{CacheStats, NodeCache};
-pub use calls::{Batch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_MARK, crypto_provider};
+pub use calls::{
+    Arrival, Batch, CallError, Handler, MAX_MESSAGE_BYTES, PEER_MARK, crypto_provider,
+};
 pub use huge_pages::allow_huge_pages;
 pub use members::{Members, NodeId};
 
@@ -121,7 +123,7 @@ impl Cluster {
     pub async fn call(&self, node: NodeId, request: Bytes) -> Result<Bytes, CallError> {
         let mut batch = self.batch();
         batch.send(node, request, false);
-        batch.next().await.1
+        batch.next().await.reply
     }
 
     /// Whether `node` refused a connection or left calls and pings unanswered for 125 to 150 ms.

@@ -110,6 +110,21 @@ async fn concurrent_calls_of_all_sizes_get_their_own_replies() {
 }
 
 #[tokio::test]
+async fn a_reply_that_may_wait_is_handed_over_with_the_first_that_may_not() {
+    let (a, b) = Node::pair().await;
+    for (last, more) in [("slow", None), ("panic", Some("hang")), ("urgent", Some("hang"))] {
+        let mut batch = a.cluster.batch();
+        for request in ["hello", last].into_iter().chain(more) {
+            batch.send(b.id(), request.into(), false);
+        }
+        batch.gather(|reply| reply != b"urgent");
+        let (first, second) = (batch.next().await, batch.next().await);
+        assert_eq!(first.number + second.number, 1);
+        assert!(first.at <= second.at);
+    }
+}
+
+#[tokio::test]
 async fn dropping_a_call_cancels_its_handler_and_a_panic_fails_only_its_call() {
     let (a, mut b) = Node::pair().await;
     tokio::select! {

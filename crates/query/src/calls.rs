@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use lakepin_cluster::{Batch, Cluster, NodeId};
+use lakepin_cluster::{Arrival, Batch, Cluster, NodeId};
 use lakepin_serving::admission::Timing;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -109,9 +109,15 @@ impl Calls<'_> {
         self.batch.send(peer, request, matches!(call, Call::Observe { .. } | Call::Served { .. }));
     }
 
+    /// Lets the successes of the calls so far wait for the last of them, unless more are sent.
+    pub fn gather(&mut self) {
+        // A `Result` is encoded with the index of its variant first.
+        self.batch.gather(|reply| reply.first() == Some(&0));
+    }
+
     /// The next call to end. Safe to cancel.
     pub async fn next<T: DeserializeOwned>(&mut self) -> Ended<T> {
-        let (number, reply) = self.batch.next().await;
+        let Arrival { number, at, reply } = self.batch.next().await;
         let (node, sent_at, request_bytes) = self.sent[number];
         let failed = |failure| Ended { number, node, reply: Err(failure), timing: None };
         let reply = match reply {
@@ -125,7 +131,7 @@ impl Calls<'_> {
         let [held, queued, worked, blocked] =
             std::array::from_fn(|_| Duration::from_micros(trailer.get_u32_le().into()));
         let is_prompt = request_bytes + body.len() <= PROMPT_MESSAGE_BYTES;
-        let away = if is_prompt { sent_at.elapsed() } else { Duration::ZERO };
+        let away = if is_prompt { at - sent_at } else { Duration::ZERO };
         let timing = Timing { queued, worked, held_up: blocked + away.saturating_sub(held) };
         meter::charge_call(timing);
         self.traffic.worked += worked;

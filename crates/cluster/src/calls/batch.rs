@@ -3,23 +3,47 @@
 //! A set of futures would do the same, but it wakes its own task whenever all of them wait. The runtime
 //! takes that for more work, and wakes another thread.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use super::CallError;
 use super::link::Waiting;
 use crate::{Cluster, NodeId};
 
+/// Tells the replies that need no attention until the last call of their batch has ended.
+pub type MayWait = fn(&[u8]) -> bool;
+
 /// Where the outcome of one call goes, with its number in the batch.
 pub(super) struct ReplyTo {
     number: usize,
-    replies: mpsc::UnboundedSender<(usize, Result<Bytes, String>)>,
+    inbox: Arc<Mutex<Inbox>>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    ended: VecDeque<(usize, Instant, Result<Bytes, String>)>,
+    under_way: usize,
+    may_wait: Option<MayWait>,
+    reader: Option<Waker>,
 }
 
 impl ReplyTo {
     pub fn send(self, outcome: Result<Bytes, String>) {
-        _ = self.replies.send((self.number, outcome));
+        let mut inbox = self.inbox.lock();
+        inbox.under_way -= 1;
+        let may_wait = inbox.may_wait.filter(|_| inbox.under_way > 0).zip(outcome.as_ref().ok());
+        let is_due = may_wait.is_none_or(|(may_wait, reply)| !may_wait(reply));
+        inbox.ended.push_back((self.number, Instant::now(), outcome));
+        let reader = inbox.reader.take_if(|_| is_due);
+        drop(inbox);
+        reader.into_iter().for_each(Waker::wake);
     }
 }
 
@@ -28,9 +52,17 @@ pub struct Batch<'a> {
     cluster: &'a Cluster,
     /// By number.
     calls: Vec<(NodeId, Progress)>,
-    /// Bounded by the calls.
-    sender: mpsc::UnboundedSender<(usize, Result<Bytes, String>)>,
-    replies: mpsc::UnboundedReceiver<(usize, Result<Bytes, String>)>,
+    inbox: Arc<Mutex<Inbox>>,
+}
+
+/// A call that has ended.
+pub struct Arrival {
+    /// Its number in the batch.
+    pub number: usize,
+    /// When it ended.
+    pub at: Instant,
+    /// The handler's reply, or why there is none.
+    pub reply: Result<Bytes, CallError>,
 }
 
 enum Progress {
@@ -43,8 +75,13 @@ enum Progress {
 
 impl<'a> Batch<'a> {
     pub(crate) fn new(cluster: &'a Cluster) -> Self {
-        let (sender, replies) = mpsc::unbounded_channel();
-        Self { cluster, calls: Vec::new(), sender, replies }
+        Self { cluster, calls: Vec::new(), inbox: Arc::default() }
+    }
+
+    /// Spares the task a turn for each reply that `may_wait`, until another call is sent. Such a reply
+    /// is seen when the task is woken for the last one, or for any other reason.
+    pub fn gather(&mut self, may_wait: MayWait) {
+        self.inbox.lock().may_wait = Some(may_wait);
     }
 
     /// Has the handler of `node` run on `request`. Calls are numbered from zero.
@@ -53,7 +90,11 @@ impl<'a> Batch<'a> {
     /// when it is [`Cluster::suspected`]. If the handler holds the call until there is news, say that
     /// it `is_held`. It then costs nothing meanwhile, but does not find out that `node` is silent.
     pub fn send(&mut self, node: NodeId, request: Bytes, is_held: bool) {
-        let reply = ReplyTo { number: self.calls.len(), replies: self.sender.clone() };
+        let reply = ReplyTo { number: self.calls.len(), inbox: self.inbox.clone() };
+        {
+            let mut inbox = self.inbox.lock();
+            (inbox.under_way, inbox.may_wait) = (inbox.under_way + 1, None);
+        }
         let progress = if node == self.cluster.me {
             let callee = self.cluster.callee.clone();
             let own_part = tokio::spawn(async move { reply.send(callee.answer(request).await) });
@@ -64,12 +105,18 @@ impl<'a> Batch<'a> {
         self.calls.push((node, progress));
     }
 
-    /// The number and the outcome of the next call to end. It waits for ever if none is under way.
-    pub async fn next(&mut self) -> (usize, Result<Bytes, CallError>) {
-        let (number, outcome) = self.replies.recv().await.expect("it holds a sender");
+    /// The next call to end. It waits for ever if none is under way.
+    pub async fn next(&mut self) -> Arrival {
+        let (number, at, outcome) = poll_fn(|cx| {
+            let mut inbox = self.inbox.lock();
+            let ended = inbox.ended.pop_front();
+            inbox.reader = ended.is_none().then(|| cx.waker().clone());
+            ended.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await;
         let (node, progress) = &mut self.calls[number];
         *progress = Progress::Ended;
-        (number, outcome.map_err(|cause| CallError { node: *node, cause }))
+        Arrival { number, at, reply: outcome.map_err(|cause| CallError { node: *node, cause }) }
     }
 }
 

@@ -11,7 +11,7 @@ mod wire;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-pub use batch::Batch;
+pub use batch::{Arrival, Batch};
 pub(crate) use callee::Callee;
 pub(crate) use caller::Caller;
 pub(crate) use handshake::Credentials;

@@ -82,11 +82,16 @@ pub async fn scatter<T: DeserializeOwned>(
     let mut round = with_view(peers, router, |view| Round::start(routes, items, work, view));
     let mut under_way = peers.calls(Some(stage.until));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
-    let mut check = pin!(sleep_until(stage.until.min(began + CHECK_EVERY)));
+    let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
     while !round.is_done() {
+        let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
             under_way.send(next.node, &call(next.items, next.may_decline));
             replies.push(None);
+        }
+        if is_first {
+            // Until a call has a backup, the round needs every reply.
+            under_way.gather();
         }
         tokio::select! {
             biased;

@@ -16,6 +16,8 @@ use crate::placement::OWNERS;
 
 /// How often to call [`Round::check`] while a round lasts.
 pub const CHECK_EVERY: Duration = Duration::from_millis(40);
+/// A node that has fallen silent is not suspected any sooner, and most store reads have ended.
+const FIRST_CHECK_AFTER: Duration = Duration::from_millis(125);
 /// Longer than the waves of a cold call, so that only a stalled one is doubled.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 
@@ -29,6 +31,13 @@ pub struct Work {
     pub isolate_from: Option<Instant>,
     /// Any random number. Rounds with the same one tend to choose the same nodes.
     pub seed: u64,
+}
+
+impl Work {
+    /// When to call [`Round::check`] for the first time.
+    pub fn first_check_after(&self) -> Duration {
+        if self.isolate_from.is_some() { CHECK_EVERY } else { FIRST_CHECK_AFTER }
+    }
 }
 
 /// A call to send.

@@ -158,7 +158,7 @@ impl World {
         let work = Work { light: true, isolate_from: None, seed };
         let round = self.with_view(node, |view| Round::start(routes, &items, work, view));
         self.after(
-            CHECK_EVERY.as_micros() as Time,
+            work.first_check_after().as_micros() as Time,
             node,
             NodeEvent::Check { query: number, stage },
         );
