@@ -5,7 +5,9 @@
 
 use std::io;
 
+use itertools::Itertools;
 use lakepin_blocks::ObjectWriter;
+use rayon::prelude::*;
 
 use super::clustering;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
@@ -16,6 +18,7 @@ use super::part::{Cell, FINE_BLOCK_ROWS, Header};
 use super::points::Points;
 use super::rotation::{Rotation, width_for};
 use super::simd::{Rows, prefetch};
+use super::tours::tour;
 use super::waiting::Waiting;
 
 const MAX_BATCH_ROWS: usize = 1 << 21;
@@ -101,12 +104,14 @@ impl Encoder {
         Clustered { points, unit, cells }: Clustered,
         wait: impl Fn(&[u32]) -> bool,
     ) -> io::Result<()> {
+        let cells = cells.into_par_iter().map(|rows| tour(&points, rows)).collect();
         let (mut cells, ordinary) = outliers::set_apart(&points, cells);
         cells.retain(|cell| !wait(cell));
         let (centroids, mut cell_of) = (points.means(&cells), vec![None; points.len()]);
         for (cell, rows) in (0..).zip(&cells) {
             self.entries.push(&points, rows, centroids.get(cell), ordinary, unit);
-            self.arrivals.extend(rows.iter().map(|&row| self.waiting.arrivals[row as usize]));
+            let in_order = rows.iter().sorted_unstable();
+            self.arrivals.extend(in_order.map(|&row| self.waiting.arrivals[row as usize]));
             rows.iter().for_each(|&row| cell_of[row as usize] = Some(cell));
         }
         drop(points);
@@ -183,7 +188,8 @@ fn code_bytes(width: usize) -> usize {
 /// Whether a cell's rows, at their pace so far, will go on after a batch of so many `rows`. Those
 /// that began in its first half do not count, so that each batch makes headway.
 fn goes_on(cell: &[u32], rows: usize) -> bool {
-    let (first, last) = (cell[0] as usize, cell[cell.len() - 1] as usize);
+    let ends = cell.iter().map(|&row| row as usize).minmax();
+    let Some((first, last)) = ends.into_option() else { return false };
     let pause = (last - first).checked_div(cell.len() - 1);
     first > rows / 2 && pause.is_some_and(|pause| last + OVERDUE_ROWS * pause >= rows)
 }

@@ -64,7 +64,7 @@ fn stretches<'a>(points: &Points, rows: &'a [u32], ordinary: f32) -> Vec<&'a [u3
 }
 
 impl EntriesBuilder {
-    /// Adds the cell of these `rows`, in their order of arrival. `ordinary` is the squared radius
+    /// Adds the cell of these `rows`, in the order of their tour. `ordinary` is the squared radius
     /// that most rows are within, and points are measured in `unit`s.
     pub fn push(
         &mut self,

@@ -15,7 +15,7 @@ const LEAST_STEPS: f32 = 2.5;
 /// Only the furthest excursions count, one for this many rows. More would not be rare.
 const ROWS_AN_EXCURSION: usize = 128;
 
-/// The excursions in `cells`, whose points are in their order of arrival. None overlaps another.
+/// The excursions in `cells`, whose points are in the order of their tour. None overlaps another.
 pub(super) fn find<'a>(
     points: &Points,
     cells: impl Iterator<Item = &'a [u32]>,

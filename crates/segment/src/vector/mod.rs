@@ -1,8 +1,8 @@
 //! Nearest-neighbour search over cells of quantised vectors.
 //!
 //! Building: `rotation` turns each vector, `clustering` gathers the `points` into cells by their
-//! `streams`, `outliers` gives the rows that stick out cells of their own, and `codes` encodes what
-//! is left of each row after its cell's centroid. `part` is the layout.
+//! `streams`, `tours` orders each cell's rows, `outliers` gives the rows that stick out cells of their
+//! own, and `codes` encodes what is left of each row after its cell's centroid. `part` is the layout.
 //!
 //! Searching: one `search` decides for the whole table which cells are scanned, in `rounds`. In a
 //! round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
@@ -41,6 +41,7 @@ mod streams;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod tours;
 mod waiting;
 mod within;
 
