@@ -13,6 +13,7 @@ mod builder;
 mod candidate;
 mod clustering;
 mod codes;
+mod coverage;
 mod encoder;
 mod entries;
 mod excursions;
@@ -55,6 +56,7 @@ pub mod kernels {
 
 pub use builder::VectorBuilder;
 pub use candidate::Candidate;
+pub use coverage::Coverage;
 pub use metric::{Metric, values};
 pub use moments::{Moments, Spread};
 pub use part::{Approximate, VectorPart};
@@ -62,7 +64,7 @@ pub use query::hoped_cosine;
 pub use ranking::Effort;
 pub use resident::FirstLayer;
 pub use rounds::{CellId, Found, Request, Round};
-pub use search::{Coverage, Search};
+pub use search::Search;
 pub use segments::{Scope, Segments};
 pub use stopping::chance_below;
 pub use summary::Listing;

@@ -14,6 +14,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use super::candidate::Candidate;
+use super::coverage::{Coverage, MILLISECOND};
 use super::glance::Glance;
 use super::moments::Spread;
 use super::ranking::{Effort, Ranked, by_key};
@@ -30,17 +31,6 @@ pub(super) const PROBES: usize = 64;
 /// It takes so many more by their plain keys, since wide cells' hopes can crowd out a tight, good cell.
 pub(super) const PLAINEST: usize = 16;
 
-/// Work is measured in bytes of signs, of which a core scans about 8 MiB a millisecond.
-const MILLISECOND: f64 = (8 << 20) as f64;
-/// A segment that ranks its own cells takes so long, and so much longer for each of its rows.
-const SEGMENT_COST: (f64, f64) = (0.02 * MILLISECOND, 1e-7 * MILLISECOND);
-/// The directory takes so long, and so much longer for the root of its rows. A cell that it lists
-/// takes the third number to rank and to scan.
-const DIRECTORY_COST: (f64, f64, f64) = (0.1 * MILLISECOND, 1e-4 * MILLISECOND, 2e-4 * MILLISECOND);
-
-/// About so many rows are scanned whole in a millisecond, which needs no ranking.
-const QUICK_ROWS: u64 = 100_000;
-
 /// Limits on work.
 #[derive(Clone, Copy)]
 pub(super) struct Budget {
@@ -54,40 +44,6 @@ pub(super) struct Budget {
 
 const BUDGET: Budget =
     Budget { quick: MILLISECOND as u64, weak: 64 * MILLISECOND as u64, glanced_rows: 200_000_000 };
-
-/// The part of a search that the directory covers.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Coverage {
-    /// The covered segments that may match.
-    pub segments: u32,
-    /// Their rows.
-    pub rows: u64,
-    /// The rows of all segments that the directory covers.
-    pub directory_rows: u64,
-}
-
-impl Coverage {
-    /// That of a search of all of a covered table.
-    pub fn whole(segments: usize, rows: u64) -> Self {
-        Self { segments: segments as u32, rows, directory_rows: rows }
-    }
-
-    fn cost_in_segments(self) -> f64 {
-        SEGMENT_COST.0 * f64::from(self.segments) + SEGMENT_COST.1 * self.rows as f64
-    }
-
-    /// Whether an ordinary search should begin in the directory.
-    pub fn favours_directory(self) -> bool {
-        self.favours_directory_for(GROWTH * FIRST_CELLS)
-    }
-
-    /// Whether the directory ranks so many `cells` for less than the segments would.
-    fn favours_directory_for(self, cells: usize) -> bool {
-        let (fixed, of_root, of_cell) = DIRECTORY_COST;
-        let cost = fixed + of_root * (self.directory_rows as f64).sqrt() + of_cell * cells as f64;
-        self.rows > QUICK_ROWS && cost < self.cost_in_segments()
-    }
-}
 
 /// The latest ranking of cells.
 #[derive(Default)]
