@@ -4,7 +4,7 @@
 //! scanned groups √2 times as many, until the later half of the work has found almost nothing. A query
 //! that is like nothing in the table also scans the outliers, which their groups hide.
 
-use lakepin_segment::vector::{Listing, hoped_cosine};
+use lakepin_segment::vector::{Listing, Standing, hoped_cosine};
 
 use crate::matching::{CellSearch, Matches};
 use crate::meter::{Meter, Stage};
@@ -165,13 +165,26 @@ impl<'a> Scan<'a> {
         !self.ranking.probe.terms.is_dot && self.ranking.scores.iter().all(|score| *score > odd)
     }
 
+    /// Under dot, the groups' scores do not tell whether a query is odd.
+    fn standing(&self) -> Standing {
+        let entries = self.stripe.members.iter().map(|it| it.shard.entries() as f32);
+        let matching = self.matches.iter().map(|it| it.row_share * it.count as f32);
+        if self.ranking.probe.terms.is_dot || self.is_odd() {
+            Standing::MaybeOdd
+        } else if matching.sum::<f32>() < entries.sum::<f32>() / 2.0 {
+            Standing::Starved
+        } else {
+            Standing::Ordinary
+        }
+    }
+
     /// Whether the query is an outlier itself, or the best rows are weak. Its hits may then be rows
     /// that are odd in the same way, in any group.
     fn is_far(&self) -> bool {
         let (tree, request, ranking) = (self.stripe.tree, &self.search.request, &self.ranking);
         let is_weak = |tally: &Tally| {
-            let cut = self.score_key(tally.cut);
-            tree.habits.spread.is_weak(request.metric, cut, self.search.is_distinct)
+            let (cut, has_groups) = (self.score_key(tally.cut), self.search.is_distinct);
+            tree.habits.spread.is_weak(request.metric, cut, has_groups, Standing::Ordinary)
         };
         !ranking.has_ended() && (self.tally.as_ref().is_none_or(is_weak) || self.is_odd())
     }
@@ -285,6 +298,7 @@ impl<'a> Scan<'a> {
                 .iter()
                 .map(|entry| (entry.key, entry.cell, entry.plain))
                 .collect(),
+            standing: self.standing(),
             origin: self.ranking.origin,
             unit: tree.space.unit,
             spread: tree.habits.spread,

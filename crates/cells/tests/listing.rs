@@ -15,6 +15,7 @@ use lakepin_segment::filter::Predicate;
 use lakepin_segment::text::{Analyzer, TextQuery};
 use lakepin_segment::vector::{
     Approximate, CellId, Coverage, Found, Listing, Metric, Request, Scope, Search, Segments,
+    Standing,
 };
 use lakepin_segment::{
     Address, Columns, RowSet, Segment, SegmentBuilder, TextColumn, VectorColumn,
@@ -335,6 +336,26 @@ fn searches_find_the_best_rows_in_a_small_part_of_the_cells() {
             (recall, cells) = (recall + own / 60.0, cells + scanned / 60);
         }
         assert!(recall >= 0.97 && cells < 900, "{metric}: {recall} in {cells} cells");
+    }
+}
+
+#[test]
+fn only_an_ordinary_query_with_few_matches_is_starved() {
+    let rng = &mut Rng::with_seed(15);
+    let rows = frames(rng, 48_000);
+    let fixture = Fixture::new(rng, Metric::L2, &rows);
+    let standing = |query: &[f32], sql: &str| {
+        let filter = Some(Predicate::parse(sql, &schema(), &FILTERS).unwrap());
+        let request = fixture.request(query);
+        let search = CellSearch { filter, text: None, request, is_distinct: false, cells: 64 };
+        let listings = fixture.list(&search, &RowSet::all(fixture.segments.len() as u32));
+        listings.iter().map(|listing| listing.standing).max().unwrap()
+    };
+    let (few, most) = ("list_contains(tags, 4)", "site IS NOT NULL");
+    for row in rows.iter().step_by(5_000) {
+        assert_eq!(standing(row, few), Standing::Starved);
+        assert_eq!(standing(row, most), Standing::Ordinary);
+        assert_eq!(standing(&near(rng, row, 2.0), few), Standing::MaybeOdd);
     }
 }
 

@@ -8,13 +8,27 @@ use super::ranking::BLUR_REACH;
 
 /// One byte a value moves a centroid by about this share of its distance from its segment's centre.
 const CENTROID_ROUNDING: f64 = 0.007;
-/// The best rows are weak if their squared distance from the query is over this share of that
-/// between two rows. Then the query is like nothing in the table, and what a row gains from its own
-/// residual can outweigh all that sets the centroids apart.
+/// The best rows are weak if their squared distance from the query is over a share of that between two
+/// rows. What a row gains from its own residual can then outweigh all that sets the centroids apart.
 const WEAK_SHARE: f64 = 2.0 / 3.0;
+/// The same for a query that may be odd. Rows that are odd in its way can lie in any cell.
+const WEAK_SHARE_OF_ODD: f64 = 0.5;
 /// The same if only one row of a group counts. The neighbours of a good row then fill no other
 /// places, so every cell that is missed costs a hit.
 const WEAK_SHARE_OF_GROUPS: f64 = 1.0 / 3.0;
+
+/// How a query stands to the table's rows, whether or not they match. Only the directory can tell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It may be unlike all of them.
+    #[default]
+    MaybeOdd,
+    /// It is like some of them.
+    Ordinary,
+    /// It is, but most rows do not match. Its best rows are far only for lack of nearer matches, and
+    /// the centroids stand for their cells as well as ever.
+    Starved,
+}
 
 /// Sums over rows, in which each row stands at its segment's typical distance from that segment's
 /// centre. A few wild rows therefore change nothing.
@@ -68,13 +82,18 @@ impl Spread {
     }
 
     /// Whether best rows whose last has the key `cut` are weak.
-    pub fn is_weak(self, metric: Metric, cut: f64, has_groups: bool) -> bool {
+    pub fn is_weak(self, metric: Metric, cut: f64, has_groups: bool, standing: Standing) -> bool {
         let squared_distance = match metric {
             Metric::L2 | Metric::Cosine => cut * cut.abs(),
             // Only the query's direction matters, so it is taken to be as long as a row.
             Metric::Dot => 2.0 * (self.squared_length + self.squared_length.sqrt() * cut),
         };
-        let share = if has_groups { WEAK_SHARE_OF_GROUPS } else { WEAK_SHARE };
+        let share = match standing {
+            _ if has_groups => WEAK_SHARE_OF_GROUPS,
+            Standing::MaybeOdd => WEAK_SHARE_OF_ODD,
+            Standing::Ordinary => WEAK_SHARE,
+            Standing::Starved => return false,
+        };
         squared_distance > share * self.squared_distance
     }
 }

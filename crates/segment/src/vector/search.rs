@@ -7,8 +7,9 @@
 //! | Any other | The best cells, until the rest are expected to hold almost no hit |
 //!
 //! Cells are ranked by their centroids, in the directory or in their segments, whichever costs less.
-//! If the best rows turn out to be weak and a closer look is affordable, the cells are ranked again by
-//! their entries, and segments that have none are scanned whole.
+//! If the best rows turn out to be weak, and not just for lack of matches, the search takes a closer
+//! look where that is affordable: the cells are ranked again by their entries, and segments that have
+//! none are scanned whole.
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -16,7 +17,7 @@ use itertools::Itertools;
 use super::candidate::Candidate;
 use super::coverage::{Coverage, MILLISECOND};
 use super::glance::Glance;
-use super::moments::Spread;
+use super::moments::{Spread, Standing};
 use super::ranking::{Effort, Ranked, by_key};
 use super::rounds::{CellId, Found, Request, Round, Yield};
 use super::stopping::{Evidence, GROWTH, Verdict, judge};
@@ -57,6 +58,7 @@ struct Ranking {
     wanted: usize,
     by_entries: bool,
     by_directory: bool,
+    standing: Standing,
     /// The segments that still have unscanned cells, unless the directory stood in for some.
     open: Option<Vec<u32>>,
     effort: Effort,
@@ -203,6 +205,7 @@ impl Search {
             wanted,
             by_entries,
             by_directory,
+            standing: listings.iter().map(|listing| listing.standing).max().unwrap_or_default(),
             effort: open.effort,
             spread: listings.first().map_or_else(|| open.moments.spread(), |it| it.spread),
             open: (!by_directory).then_some(open.segments),
@@ -323,7 +326,7 @@ impl Search {
         let unaided = self.candidates.iter().map(|row| row.estimate.unaided);
         let cut = self.request.keys()(unaided.fold(self.request.ceiling, f64::max));
         let has_groups = self.candidates.iter().any(|row| row.group.is_some());
-        self.ranking.spread.is_weak(self.request.metric, cut, has_groups)
+        self.ranking.spread.is_weak(self.request.metric, cut, has_groups, self.ranking.standing)
     }
 
     fn unrefined_glance(&self) -> Option<&Glance> {

@@ -4,7 +4,7 @@ use lakepin_blocks::{Error, ObjectId, Reads, Result};
 use serde::{Deserialize, Serialize};
 
 use super::floats::{quantise, subtract};
-use super::moments::Spread;
+use super::moments::{Spread, Standing};
 use super::part::{Cell, Header};
 use super::ranking::Effort;
 use super::rotation::{Rotation, SHRINK, width_for};
@@ -24,6 +24,8 @@ pub struct Listing {
     pub head_end: f32,
     /// Whether no other cell may match.
     pub is_complete: bool,
+    /// How the query stands to the stripe's rows.
+    pub standing: Standing,
     /// How the table's rows lie.
     pub spread: Spread,
     /// Below this key, as segments measure it, the centroids' rounding may have changed the order.
