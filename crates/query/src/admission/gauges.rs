@@ -32,11 +32,13 @@ impl Gauges {
         self.cpu.record(bill.cpu);
     }
 
-    pub fn show(&self, Occupancy { window, running, waiting, is_congested }: Occupancy) {
+    pub fn show(&self, occupancy: Occupancy) {
+        let Occupancy { window, running, waiting, waiting_of_one, is_congested } = occupancy;
         let lane = [("lane", self.lane.name())];
         gauge!("lakepin_lane_window", &lane).set(window as f64);
         gauge!("lakepin_lane_running", &lane).set(running as f64);
         gauge!("lakepin_lane_waiting", &lane).set(waiting as f64);
+        gauge!("lakepin_lane_waiting_of_one_client", &lane).set(waiting_of_one as f64);
         gauge!("lakepin_lane_congested", &lane).set(u8::from(is_congested));
     }
 }

@@ -58,7 +58,8 @@ impl Reconciler {
         mut added: mpsc::UnboundedReceiver<Arc<Share>>,
         replan: Arc<Notify>,
     ) {
-        let (mut members, mut settling) = (self.cluster.watch(), Settling::default());
+        let mut members = self.cluster.watch();
+        let mut settling = Settling::new(members.borrow().nodes().len());
         let (mut plan_at, mut sweep_at) = (Instant::now(), Instant::now() + SWEEP_EVERY);
         let joined_by = Instant::now() + Settling::LONGEST;
         loop {
@@ -67,20 +68,22 @@ impl Reconciler {
             if now >= plan_at {
                 self.tables.extend(std::iter::from_fn(|| added.try_recv().ok()).map(Holdings::new));
                 self.plan();
-                plan_at = settles_at.unwrap_or(now + PLAN_EVERY);
+                plan_at = settles_at.into_iter().fold(now + PLAN_EVERY, Instant::min);
             }
             if now >= sweep_at {
                 self.tables.iter_mut().for_each(Holdings::sweep);
                 (sweep_at, self.has_warned) = (now + SWEEP_EVERY, false);
             }
             // A node that knows only part of a starting cluster would take on the others' reads.
-            let is_settled = settles_at.is_none() && (self.cluster.joined() || now > joined_by);
-            self.start_jobs(if is_settled { Urgency::Later } else { Urgency::Awaited });
+            let has_joined = self.cluster.joined() || now > joined_by;
+            let least = if has_joined { Urgency::Later } else { Urgency::Awaited };
+            self.start_jobs(least.min(settling.least_urgency(now.into_std())));
             tokio::select! {
                 () = sleep_until(plan_at) => {}
                 () = replan.notified() => plan_at = now,
                 Ok(()) = members.changed() => {
-                    plan_at = Instant::from_std(settling.note_change(Instant::now().into_std()));
+                    let count = members.borrow().nodes().len();
+                    plan_at = settling.note_change(count, Instant::now().into_std()).into();
                 }
                 Some(ended) = self.tasks.join_next_with_id() => {
                     self.end_job(ended);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+/// The latest query counts for one part in this many of a mean cost.
+const SMOOTHING: u32 = 8;
 /// The least queue that a lack of memory counts as.
 const FULL: Duration = Duration::from_millis(100);
 
@@ -57,6 +59,11 @@ impl Bill {
     pub fn add_own(&mut self, timing: Timing) {
         self.cpu += timing.worked;
         self.own_queue = self.own_queue.max(timing.queue());
+    }
+
+    /// A `mean` CPU time of earlier queries, with this one's taken in.
+    pub(super) fn blended_into(&self, mean: Duration) -> Duration {
+        (mean * (SMOOTHING - 1) + self.cpu) / SMOOTHING
     }
 
     /// The queue that admitting less would shorten: that of the mean call, or the coordinator's own.

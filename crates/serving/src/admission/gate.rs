@@ -15,8 +15,6 @@ use super::window::Window;
 
 /// A line of this length is full, whatever holds it up.
 pub(super) const MOST_WAITING: usize = 2048;
-/// The latest query counts for one part in this many of a mean cost.
-const SMOOTHING: u32 = 8;
 
 /// Names a query. A later query has a higher number.
 pub type QueryId = u64;
@@ -41,6 +39,8 @@ pub struct Occupancy {
     pub running: usize,
     /// How many are in line.
     pub waiting: usize,
+    /// How many of those belong to the client that has most.
+    pub waiting_of_one: usize,
     /// Whether recent queries found the cores full.
     pub is_congested: bool,
 }
@@ -51,8 +51,6 @@ struct Line {
     window: Window,
     running: usize,
     waiting: usize,
-    /// The mean CPU time of recent queries, at which a new client starts.
-    cost: Duration,
     clients: HashMap<ClientId, Share>,
     /// The clients that wait, in the order in which they are served.
     turns: BTreeSet<Turn>,
@@ -62,7 +60,7 @@ struct Line {
 struct Share {
     running: usize,
     waiting: BTreeSet<QueryId>,
-    /// The mean CPU time of its recent queries.
+    /// The mean CPU time of its recent queries. It starts at the lane's.
     cost: Duration,
 }
 
@@ -113,8 +111,15 @@ impl Gate {
 
     /// The state of `lane`.
     pub fn occupancy(&self, lane: Lane) -> Occupancy {
-        let Line { ref window, running, waiting, .. } = self.lines[lane as usize];
-        Occupancy { window: window.size(), running, waiting, is_congested: window.is_congested() }
+        let Line { ref window, running, waiting, ref clients, .. } = self.lines[lane as usize];
+        let waiting_of_one = clients.values().map(|it| it.waiting.len()).max().unwrap_or(0);
+        Occupancy {
+            window: window.size(),
+            running,
+            waiting,
+            waiting_of_one,
+            is_congested: window.is_congested(),
+        }
     }
 }
 
@@ -122,10 +127,9 @@ impl Line {
     fn new(cores: usize, lane: Lane) -> Self {
         Self {
             lane,
-            window: Window::new(cores * lane.resting_per_core()),
+            window: Window::new(cores, lane),
             running: 0,
             waiting: 0,
-            cost: Duration::ZERO,
             clients: HashMap::default(),
             turns: BTreeSet::new(),
         }
@@ -158,11 +162,10 @@ impl Line {
             self.waiting -= 1;
             self.change(client, |share| _ = share.waiting.remove(&id));
         } else {
-            let charged = |mean: Duration| (mean * (SMOOTHING - 1) + bill.cpu) / SMOOTHING;
             self.window.steer(bill, pressure, self.running);
-            (self.running, self.cost) = (self.running - 1, charged(self.cost));
+            self.running -= 1;
             self.change(client, |share| {
-                (share.running, share.cost) = (share.running - 1, charged(share.cost));
+                (share.running, share.cost) = (share.running - 1, bill.blended_into(share.cost));
             });
         }
         if self.clients.is_empty() {
@@ -176,7 +179,7 @@ impl Line {
             let (running_cost, oldest) = (cost * running as u32, *waiting.first()?);
             Some(Turn { running_cost, running, oldest, client })
         };
-        let new = || Share { running: 0, waiting: BTreeSet::new(), cost: self.cost };
+        let new = || Share { running: 0, waiting: BTreeSet::new(), cost: self.window.cost() };
         let share = self.clients.entry(client).or_insert_with(new);
         turn(share).map(|turn| self.turns.remove(&turn));
         change(share);

@@ -36,7 +36,7 @@ impl Lane {
         ["light", "heavy", "bulk"][self as usize]
     }
 
-    /// A quiet lane's window for each core: enough to fill it with queries that wait for one wave of reads.
+    /// A quiet lane's window for each core, at most: enough to fill it with cheap queries that wait for one wave of reads.
     pub const fn resting_per_core(self) -> usize {
         match self {
             Self::Light => 32,

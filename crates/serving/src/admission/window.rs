@@ -7,9 +7,13 @@
 use std::time::Duration;
 
 use super::bill::Bill;
+use super::priority::Lane;
 
 /// The queue that an overloaded cluster keeps, so that no core is ever idle.
 const TARGET_QUEUE: Duration = Duration::from_millis(25);
+/// At rest, the window holds this much CPU time for each core. With more, the queues of a sudden
+/// overload would make busy nodes look silent to their peers.
+const RESTING_WORK: Duration = Duration::from_millis(250);
 /// Queues that other programs cause do not go away, however little is admitted.
 const SMALLEST: f64 = 2.0;
 /// The cores count as full from this share of the target.
@@ -19,16 +23,24 @@ const FEWEST_HEARD: usize = 8;
 
 pub(super) struct Window {
     size: f64,
-    /// Its size while few queries come.
-    resting: f64,
+    cores: f64,
+    /// Its size at rest, if queries cost little or have yet to show their cost.
+    most_at_rest: f64,
+    /// The mean CPU time of recent queries.
+    cost: Option<Duration>,
     /// The queue that recent queries met, as a multiple of the target.
     fullness: f64,
 }
 
 impl Window {
-    pub fn new(resting: usize) -> Self {
-        let resting = SMALLEST.max(resting as f64);
-        Self { size: resting, resting, fullness: 0.0 }
+    pub fn new(cores: usize, lane: Lane) -> Self {
+        let most_at_rest = SMALLEST.max((cores * lane.resting_per_core()) as f64);
+        Self { size: most_at_rest, cores: cores as f64, most_at_rest, cost: None, fullness: 0.0 }
+    }
+
+    /// The mean CPU time of recent queries.
+    pub fn cost(&self) -> Duration {
+        self.cost.unwrap_or_default()
     }
 
     pub fn size(&self) -> usize {
@@ -50,6 +62,7 @@ impl Window {
     /// takes, the window about doubles or halves at most.
     pub fn steer(&mut self, bill: &Bill, pressure: Duration, running: usize) {
         let (queue, weight) = (bill.queue().max(pressure), 1.0 / running.max(FEWEST_HEARD) as f64);
+        self.cost = Some(self.cost.map_or(bill.cpu, |mean| bill.blended_into(mean)));
         let fullness = queue.div_duration_f64(TARGET_QUEUE);
         self.fullness += (fullness.min(2.0) - self.fullness) * weight;
         let off_target = queue.abs_diff(TARGET_QUEUE).div_duration_f64(bill.took).min(0.5);
@@ -59,11 +72,12 @@ impl Window {
                 if self.fullness > 1.0 { self.size.min(running as f64 + 1.0) } else { self.size };
             self.size = SMALLEST.max(used * (1.0 - off_target * weight));
         } else if bill.is_answered {
-            let is_needed = self.size < self.resting.max(2.0 * running as f64);
             // A slow store needs many more at once, however long each takes.
             let idleness = (1.0 - fullness.max(self.fullness).min(1.0)).powi(4);
-            self.size *= 1.0 + weight * if is_needed { off_target.max(idleness) } else { -0.1 };
+            self.size *= 1.0 + weight * off_target.max(idleness);
         }
+        let resting = self.cores * RESTING_WORK.div_duration_f64(self.cost());
+        self.size = self.size.min(resting.min(self.most_at_rest).max(2.0 * running as f64));
     }
 
     /// The lane is empty, so no query would tell that the queues have gone.

@@ -1,12 +1,22 @@
-//! Tells when the members have stopped changing.
+//! Tells when the members have stopped changing, and so what is worth fetching meanwhile.
 
 use std::time::{Duration, Instant};
 
+use super::Urgency;
+
 /// The members have settled when they have been the same for a moment, or have kept changing for long.
-#[derive(Default)]
 pub struct Settling {
-    /// When the present run of changes began, and when it ends if no other comes.
-    run: Option<(Instant, Instant)>,
+    members: usize,
+    run: Option<Run>,
+}
+
+/// Changes that follow each other closely.
+#[derive(Clone, Copy)]
+struct Run {
+    began: Instant,
+    /// Unless another change comes.
+    ends: Instant,
+    members_before: usize,
 }
 
 impl Settling {
@@ -15,14 +25,40 @@ impl Settling {
     /// How long they are given to.
     pub const LONGEST: Duration = Duration::from_secs(10);
 
-    /// Takes in a change of the members, and returns when they will have settled.
-    pub fn note_change(&mut self, now: Instant) -> Instant {
-        let began = self.run.filter(|(_, end)| now < *end).map_or(now, |(began, _)| began);
-        self.run.insert((began, (now + Self::QUIET).min(began + Self::LONGEST))).1
+    /// That of a node which knows so many `members`.
+    pub fn new(members: usize) -> Self {
+        Self { members, run: None }
+    }
+
+    /// Takes in that there are now so many `members`, and returns when to plan for them.
+    pub fn note_change(&mut self, members: usize, now: Instant) -> Instant {
+        let new = Run { began: now, ends: now, members_before: self.members };
+        let run = self.run.filter(|run| now < run.ends).unwrap_or(new);
+        self.members = members;
+        let (soon, latest) = (now + Self::QUIET, run.began + Self::LONGEST);
+        let ends = if self.has_lost_most(run) { latest } else { soon.min(latest) };
+        self.run = Some(Run { ends, ..run });
+        ends.min(soon)
+    }
+
+    /// The least urgency of a job that may start.
+    ///
+    /// A node that has lost most of its peers is probably the one that is cut off. It then owns nearly
+    /// everything in its own view, and so does every other such node, so it fetches only what its queries miss.
+    pub fn least_urgency(&self, now: Instant) -> Urgency {
+        match self.run.filter(|run| now < run.ends) {
+            None => Urgency::Later,
+            Some(run) if self.has_lost_most(run) => Urgency::Missed,
+            Some(_) => Urgency::Awaited,
+        }
     }
 
     /// When they will have settled, unless they have.
     pub fn ends_at(&self, now: Instant) -> Option<Instant> {
-        self.run.map(|(_, end)| end).filter(|end| now < *end)
+        self.run.map(|run| run.ends).filter(|end| now < *end)
+    }
+
+    fn has_lost_most(&self, run: Run) -> bool {
+        2 * self.members < run.members_before
     }
 }

@@ -20,7 +20,6 @@ pub struct Disk {
     /// When it last took a call for each segment, and whether it lacked it then.
     asked: BTreeMap<u32, (Time, bool)>,
     backlog: Backlog<u32>,
-    settling: Settling,
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
     copies_begun: u32,
@@ -72,8 +71,8 @@ impl World {
     }
 
     pub fn note_new_members(&mut self, node: usize) {
-        let now = self.instant();
-        let settled = self.nodes[node].disk.settling.note_change(now);
+        let (now, it) = (self.instant(), &mut self.nodes[node]);
+        let settled = it.settling.note_change(it.members.nodes().len(), now);
         self.after((settled - now).as_micros() as Time, node, NodeEvent::Plan { is_due: false });
     }
 
@@ -145,8 +144,7 @@ impl World {
     }
 
     fn start_copies(&mut self, node: usize) {
-        let is_settled = self.nodes[node].disk.settling.ends_at(self.instant()).is_none();
-        let least = if is_settled { Urgency::Later } else { Urgency::Awaited };
+        let least = self.nodes[node].settling.least_urgency(self.instant());
         while let Some(job) = self.nodes[node].disk.backlog.start(least) {
             self.start_copy(node, job);
         }

@@ -10,7 +10,7 @@ use crate::schedule::{MS, SECOND, Schedule, Time};
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Record {
     judged: Range<Time>,
-    /// The nodes that no fault strikes, if there is one that faults do, and the disks hold two copies.
+    /// The nodes that no fault strikes, if those are at least three quarters.
     bystanders: BTreeSet<usize>,
     /// The queries that were due in each second.
     seconds: Vec<Vec<Outcome>>,
@@ -46,7 +46,7 @@ impl Record {
         let judged = schedule.judged();
         let seconds = vec![Vec::new(); (judged.end / SECOND) as usize + 1];
         let struck = schedule.struck();
-        let is_mild = struck.len() == 1 && schedule.nodes >= 4 && schedule.disk_shares > 2.0;
+        let is_mild = 4 * struck.len() <= schedule.nodes;
         let bystanders =
             (0..schedule.nodes).filter(|node| is_mild && !struck.contains(node)).collect();
         Self { judged, bystanders, seconds, index_bytes, ..Self::default() }
@@ -92,7 +92,7 @@ impl Record {
         vec![
             ("failed queries after recovery", failures(&self.judged_queries) as f64, 0.0),
             ("p99 after recovery, ms", p99_ms(&self.judged_queries, |it| it.latency) as f64, 400.0),
-            ("share failed in the worst 3 s of one node's faults", worst_share, 0.5),
+            ("share failed in the worst 3 s of faults of few nodes", worst_share, 0.5),
             ("calls that one node held", self.most_held_calls as f64, 2000.0),
             ("copies of one node at once", self.most_copies as f64, 6.0),
             // A route has seven nodes, and each of up to six changes of the members brings two more.

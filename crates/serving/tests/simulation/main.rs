@@ -36,13 +36,12 @@ fn memory_and_reads_stay_bounded_and_service_comes_back() {
         let schedule = Schedule::new(seed);
         let record = run(&schedule);
         if variable("SEED").is_some() {
-            println!("{schedule:?}\n{}", record.timeline());
+            println!("{schedule}\n{}", record.timeline());
         }
         let violations = record.violations();
-        let nodes = schedule.nodes;
         (
             record.figures(),
-            (!violations.is_empty()).then(|| format!("seed {seed}, {nodes} nodes: {violations:?}")),
+            (!violations.is_empty()).then(|| format!("seed {seed}, {schedule}: {violations:?}")),
         )
     };
     let (figures, failures): (Vec<_>, Vec<_>) = seeds.into_par_iter().map(judge).unzip();

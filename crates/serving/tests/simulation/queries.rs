@@ -151,6 +151,7 @@ impl World {
         }
         query.stage += 1;
         query.calls.clear();
+        query.unseen.clear();
         let (node, stage, layout) = (query.node, query.stage, query.layout.clone());
         let items = self.load.items(query.step(), &mut self.random);
         let stand_in = self.has_bug(Bug::CoordinatorsStandIn).then_some(id(node));

@@ -1,6 +1,7 @@
 //! What one seed stands for: a cluster, and what happens to it.
 
 use std::collections::BTreeSet;
+use std::fmt::{Display, Formatter};
 use std::ops::Range;
 
 use fastrand::Rng;
@@ -95,14 +96,25 @@ pub enum Bug {
     TransitIsQueue,
 }
 
+impl Display for Schedule {
+    fn fmt(&self, out: &mut Formatter) -> std::fmt::Result {
+        let Self { nodes, workload, disk_shares, .. } = self;
+        write!(out, "{nodes} nodes, {workload:?}, disks of {disk_shares}")?;
+        self.faults.iter().try_for_each(|Fault { trouble, nodes, time }| {
+            write!(out, ", {trouble:?} {} in {:?} ms", nodes.len(), time.start / MS..time.end / MS)
+        })
+    }
+}
+
 impl Schedule {
-    /// Nine in ten seeds have up to 16 nodes, and one in a hundred has 100 to 1,000.
+    /// Eight in ten seeds have up to 16 nodes, and one in ten has 100 to 1,000.
     pub fn new(seed: u64) -> Self {
         use Trouble::*;
         let mut random = Rng::with_seed(seed);
         let nodes = match seed % 100 {
             99 if random.bool() => 1000,
             99 => random.usize(100..1000),
+            _ if seed % 10 == 9 => 10f64.powf(2.0 + random.f64()) as usize,
             90.. => random.usize(17..100),
             _ => random.usize(3..=16),
         };
@@ -129,16 +141,14 @@ impl Schedule {
             let time = start..start + random.u64(SECOND..10 * SECOND);
             faults.push(Fault { trouble: SlowNetwork, nodes: (0..count).collect(), time });
         }
-        Self {
-            seed,
-            nodes,
-            segments,
-            workload: Workload::Segments,
-            load: 0.8,
-            disk_shares,
-            faults,
-            bug: None,
+        let workload = if random.u8(..4) == 0 { Workload::Directory } else { Workload::Segments };
+        if random.u8(..8) == 0 {
+            let (trouble, count) =
+                [(IsStolenFrom, nodes.div_ceil(4)), (HasChores, nodes)][random.usize(..2)];
+            let time = SECOND..random.u64(2 * SECOND..12 * SECOND);
+            faults.push(Fault { trouble, nodes: (0..count).collect(), time });
         }
+        Self { seed, nodes, segments, workload, load: 0.8, disk_shares, faults, bug: None }
     }
 
     /// A cluster with the reference disks, in which a fault of 8 s begins every 2 s.

@@ -10,6 +10,7 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use lakepin_cluster::{Members, NodeId};
 use lakepin_serving::admission::Gate;
+use lakepin_serving::residency::Settling;
 use lakepin_serving::routing::Router;
 
 use crate::cores::Cores;
@@ -71,6 +72,7 @@ pub struct Node {
     /// What a paused process has yet to see.
     pub held_back: Vec<NodeEvent>,
     pub members: Arc<Members>,
+    pub settling: Settling,
     pub layout: Rc<Layout>,
     pub gate: Gate,
     pub router: Router,
@@ -121,6 +123,7 @@ impl Node {
             troubles: Vec::new(),
             held_back: Vec::new(),
             members: members.clone(),
+            settling: Settling::new(members.nodes().len()),
             layout,
             gate: Gate::new(cores),
             router: Router::new(id(node), now),
