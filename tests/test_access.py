@@ -25,6 +25,10 @@ tables = ["people.reviews"]
 [[allow]]
 subjects = ["prometheus"]
 metrics = true
+
+[[allow]]
+subjects = ["on-call"]
+queries = true
 """
 OPEN_ROUTES = {"/healthz", "/readyz"}
 
@@ -82,7 +86,7 @@ def test_every_route_follows_the_policy(service, token):
     ada, bob = token("ada", groups=["robotics"]), token("bob")
     routes = requests.get(f"{service.urls[0]}/openapi.json").json()["paths"]
     assert len([route for route in routes if "{table}" in route]) >= 3
-    for route in routes.keys() - OPEN_ROUTES:
+    for route in routes.keys() - OPEN_ROUTES - {"/v1/queries/{id}"}:
         body = {"queries": [{}]} if "batch" in route else {} if "post" in routes[route] else None
 
         def status(token, table, route=route, body=body):
@@ -98,6 +102,18 @@ def test_every_route_follows_the_policy(service, token):
     assert "people.reviews" in call(service, token("prometheus"), "/metrics").text
     for who, names in [(ada, ["robots.frames"]), (bob, ["people.reviews"]), (token("eve"), [])]:
         assert [it["name"] for it in call(service, who, "/v1/tables").json()["tables"]] == names
+
+
+def test_only_those_whom_the_policy_names_list_and_cancel_queries(service, token):
+    def statuses(who):
+        url, headers = f"{service.urls[0]}/v1/queries", {"Authorization": f"Bearer {who}"}
+        asked = requests.get(url, headers=headers), requests.delete(f"{url}/7", headers=headers)
+        return [response.status_code for response in asked]
+
+    assert statuses("wrong") == [401, 401]
+    assert statuses(token("bob")) == statuses(token("prometheus")) == [403, 403]
+    assert statuses(token("on-call")) == statuses("hush") == [200, 404]
+    assert search(service, token("on-call"), "people.reviews").status_code == 403
 
 
 def test_a_cursor_is_worth_nothing_without_the_right(service, token):

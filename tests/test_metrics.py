@@ -41,8 +41,25 @@ def test_latency_lag_caches_reads_and_recall_are_reported(lake):
         service.catch_up(table)
         eventually(lambda: samples(service, table, "too_large"), timeout=300)
         seen = metrics(service)
-        assert f"lakepin_recall_expected_total{TABLE}" not in seen
+        assert seen[f"lakepin_recall_expected_total{TABLE}"] == 0
+        assert seen['lakepin_queries_total{outcome="deadline_exceeded"}'] == 0
         assert seen["lakepin_index_reads_total"] > 0 and seen["lakepin_data_read_bytes_total"] > 0
 
         lake.lakepin("index", "drop", "robots.frames")
         eventually(lambda: f"lakepin_table_rows{TABLE}" not in metrics(service))
+
+
+def test_recall_is_sampled_in_some_segments_of_a_table_that_is_too_large_to_search_whole(lake):
+    table = lake.create_table("robots.large", frames(0, 40_000, 256))
+    label = '{table="robots.large"}'
+    # A quarter of this memory holds the signs of two fifths of the rows.
+    with Service(lake, nodes=1, memory="2MiB", LAKEPIN_RECALL_EVERY_MS="1") as service:
+        service.index(table, *FRAME_INDEX, "--max-segment-rows=2000")
+
+        def expected():
+            service.search(table, vector={"like": "frame_id = 1001"}, limit=100, select=[])
+            return metrics(service)[f"lakepin_recall_expected_total{label}"]
+
+        count = eventually(expected, timeout=300)
+        assert count < 100
+        assert 0.8 * count <= metrics(service)[f"lakepin_recall_found_total{label}"]

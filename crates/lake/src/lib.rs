@@ -25,6 +25,6 @@ pub use snapshot::{
 };
 pub use storage::{
     Confines, Found, Properties, Readers, Revision, Storage, StoredFile, is_ignored_in_tables,
-    is_within,
+    is_within, longest_store_wait,
 };
 pub use table::Table;

@@ -4,9 +4,10 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use lakepin_cluster::NodeCache;
-use lakepin_query::api::TableStatus;
-use metrics::{counter, gauge};
+use lakepin_query::Node;
+use metrics::{counter, gauge, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use tokio::runtime::Handle;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::prelude::*;
 
@@ -19,6 +20,23 @@ const BUCKETS_SECONDS: [f64; 18] = [
     30.0, 60.0,
 ];
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
+/// A counter that first appeared with an incident would show no increase for it, so these start at zero.
+const COUNTERS: [&str; 14] = [
+    "lakepin_calls_declined_total",
+    "lakepin_catalog_reads_total",
+    "lakepin_data_read_bytes_total",
+    "lakepin_data_reads_total",
+    "lakepin_directory_failures_total",
+    "lakepin_index_read_bytes_total",
+    "lakepin_index_reads_total",
+    "lakepin_indexer_errors_total",
+    "lakepin_membership_packets_refused_total",
+    "lakepin_merges_total",
+    "lakepin_peer_suspicions_total",
+    "lakepin_store_hedges_total",
+    "lakepin_store_throttles_total",
+    "lakepin_versions_published_total",
+];
 
 /// Logs to standard error until the guard is dropped.
 pub fn start_logs(settings: &Settings) -> WorkerGuard {
@@ -40,6 +58,10 @@ pub fn start_metrics() -> anyhow::Result<PrometheusHandle> {
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &BUCKETS_SECONDS)?
         .install_recorder()?;
     gauge!("lakepin_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
+    gauge!("lakepin_cores").set(Handle::current().metrics().num_workers() as f64);
+    gauge!("lakepin_query_memory_bytes").set(0);
+    COUNTERS.into_iter().for_each(|name| counter!(name).increment(0));
+    _ = [histogram!("lakepin_query_seconds"), histogram!("lakepin_store_wait_seconds")];
     let recorder = handle.clone();
     tokio::spawn(async move {
         loop {
@@ -50,10 +72,15 @@ pub fn start_metrics() -> anyhow::Result<PrometheusHandle> {
     Ok(handle)
 }
 
-/// Copies the CPU time of this process.
+/// Copies the CPU time of this process and, on Linux, its memory.
 pub fn record_process() {
     let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     gauge!("process_cpu_seconds").set(used.tv_sec as f64 + used.tv_nsec as f64 / 1e9);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    if let Some(kib) = resident.and_then(|kib| kib.trim().parse::<f64>().ok()) {
+        gauge!("process_resident_memory_bytes").set(kib * 1024.0);
+    }
 }
 
 /// Copies the caches' own counts, which cost less on each hit than the recorder's would.
@@ -79,17 +106,19 @@ pub fn record_cache(cache: &NodeCache) {
 }
 
 /// The tables' gauges as text. They have a recorder of their own, so that a dropped table's vanish.
-pub fn render_tables(tables: Vec<TableStatus>) -> String {
+pub fn render_tables(node: &Node) -> String {
     let recorder = PrometheusBuilder::new().build_recorder();
     metrics::with_local_recorder(&recorder, || {
-        for table in tables {
-            let label = [("table", table.name)];
+        for table in node.tables() {
+            let label = [("table", table.name.clone())];
+            gauge!("lakepin_table_refused", &label).set(u8::from(node.refuses(&table.name)));
             if let Some(lag_ms) = table.lag_ms {
                 gauge!("lakepin_table_lag_seconds", &label).set(lag_ms as f64 / 1e3);
             }
             gauge!("lakepin_table_failing", &label).set(u8::from(table.error.is_some()));
             gauge!("lakepin_table_rows", &label).set(table.rows as f64);
             gauge!("lakepin_table_segments", &label).set(table.segments as f64);
+            gauge!("lakepin_table_uncovered_segments", &label).set(table.uncovered_segments as f64);
             gauge!("lakepin_table_index_bytes", &label).set(table.index_bytes as f64);
         }
     });

@@ -8,10 +8,12 @@
 //! - `follow` learns of each table's new versions, and proves them fresh.
 //! - `residency` keeps the node's share of those versions mounted and on its disk.
 //! - `mount` opens a version and reads its parts.
+//! - `activity` lists and logs the queries under way.
 //! - `calls` carries calls between nodes, and `admission` shares the node among its clients.
 //!
 //! A node holds only caches of immutable objects, so any node can stand in for any other.
 
+mod activity;
 mod admission;
 pub mod api;
 mod calls;
@@ -30,6 +32,7 @@ mod residency;
 mod sampler;
 mod watchers;
 
+pub use activity::{Entry, Record};
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 pub use coordinator::Arrival;
 pub use node::Node;

@@ -12,10 +12,11 @@ use lakepin_pages::Fetcher;
 use lakepin_serving::routing::Router;
 use parking_lot::Mutex;
 
+use crate::activity::Books;
 use crate::admission::Admission;
 use crate::api::{QueryError, TableStatus};
 use crate::calls::{self, Peers, reply};
-use crate::coordinator::Listings;
+use crate::coordinator::{self, Listings};
 use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 use crate::leaf::Searcher;
@@ -30,6 +31,7 @@ pub struct Node {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) cache: Arc<NodeCache>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) books: Arc<Books>,
     pub(crate) peers: Peers,
     pub(crate) router: Mutex<Router>,
     searcher: Searcher,
@@ -48,6 +50,7 @@ impl Node {
         let node = Arc::new(Self {
             searcher: Searcher::start(cache.clone(), admission.clone(), &fetcher),
             admission,
+            books: Books::start(),
             tables: Tables::start(catalog, peers.clone(), cache.clone(), residency),
             peers,
             router: Mutex::new(Router::new(cluster.me(), Instant::now())),
@@ -56,6 +59,7 @@ impl Node {
             recall: RecallSampler::default(),
             listings: Listings::default(),
         });
+        coordinator::start_counts();
         node.cluster.serve(Arc::new(Answers(node.clone())));
         node
     }
@@ -73,9 +77,19 @@ impl Node {
         Ok(self.tables.table_named(name).await?.status())
     }
 
-    /// Brings the metrics of the node's lanes up to date.
+    /// Whether a query for the newest snapshot of this indexed table would be refused now.
+    pub fn refuses(&self, table: &str) -> bool {
+        let mut named = self.tables.all().into_iter().filter(|it| *it.name == *table);
+        named.any(|table| table.subscribe().borrow().fresh(0).is_none())
+    }
+
+    /// Brings the metrics of the node's lanes up to date, and starts those of new tables.
     pub fn record_metrics(&self) {
         self.admission.record_metrics();
+        for table in self.tables.all() {
+            Books::start_counts(&table.name);
+            coordinator::count_recall(&table.name, 0, 0);
+        }
     }
 
     /// Why another node would serve better than this one, if it would.
@@ -90,6 +104,9 @@ impl Node {
 
     async fn answer(self: &Arc<Self>, call: Call) -> Result<Bytes> {
         match call {
+            Call::StoreWait => Ok(reply(lakepin_lake::longest_store_wait())),
+            Call::Activity => Ok(reply(self.books.activity(self.cluster.me()))),
+            Call::Cancel { id } => Ok(reply(self.books.cancel(&id))),
             Call::Tables => Ok(reply(self.tables.listed_tables()?)),
             Call::Observe { table, known, stand_in } => Ok(reply(
                 self.tables.table_named(&table).await?.report_to_peer(known, stand_in).await,

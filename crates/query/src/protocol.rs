@@ -61,6 +61,12 @@ pub enum Call {
         most_bytes: usize,
         may_decline: bool,
     },
+    /// How long the node's oldest read of a store has been waiting.
+    StoreWait,
+    /// The node's part of the `Activity`.
+    Activity,
+    /// How many queries with this `id` the node had, which are now cancelled.
+    Cancel { id: String },
 }
 
 /// Names an index version. A node reads its root only from that table's own index folder.
@@ -416,16 +422,35 @@ pub struct Counting {
     pub distinct_by: Option<i32>,
 }
 
+/// What a [`Tally`] takes in memory for each value of a facet, and for each group.
+const VALUE_BYTES: usize = 160;
+const GROUP_BYTES: usize = 16;
+
 /// How many rows match, in all and by each value of each facet.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Tally {
     pub all: Count,
-    pub facets: Vec<BTreeMap<Option<Key>, Count>>,
+    pub facets: Vec<Facet>,
 }
+
+pub type Facet = BTreeMap<Option<Key>, Count>;
 
 impl Tally {
     pub fn empty(counting: &Counting) -> Self {
         Self { all: Count::default(), facets: vec![BTreeMap::new(); counting.facets.len()] }
+    }
+
+    /// An estimate of its memory.
+    pub fn bytes(&self) -> usize {
+        self.all.groups.len() * GROUP_BYTES + self.facets.iter().map(Self::bytes_of).sum::<usize>()
+    }
+
+    pub fn bytes_of(facet: &Facet) -> usize {
+        let bytes = |(value, count): (&Option<Key>, &Count)| {
+            let text_bytes = if let Some(Key::Bytes(text)) = value { text.len() } else { 0 };
+            VALUE_BYTES + text_bytes + count.groups.len() * GROUP_BYTES
+        };
+        facet.iter().map(bytes).sum()
     }
 
     /// The groups that it holds, in all its counts together.

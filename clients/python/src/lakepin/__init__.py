@@ -4,6 +4,7 @@ from .batch import Batch
 from .client import Client, Table
 from .errors import (
     BadRequest,
+    Cancelled,
     CatalogUnavailable,
     DeadlineExceeded,
     Error,
@@ -29,6 +30,7 @@ from .snapshots import Snapshot
 __all__ = [
     "BadRequest",
     "Batch",
+    "Cancelled",
     "CatalogUnavailable",
     "Client",
     "DeadlineExceeded",

@@ -31,6 +31,10 @@ class Truncated(TooLarge):
     """An export would lack rows, since its ranking ends before all matching rows are in it."""
 
 
+class Cancelled(Error):
+    """An operator cancelled the query."""
+
+
 class SnapshotAbandoned(Error):
     """A rollback abandoned the snapshot."""
 
@@ -73,6 +77,7 @@ _BY_CODE: dict[str, type[Error]] = {
     "forbidden": Forbidden,
     "not_found": NotFound,
     "too_large": TooLarge,
+    "cancelled": Cancelled,
     "snapshot_abandoned": SnapshotAbandoned,
     "snapshot_expired": SnapshotExpired,
     "overloaded": Overloaded,

@@ -54,6 +54,7 @@ pub async fn serve(site: Arc<Site>) -> Infallible {
         match site.folder.list(earlier.as_deref()).await {
             Ok(listing) => {
                 worker.take_in(&listing);
+                record_backlog(site, &listing);
                 let wants_more = worker.take_open(&listing);
                 offered = listing.tasks.values().any(|task| task.offer.is_some());
                 is_shared = !wants_more && !site.is_planner.load(Ordering::Relaxed);
@@ -79,6 +80,19 @@ pub async fn serve(site: Arc<Site>) -> Infallible {
             _ = changes.changed(), if !is_shared => changed_at = Instant::now(),
             Some(_) = worker.threads.join_next() => {}
         }
+    }
+}
+
+/// Every indexer of a table sees the same tasks, so their gauges are not to be added up.
+fn record_backlog(site: &Site, listing: &Listing) {
+    let table = site.table.borrow().name.to_string();
+    let undone = || listing.tasks.values().filter(|task| !task.done);
+    for (state, is_claimed) in [("waiting", false), ("running", true)] {
+        let offers = undone().filter(|task| task.claim.is_some() == is_claimed);
+        let rows = offers.filter_map(|task| Some(task.offer?.demand.rows)).collect_vec();
+        let labels = [("table", table.clone()), ("state", state.into())];
+        metrics::gauge!("lakepin_indexer_tasks", &labels).set(rows.len() as f64);
+        metrics::gauge!("lakepin_indexer_rows", &labels).set(rows.iter().sum::<u64>() as f64);
     }
 }
 

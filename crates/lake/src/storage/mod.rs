@@ -32,6 +32,7 @@ pub use self::conditional::{Found, Revision};
 pub(crate) use self::grant::{Grants, Renew};
 pub(crate) use self::homes::Home;
 pub use self::homes::Readers;
+pub use self::http::waits::longest_store_wait;
 use self::location::Location;
 pub use self::location::is_within;
 pub use self::scope::Confines;

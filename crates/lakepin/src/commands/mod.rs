@@ -9,6 +9,7 @@ mod index;
 mod indexer;
 mod keep;
 mod published;
+mod queries;
 mod search;
 mod serve;
 mod vectorless;
@@ -42,6 +43,8 @@ pub enum Command {
     Cluster(cluster::Args),
     /// Send a query to a node
     Search(Box<search::Args>),
+    /// List a cluster's running queries and its costliest clients, or cancel a query
+    Queries(queries::Args),
     /// Keep a snapshot under a name, so that its queries can be repeated
     Keep(keep::Args),
     /// Find what about a table, its store or its catalog is unsafe or slow, and the remedy
@@ -64,6 +67,7 @@ impl Command {
             Self::Indexer(args) => indexer::run(args, settings).await,
             Self::Cluster(args) => cluster::run(args, settings).await,
             Self::Search(args) => search::run(*args, settings).await,
+            Self::Queries(args) => queries::run(args, settings).await,
             Self::Keep(args) => keep::run(args, settings).await,
             Self::Doctor(args) => doctor::run(args, settings).await,
             Self::Verify(args) => verify::run(args, settings).await,

@@ -57,6 +57,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     let CacheSizes { cache_disk, cache_memory } = args.cache;
     let cache = Arc::new(NodeCache::open(args.cache_dir.as_deref(), cache_memory.0, cache_disk.0));
+    metrics::gauge!("lakepin_cache_disk_limit_bytes").set(cache_disk.0 as f64);
     let cluster = Cluster::start(ClusterConfig {
         listen: server.address,
         advertise: args.advertise,

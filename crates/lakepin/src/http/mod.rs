@@ -6,6 +6,7 @@ mod error;
 mod openapi;
 mod operations;
 mod page;
+mod queries;
 mod request;
 mod server;
 mod tables;
@@ -13,7 +14,7 @@ mod tables;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use lakepin_cluster::NodeCache;
 use lakepin_query::Node;
 use metrics_exporter_prometheus::PrometheusHandle;
@@ -40,6 +41,8 @@ pub fn node_routes(app: App, access: Access) -> Router {
         .route("/v1/tables/{table}", get(tables::describe))
         .route("/v1/tables/{table}/search", post(tables::search))
         .route("/v1/tables/{table}/batch", post(tables::batch))
+        .route("/v1/queries", get(queries::list))
+        .route("/v1/queries/{id}", delete(queries::cancel))
         .route("/metrics", get(operations::metrics));
     let sign_in = access.sign_in_routes();
     access
@@ -59,7 +62,7 @@ pub fn indexer_routes(metrics: PrometheusHandle, access: Access) -> Router {
     access
         .guard(
             Router::new()
-                .route("/metrics", get(async move || operations::as_metrics(metrics.render()))),
+                .route("/metrics", get(async move || operations::of_process(&metrics, ""))),
         )
         .route("/healthz", get(operations::health))
         .fallback(error::no_route)

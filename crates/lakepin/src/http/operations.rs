@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use lakepin_query::api::ErrorCode;
+use metrics_exporter_prometheus::PrometheusHandle;
 use serde_json::{Value, json};
 
 use super::{App, ErrorBody};
@@ -36,12 +37,14 @@ pub(super) async fn readiness(State(app): State<Arc<App>>) -> Response {
 /// Metrics in Prometheus's text format
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
 pub(super) async fn metrics(State(app): State<Arc<App>>) -> Response {
-    crate::telemetry::record_process();
     app.node.record_metrics();
     crate::telemetry::record_cache(&app.cache);
-    as_metrics(app.metrics.render() + &crate::telemetry::render_tables(app.node.tables()))
+    of_process(&app.metrics, &crate::telemetry::render_tables(&app.node))
 }
 
-pub(super) fn as_metrics(text: String) -> Response {
+/// What this process has recorded, and some `more` lines.
+pub(super) fn of_process(metrics: &PrometheusHandle, more: &str) -> Response {
+    crate::telemetry::record_process();
+    let text = metrics.render() + more;
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text).into_response()
 }

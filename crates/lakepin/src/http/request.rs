@@ -6,8 +6,9 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
 use lakepin_query::api::{ErrorCode, QueryError, parse_body};
-use lakepin_query::{Arrival, ClientId, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
+use lakepin_query::{ClientId, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 pub(super) const MAX_SEARCH_BYTES: usize = 8 << 20;
 pub(super) const MAX_BATCH_BYTES: usize = 128 << 20;
@@ -22,14 +23,14 @@ const MEMORY_WAIT: Duration = Duration::from_millis(2_500);
 /// in line must not take the memory that would let the line move.
 static BODY_MEMORY: LazyLock<Memory> = LazyLock::new(|| Memory::new(256 << 20));
 
-/// The request, its arrival, and its memory, to be held until it is answered.
+/// The request, when all of it had come, and its memory, to be held until it is answered.
 pub(super) async fn read<T: DeserializeOwned>(
     body: Body,
     most_bytes: usize,
     client: ClientId,
-) -> Result<(T, Arrival, Vec<Reservation>), QueryError> {
+) -> Result<(T, Instant, Vec<Reservation>), QueryError> {
     let (bytes, memory) = read_body(body, most_bytes, client).await?;
-    let (arrival, parse) = (Arrival::now(client), || parse_body(&bytes));
+    let (arrival, parse) = (Instant::now(), || parse_body(&bytes));
     let request = if memory.is_empty() { parse() } else { tokio::task::block_in_place(parse) };
     Ok((request?, arrival, memory))
 }

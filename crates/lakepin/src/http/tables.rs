@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -11,11 +10,12 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use lakepin_query::api::{
     Answer, AnswerBody, BatchLine, BatchRequest, Encoding, ErrorCode, QueryError, SearchRequest,
     TableStatus, without_panic,
 };
+use lakepin_query::{Arrival, Record};
 use tracing::{Instrument, Level};
 
 use super::access::Caller;
@@ -26,7 +26,6 @@ pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const JSON_LINES: &str = "application/x-ndjson";
 const QUERY_ID_HEADER: &str = "x-request-id";
 const MAX_QUERY_ID_BYTES: usize = 128;
-const SLOW_QUERY: Duration = Duration::from_secs(1);
 
 type TableName = Result<Path<String>, PathRejection>;
 
@@ -87,23 +86,19 @@ pub(super) async fn search(
         Ok(Path(table)) => table,
         Err(cause) => return ErrorBody::from(ErrorCode::BadRequest.because(cause)).into_response(),
     };
-    let given_id = headers.get(QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
-    let id = given_id
-        .filter(|id| id.len() <= MAX_QUERY_ID_BYTES)
-        .map_or_else(|| format!("{:016x}", fastrand::u64(..)), str::to_owned);
-    let encoding = accepted(&headers);
-
+    let (id, encoding) = (query_id(&headers), accepted(&headers));
+    let record = Record::new(id.clone(), client, table.clone());
+    let entry = app.node.enter(record.clone());
     let answer = async {
-        let (request, arrival, _memory) =
-            request::read(body, request::MAX_SEARCH_BYTES, client).await?;
+        let (request, at, _memory) =
+            request::read(body, request::MAX_SEARCH_BYTES, record.client()).await?;
         let encode = move |answer| encode(answer, encoding);
-        let outcome = app.node.search(&table, request, arrival, encode).await;
-        log_outcome(outcome.as_ref().map(|(hits, _)| *hits), arrival.at.elapsed());
-        Ok::<_, ErrorBody>(outcome?.1)
+        app.node.search(&table, request, Arrival { record: record.clone(), at }, encode).await
     };
-    let response =
-        without_panic(answer).instrument(tracing::span!(Level::WARN, "query", id, table)).await;
-    ([(QUERY_ID_HEADER, id)], response).into_response()
+    let span = tracing::span!(Level::WARN, "query", id, table);
+    let outcome = without_panic(answer).instrument(span).await.inspect_err(|it| record.fail(it));
+    entry.finish();
+    ([(QUERY_ID_HEADER, id)], outcome.map_err(ErrorBody::from)).into_response()
 }
 
 /// Run many searches on one snapshot of a table
@@ -125,18 +120,36 @@ pub(super) async fn batch(
     body: Body,
 ) -> Result<Response, ErrorBody> {
     let Path(table) = table.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
-    let (request, arrival, memory) = request::read(body, request::MAX_BATCH_BYTES, client).await?;
-    let encoding = accepted(&headers);
+    let (id, encoding) = (query_id(&headers), accepted(&headers));
+    let record = Record::new(id.clone(), client, table.clone());
+    let entry = app.node.enter(record.clone());
+    let begin = async {
+        let (request, at, memory) =
+            request::read(body, request::MAX_BATCH_BYTES, record.client()).await?;
+        let arrival = Arrival { record: record.clone(), at };
+        Ok::<_, QueryError>((app.node.batch(&table, request, arrival, encoding).await?, memory))
+    };
+    let (lines, memory) = begin.await.inspect_err(|error| record.fail(error))?;
     let (content_type, ending) = match encoding {
         Encoding::Json => (JSON_LINES, Some(Bytes::from_static(b"\n"))),
         Encoding::Arrow => (ARROW_STREAM, None),
     };
-    let lines = app.node.batch(&table, request, arrival, encoding).await?;
     let chunks = lines.flat_map(move |line| {
-        let _held_until_the_end = &memory;
         stream::iter([line].into_iter().chain(ending.clone()).map(Ok::<_, Infallible>))
     });
-    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(chunks)).into_response())
+    let end = async move {
+        drop(memory);
+        entry.finish();
+        stream::empty()
+    };
+    let headers = [(header::CONTENT_TYPE.as_str(), content_type), (QUERY_ID_HEADER, &id)];
+    Ok((headers, Body::from_stream(chunks.chain(end.flatten_stream()))).into_response())
+}
+
+fn query_id(headers: &HeaderMap) -> String {
+    let given = headers.get(QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
+    let given = given.filter(|id| (1..=MAX_QUERY_ID_BYTES).contains(&id.len()));
+    given.map_or_else(|| format!("{:016x}", fastrand::u64(..)), str::to_owned)
 }
 
 fn accepted(headers: &HeaderMap) -> Encoding {
@@ -144,24 +157,7 @@ fn accepted(headers: &HeaderMap) -> Encoding {
     if types.any(|types| types.contains(ARROW_STREAM)) { Encoding::Arrow } else { Encoding::Json }
 }
 
-/// The number of hits, and the response.
-fn encode(answer: Answer, encoding: Encoding) -> Result<(usize, Response), QueryError> {
-    let (hits, body) = (answer.body.hits.len(), encoding.answer(answer)?);
+fn encode(answer: Answer, encoding: Encoding) -> Result<Response, QueryError> {
     let content_type = if encoding == Encoding::Arrow { ARROW_STREAM } else { "application/json" };
-    Ok((hits, ([(header::CONTENT_TYPE, content_type)], body).into_response()))
-}
-
-/// Leaves out the request, whose words and values belong to the table's users.
-fn log_outcome(outcome: Result<usize, &QueryError>, elapsed: Duration) {
-    let elapsed_ms = elapsed.as_millis() as u64;
-    match outcome {
-        Ok(hits) if elapsed >= SLOW_QUERY => {
-            tracing::info!(elapsed_ms, hits, "slow answer")
-        }
-        Ok(hits) => tracing::debug!(elapsed_ms, hits, "answered"),
-        Err(error) if error.status() >= 500 => {
-            tracing::warn!(elapsed_ms, code = <&str>::from(error.code), %error, "failed")
-        }
-        Err(error) => tracing::debug!(elapsed_ms, code = <&str>::from(error.code), "refused"),
-    }
+    Ok(([(header::CONTENT_TYPE, content_type)], encoding.answer(answer)?).into_response())
 }

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use super::Priority;
 use crate::api::{ErrorCode, QueryError};
+use crate::limits::SMALL_ROW_BYTES;
 
 /// A request or a call up to this size reserves nothing, so that large ones cannot crowd it out.
 pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
@@ -52,6 +53,17 @@ pub enum Use {
     Rows,
     /// The list of all rows within a distance.
     Nearby,
+    /// The values of facets, and the groups that are counted.
+    Counts,
+}
+
+/// Memory for something whose size shows only as it is built.
+pub struct Allowance {
+    memory: Memory,
+    holder: Priority,
+    purpose: Use,
+    covered_bytes: usize,
+    held: Result<Vec<Reservation>, QueryError>,
 }
 
 impl Memory {
@@ -83,6 +95,12 @@ impl Memory {
         self.take(holder, bytes, HELD_PER_FREE).ok_or_else(|| purpose.refusal(bytes))
     }
 
+    /// What is small needs no room, so that large things cannot crowd it out.
+    pub fn allowance(&self, holder: Priority, purpose: Use) -> Allowance {
+        let (memory, held) = (self.clone(), Ok(Vec::new()));
+        Allowance { memory, holder, purpose, covered_bytes: SMALL_ROW_BYTES, held }
+    }
+
     fn take(&self, holder: Priority, bytes: u64, held_per_free: u64) -> Option<Reservation> {
         let ledger = &mut *self.0.ledger.lock();
         let held = ledger.held.get(&holder).copied().unwrap_or(0).saturating_add(bytes);
@@ -100,10 +118,30 @@ impl Use {
             Self::Request => "large requests: retry, or send fewer at once",
             Self::Index => "uncached index: retry, or give the nodes more cache",
             Self::Rows => "rows: retry, or `select` fewer columns",
+            Self::Counts => "facets and groups: retry, narrow the filter, or ask for fewer facets",
             Self::Nearby => "rows within `max_distance`: retry, or lower it",
         };
         let mebibytes = bytes.div_ceil(1 << 20);
         ErrorCode::Overloaded.because(format!("no room for {mebibytes} MiB more of {remedy}"))
+    }
+}
+
+impl Allowance {
+    /// Grows to so many `bytes` in all, unless that is refused or has been before.
+    pub fn covers(&mut self, bytes: usize) -> bool {
+        if let (Ok(held), more @ 1..) = (&mut self.held, bytes.saturating_sub(self.covered_bytes)) {
+            self.covered_bytes = bytes;
+            match self.memory.reserve(self.holder, self.purpose, more as u64) {
+                Ok(reservation) => held.push(reservation),
+                Err(_) => self.held = Err(self.purpose.refusal(bytes as u64)),
+            }
+        }
+        self.held.is_ok()
+    }
+
+    /// What it holds, or why it was refused.
+    pub fn finish(self) -> Result<Vec<Reservation>, QueryError> {
+        self.held
     }
 }
 
@@ -151,5 +189,22 @@ mod tests {
         assert!(waiting.now_or_never().is_some());
         assert_eq!(fill(4).len(), 300);
         assert!(memory.0.ledger.lock().held.is_empty());
+    }
+
+    #[test]
+    fn an_allowance_holds_the_most_that_it_was_asked_for_and_nothing_once_refused() {
+        let memory = Memory::new(4000);
+        let free = || memory.0.ledger.lock().free;
+        let mut allowance = memory.allowance(Priority::default(), Use::Counts);
+        for (bytes, is_covered, left) in [
+            (0, true, 4000),
+            (2000, true, 2000),
+            (900, true, 2000),
+            (3500, false, 4000),
+            (0, false, 4000),
+        ] {
+            assert_eq!((allowance.covers(SMALL_ROW_BYTES + bytes), free()), (is_covered, left));
+        }
+        assert_eq!(allowance.finish().unwrap_err().status(), 429);
     }
 }

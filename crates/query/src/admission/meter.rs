@@ -33,6 +33,18 @@ pub struct Reading {
     pub longest_piece: Duration,
     /// The calls that it made.
     pub calls: Bill,
+    /// What those read from the store.
+    pub store_bytes: u64,
+    /// The latest stage, and when it began, unless it has ended.
+    pub stage: Option<(&'static str, Instant)>,
+    /// Of those that have ended.
+    pub slowest_stage: Option<(Duration, &'static str)>,
+}
+
+/// A stage of a query, until this is dropped.
+pub struct InStage {
+    meter: Arc<Meter>,
+    stage: (&'static str, Instant),
 }
 
 impl Meter {
@@ -42,6 +54,12 @@ impl Meter {
 
     pub fn read(&self) -> Reading {
         *self.reading.lock()
+    }
+
+    /// Begins a stage.
+    pub fn enter(self: Arc<Self>, name: &'static str) -> InStage {
+        let stage = *self.reading.lock().stage.insert((name, Instant::now()));
+        InStage { meter: self, stage }
     }
 
     /// Runs `work` on this account.
@@ -63,6 +81,24 @@ impl Meter {
         })
         .await
     }
+}
+
+impl Drop for InStage {
+    fn drop(&mut self) {
+        let ((name, began), mut reading) = (self.stage, self.meter.reading.lock());
+        reading.stage.take_if(|stage| *stage == self.stage);
+        reading.slowest_stage = reading.slowest_stage.max(Some((began.elapsed(), name)));
+    }
+}
+
+/// Begins a stage of the running query.
+pub fn enter(name: &'static str) -> Option<InStage> {
+    METER.try_with(|meter| meter.clone().enter(name)).ok()
+}
+
+/// Charges the running task for what a call read from the store.
+pub fn charge_read(bytes: u64) {
+    update(|reading| reading.store_bytes += bytes);
 }
 
 /// The priority of the running task. A node's own work has the default.

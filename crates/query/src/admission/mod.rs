@@ -28,7 +28,7 @@ use cores::Cores;
 use gauges::Gauges;
 use lag::Lag;
 use lanes::{Lanes, Shape, expression_bytes, expressions};
-pub use memory::{Memory, Reservation, SMALL_REQUEST_BYTES, Use};
+pub use memory::{Allowance, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, Reading};
 
 /// What the queries on a node may hold together.
@@ -84,23 +84,27 @@ impl Admission {
         })
     }
 
-    /// Waits for a query's turn, but only while it would still have half of its time to run.
+    /// Waits for a query's turn, but only while it would still have half of its time to run. Its
+    /// meter is first given to `watch`.
     pub async fn admit(
         self: &Arc<Self>,
         client: ClientId,
         table: &str,
         request: &SearchRequest,
         deadline: Instant,
+        watch: impl FnOnce(&Arc<Meter>),
     ) -> Result<Ticket, QueryError> {
         let (shape, arrived) = (Shape::of(client, table, request), Instant::now());
         let (lane, (admit, admitted)) = (self.lanes.of(shape, request), oneshot::channel());
         let (priority, gauges) = (Priority { client, lane }, &self.gauges[lane as usize]);
+        let meter = Meter::new(priority, None);
+        watch(&meter);
         let id = self.state.lock().arrive(priority, admit).map_err(|Refused| {
             gauges.found_line_full.increment(1);
             let cause = "this node is full, and this client already has its share of the line";
             ErrorCode::Overloaded.because(cause)
         })?;
-        let (admission, meter) = (self.clone(), Meter::new(priority, None));
+        let (admission, _stage) = (self.clone(), meter.clone().enter("line"));
         let mut ticket = Ticket { admission, id, shape, meter, began: None, ending: Ending::Other };
         if timeout((deadline - arrived) / 2, admitted).await.is_err() {
             gauges.gave_up_in_line.increment(1);
@@ -114,6 +118,11 @@ impl Admission {
     /// Reserves memory for the query or call that the running task belongs to.
     pub fn reserve(&self, purpose: Use, bytes: usize) -> Result<Reservation, QueryError> {
         self.memory.reserve(meter::priority(), purpose, bytes as u64)
+    }
+
+    /// The same for something whose size is not known yet.
+    pub fn allowance(&self, purpose: Use) -> Allowance {
+        self.memory.allowance(meter::priority(), purpose)
     }
 
     /// Waits for the memory that it takes to parse a request's filters and words.
@@ -219,7 +228,8 @@ mod tests {
     async fn a_query_waits_for_a_ticket_to_leave_but_only_for_half_of_its_time() {
         let admission = Admission::start();
         let (request, time) = (SearchRequest::default(), Duration::from_secs(4));
-        let admit = || admission.admit(ClientId(1), "db.t", &request, Instant::now() + time);
+        let admit =
+            || admission.admit(ClientId(1), "db.t", &request, Instant::now() + time, |_| ());
         let mut running: Vec<_> = std::iter::from_fn(|| admit().now_or_never()?.ok()).collect();
 
         let asked_at = Instant::now();

@@ -9,7 +9,16 @@ use utoipa::ToSchema;
 
 /// What the client should do about an error.
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::IntoStaticStr,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::IntoStaticStr,
+    strum::VariantArray,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -44,6 +53,8 @@ pub enum ErrorCode {
     Forbidden,
     /// The identity provider's keys cannot be fetched, so the token cannot be checked. Retry.
     IdentityUnavailable,
+    /// An operator cancelled the query.
+    Cancelled,
 }
 
 impl ErrorCode {
@@ -71,7 +82,7 @@ impl QueryError {
             ErrorCode::Unauthorized => 401,
             ErrorCode::Forbidden => 403,
             ErrorCode::NotFound => 404,
-            ErrorCode::SnapshotAbandoned => 409,
+            ErrorCode::SnapshotAbandoned | ErrorCode::Cancelled => 409,
             ErrorCode::SnapshotExpired => 410,
             ErrorCode::TooLarge => 413,
             ErrorCode::Overloaded => 429,

@@ -1,5 +1,6 @@
 //! What clients send and receive.
 
+mod activity;
 mod answer;
 mod batch;
 mod body;
@@ -11,6 +12,7 @@ mod request;
 mod status;
 mod time;
 
+pub use activity::{Activity, Cancelled, ClientUsage, RunningQuery};
 pub(crate) use answer::arrow_stream;
 pub use answer::{Answer, AnswerBody, Explain, Facet, Hit, Skipped, SnapshotName, Stage};
 pub use batch::{BatchLine, BatchRequest, Encoding};

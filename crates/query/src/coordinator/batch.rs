@@ -25,7 +25,7 @@ use super::query::{Query, is_short};
 use super::shared::{Examples, Shared};
 use super::within::with_remedy;
 use super::{Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, names_one_snapshot};
-use crate::admission::ClientId;
+use crate::activity::{Asks, Record};
 use crate::api::{
     BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest, parse_body,
     without_panic,
@@ -59,7 +59,7 @@ struct Batch {
     version: Arc<Version>,
     as_written: bool,
     now: DateTime<Utc>,
-    client: ClientId,
+    record: Arc<Record>,
     encoding: Encoding,
     /// Queries share it for their first try. A second try has it alone.
     turns: RwLock<()>,
@@ -71,10 +71,11 @@ impl Node {
         self: &Arc<Self>,
         table: &str,
         BatchRequest { queries, snapshot, now }: BatchRequest,
-        Arrival { client, at }: Arrival,
+        Arrival { record, at }: Arrival,
         encoding: Encoding,
     ) -> std::result::Result<impl Stream<Item = Bytes> + use<>, QueryError> {
         let done = queries.len();
+        record.describe(Asks::Batch(done));
         let deadline = at + Duration::from_millis(DEFAULT_DEADLINE_MS);
         let as_written = names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
@@ -84,7 +85,7 @@ impl Node {
         let version = version.map_err(|failure| failure.for_client(as_written))?;
         let (node, now) = (self.clone(), now.unwrap_or_else(Utc::now));
         let turns = RwLock::default();
-        let batch = Arc::new(Batch { node, version, as_written, now, client, encoding, turns });
+        let batch = Arc::new(Batch { node, version, as_written, now, record, encoding, turns });
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)
             .flat_map(move |queries| batch.clone().answer_all(queries).flatten_stream());
@@ -225,6 +226,7 @@ impl Batch {
     }
 
     fn refusal(&self, index: usize, error: QueryError) -> Bytes {
+        self.record.fail(&error);
         self.encoding.line(&BatchLine::Error { index, error })
     }
 
@@ -250,8 +252,14 @@ impl Batch {
         let (limit, priority) = (Some(rows as u64), Some(Priority::Bulk));
         let shape = SearchRequest { limit, priority, ..SearchRequest::default() };
         let (table, deadline) = (&self.version.name.table, Instant::now() + GROUP_PATIENCE);
-        let ticket = self.node.admission.admit(self.client, table, &shape, deadline).await?;
-        ticket.run(Box::pin(work)).await
+        let run = async {
+            self.node.admit(&self.record, table, &shape, deadline).await?.run(Box::pin(work)).await
+        };
+        tokio::select! {
+            biased;
+            error = self.record.cancelled() => Err(error.into()),
+            outcome = run => outcome,
+        }
     }
 }
 

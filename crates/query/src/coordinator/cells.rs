@@ -47,7 +47,8 @@ impl Query<'_> {
                 return holders;
             }
         }
-        holders(self.segments_matching(&matching).await, matching)
+        let segments = self.segments_matching(&matching).await;
+        holders(self.sampled.map(|sampled| sampled.and(&segments)).unwrap_or(segments), matching)
     }
 
     /// What the `holders` find in the `round` that is due in `search`.

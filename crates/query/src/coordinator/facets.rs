@@ -9,10 +9,16 @@ use lakepin_segment::filter::{Count, Key};
 
 use super::aim::Aim;
 use super::query::Query;
+use crate::admission::{Reservation, Use};
 use crate::api::{ErrorCode, Facet};
 use crate::failure::Result;
 use crate::limits::{FACET_VALUES, GROUPS};
 use crate::protocol::{Counting, Tally};
+
+/// Tallies of this size are brief to add up.
+const BRIEF_BYTES: usize = 32 << 10;
+/// A tally is in memory once more as an answer.
+const COPIES: usize = 2;
 
 /// Those of an answer's counts that its request asks for.
 #[derive(Default)]
@@ -20,6 +26,8 @@ pub struct Counted {
     pub rows: Option<u64>,
     pub groups: Option<u64>,
     pub facets: Option<BTreeMap<String, Vec<Facet>>>,
+    /// To be held until the answer has been sent.
+    pub memory: Vec<Reservation>,
 }
 
 impl Query<'_> {
@@ -34,13 +42,25 @@ impl Query<'_> {
             facets: facets.iter().map(|(expression, _)| expression.clone()).collect(),
             distinct_by: self.plan.distinct_by,
         };
-        let mut sum = Tally::empty(&counting);
-        if self.has_counts() {
-            let shares = self.shares(self.plan.matching.clone().for_aim(aim), counting).await?;
-            let tallies = shares.iter().map(|share| share.tally.clone());
-            let is_light = self.plan.distinct_by.is_none();
-            self.node.compute(is_light, || tallies.for_each(|more| sum += more)).await;
+        if !self.has_counts() {
+            return Ok(Counted::default());
         }
+        let mut sum = Tally::empty(&counting);
+        let shares = self.shares(self.plan.matching.clone().for_aim(aim), counting).await?;
+        let encoded_bytes: usize = shares.iter().map(|share| share.bytes()).sum();
+        let mut memory = self.node.admission.allowance(Use::Counts);
+        let add_up = || {
+            for share in &shares {
+                let more: Tally = lakepin_blocks::from_bytes(&share.tally)?;
+                if !memory.covers(encoded_bytes + COPIES * (sum.bytes() + more.bytes())) {
+                    break;
+                }
+                sum += more;
+            }
+            Result::Ok(())
+        };
+        self.node.compute(encoded_bytes <= BRIEF_BYTES, add_up).await?;
+        let memory = memory.finish()?;
         if sum.groups() > GROUPS {
             let cause = format!(
                 "distinct_by: more than {GROUPS} groups would have to be counted, in all and by \
@@ -59,6 +79,7 @@ impl Query<'_> {
             rows: request.count.then_some(sum.all.rows),
             groups: self.groups(&sum.all).filter(|_| request.count),
             facets: listed.transpose()?,
+            memory,
         })
     }
 

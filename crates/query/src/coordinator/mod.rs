@@ -10,8 +10,10 @@ mod cursor;
 mod directory;
 mod facets;
 mod fusion;
+mod lateness;
 mod listing;
 mod nearest;
+mod operating;
 mod ordered;
 mod pin;
 mod plan;
@@ -34,9 +36,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use strum::VariantArray;
 use tokio::time::{Instant, timeout_at};
 
-use crate::admission::ClientId;
+use crate::activity::{Asks, Record};
+use crate::admission::Ticket;
 use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice};
 use crate::failure::Failure;
 use crate::limits;
@@ -44,6 +48,7 @@ use crate::mount::Version;
 use crate::node::Node;
 use cursor::{Cursor, Progress};
 use query::{Query, is_short};
+pub(crate) use recall::count_recall;
 pub use within::Listings;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;
@@ -53,18 +58,17 @@ const PLAN_SHARE: f64 = 0.5;
 const BRIEF_HITS: usize = 200;
 
 /// Who sent a query, and when it had arrived. Its deadline counts from then.
-#[derive(Debug, Clone, Copy)]
 pub struct Arrival {
-    /// Whose share it takes.
-    pub client: ClientId,
+    /// It names the client, and is told what the query takes.
+    pub record: Arc<Record>,
     /// When the node had all of the request.
     pub at: Instant,
 }
 
 impl Arrival {
-    /// A query of `client` that arrives now.
-    pub fn now(client: ClientId) -> Self {
-        Self { client, at: Instant::now() }
+    /// A query that arrives now.
+    pub fn now(record: Arc<Record>) -> Self {
+        Self { record, at: Instant::now() }
     }
 }
 
@@ -78,8 +82,13 @@ impl Node {
         arrival: Arrival,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
-        let has_max_distance = request.has_max_distance();
-        let outcome = self.coordinate(table, Arc::new(request), arrival, encode).await;
+        let (has_max_distance, request) = (request.has_max_distance(), Arc::new(request));
+        arrival.record.describe(Asks::Search(request.clone()));
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.coordinate(table, request, &arrival, encode) => outcome,
+            error = arrival.record.cancelled() => Err(error),
+        };
         let outcome = outcome.map_err(|error| within::with_remedy(error, has_max_distance));
         count_outcome(&outcome);
         metrics::histogram!("lakepin_query_seconds").record(arrival.at.elapsed());
@@ -90,7 +99,7 @@ impl Node {
         self: &Arc<Self>,
         name: &str,
         request: Arc<SearchRequest>,
-        Arrival { client, at: arrived }: Arrival,
+        &Arrival { ref record, at: arrived }: &Arrival,
         encode: impl FnOnce(Answer) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, QueryError> {
         let deadline = deadline_of(&request, arrived)?;
@@ -119,7 +128,7 @@ impl Node {
             };
             let version = pinned.map_err(for_client)?;
             version.check_confines().map_err(for_client)?;
-            let ticket = self.admission.admit(client, name, &request, deadline).await?;
+            let ticket = self.admit(record, name, &request, deadline).await?;
             let attempt = Attempt {
                 node: self.clone(),
                 version: version.clone(),
@@ -139,6 +148,18 @@ impl Node {
             }
         }
     }
+
+    /// Waits for the turn of a query, or of a part of a batch.
+    async fn admit(
+        &self,
+        record: &Record,
+        table: &str,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<Ticket, QueryError> {
+        let watch = |meter: &_| record.attach(meter);
+        self.admission.admit(record.client(), table, request, deadline, watch).await
+    }
 }
 
 fn names_one_snapshot(choice: &Option<SnapshotChoice>) -> bool {
@@ -154,6 +175,13 @@ fn deadline_of(request: &SearchRequest, arrived: Instant) -> Result<Instant, Que
         ));
     }
     Ok(arrived + Duration::from_millis(deadline_ms))
+}
+
+/// A counter that first appears with an incident would show no increase for it.
+pub(crate) fn start_counts() {
+    for outcome in ErrorCode::VARIANTS.iter().map(<&str>::from).chain(["ok"]) {
+        metrics::counter!("lakepin_queries_total", "outcome" => outcome).increment(0);
+    }
 }
 
 fn count_outcome<T>(outcome: &Result<T, QueryError>) {

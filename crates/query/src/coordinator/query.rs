@@ -25,7 +25,7 @@ use super::reading::{is_as_written, reading_of};
 use super::scatter::{Outcome, Resuming, Stage, scatter};
 use super::shared::Shared;
 use super::trace::Trace;
-use crate::admission::Reservation;
+use crate::admission::{Reservation, meter};
 use crate::api::{Answer, AnswerBody, Hit, QueryError, Reading, SearchRequest, Skipped};
 use crate::failure::Result;
 use crate::limits;
@@ -55,6 +55,8 @@ pub struct Query<'a> {
     pub directory_reads: Reads,
     /// Present in a batch.
     pub shared: Option<&'a Shared>,
+    /// The only segments in which vectors are ranked, for a sample of recall.
+    pub sampled: Option<&'a RowSet>,
     /// By stage seed and item, the nodes that have read the store for it.
     readers: Mutex<HashMap<u64, HashMap<u32, NodeId>>>,
     pub(super) trace: Mutex<Trace>,
@@ -115,6 +117,7 @@ impl<'a> Query<'a> {
             examples: OnceLock::new(),
             directory_reads: Reads::new(node.cache.clone()),
             shared: None,
+            sampled: None,
             readers: Mutex::default(),
             trace,
             skipped,
@@ -126,10 +129,11 @@ impl<'a> Query<'a> {
             Ranking::Nearest(vector) | Ranking::Fusion(vector) => Some(self.aim(vector).await?),
             _ => None,
         };
-        let (Page { hits, rows, memory, rest }, counted) = match &aim {
+        let (Page { hits, rows, mut memory, rest }, counted) = match &aim {
             Some(aim) if self.plan.max_distance.is_some() => self.answer_within(aim).await?,
             _ => tokio::try_join!(self.page(aim.as_ref()), self.count_and_facets(aim.as_ref()))?,
         };
+        memory.extend(counted.memory);
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
             let (root, snapshot) = (version.name.root, lakepin_blocks::to_bytes(&request.snapshot));
@@ -238,12 +242,13 @@ impl<'a> Query<'a> {
     ) -> Result<Vec<(Vec<u32>, T)>> {
         let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
         let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
-        let routes = Resuming { routes, readers };
+        let (routes, _stage) = (Resuming { routes, readers }, meter::enter(stage.name));
         let (outcomes, traffic) = scatter((peers, router), stage, routes, items, call).await;
         self.trace.lock().record(stage, started, &outcomes, traffic);
         let mut found = Vec::new();
         for Outcome { items, node, reply } in outcomes {
             if reply.as_ref().is_ok_and(|reply| reply.cost.waves > 0) {
+                reply.iter().for_each(|reply| meter::charge_read(reply.cost.bytes));
                 let readers = items.iter().map(|item| (*item, node));
                 self.readers.lock().entry(stage.seed).or_default().extend(readers);
             }

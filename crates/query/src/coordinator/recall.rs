@@ -1,13 +1,18 @@
 //! Measures recall on live traffic: now and then a vector query is run again, exhaustively and on
 //! the same version.
 //!
-//! An exhaustive search reads every cell that holds a match. So a sample is left out if that would
-//! crowd the caches or hold a core for long, and the pause after one grows with what it cost. The
-//! cost falls on the owners, however many nodes coordinate, so all nodes share one budget.
+//! An exhaustive search reads every cell that holds a match. Where that would crowd the caches or hold
+//! a core for long, it searches only some segments, drawn at random, and the hits and misses in those
+//! stand for all. The pause after a sample grows with what it cost. The cost falls on the owners, however
+//! many nodes coordinate, so all nodes share one budget.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use itertools::Itertools;
+use lakepin_segment::RowSet;
+use lakepin_version::Root;
 use metrics::counter;
 use tokio::time::{Instant, sleep};
 
@@ -36,11 +41,16 @@ impl Node {
     /// a `period`, or fewer if they are costly.
     pub async fn sample_recall(self: Arc<Self>, period: Duration) {
         let nodes = || self.cluster.members().nodes().len().max(1) as u32;
-        let mut pause = period;
+        let (mut pause, mut misses_owed) = (period, HashMap::default());
         loop {
             sleep(pause).await;
             let sample = self.recall.next(period, nodes).await;
-            let mut rerun = Rerun { node: &self, sample: &sample, earned_pause: Duration::ZERO };
+            let mut rerun = Rerun {
+                node: &self,
+                sample: &sample,
+                earned_pause: Duration::ZERO,
+                misses_owed: &mut misses_owed,
+            };
             let outcome = rerun.measure().await.unwrap_or("failed");
             let table = sample.version.name.table.clone();
             counter!("lakepin_recall_samples_total", "table" => table, "outcome" => outcome)
@@ -54,6 +64,9 @@ struct Rerun<'a> {
     node: &'a Node,
     sample: &'a Sample,
     earned_pause: Duration,
+    /// By table. Some segments may hold more misses than hits, and a counter cannot fall, so the next
+    /// samples make up for it.
+    misses_owed: &'a mut HashMap<Arc<str>, u64>,
 }
 
 impl Rerun<'_> {
@@ -71,30 +84,35 @@ impl Rerun<'_> {
             explain: true,
             ..request.clone()
         };
-        if !self.is_affordable(u64::MAX)? {
+        let mut share = self.affordable_share(u64::MAX)?;
+        if share < 1.0 {
             let counting =
                 SearchRequest { limit: Some(0), count: true, exact: false, ..exact.clone() };
-            let matching_rows = self.run(&counting).await?.count.unwrap_or(u64::MAX);
-            if !self.is_affordable(matching_rows)? {
-                return Ok("too_large");
-            }
+            let matching_rows = self.run(&counting, None).await?.count.unwrap_or(u64::MAX);
+            share = self.affordable_share(matching_rows)?;
         }
-        let best = self.run(&exact).await?.hits;
-        // Scores are exact, so a hit that is no worse than the last of the best is one of them.
-        let last = best.last().and_then(|hit| hit.score).unwrap_or(f64::INFINITY);
-        let found = scores.iter().filter(|score| **score <= last).count();
-        let table = || version.name.table.clone();
-        counter!("lakepin_recall_found_total", "table" => table()).increment(found as u64);
-        counter!("lakepin_recall_expected_total", "table" => table()).increment(best.len() as u64);
+        let drawn = (share < 1.0).then(|| draw_segments(&version.root, share));
+        // The best row of a group in some segments may be beaten by one in the others.
+        if drawn.as_ref().is_some_and(|it| it.is_empty() || request.distinct_by.is_some()) {
+            return Ok("too_large");
+        }
+        let best = self.run(&exact, drawn.as_ref()).await?.hits;
+        let best = best.iter().filter_map(|hit| hit.score).collect_vec();
+        let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
+        let Comparison { expected, missed } = compare(scores, &best, limit, drawn.is_some());
+        let owed = self.misses_owed.entry(version.name.table.clone()).or_default();
+        let missed = std::mem::take(owed) + missed;
+        *owed = missed.saturating_sub(expected);
+        count_recall(&version.name.table, expected.saturating_sub(missed), expected);
         Ok("measured")
     }
 
-    /// Whether the nodes can bear an exhaustive search of this many rows, each in its own cell.
-    fn is_affordable(&self, matching_rows: u64) -> Result<bool> {
+    /// How much of an exhaustive search of this many rows, each in its own cell, the nodes can bear.
+    fn affordable_share(&self, matching_rows: u64) -> Result<f64> {
         let Sample { version, request, as_written, .. } = self.sample;
         let Ranking::Nearest(vector) = Plan::new(request, version, *as_written, None)?.ranking
         else {
-            return Ok(false);
+            return Ok(0.0);
         };
         let (root, cache) = (&version.root, &self.node.cache);
         let dimensions = root.dimensions.get(&vector.column.field).copied().unwrap_or(0) as u64;
@@ -104,16 +122,25 @@ impl Rerun<'_> {
         let nodes = self.node.cluster.members().nodes().len().min(root.segments.len()) as u64;
         let disk_share =
             nodes * cache.disk_capacity() / 2 / self.node.tables.all().len().max(1) as u64;
-        Ok(matching_rows.min(all_rows) * dimensions <= nodes * MAX_VALUES_PER_NODE
-            && rows * dimensions / 8 <= nodes * cache.memory_capacity() / 100 * MEMORY_PERCENT
-            && (root.index_bytes <= disk_share || read_bytes <= MAX_UNCACHED_BYTES))
+        let budgets = [
+            (matching_rows.min(all_rows) * dimensions, nodes * MAX_VALUES_PER_NODE),
+            (rows * dimensions / 8, nodes * cache.memory_capacity() / 100 * MEMORY_PERCENT),
+            (if root.index_bytes <= disk_share { 0 } else { read_bytes }, MAX_UNCACHED_BYTES),
+        ];
+        let exceeded = budgets.into_iter().filter(|(needed, budget)| needed > budget);
+        Ok(exceeded.map(|(needed, budget)| budget as f64 / needed as f64).fold(1.0, f64::min))
     }
 
-    async fn run(&mut self, request: &SearchRequest) -> Result<AnswerBody> {
+    async fn run(
+        &mut self,
+        request: &SearchRequest,
+        sampled: Option<&RowSet>,
+    ) -> Result<AnswerBody> {
         let (Sample { version, as_written, .. }, now) = (self.sample, Instant::now());
         let (time, start) =
             (now..now + Duration::from_millis(limits::DEADLINE_MS), Progress::default());
-        let query = Query::new(self.node, version, request, *as_written, &start, time)?;
+        let mut query = Query::new(self.node, version, request, *as_written, &start, time)?;
+        query.sampled = sampled;
         let answer = query.answer().await;
         // What a failed search cost is unknown, so it is charged a core for all of its time.
         let costs = answer.as_ref().ok().and_then(|answer| answer.body.explain.as_ref());
@@ -125,5 +152,55 @@ impl Rerun<'_> {
             search_seconds * PAUSE_PER_SEARCH_TIME + store_bytes as f64 / STORE_BYTES_PER_SECOND;
         self.earned_pause += Duration::from_secs_f64(pause_seconds);
         Ok(answer?.body)
+    }
+}
+
+pub fn count_recall(table: &Arc<str>, found: u64, expected: u64) {
+    counter!("lakepin_recall_found_total", "table" => table.clone()).increment(found);
+    counter!("lakepin_recall_expected_total", "table" => table.clone()).increment(expected);
+}
+
+/// Some segments with at most a `share` of the rows.
+fn draw_segments(root: &Root, share: f64) -> RowSet {
+    let mut segments = (0..).zip(root.segments.iter().map(|it| f64::from(it.rows))).collect_vec();
+    fastrand::shuffle(&mut segments);
+    let mut room = share * segments.iter().map(|(_, rows)| rows).sum::<f64>();
+    let fits = |(_, rows): &(u32, f64)| {
+        room -= rows;
+        room >= 0.0
+    };
+    segments.into_iter().take_while(fits).map(|(segment, _)| segment).collect()
+}
+
+#[derive(Debug, PartialEq)]
+struct Comparison {
+    expected: u64,
+    missed: u64,
+}
+
+/// Compares the scores that were `answered` with the `best` ones, both in rising order. Scores are
+/// exact, so they tell the rows apart. Where only a part of the table was searched, as many hits are
+/// expected of it as the answer has there.
+fn compare(answered: &[f64], best: &[f64], limit: usize, is_part: bool) -> Comparison {
+    let merged = answered.iter().merge_join_by(best, |a, b| a.total_cmp(b)).collect_vec();
+    let missed = merged.iter().take(limit).filter(|score| score.is_right()).count();
+    let expected =
+        if is_part { merged.iter().filter(|it| it.is_both()).count() } else { best.len() };
+    Comparison { expected: expected as u64, missed: missed as u64 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_of_a_table_together_show_the_recall_of_the_whole() {
+        let answered = [1.0, 2.0, 4.0, 5.0];
+        let whole = compare(&answered, &[1.0, 2.0, 3.0, 4.0], 4, false);
+        assert_eq!(whole, Comparison { expected: 4, missed: 1 });
+        let parts = [&[1.0, 5.0, 6.0, 7.0][..], &[3.0, 8.0], &[2.0, 4.0, 5.5]];
+        let parts = parts.map(|best| compare(&answered, best, 4, true));
+        let sum = |of: fn(&Comparison) -> u64| parts.iter().map(of).sum::<u64>();
+        assert_eq!((sum(|it| it.expected), sum(|it| it.missed)), (4, 1));
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
+use super::lateness::{Inquiry, late};
 use crate::admission::{Lane, meter};
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{Ended, Peers, Traffic};
@@ -83,11 +84,13 @@ pub async fn scatter<T: DeserializeOwned>(
     let mut under_way = peers.calls(Some(stage.until));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
+    let (mut callees, mut inquiry) = (Vec::new(), None);
     while !round.is_done() {
         let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
             under_way.send(next.node, &call(next.items, next.may_decline));
             replies.push(None);
+            callees.push(next.node);
         }
         if is_first {
             // Until a call has a backup, the round needs every reply.
@@ -108,6 +111,10 @@ pub async fn scatter<T: DeserializeOwned>(
                 if check.deadline() >= stage.until {
                     break;
                 }
+                if inquiry.is_none() && check.deadline() >= half_time {
+                    let open = callees.iter().zip(&replies).filter(|(_, reply)| reply.is_none());
+                    inquiry = Some(Inquiry::begin(peers, open.map(|(node, _)| *node), began));
+                }
                 with_view(peers, router, |view| round.check(view));
                 check.as_mut().reset(stage.until.min(Instant::now() + CHECK_EVERY));
             }
@@ -116,14 +123,18 @@ pub async fn scatter<T: DeserializeOwned>(
     let (ended_early, outcomes) = (round.is_done() && !stage.partial, round.outcomes());
     let failure_of = |call: usize| replies.get(call)?.as_ref()?.as_ref().err().cloned();
     let fatal = outcomes.iter().find_map(|it| failure_of(it.call)).filter(|_| ended_early);
+    let store_waits = inquiry.map(Inquiry::store_waits).unwrap_or_default();
     let outcomes = outcomes.into_iter().map(|outcome| {
         let reply = match replies.get_mut(outcome.call) {
             // One failure may be the reason for several outcomes.
             Some(Some(Err(failure))) => Some(Err(failure.clone())),
             reply => reply.and_then(Option::take),
         };
-        let unanswered =
-            || Err(fatal.clone().unwrap_or_else(|| late(peers, stage, outcome.node).into()));
+        let unanswered = || {
+            Err(fatal
+                .clone()
+                .unwrap_or_else(|| late(peers, stage.name, outcome.node, &store_waits).into()))
+        };
         Outcome {
             reply: reply.unwrap_or_else(unanswered),
             items: outcome.items,
@@ -153,14 +164,4 @@ fn verdict<T>(reply: &Result<T>) -> Verdict {
         Err(failure) if failure.is_skippable() => Verdict::BadData,
         Err(_) => Verdict::BadRequest,
     }
-}
-
-/// A node that answers pings is not at fault by that alone.
-fn late(peers: &Peers, Stage { name, .. }: Stage, node: NodeId) -> QueryError {
-    ErrorCode::DeadlineExceeded.because(match peers.cluster.is_suspect(node) {
-        true => format!("node {node} did not answer within the deadline"),
-        false => format!(
-            "the deadline passed while the stage `{name}` still waited for the store or for a core"
-        ),
-    })
 }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId, to_bytes};
@@ -12,13 +13,14 @@ use lakepin_segment::RowSet;
 
 use super::query::Query;
 use crate::failure::Result;
-use crate::protocol::{Counting, Matching, Tally, Task};
+use crate::protocol::{Counting, Matching, Task};
 
 /// The tally of some segments.
 pub struct Share {
     /// Each by [`lakepin_version::SegmentEntry::live_rows_id`].
     segments: Vec<ObjectId>,
-    pub tally: Tally,
+    /// An encoded `Tally`.
+    pub tally: Bytes,
 }
 
 type Shares = Vec<Arc<Share>>;
@@ -69,17 +71,8 @@ impl Query<'_> {
 }
 
 impl Share {
-    /// An estimate of its memory.
-    fn bytes(&self) -> usize {
-        const VALUE_BYTES: usize = 160;
-        let values = self.tally.facets.iter().flat_map(|facet| facet.keys().flatten());
-        let value_bytes = values.map(|value| match value {
-            lakepin_segment::filter::Key::Bytes(bytes) => VALUE_BYTES + bytes.len(),
-            lakepin_segment::filter::Key::Number(_) => VALUE_BYTES,
-        });
-        size_of::<Self>()
-            + size_of_val(&self.segments[..])
-            + value_bytes.sum::<usize>()
-            + self.tally.groups() * 2 * size_of::<u64>()
+    /// Its memory.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.segments[..]) + self.tally.len()
     }
 }

@@ -130,9 +130,7 @@ impl Searcher {
             &Task::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }
-            Task::Tally(counting) => {
-                leaf.conclude(|reads, scopes| tally::tally(reads, scopes, counting)).await
-            }
+            Task::Tally(counting) => leaf.tally(counting).await,
         }
     }
 }

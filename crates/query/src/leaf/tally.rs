@@ -1,27 +1,62 @@
 //! Exact counts and facets.
 
-use lakepin_blocks::{Reads, Result, all};
+use bytes::Bytes;
+use lakepin_blocks::{Reads, all, to_bytes};
 use lakepin_segment::filter::Count;
+use parking_lot::Mutex;
 
-use super::Scope;
 use super::matching::Groups;
+use super::{Leaf, Scope};
+use crate::admission::{Allowance, Use};
+use crate::calls::reply;
+use crate::failure::Result;
 use crate::limits::FACET_VALUES;
-use crate::protocol::{Counting, Tally};
+use crate::protocol::{Counting, Facet, Reply, Tally};
 
-pub(super) fn tally(reads: &Reads, scopes: &[Scope], counting: &Counting) -> Result<Tally> {
+impl Leaf<'_> {
+    /// Replies with an encoded [`Tally`], which is a tenth of the size until its coordinator needs it.
+    pub(super) async fn tally(&self, counting: &Counting) -> Result<Bytes> {
+        let (session, memory) =
+            (self.resume(), Mutex::new(self.searcher.admission.allowance(Use::Counts)));
+        let count = |reads: &Reads, scopes: &[Scope]| {
+            let sum = tally(reads, scopes, counting, &mut memory.lock())?;
+            Ok(Bytes::from(to_bytes(&sum)))
+        };
+        let value = self.on_matches(&session, count).await;
+        let _memory = memory.into_inner().finish()?;
+        Ok(reply(Reply { value: value?, cost: session.take_cost() }))
+    }
+}
+
+/// It counts nothing more once `memory` has been refused.
+fn tally(
+    reads: &Reads,
+    scopes: &[Scope],
+    counting: &Counting,
+    memory: &mut Allowance,
+) -> lakepin_blocks::Result<Tally> {
     let mut sum = Tally::empty(counting);
     all(scopes.iter().filter(|scope| !scope.rows.is_empty()).map(
         |Scope { mounted, rows, .. }| {
+            let mut held_bytes = sum.bytes();
+            if !memory.covers(held_bytes) {
+                return Ok(());
+            }
             let groups = counting.distinct_by.map(|field| Groups::column(reads, mounted, field));
             // The facets' blocks are asked for in the same wave, even if the groups are missing.
             let known_groups = groups.as_ref().and_then(|groups| groups.as_deref().ok());
             let count = Count::of(rows, known_groups);
             let facets = all(counting.facets.iter().map(|facet| {
+                if !memory.covers(held_bytes) {
+                    return Ok(Facet::new());
+                }
                 let Some(part) = mounted.segment.filter(facet.field()) else {
                     return Ok([(None, count.clone())].into());
                 };
                 let counts = part.facets(reads, mounted.id(), rows, facet, known_groups)?;
-                Ok(counts.into_iter().take(FACET_VALUES + 1).collect())
+                let counts = counts.into_iter().take(FACET_VALUES + 1).collect();
+                held_bytes += Tally::bytes_of(&counts);
+                Ok(counts)
             }));
             groups.transpose()?;
             sum += Tally { all: count, facets: facets? };

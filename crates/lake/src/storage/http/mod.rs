@@ -1,6 +1,7 @@
 //! How requests reach S3: with patience that fits each kind, and without echoed credentials.
 
 mod pace;
+pub(super) mod waits;
 
 use std::collections::HashMap;
 use std::sync::Arc;

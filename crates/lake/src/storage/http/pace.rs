@@ -8,6 +8,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::waits::Wait;
+
 /// The usual time to a reply is the time within which this share of the replies start.
 const USUAL_SHARE: f64 = 0.8;
 /// How far one reply moves that estimate.
@@ -59,7 +61,7 @@ impl Pace {
         send: impl Fn() -> F,
     ) -> Result<T, E> {
         let (patience, sent_at) = (self.0.lock().patience(), Instant::now());
-        let mut first = Box::pin(send());
+        let (mut first, _wait) = (Box::pin(send()), Wait::begin());
         let prompt_reply = timeout(patience, &mut first).await;
         self.0.lock().note_read(sent_at.elapsed());
         if let Ok(reply) = prompt_reply {

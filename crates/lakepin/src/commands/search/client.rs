@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, SearchRequest};
-use reqwest::{Certificate, Response, Url, header};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url, header};
 use serde::Serialize;
 
 use crate::exit;
@@ -20,7 +20,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Client {
     http: reqwest::Client,
-    /// The table's on each node. The first is the one to try next.
+    /// The resource's on each node. The first is the one to try next.
     urls: Vec<Url>,
     token: Option<String>,
     retries: u32,
@@ -30,6 +30,16 @@ impl Client {
     pub fn new(
         nodes: &[String],
         table: &TableName,
+        retries: u32,
+        settings: &Settings,
+    ) -> anyhow::Result<Self> {
+        Self::at(nodes, &["v1", "tables", &table.to_string()], retries, settings)
+    }
+
+    /// For the resource with this `path` on each of the `nodes`.
+    pub fn at(
+        nodes: &[String],
+        path: &[&str],
         retries: u32,
         settings: &Settings,
     ) -> anyhow::Result<Self> {
@@ -48,11 +58,7 @@ impl Client {
             let base =
                 if node.contains("://") { node.clone() } else { format!("{scheme}://{node}") };
             let mut url = Url::parse(&base).ok().filter(|url| url.scheme().starts_with("http"))?;
-            url.path_segments_mut().ok()?.pop_if_empty().extend([
-                "v1",
-                "tables",
-                &table.to_string(),
-            ]);
+            url.path_segments_mut().ok()?.pop_if_empty().extend(path);
             Some(url)
         };
         let urls: Vec<Url> = nodes
@@ -81,10 +87,23 @@ impl Client {
         request: &SearchRequest,
         media_type: &str,
     ) -> anyhow::Result<Bytes> {
+        self.body_of(async |client| client.post("search", request, media_type).await).await
+    }
+
+    /// The body of the answer to a request that has none.
+    pub async fn ask(&mut self, method: Method) -> anyhow::Result<Bytes> {
+        let request = |client: &Self| client.http.request(method.clone(), client.urls[0].clone());
+        self.body_of(async |client| client.send(request(client)).await).await
+    }
+
+    async fn body_of(
+        &mut self,
+        send: impl AsyncFn(&Self) -> anyhow::Result<Response>,
+    ) -> anyhow::Result<Bytes> {
         let mut failures = 0;
         loop {
             let body = async {
-                let response = self.post("search", request, media_type).await?;
+                let response = send(self).await?;
                 response.bytes().await.with_context(|| self.unanswered())
             };
             match body.await {
@@ -123,13 +142,16 @@ impl Client {
     ) -> anyhow::Result<Response> {
         let mut url = self.urls[0].clone();
         url.path_segments_mut().expect("an HTTP URL has a path").push(route);
-        let mut post = self.http.post(url.clone()).header(header::ACCEPT, media_type).json(request);
+        self.send(self.http.post(url).header(header::ACCEPT, media_type).json(request)).await
+    }
+
+    async fn send(&self, mut request: RequestBuilder) -> anyhow::Result<Response> {
         if let Some(token) = &self.token {
-            post = post.bearer_auth(token);
+            request = request.bearer_auth(token);
         }
         let unanswered = || self.unanswered();
         let response =
-            post.send().await.map_err(reqwest::Error::without_url).with_context(unanswered)?;
+            request.send().await.map_err(reqwest::Error::without_url).with_context(unanswered)?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -140,7 +162,7 @@ impl Client {
                 let code = <&str>::from(error.code);
                 Err(anyhow::Error::new(error).context(code))
             }
-            Err(_) => bail!("{} answered {status}", url.origin().ascii_serialization()),
+            Err(_) => bail!("{} answered {status}", self.urls[0].origin().ascii_serialization()),
         }
     }
 }

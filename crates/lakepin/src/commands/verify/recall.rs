@@ -11,7 +11,7 @@ use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Projection;
 use lakepin_query::api::{Hit, SearchRequest, SnapshotChoice, SnapshotId, VectorSearch};
-use lakepin_query::{Arrival, ClientId};
+use lakepin_query::{Arrival, Record};
 use lakepin_query::{Node, limits};
 
 use super::full_scan::{self, HITS, Nearest};
@@ -67,7 +67,8 @@ pub async fn measure(
         let probes: Arc<[Probe]> = probes::probes(examples, &labels)?.into();
         let searches = stream::iter(probes.iter())
             .map(|probe| {
-                let arrival = Arrival::now(ClientId::default());
+                let arrival =
+                    Arrival::now(Record::new(String::new(), "verify".into(), table.to_string()));
                 node.search(&table, request(probe, name, snapshot_id), arrival, Ok)
             })
             .buffered(PARALLEL_QUERIES);

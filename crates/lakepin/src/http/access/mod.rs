@@ -65,6 +65,9 @@ impl Caller {
             // The listing leaves out the tables that the caller may not search.
             ("/v1/tables", _) => return Ok(()),
             ("/metrics", _) => (policy.lets_read_metrics(identity), "read the metrics".into()),
+            ("/v1/queries" | "/v1/queries/{id}", _) => {
+                (policy.lets_manage_queries(identity), "list or cancel queries".into())
+            }
             _ => (false, format!("use {route}")),
         };
         let refusal = || format!("the access policy does not let {} {action}", identity.subject);

@@ -32,6 +32,8 @@ struct Rule {
     groups: Vec<Pattern>,
     tables: Vec<Pattern>,
     metrics: bool,
+    /// Whether they may list and cancel everyone's queries.
+    queries: bool,
 }
 
 /// A name in which one `*` may stand for any text.
@@ -111,6 +113,10 @@ impl Policy {
         self.rules_for(who).any(|rule| rule.metrics)
     }
 
+    pub fn lets_manage_queries(&self, who: &Identity) -> bool {
+        self.rules_for(who).any(|rule| rule.queries)
+    }
+
     fn rules_for(&self, who: &Identity) -> impl Iterator<Item = &Rule> {
         self.allow.iter().filter(|rule| {
             any_matches(&rule.subjects, &who.subject)
@@ -125,7 +131,10 @@ impl Rule {
             !self.subjects.is_empty() || !self.groups.is_empty(),
             "it names no subjects or groups"
         );
-        ensure!(!self.tables.is_empty() || self.metrics, "it allows no tables and no metrics");
+        ensure!(
+            !self.tables.is_empty() || self.metrics || self.queries,
+            "it allows no tables and no metrics, and does not set `queries`"
+        );
         for Pattern(pattern) in self.subjects.iter().chain(&self.groups).chain(&self.tables) {
             ensure!(pattern.matches('*').count() <= 1, "{pattern:?} has more than one *");
         }
