@@ -39,6 +39,15 @@ spec:
   selector: { app: lakepin-query }
   ports: [{ name: membership, port: 7470, protocol: UDP }]
 ---
+# For Prometheus to find the indexers. See monitoring/.
+apiVersion: v1
+kind: Service
+metadata: { name: lakepin-indexers }
+spec:
+  clusterIP: None
+  selector: { app: lakepin-indexer }
+  ports: [{ name: metrics, port: 7471 }]
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata: { name: lakepin-query }
@@ -59,13 +68,22 @@ spec:
       enableServiceLinks: false
       # The drain, and then the longest deadline of a query.
       terminationGracePeriodSeconds: 80
+      # Each segment has two owners, which should not fail together.
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          matchLabelKeys: [pod-template-hash]
+          nodeTaintsPolicy: Honor
+          labelSelector:
+            matchLabels: { app: lakepin-query }
       containers:
         - name: lakepin
           image: lakepin
           args:
             - serve
-            - --listen=0.0.0.0:7470
-            - --advertise=$(POD_IP):7470
+            # The pod's own address works for IPv4 and IPv6 alike.
+            - --listen=$(POD_IP):7470
             - --join=lakepin-peers:7470
             - --threads=4
             - --cache-memory=4GiB
@@ -118,10 +136,19 @@ spec:
     spec:
       serviceAccountName: lakepin-indexer
       enableServiceLinks: false
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: lakepin-indexer }
       containers:
         - name: lakepin
           image: lakepin
-          args: [indexer, --threads=8, --memory=8GiB, "--metrics-listen=0.0.0.0:7471"]
+          args: [indexer, --threads=8, --memory=8GiB, "--metrics-listen=$(POD_IP):7471"]
+          env:
+            - name: POD_IP
+              valueFrom: { fieldRef: { fieldPath: status.podIP } }
           envFrom:
             - configMapRef: { name: lakepin }
             - secretRef: { name: lakepin }
