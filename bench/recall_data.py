@@ -65,8 +65,8 @@ class DataSet:
         row: Array = self.rng.choice(self.new)
         return row
 
-    def in_other_episodes(self, row: int) -> Query:
-        return Query(self.vectors[row], row, [("episode", "<>", row // EPISODE_FRAMES)])
+    def in_other_episodes(self, row: int, *where: tuple[str, str, int]) -> Query:
+        return Query(self.vectors[row], row, [("episode", "<>", row // EPISODE_FRAMES), *where])
 
     def minus_episode_mean(self, row: int) -> Array:
         first = row - row % EPISODE_FRAMES
@@ -92,6 +92,9 @@ class DataSet:
         )
         self.kinds[f"{name}: like, other episodes"] = lambda n: self.in_other_episodes(
             int(self.rng.choice(starts[n % count]))
+        )
+        self.kinds[f"{name}: like, other episodes of four models"] = lambda n: (
+            self.in_other_episodes(int(self.rng.choice(starts[n % count])), ("model", "<", 4))
         )
 
 

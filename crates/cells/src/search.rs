@@ -165,11 +165,18 @@ impl<'a> Scan<'a> {
         !self.ranking.probe.terms.is_dot && self.ranking.scores.iter().all(|score| *score > odd)
     }
 
-    /// Under dot, the groups' scores do not tell whether a query is odd.
+    /// A query is ordinary if its nearest group would itself be a strong hit. Under dot, the groups'
+    /// scores do not tell. Where rows form no stretches, as texts do, each is odd in a way of its own.
     fn standing(&self) -> Standing {
+        let (tree, metric) = (self.stripe.tree, self.search.request.metric);
+        let nearest = self.ranking.scores.iter().copied().fold(f32::MAX, f32::min);
+        let distance = f64::from(nearest.max(0.0)).sqrt() * tree.space.unit;
         let entries = self.stripe.members.iter().map(|it| it.shard.entries() as f32);
         let matching = self.matches.iter().map(|it| it.row_share * it.count as f32);
-        if self.ranking.probe.terms.is_dot || self.is_odd() {
+        if self.ranking.probe.terms.is_dot
+            || !tree.habits.effort.has_entries()
+            || tree.habits.spread.is_weak(metric, distance, false, Standing::MaybeOdd)
+        {
             Standing::MaybeOdd
         } else if matching.sum::<f32>() < entries.sum::<f32>() / 2.0 {
             Standing::Starved

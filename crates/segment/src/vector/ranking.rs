@@ -58,6 +58,11 @@ impl Effort {
         Self { cells, scan_bytes, entry_bytes }
     }
 
+    /// Whether most of the rows have entries, which spare a closer look from scanning them.
+    pub fn has_entries(self) -> bool {
+        self.entry_bytes < self.scan_bytes / 2
+    }
+
     /// That of a `share` of the matches.
     pub fn times(self, share: f64) -> Self {
         let [cells, scan_bytes, entry_bytes] = [self.cells, self.scan_bytes, self.entry_bytes]

@@ -150,6 +150,43 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
 }
 
 #[test]
+fn faint_events_in_shuffled_rows_are_found_for_a_third_of_a_scan() {
+    let mut rng = Rng::with_seed(15);
+    let (mut rows, events) =
+        (walks(&mut rng, 240_000, 128), [(); 10].map(|()| bell(&mut rng, 128, 0.45)));
+    for event in events.iter().flat_map(|event| [event; 12]) {
+        let start = rng.usize(..rows.len() - 20);
+        rows[start..start + rng.usize(1..20)].iter_mut().for_each(|row| *row = plus(row, event));
+    }
+    rng.shuffle(&mut rows);
+    let table = Table::new(Metric::Dot, &rows, 80_000);
+    let scan: u64 = table.segments.iter().map(|it| Effort::of_all(&it.part).scan_bytes).sum();
+    let look: u64 = table.segments.iter().map(|it| Effort::of_all(&it.part).entry_bytes).sum();
+    assert!(look < scan / 3, "{look} of {scan} bytes");
+    let (matches, budget) = (table.filter(|_| true), Budget { weak: scan / 3, ..NO_BUDGET });
+    let recall_of = |event| table.recall(event, &Ask { budget, ..table.ask(event, 10) }, &matches);
+    let recall = events.iter().map(|event| recall_of(event)).sum::<f64>() / 10.0;
+    assert!(recall >= 0.97, "{recall}");
+}
+
+/// The example's own scene has rows that are nearly as good, which must not pass for strong hits.
+#[test]
+fn an_odd_example_finds_the_rows_that_are_odd_in_its_way() {
+    let mut rng = Rng::with_seed(16);
+    let scenes = (0..150).map(|_| bell(&mut rng, 128, 0.9)).collect_vec();
+    let things = (0..20_000).map(|_| bell(&mut rng, 128, 1.0)).collect_vec();
+    let starts =
+        (0..1600).map(|at| plus(&scenes[at % 150], &bell(&mut rng, 128, 0.3))).collect_vec();
+    let frames = starts.iter().flat_map(|start| std::iter::repeat_n(start, 150));
+    let rows = frames.map(|start| plus(start, &things[rng.usize(..things.len())])).collect_vec();
+    let table = Table::new(Metric::L2, &rows, 80_000);
+    let (matches, budget) = (table.filter(|_| true), Budget { weak: u64::MAX, ..NO_BUDGET });
+    let recall_of = |row| table.recall(row, &Ask { budget, ..table.ask(row, 10) }, &matches);
+    let recall = rows.iter().step_by(12_000).map(|row| recall_of(row)).sum::<f64>() / 20.0;
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[test]
 fn vectors_too_tiny_for_their_codes_are_not_taken_for_copies() {
     let mut rng = Rng::with_seed(14);
     for (metric, size) in
