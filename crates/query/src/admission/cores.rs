@@ -2,8 +2,10 @@
 //! thread of its own at a lower priority, so the operating system interrupts it for more urgent work
 //! and gives it every core that is spare.
 
+use std::future::poll_fn;
 use std::panic::resume_unwind;
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 use std::time::Instant;
 
 use futures::future::BoxFuture;
@@ -57,16 +59,23 @@ impl Cores {
         if self.turns.available_permits() < self.count.div_ceil(2) {
             return block_in_place(compute);
         }
-        rouse_another_worker();
+        rouse_another_worker().await;
         compute()
     }
 }
 
-/// Has another worker watch the sockets and timers, and take the tasks that wait for this one. The
-/// runtime keeps a worker's newest task for it alone, and calls for help when there is a second.
-fn rouse_another_worker() {
-    tokio::spawn(async {});
-    tokio::spawn(async {});
+/// Has another worker watch the sockets and timers. A task that wakes itself goes behind this worker's
+/// other tasks, and the runtime calls for help with it. `tokio::task::yield_now` would call nobody.
+async fn rouse_another_worker() {
+    let mut has_yielded = false;
+    poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
+    .await;
 }
 
 /// Runs `work` in the lane of `meter`, and charges it there. If the caller stops waiting, `work` is
