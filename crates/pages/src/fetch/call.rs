@@ -266,7 +266,7 @@ impl Coming {
     async fn arrive(self, wave: &Wave, source: &FileSource) -> Parsed<Arrived> {
         match self {
             Self::Page(flight) => flight.outcome(source).await.map(Arrived::Page),
-            Self::Excerpt(ranges) => Ok(Arrived::Excerpt(wave.read(ranges.into_iter()).await?)),
+            Self::Excerpt(ranges) => Ok(Arrived::Excerpt(wave.read(ranges).await?)),
         }
     }
 }

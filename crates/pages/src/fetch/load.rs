@@ -159,7 +159,7 @@ impl Load {
 
     /// Reads the pages, and decodes them in its turn.
     pub async fn run(self, wave: Arc<Wave>, fetcher: Fetcher, purpose: Purpose) {
-        let stored = match wave.read(self.ranges()).await {
+        let stored = match wave.read(self.ranges().collect()).await {
             Ok(stored) => stored,
             Err(error) => return fail(self.pages, &error.into()),
         };

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::try_join_all;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::Cost;
 use crate::FileSource;
@@ -87,11 +86,12 @@ impl Limits {
     }
 }
 
-type Request = Shared<BoxFuture<'static, Result<Bytes>>>;
-
 /// Requests that cover some ranges. Each goes out when one of its ranges is first awaited.
 pub struct Wave {
-    requests: Vec<(Range<u64>, Request)>,
+    source: FileSource,
+    limits: Arc<Limits>,
+    /// A shared future would wake the very task that finishes it, and another thread for that.
+    requests: Vec<(Range<u64>, OnceCell<Result<Bytes>>)>,
     _reserved: OwnedSemaphorePermit,
 }
 
@@ -103,16 +103,8 @@ impl Wave {
         joined: Vec<Range<u64>>,
         reserved: OwnedSemaphorePermit,
     ) -> Self {
-        let is_bulk = joined.len() > USUAL_WAVE_REQUESTS;
-        let request = |range: Range<u64>| {
-            let (source, limits, wanted) = (source.clone(), limits.clone(), range.clone());
-            let read = async move {
-                let _turn = if is_bulk { limits.bulk_requests.acquire().await.ok() } else { None };
-                source.read(wanted).await
-            };
-            (range, read.boxed().shared())
-        };
-        Self { requests: joined.into_iter().map(request).collect(), _reserved: reserved }
+        let requests = joined.into_iter().map(|range| (range, OnceCell::new())).collect();
+        Self { source: source.clone(), limits: limits.clone(), requests, _reserved: reserved }
     }
 
     pub fn cost(&self) -> Cost {
@@ -121,13 +113,30 @@ impl Wave {
     }
 
     /// The bytes of `ranges`, all of which the wave was made for.
-    pub async fn read(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<Bytes>> {
-        let read = |range: Range<u64>| async move {
-            let after = self.requests.partition_point(|(joined, _)| joined.start <= range.start);
-            let (joined, request) = &self.requests[after - 1];
-            let within = (range.start - joined.start) as usize..(range.end - joined.start) as usize;
-            Ok(request.clone().await?.slice(within))
+    pub async fn read(&self, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
+        let request_of = |range: &Range<u64>| {
+            self.requests.partition_point(|(joined, _)| joined.start <= range.start) - 1
         };
-        futures::future::try_join_all(ranges.map(read)).await
+        let mut needed: Vec<_> = ranges.iter().map(request_of).collect();
+        needed.sort_unstable();
+        needed.dedup();
+        let replies = try_join_all(needed.iter().map(|&request| self.reply(request))).await?;
+        let cut = |range: &Range<u64>| {
+            let request = request_of(range);
+            let start = self.requests[request].0.start;
+            let reply = &replies[needed.partition_point(|other| *other < request)];
+            reply.slice((range.start - start) as usize..(range.end - start) as usize)
+        };
+        Ok(ranges.iter().map(cut).collect())
+    }
+
+    async fn reply(&self, request: usize) -> Result<Bytes> {
+        let (range, reply) = &self.requests[request];
+        let read = async {
+            let is_bulk = self.requests.len() > USUAL_WAVE_REQUESTS;
+            let _turn = if is_bulk { self.limits.bulk_requests.acquire().await.ok() } else { None };
+            self.source.read(range.clone()).await
+        };
+        reply.get_or_init(|| read).await.clone()
     }
 }
