@@ -6,15 +6,17 @@
 //! queries come near. A score is then the parent's plus one sum over signs, for any parent.
 
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
-use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::kernels::{Rows, dot};
 use lakepin_segment::vectorised;
 
-/// An entry's second layer makes two bits of each value. On a bell curve, the best such code splits
+use crate::lanes::Ends;
+
+/// A second layer makes two bits of each value. On a bell curve, the best such code splits
 /// the magnitudes at this many deviations, and gives the second bit this weight beside the first.
 const SPLIT_DEVIATIONS: f32 = 0.98;
 pub const SECOND_WEIGHT: f32 = 0.54;
 
-/// What follows the signs of a group, or of an entry's first layer.
+/// What follows the signs of a first layer.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct First {
@@ -23,19 +25,32 @@ pub struct First {
     pub bias: f32,
 }
 
-/// What follows the signs of an entry's second layer. Its factor and bias are for both layers.
+/// What follows the signs of a second layer. Its factor and bias are for both layers.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Second {
     pub factor: f32,
     pub bias: f32,
-    /// The segment's number in the shard.
+    /// The number of an entry's segment in the shard.
     pub segment: u32,
     /// The cell's index in that segment.
     pub cell: u32,
 }
 
+impl Second {
+    #[inline(always)]
+    pub fn of_lane(ends: &Ends, lane: usize) -> Self {
+        let (factor, bias) = (f32::from_bits(ends[0][lane]), f32::from_bits(ends[1][lane]));
+        Self { factor, bias, segment: ends[2][lane], cell: ends[3][lane] }
+    }
+}
+
 impl First {
+    #[inline(always)]
+    pub fn of_lane(ends: &Ends, lane: usize) -> Self {
+        Self { factor_and_radius: ends[2][lane], bias: f32::from_bits(ends[3][lane]) }
+    }
+
     #[inline(always)]
     pub fn factor(self) -> f32 {
         f32::from_bits(self.factor_and_radius << 16)
@@ -54,6 +69,14 @@ fn upper_half(value: f32) -> u32 {
 /// The length of a code of `width` signs that ends in a `T`.
 pub fn code_bytes<T>(width: usize) -> usize {
     width / 8 + size_of::<T>()
+}
+
+/// The codes of `width` signs that two layers' `bytes` hold.
+pub fn layers(bytes: &[impl AsRef<[u8]>; 2], width: usize) -> [Rows<'_>; 2] {
+    [
+        Rows { bytes: bytes[0].as_ref(), stride: code_bytes::<First>(width) },
+        Rows { bytes: bytes[1].as_ref(), stride: code_bytes::<Second>(width) },
+    ]
 }
 
 /// The numbers that end a `code`.
@@ -79,15 +102,17 @@ impl<'a> Anchor<'a> {
         Self { point, axis, score }
     }
 
-    /// The child that has this `code`.
-    pub fn child(&self, code: &[u8]) -> Self {
-        let (first, mut step) = (end_of::<First>(code), vec![0.0; self.point.len()]);
-        expand_signs(code, first.factor(), &mut step);
+    /// The child that has these `layers`.
+    pub fn child(&self, layers: [&[u8]; 2]) -> Self {
+        let Second { factor, bias, .. } = end_of(layers[1]);
+        let mut step = vec![0.0; self.point.len()];
+        add_signs(layers[0], factor, &mut step);
+        add_signs(layers[1], SECOND_WEIGHT * factor, &mut step);
         let score = match self.axis {
-            Some(_) => self.score + first.bias,
+            Some(_) => self.score + bias,
             None => {
                 let moved = 2.0 * dot(&self.point, &step) + dot(&step, &step);
-                self.score + first.bias - moved as f32
+                self.score + bias - moved as f32
             }
         };
         step.iter_mut().zip(&self.point).for_each(|(step, value)| *step += value);
@@ -145,9 +170,9 @@ fn put_signs(values: &[f32], out: &mut Vec<u8>) {
 }
 
 vectorised! {
-    fn expand_signs(signs: &[u8], factor: f32, values: &mut [f32]) {
+    fn add_signs(signs: &[u8], factor: f32, values: &mut [f32]) {
         for (eight, byte) in values.as_chunks_mut::<8>().0.iter_mut().zip(signs) {
-            *eight = std::array::from_fn(|bit| if byte >> bit & 1 == 1 { factor } else { -factor });
+            *eight = std::array::from_fn(|bit| eight[bit] + if byte >> bit & 1 == 1 { factor } else { -factor });
         }
     }
 }

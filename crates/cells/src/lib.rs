@@ -11,6 +11,8 @@
 
 mod codes;
 mod entries;
+mod goal;
+mod labels;
 mod lanes;
 mod matching;
 mod meter;

@@ -1,6 +1,5 @@
 //! Which entries of a shard may hold a row that a query matches.
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -61,15 +60,40 @@ impl Matches {
     }
 }
 
-/// The entries that hold a term.
+/// The entries that may pass a test or hold a term, and the share of the rows of such a cell that do.
+#[derive(Clone)]
 struct Holders {
     entries: Entries,
-    rows_a_cell: f32,
+    row_share: f32,
+}
+
+impl Holders {
+    const ALL: Self = Self { entries: Entries::ALL, row_share: 1.0 };
+
+    /// The entries of `bits`, which have so many such `rows`. A cell usually has `cell_rows`.
+    fn new(shard: &Shard, bits: Bitmap, rows: f32, cell_rows: f32) -> Self {
+        let row_share = (rows / (bits.count.max(1) as f32 * cell_rows)).min(1.0);
+        let is_common = f64::from(bits.count) > COMMON_SHARE * f64::from(shard.entries());
+        Self { entries: if is_common { Entries::ALL } else { Entries::compact(bits) }, row_share }
+    }
 }
 
 impl Weight for Holders {
     fn weight(&self) -> usize {
         self.entries.weight()
+    }
+}
+
+/// The shares take the tests to be unrelated. Under OR they are too low, which only makes the list longer.
+impl Set for Holders {
+    fn in_all(sets: Vec<Self>) -> Self {
+        let row_share = sets.iter().map(|set| set.row_share).product();
+        Self { entries: Set::in_all(sets.into_iter().map(|set| set.entries).collect()), row_share }
+    }
+
+    fn in_any(sets: Vec<Self>) -> Self {
+        let row_share = sets.iter().map(|set| set.row_share).fold(0.0, f32::max);
+        Self { entries: Set::in_any(sets.into_iter().map(|set| set.entries).collect()), row_share }
     }
 }
 
@@ -86,21 +110,21 @@ impl Shard {
         if asked.iter().all(Option::is_none) {
             return Ok(Matches { bits: None, count: 0, row_share: 1.0 });
         }
-        let row_share = Cell::new(1.0);
-        let may_pass = |test: Test| self.may_pass(reads, test);
+        let may_pass = |test: Test| self.may_pass(reads, test, cell_rows);
         let may_hold = |field, term: &Term| {
-            let holders = reads.memo((self, field, term), |reads, (shard, field, term)| {
-                shard.holders(reads, field, term)
-            })?;
-            // Under OR this is too low, which only makes the list longer.
-            row_share.set(row_share.get() * (holders.rows_a_cell / cell_rows).min(1.0));
-            Ok(holders.entries.clone())
+            let inputs = (self, field, term, cell_rows.to_bits());
+            let holders = reads.memo(inputs, |reads, (shard, field, term, cell_rows)| {
+                shard.holders(reads, field, term, f32::from_bits(cell_rows))
+            });
+            holders.map(Arc::unwrap_or_clone)
         };
-        let filtered =
-            search.filter.as_ref().map(|filter| filter.may_hold(&Entries::ALL, &may_pass));
-        let worded = search.text.as_ref().map(|text| text.may_match(&Entries::ALL, &may_hold));
-        let sets = all(filtered.into_iter().chain(worded).chain([self.of_segments(reads, asked)]))?;
-        Ok(Matches::of(self, &Entries::in_all(sets), row_share.get()))
+        let filtered = search.filter.as_ref().map(|it| it.may_hold(&Holders::ALL, &may_pass));
+        let worded = search.text.as_ref().map(|text| text.may_match(&Holders::ALL, &may_hold));
+        let of_segments =
+            self.of_segments(reads, asked).map(|entries| Holders { entries, row_share: 1.0 });
+        let sets = all(filtered.into_iter().chain(worded).chain([of_segments]))?;
+        let Holders { entries, row_share } = Holders::in_all(sets);
+        Ok(Matches::of(self, &entries, row_share))
     }
 
     /// The entries of the segments that are `asked`.
@@ -131,32 +155,40 @@ impl Shard {
         self.bitmap(words).into()
     }
 
-    fn may_pass(&self, reads: &Reads, test: Test) -> Result<Entries> {
+    fn may_pass(&self, reads: &Reads, test: Test, cell_rows: f32) -> Result<Holders> {
         let (field, keys, known) = match test {
             Test::Within(field, keys) => (field, keys, Kind::Listed),
             Test::NullOrWithin(field, keys) => (field, keys, Kind::SingleValued),
-            Test::Null(_) | Test::NotNull(_) => return Ok(Entries::ALL),
+            Test::Null(_) | Test::NotNull(_) => return Ok(Holders::ALL),
         };
-        let entries = reads
-            .memo((self, field, keys, known), |reads, (shard, field, keys, known)| {
-                shard.labelled(reads, field, keys, known)
-            });
-        entries.map(Arc::unwrap_or_clone)
+        let inputs = (self, (field, keys, known), cell_rows.to_bits());
+        let holders = reads.memo(inputs, |reads, (shard, test, cell_rows)| {
+            shard.labelled(reads, test, f32::from_bits(cell_rows))
+        });
+        holders.map(Arc::unwrap_or_clone)
     }
 
     /// The entries that have a label among `keys`, and those that are not in the set of the `known` kind.
-    fn labelled(&self, reads: &Reads, field: i32, keys: KeySet, known: Kind) -> Result<Entries> {
-        let Some((_, labels)) = self.header.labels.iter().find(|(id, _)| *id == field) else {
-            return Ok(Entries::ALL);
+    fn labelled(
+        &self,
+        reads: &Reads,
+        (field, keys, known): (i32, KeySet, Kind),
+        cell_rows: f32,
+    ) -> Result<Holders> {
+        let Some(labels) = self.header.labels.iter().find(|labels| labels.field == field) else {
+            return Ok(Holders::ALL);
         };
         let unknown = reads.memo((self, known.key(field, &[])), |reads, (shard, key)| {
             let known = shard.union(shard.header.sets.get(reads, shard.id, &key)?.as_slice())?;
             Ok(RowSet::all(shard.entries()).and_not(&RowSet::from_words(known)))
         });
-        let Some(listed) = labels.rows_with(reads, self.id, keys, MOST_BLOCKS)? else {
-            return Ok(Entries::ALL);
+        let Some(listed) = labels.part.rows_with(reads, self.id, keys, MOST_BLOCKS)? else {
+            return Ok(Holders::ALL);
         };
-        Ok(self.unless_common(self.bitmap(listed.or(&*unknown?).to_words(self.entries()))))
+        let bits = self.bitmap(listed.or(&*unknown?).to_words(self.entries()));
+        let rows =
+            labels.rows_with(keys, listed.len()) + (bits.count - listed.len()) as f32 * cell_rows;
+        Ok(Holders::new(self, bits, rows, cell_rows))
     }
 
     /// Its entries among `words`.
@@ -167,12 +199,7 @@ impl Shard {
         Bitmap::new(words)
     }
 
-    fn unless_common(&self, bits: Bitmap) -> Entries {
-        let is_common = f64::from(bits.count) > COMMON_SHARE * f64::from(self.entries());
-        if is_common { Entries::ALL } else { Entries::compact(bits) }
-    }
-
-    fn holders(&self, reads: &Reads, field: i32, term: &Term) -> Result<Holders> {
+    fn holders(&self, reads: &Reads, field: i32, term: &Term, cell_rows: f32) -> Result<Holders> {
         let sets = &self.header.sets;
         let key = |text: &String| Kind::Term.key(field, text.as_bytes());
         let (start, word) = match term {
@@ -180,17 +207,14 @@ impl Shard {
             Term::Prefix { start, stem } => (Some(key(start)), stem.as_ref().map(key)),
         };
         if start.as_ref().is_some_and(|it| sets.locate_start(it).nth(MOST_BLOCKS).is_some()) {
-            return Ok(Holders { entries: Entries::ALL, rows_a_cell: 1.0 });
+            return Ok(Holders { entries: Entries::ALL, row_share: cell_rows.recip() });
         }
         let starting = start.map(|it| sets.starting_with(reads, self.id, &it)).transpose();
         let whole = word.map(|word| sets.get(reads, self.id, &word)).transpose()?.flatten();
         let stored = starting?.into_iter().flatten().map(|it| it.1).chain(whole).collect_vec();
         let rows = stored.iter().map(|set| Ok(Stored::parse(set)?.1 as f32));
         let (rows, bits) = (rows.sum::<Result<f32>>()?, self.bitmap(self.union(&stored)?));
-        Ok(Holders {
-            rows_a_cell: rows / bits.count.max(1) as f32,
-            entries: self.unless_common(bits),
-        })
+        Ok(Holders::new(self, bits, rows, cell_rows))
     }
 
     /// The entries that are in any of some `stored` sets.

@@ -94,6 +94,17 @@ impl Tally {
         found / count
     }
 
+    /// A key that the best `count` cells are within, if they are within reach.
+    pub fn end_of_best(&self, count: usize) -> Option<f32> {
+        let mut seen = 0;
+        let last = self.counts[..BINS].iter().position(|[all, _]| {
+            seen += *all as usize;
+            seen >= count
+        });
+        // A rounding may have put a key into the bin before its own.
+        last.map(|last| self.origin + self.bin_width * (last as f32 + 1.01))
+    }
+
     /// The key beyond which the cells hold at most the share `loss` of the expected hits.
     pub fn end(&self, loss: f32) -> f32 {
         let mut left = loss * self.hits(0).sum::<f32>();

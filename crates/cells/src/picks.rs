@@ -4,14 +4,14 @@ use std::ops::Range;
 
 use lakepin_segment::vector::kernels::Rows;
 
-use crate::codes::First;
-use crate::lanes::{LANES, Lanes, Read, append, each};
+use crate::codes::{First, SECOND_WEIGHT, Second};
+use crate::lanes::{Ends, LANES, Lanes, Read, append, each};
 use crate::probe::Terms;
 
+/// So many picks are worth scoring together, and stay in the processor's nearest cache.
+pub const LOT: usize = 2048;
 /// A code is asked of the memory so many sixteens before it is read.
-const AHEAD: usize = 6;
-/// So many bits of a bitmap can be read at once, from any place on.
-const BITS_AT_ONCE: u32 = 56;
+const AHEAD: usize = 8;
 
 /// Codes to be scored, each with its parent's score.
 #[derive(Default)]
@@ -20,12 +20,10 @@ pub struct Picks {
     pub parents: Vec<f32>,
 }
 
-/// Some picks, as their first layers score them. Lanes beyond the last pick repeat it.
+/// Some picks with their scores. Lanes beyond the last pick repeat it.
 pub struct Scored {
     pub codes: [u32; LANES],
     pub parents: [f32; LANES],
-    /// The sums of their signs.
-    pub sums: [f32; LANES],
     pub scores: [f32; LANES],
     pub radii: [f32; LANES],
     /// How many lanes hold a pick.
@@ -33,11 +31,6 @@ pub struct Scored {
 }
 
 impl Picks {
-    pub fn with_capacity(count: usize) -> Self {
-        let room = count + 2 * LANES;
-        Self { codes: Vec::with_capacity(room), parents: Vec::with_capacity(room) }
-    }
-
     #[inline]
     pub fn push(&mut self, code: u32, parent: f32) {
         self.codes.push(code);
@@ -60,32 +53,17 @@ impl Picks {
         }
     }
 
-    /// Adds those of `codes` whose bits are set in `bitmap`. Bits beyond its end are not.
+    /// Adds the code `start + bit` for each set bit of `word`.
     #[inline(always)]
-    pub fn extend_among(
-        &mut self,
-        lanes: impl Lanes,
-        bitmap: &[u8],
-        codes: Range<u32>,
-        parent: f32,
-    ) {
-        let mut start = codes.start;
-        while start < codes.end {
-            let bits = BITS_AT_ONCE.min(codes.end - start);
-            let word = word_at(bitmap, start as usize / 8) >> (start % 8) & !(u64::MAX << bits);
-            let (places, mut left) = (lanes.places(word), word.count_ones() as usize);
-            for some in places.as_chunks::<LANES>().0 {
-                self.append(
-                    each(|lane| start + u32::from(some[lane])),
-                    [parent; LANES],
-                    left.min(LANES),
-                );
-                if left <= LANES {
-                    break;
-                }
-                left -= LANES;
+    pub fn extend_among(&mut self, lanes: impl Lanes, start: u32, word: u64, parent: f32) {
+        let (mut places, mut left) = (lanes.places(word), word.count_ones() as usize);
+        loop {
+            let some = lanes.next_places(&mut places);
+            self.append(each(|lane| start + some[lane]), [parent; LANES], left.min(LANES));
+            if left <= LANES {
+                return;
             }
-            start += BITS_AT_ONCE;
+            left -= LANES;
         }
     }
 
@@ -102,30 +80,30 @@ impl Picks {
         (span as usize * codes.stride, (self.len() - count) * (codes.stride + 56) / 64)
     }
 
-    /// Takes them out 16 at a time. `visit` gets the first one's place, their numbers and their parents'
-    /// scores, and what `codes` hold of them.
+    /// Takes them out 16 at a time, while later ones are brought in from `layers`. `visit` gets their
+    /// numbers, their parents' scores, and how many they are.
     #[inline(always)]
-    pub fn read(
+    fn drain(
         &mut self,
-        lanes: impl Lanes,
-        codes: Rows,
-        mut visit: impl FnMut(usize, [u32; LANES], [f32; LANES], Read),
+        layers: &[Rows],
+        mut visit: impl FnMut(&[u32; LANES], &[f32; LANES], usize),
     ) {
         let (Some(&code), Some(&parent)) = (self.codes.last(), self.parents.last()) else { return };
+        let all = self.len();
         self.append([code; LANES], [parent; LANES], LANES - 1);
         let (picks, parents) = (self.codes.as_chunks().0, self.parents.as_chunks().0);
-        picks.iter().take(AHEAD).for_each(|some| fetch(codes, some));
+        picks.iter().take(AHEAD).for_each(|some| fetch(layers, some));
         for (index, (some, parents)) in picks.iter().zip(parents).enumerate() {
             if let Some(later) = picks.get(index + AHEAD) {
-                fetch(codes, later);
+                fetch(layers, later);
             }
-            visit(LANES * index, *some, *parents, lanes.read(codes, some));
+            visit(some, parents, LANES.min(all - LANES * index));
         }
         self.codes.clear();
         self.parents.clear();
     }
 
-    /// Takes them out 16 at a time, and scores their first layers, which are `codes`.
+    /// Takes them out, and scores their first layers, which are `codes`.
     #[inline(always)]
     pub fn score(
         &mut self,
@@ -134,20 +112,43 @@ impl Picks {
         codes: Rows,
         mut visit: impl FnMut(Scored),
     ) {
-        let all = self.len();
-        self.read(
-            lanes,
-            codes,
+        self.drain(
+            &[codes],
             #[inline(always)]
-            |first, codes, parents, Read { sums, ends: [.., halves, bias] }| {
-                let end = |lane: usize| First {
-                    factor_and_radius: halves[lane],
-                    bias: f32::from_bits(bias[lane]),
+            |&some, &parents, count| {
+                let Read { sums, ends } = lanes.read(codes, &some);
+                let score = |it| {
+                    let first = First::of_lane(&ends, it);
+                    terms.score(parents[it], first.bias, first.factor(), sums[it])
                 };
-                let scores =
-                    each(|it| terms.score(parents[it], end(it).bias, end(it).factor(), sums[it]));
-                let (radii, count) = (each(|lane| end(lane).radius()), LANES.min(all - first));
-                visit(Scored { codes, parents, sums, scores, radii, count });
+                let radii = each(|lane| First::of_lane(&ends, lane).radius());
+                visit(Scored { codes: some, parents, scores: each(score), radii, count });
+            },
+        );
+    }
+
+    /// The same for both `layers`, of which so many are `at_hand` in the cache. `visit` also gets the words
+    /// that end the second.
+    #[inline(always)]
+    pub fn score_both(
+        &mut self,
+        lanes: impl Lanes,
+        terms: Terms,
+        (layers, at_hand): ([Rows; 2], usize),
+        mut visit: impl FnMut(Scored, &Ends),
+    ) {
+        self.drain(
+            &layers[at_hand..],
+            #[inline(always)]
+            |&codes, &parents, count| {
+                let (coarse, fine) = (lanes.read(layers[0], &codes), lanes.read(layers[1], &codes));
+                let score = |it| {
+                    let Second { factor, bias, .. } = Second::of_lane(&fine.ends, it);
+                    let sum = coarse.sums[it] + SECOND_WEIGHT * fine.sums[it];
+                    terms.score(parents[it], bias, factor, sum)
+                };
+                let radii = each(|lane| First::of_lane(&coarse.ends, lane).radius());
+                visit(Scored { codes, parents, scores: each(score), radii, count }, &fine.ends);
             },
         );
     }
@@ -159,27 +160,25 @@ pub fn first_lanes(count: usize) -> u16 {
     ((1u32 << count.min(LANES)) - 1) as u16
 }
 
+/// Starts to bring some codes into the processor's cache, line by line if they lie close together.
 #[inline(always)]
-fn word_at(bitmap: &[u8], byte: usize) -> u64 {
-    let rest = bitmap.get(byte..).unwrap_or_default();
-    match rest.first_chunk() {
-        Some(bytes) => u64::from_le_bytes(*bytes),
-        None => rest.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
-    }
-}
-
-/// Starts to bring some codes into the processor's cache, with no branch that depends on where they lie.
-#[inline(always)]
-fn fetch(codes: Rows, picks: &[u32; LANES]) {
-    let (base, stride) = (codes.bytes.as_ptr(), codes.stride);
-    for pick in picks {
-        prefetch_line(base.wrapping_add(*pick as usize * stride));
-        prefetch_line(base.wrapping_add(*pick as usize * stride + stride - 1));
-    }
-    for offset in (64..stride).step_by(64) {
-        picks
-            .iter()
-            .for_each(|pick| prefetch_line(base.wrapping_add(*pick as usize * stride + offset)));
+fn fetch(layers: &[Rows], picks: &[u32; LANES]) {
+    for &Rows { bytes, stride } in layers {
+        let start = |pick: u32| bytes.as_ptr().wrapping_add(pick as usize * stride);
+        if picks[LANES - 1].wrapping_sub(picks[0]) < 2 * LANES as u32 {
+            let length = (picks[LANES - 1] - picks[0] + 1) as usize * stride;
+            (0..length + 63)
+                .step_by(64)
+                .for_each(|at| prefetch_line(start(picks[0]).wrapping_add(at)));
+            continue;
+        }
+        for &pick in picks {
+            prefetch_line(start(pick));
+            prefetch_line(start(pick).wrapping_add(stride - 1));
+        }
+        for offset in (64..stride).step_by(64) {
+            picks.iter().for_each(|pick| prefetch_line(start(*pick).wrapping_add(offset)));
+        }
     }
 }
 
@@ -200,23 +199,6 @@ mod tests {
     use crate::codes::{Anchor, code_bytes};
     use crate::lanes::with_lanes;
     use crate::probe::Probe;
-
-    #[test]
-    fn a_range_among_a_bitmap_gives_its_set_bits() {
-        let (mut rng, probe) = (fastrand::Rng::with_seed(1), &Probe::new(&[1.0; 64], None));
-        for _ in 0..2_000 {
-            let (sparse, start) = (rng.bool(), rng.u32(..300));
-            let byte =
-                |_| if sparse { rng.u8(..) & rng.u8(..) & rng.u8(..) } else { rng.u8(200..) };
-            let bitmap = (0..start % 47).map(byte).collect_vec();
-            let (codes, mut picks) = (start..start + rng.u32(..200), Picks::default());
-            with_lanes!(probe, |lanes| picks.extend_among(lanes, &bitmap, codes.clone(), 0.5));
-            let is_set =
-                |it: &u32| bitmap.get(*it as usize / 8).is_some_and(|b| b >> (it % 8) & 1 == 1);
-            assert_eq!(picks.codes, codes.filter(is_set).collect_vec());
-            assert_eq!(picks.parents, vec![0.5; picks.len()]);
-        }
-    }
 
     #[test]
     fn first_layers_come_near_the_true_scores() {

@@ -2,18 +2,21 @@
 
 use itertools::Itertools;
 use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vectorised;
 
 use crate::lanes::{LANES, Lanes, append, each, with_lanes};
-use crate::picks::Scored;
+use crate::picks::{LOT, Picks, Scored};
 use crate::probe::Probe;
 use crate::tree::{Tree, direction};
 
 /// A group's best member is hoped to lean to the query by so many deviations.
-const GROUP_LEAN: f32 = 2.5;
+const GROUP_LEAN: f32 = 3.0;
 /// The hope at which a share of the groups ends comes from a sample of about so many.
 const SAMPLED_GROUPS: usize = 1024;
 
 pub struct Ranking {
+    /// The query in the tree's space.
+    pub point: Vec<f32>,
     pub probe: Probe,
     /// What a key of zero stands for, as segments measure keys.
     pub origin: f64,
@@ -22,9 +25,10 @@ pub struct Ranking {
     /// The score and the hope of each group. The hopes fill their last lanes with NaN.
     pub scores: Vec<f32>,
     hopes: Vec<f32>,
-    /// Some hopes, of which the first `sorted` are the least.
+    pub least_score: f32,
+    pub least_hope: f32,
+    /// Some of the hopes, ascending.
     sample: Vec<f32>,
-    sorted: usize,
     /// All groups up to this hope have been handed out.
     reached: f32,
 }
@@ -41,34 +45,45 @@ impl Ranking {
             None => (tree.space.point(rotated), 0.0),
         };
         let (probe, regions) = tree.probe(&point);
-        let (lean, terms) = (lean(tree, point, &regions), probe.terms);
+        let (lean, terms) = (lean(tree, point.clone(), &regions), probe.terms);
         let room = tree.groups.of_stripe(stripe).len() + LANES;
         let [mut scores, mut hopes] = [(); 2].map(|()| Vec::with_capacity(room));
-        let cosine = (GROUP_LEAN * lean).min(1.0);
-        with_lanes!(&probe, |lanes| tree.groups.picks(stripe, &regions).score(
-            lanes,
-            terms,
-            tree.groups.codes(terms.is_dot),
-            #[inline(always)]
-            |Scored { scores: own, radii, count, .. }| {
-                append(&mut scores, own, count);
-                append(&mut hopes, each(|it| terms.hope(own[it], radii[it], cosine)), count);
-            },
-        ));
-        let sample = hopes.iter().copied().step_by(hopes.len() / SAMPLED_GROUPS + 1).collect();
+        let (cosine, mut picks) = ((GROUP_LEAN * lean).min(1.0), Picks::default());
+        with_lanes!(&probe, |lanes| {
+            for (region, score) in regions.iter().enumerate() {
+                picks.extend(tree.groups.of_region(stripe as usize, region), *score);
+                if picks.len() < LOT && region + 1 < regions.len() {
+                    continue;
+                }
+                picks.score_both(
+                    lanes,
+                    terms,
+                    (tree.groups.layers(terms.is_dot), 0),
+                    #[inline(always)]
+                    |Scored { scores: own, radii, count, .. }, _| {
+                        append(&mut scores, own, count);
+                        append(
+                            &mut hopes,
+                            each(|it| terms.hope(own[it], radii[it], cosine)),
+                            count,
+                        );
+                    },
+                );
+            }
+        });
+        let sample = hopes.iter().copied().step_by(hopes.len() / SAMPLED_GROUPS + 1);
+        let sample = sample.sorted_unstable_by(f32::total_cmp).collect();
         hopes.resize(hopes.len().next_multiple_of(LANES), f32::NAN);
-        Self { probe, origin, lean, scores, hopes, sample, sorted: 0, reached: f32::NEG_INFINITY }
+        let (least_score, least_hope, reached) = (least(&scores), least(&hopes), f32::NEG_INFINITY);
+        Self { point, probe, origin, lean, scores, hopes, least_score, least_hope, sample, reached }
     }
 
     /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.
     pub fn up_to(&mut self, share: f32) -> Vec<u32> {
-        let rank = ((share * self.sample.len() as f32) as usize).max(self.sorted);
-        let bound =
-            match self.sample.get_mut(self.sorted..).filter(|it| rank - self.sorted < it.len()) {
-                Some(rest) => *rest.select_nth_unstable_by(rank - self.sorted, f32::total_cmp).1,
-                None => f32::INFINITY,
-            };
-        let (reached, mut groups) = (self.reached, Vec::new());
+        let rank = (share * self.sample.len() as f32) as usize;
+        let bound = self.sample.get(rank).copied().unwrap_or(f32::INFINITY);
+        let reached = std::mem::replace(&mut self.reached, bound);
+        let mut groups = Vec::with_capacity((share.min(1.0) * self.hopes.len() as f32) as usize);
         with_lanes!(&self.probe, |lanes| {
             for (first, hopes) in (0..).step_by(LANES).zip(self.hopes.as_chunks().0) {
                 let mask = lanes.at_most(*hopes, bound) & !lanes.at_most(*hopes, reached);
@@ -76,7 +91,6 @@ impl Ranking {
                 append(&mut groups, numbers, mask.count_ones() as usize);
             }
         });
-        (self.reached, self.sorted) = (bound.max(reached), rank);
         groups
     }
 
@@ -91,6 +105,19 @@ impl Ranking {
 
     pub fn has_ended(&self) -> bool {
         self.reached == f32::INFINITY
+    }
+}
+
+vectorised! {
+    /// NaN does not count.
+    fn least(values: &[f32]) -> f32 {
+        let ((chunks, rest), mut least) = (values.as_chunks::<64>(), [f32::MAX; 64]);
+        for chunk in chunks {
+            for lane in 0..64 {
+                least[lane] = if chunk[lane] < least[lane] { chunk[lane] } else { least[lane] };
+            }
+        }
+        least.iter().chain(rest).copied().fold(f32::MAX, f32::min)
     }
 }
 

@@ -9,11 +9,11 @@ use std::sync::OnceLock;
 
 use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, Reads, Result, all};
 use lakepin_segment::Dictionary;
-use lakepin_segment::filter::FilterPart;
 use lakepin_segment::vector::kernels::Rows;
 use serde::{Deserialize, Serialize};
 
-use crate::codes::{First, Second, code_bytes, end_of};
+use crate::codes::{self, First, Second, code_bytes, end_of};
+use crate::labels::Labels;
 use crate::sets::Stored;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,8 +29,7 @@ pub(crate) struct Header {
     /// The stored set of the outliers.
     pub outliers: Vec<u8>,
     pub sets: Dictionary,
-    /// By field: a list column whose rows are the entries.
-    pub labels: Vec<(i32, FilterPart)>,
+    pub labels: Vec<Labels>,
 }
 
 /// A mounted shard.
@@ -101,11 +100,7 @@ impl Shard {
     }
 
     pub(crate) fn layers(&self) -> [Rows<'_>; 2] {
-        let width = self.header.width;
-        [
-            Rows { bytes: &self.layers[0], stride: code_bytes::<First>(width) },
-            Rows { bytes: &self.layers[1], stride: code_bytes::<Second>(width) },
-        ]
+        codes::layers(&self.layers, self.header.width)
     }
 
     pub(crate) fn entries_of_segment(&self, number: usize) -> &[u32] {

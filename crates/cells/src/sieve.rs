@@ -2,16 +2,17 @@
 
 use lakepin_segment::vector::CellId;
 
-use crate::codes::SECOND_WEIGHT;
-use crate::lanes::{Lanes, Read, append, each, with_lanes};
+use crate::codes::Second;
+use crate::lanes::{Lanes, each, with_lanes};
 use crate::meter::{Meter, Stage};
-use crate::picks::{Picks, Scored, first_lanes, prefetch_line};
+use crate::picks::{LOT, Picks, Scored, first_lanes, prefetch_line};
 use crate::probe::{Probe, ones};
 use crate::stripe::Member;
 
-/// A group's place in a shard is asked of the memory so many groups before its bits are, and those so
-/// many before they are read.
-const GROUPS_AHEAD: usize = 16;
+/// So many bits of a bitmap can be read at once, from any place on.
+const PIECE_BITS: u32 = 56;
+/// So many groups are looked up together, so that their waits for the memory overlap.
+const GROUPS_AT_ONCE: usize = 64;
 
 /// An entry that may be listed.
 #[derive(Clone, Copy)]
@@ -35,10 +36,17 @@ pub struct Sieve {
     pub found: Vec<Entry>,
     /// The entries that wait for their first layers to be scored.
     pub picks: Picks,
-    /// Those that wait for their second, and their first layers' sums and radii.
+    /// Those that wait for their second.
     survivors: Picks,
-    sums: Vec<f32>,
-    radii: Vec<f32>,
+    pieces: Vec<Piece>,
+}
+
+/// Some entries of one group: a bit for each from `start` on.
+#[derive(Clone, Copy, Default)]
+struct Piece {
+    start: u32,
+    parent: f32,
+    word: u64,
 }
 
 /// Some of a shard's groups.
@@ -51,51 +59,108 @@ pub struct Groups<'a> {
     pub first: u32,
 }
 
+/// A group's first entry, the end of its entries, and its score.
+type Span = (u32, u32, f32);
+
+impl Groups<'_> {
+    #[inline(always)]
+    fn prefetch(self, groups: &[u32]) {
+        for group in groups {
+            prefetch_line(self.starts.as_ptr().wrapping_add((group - self.first) as usize));
+            prefetch_line(self.scores.as_ptr().wrapping_add((group - self.first) as usize));
+        }
+    }
+
+    /// The spans of those of `groups` that have entries, and how many they are. Their `words` are asked
+    /// of the memory.
+    #[inline(always)]
+    fn spans(self, groups: &[u32], words: Option<&[u64]>) -> ([Span; GROUPS_AT_ONCE], usize) {
+        let (mut spans, mut count) = ([(0, 0, 0.0); GROUPS_AT_ONCE], 0);
+        for group in groups.iter().map(|group| (group - self.first) as usize) {
+            let (start, end) = (self.starts[group], self.starts[group + 1]);
+            if let Some(words) = words {
+                prefetch_line(words.as_ptr().wrapping_add(start as usize / 64));
+                prefetch_line(words.as_ptr().wrapping_add(end as usize / 64));
+            }
+            spans[count] = (start, end, self.scores[group]);
+            count += usize::from(start < end);
+        }
+        (spans, count)
+    }
+}
+
+/// The pieces of `spans` that have a bit set in `words`, with those bits. They are kept in `room`.
+///
+/// How many pieces a span has, and which have a bit, is too random to branch on.
+#[inline(always)]
+fn matching_pieces<'a>(spans: &[Span], words: &[u64], room: &'a mut Vec<Piece>) -> &'a [Piece] {
+    let all = spans.iter().map(|span| (span.1 - span.0).div_ceil(PIECE_BITS) as usize).sum();
+    room.resize(room.len().max(all), Piece::default());
+    let (bitmap, mut count, mut span, mut done) = (bytemuck::cast_slice(words), 0, 0, 0);
+    for _ in 0..all {
+        let (first, end, parent) = spans[span];
+        let (start, left) = (first + done, end - first - done);
+        let bits = word_at(bitmap, start as usize / 8) >> (start % 8);
+        let word = bits & !(u64::MAX << left.min(PIECE_BITS));
+        room[count] = Piece { start, parent, word };
+        count += usize::from(word != 0);
+        span += usize::from(left <= PIECE_BITS);
+        done = std::hint::select_unpredictable(left <= PIECE_BITS, 0, done + PIECE_BITS);
+    }
+    &room[..count]
+}
+
+/// Bits beyond the end of the `bitmap` are zero.
+#[inline(always)]
+fn word_at(bitmap: &[u8], byte: usize) -> u64 {
+    #[cold]
+    fn last(bytes: &[u8]) -> u64 {
+        bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte))
+    }
+    match bitmap.get(byte..byte + 8) {
+        Some(bytes) => bytemuck::pod_read_unaligned(bytes),
+        None => last(bitmap.get(byte..).unwrap_or_default()),
+    }
+}
+
 impl Sieve {
     pub fn new(cosine: f32) -> Self {
-        let (found, picks, survivors, sums, radii) = Default::default();
-        Self { cosine, limit: f32::MAX, step: 0, scanned: 0, found, picks, survivors, sums, radii }
+        let (found, picks, survivors, pieces) = Default::default();
+        Self { cosine, limit: f32::MAX, step: 0, scanned: 0, found, picks, survivors, pieces }
     }
 
     /// Picks the entries of the `chosen` groups, or those of them whose bits are set in `words`, until
-    /// it has `enough`. Returns the groups that are left.
+    /// it has a lot. Returns the groups that are left.
     pub fn pick<'a>(
         &mut self,
         probe: &Probe,
-        (groups, chosen): (Groups, &'a [u32]),
+        groups: Groups,
+        mut chosen: &'a [u32],
         words: Option<&[u64]>,
-        enough: usize,
     ) -> &'a [u32] {
-        let Groups { starts, scores, first } = groups;
-        let (mut picks, bitmap) =
-            (std::mem::take(&mut self.picks), words.map(bytemuck::cast_slice));
-        let done = with_lanes!(probe, |lanes| {
-            let mut done = 0;
-            while done < chosen.len() && picks.len() < enough {
-                let at =
-                    |ahead: usize| (chosen[(done + ahead).min(chosen.len() - 1)] - first) as usize;
-                prefetch_line(&starts[at(2 * GROUPS_AHEAD)]);
-                let (entries, score) = (starts[at(0)]..starts[at(0) + 1], scores[at(0)]);
-                match bitmap {
-                    None => picks.extend(entries, score),
-                    Some::<&[u8]>(bitmap) => {
-                        prefetch_line(
-                            bitmap.as_ptr().wrapping_add(starts[at(GROUPS_AHEAD)] as usize / 8),
-                        );
-                        picks.extend_among(lanes, bitmap, entries, score);
+        let Self { picks, pieces, .. } = self;
+        with_lanes!(probe, |lanes| {
+            while !chosen.is_empty() && picks.len() < LOT {
+                let some = chosen.split_off(..GROUPS_AT_ONCE.min(chosen.len())).unwrap_or_default();
+                let (spans, count) = groups.spans(some, words);
+                groups.prefetch(&chosen[..GROUPS_AT_ONCE.min(chosen.len())]);
+                let Some(words) = words else {
+                    for &(start, end, parent) in &spans[..count] {
+                        picks.extend(start..end, parent);
                     }
+                    continue;
+                };
+                for piece in matching_pieces(&spans[..count], words, pieces) {
+                    picks.extend_among(lanes, piece.start, piece.word, piece.parent);
                 }
-                done += 1;
             }
-            done
         });
-        self.picks = picks;
-        &chosen[done..]
+        chosen
     }
 
     /// Scores the first layers of the picks, which are entries of `member`.
     pub fn first_layers(&mut self, probe: &Probe, member: &Member, meter: &mut dyn Meter) {
-        let Self { picks, survivors, sums, radii, cosine, .. } = self;
+        let Self { picks, survivors, cosine, .. } = self;
         let (codes, terms, cosine) = (member.shard.layers()[0], probe.terms, *cosine);
         meter.lap(Stage::Picking, &|| (0, 0));
         meter.lap(Stage::First, &|| picks.lines(codes));
@@ -115,8 +180,6 @@ impl Sieve {
                     lanes.kept(scored.parents, mask),
                     count,
                 );
-                append(sums, lanes.kept(scored.sums, mask), count);
-                append(radii, lanes.kept(scored.radii, mask), count);
             },
         ));
         meter.lap(Stage::First, &|| (0, 0));
@@ -129,37 +192,66 @@ impl Sieve {
 
     /// Scores those by both layers.
     pub fn second_layers(&mut self, probe: &Probe, member: &Member, meter: &mut dyn Meter) {
-        let Self { survivors, sums, radii, found, .. } = self;
-        let (codes, terms, all) = (member.shard.layers()[1], probe.terms, survivors.len());
-        let (cosine, limit, step) = (self.cosine, self.limit, self.step);
-        [&mut *sums, &mut *radii].into_iter().for_each(|it| it.extend(each(|_| 0.0)));
-        with_lanes!(probe, |lanes| survivors.read(
+        let Self { survivors, found, cosine, limit, step, .. } = self;
+        let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.len());
+        with_lanes!(probe, |lanes| survivors.score_both(
             lanes,
-            codes,
+            terms,
+            (layers, 1),
             #[inline(always)]
-            |first, _, parents, Read { sums: own, ends: [factors, biases, segments, cells] }| {
-                let (sums, radii) = (&sums[first..][..own.len()], &radii[first..][..own.len()]);
-                let scores = each(|it| {
-                    let [bias, factor] = [biases[it], factors[it]].map(f32::from_bits);
-                    terms.score(parents[it], bias, factor, sums[it] + SECOND_WEIGHT * own[it])
-                });
-                let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], cosine)));
+            |Scored { scores, radii, count, .. }, ends| {
+                let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));
                 let plains = each(|it| terms.key(terms.hope(scores[it], radii[it], 0.0)));
-                for it in ones((lanes.at_most(keys, limit) & first_lanes(all - first)).into()) {
-                    let Some(segment) = member.indexes[segments[it] as usize] else { continue };
-                    let cell = CellId { segment, cell: cells[it] };
-                    found.push(Entry {
-                        key: keys[it],
-                        plain: plains[it],
-                        radius: radii[it],
-                        cell,
-                        step,
-                    });
+                for it in ones((lanes.at_most(keys, *limit) & first_lanes(count)).into()) {
+                    let Second { segment, cell, .. } = Second::of_lane(ends, it);
+                    let Some(segment) = member.indexes[segment as usize] else { continue };
+                    let (key, plain, radius, cell) =
+                        (keys[it], plains[it], radii[it], CellId { segment, cell });
+                    found.push(Entry { key, plain, radius, cell, step: *step });
                 }
             },
         ));
-        sums.clear();
-        radii.clear();
-        meter.lap(Stage::Second, &|| (0, all * (codes.stride + 48) / 64));
+        meter.lap(Stage::Second, &|| (0, all * (layers[1].stride + 48) / 64));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn the_picks_are_the_matching_entries_of_the_chosen_groups() {
+        let (mut rng, probe) = (fastrand::Rng::with_seed(1), Probe::new(&[1.0; 64], None));
+        for _ in 0..300 {
+            let sizes =
+                (0..rng.u32(..300)).map(|_| rng.u32(..300).saturating_sub(100)).collect_vec();
+            let starts = (0..=sizes.len()).map(|end| sizes[..end].iter().sum()).collect_vec();
+            let scores = sizes.iter().map(|_| rng.f32()).collect_vec();
+            let (rounds, length) = (rng.u8(..5), rng.usize(..500));
+            let word = |_| (0..rounds).fold(u64::MAX, |word, _| word & rng.u64(..));
+            let words = Some((0..length).map(word).collect_vec()).filter(|_| rng.u8(..4) > 0);
+            let chosen = (7..7 + sizes.len() as u32).filter(|_| rng.bool()).collect_vec();
+            let (groups, mut sieve) =
+                (Groups { starts: &starts, scores: &scores, first: 7 }, Sieve::new(0.0));
+            let (mut left, mut picked) = (&chosen[..], Vec::new());
+            while !left.is_empty() {
+                left = sieve.pick(&probe, groups, left, words.as_deref());
+                let Picks { codes, parents } = std::mem::take(&mut sieve.picks);
+                picked.extend(codes.into_iter().zip_eq(parents));
+            }
+            let has = |words: &Vec<u64>, it: u32| {
+                words.get(it as usize / 64).unwrap_or(&0) >> (it % 64) & 1 == 1
+            };
+            let of_group = |group: usize| {
+                (starts[group]..starts[group + 1]).zip(std::iter::repeat(scores[group]))
+            };
+            let all = chosen.iter().flat_map(|group| of_group(*group as usize - 7));
+            assert_eq!(
+                picked,
+                all.filter(|it| words.as_ref().is_none_or(|words| has(words, it.0))).collect_vec()
+            );
+        }
     }
 }

@@ -54,7 +54,12 @@ impl Source {
         let few_keys = segment.filters().filter(|(_, column)| column.has_listable_keys());
         let labelled = all(few_keys.map(|(field, column)| {
             column.for_each_key(reads, segment.id(), |key, rows| {
-                self.add_label(field, key.into_owned(), &cells_of(&mut rows.iter().copied()));
+                self.add_label(
+                    field,
+                    key.into_owned(),
+                    &cells_of(&mut rows.iter().copied()),
+                    rows.len() as u64,
+                );
             })?;
             self.end_labels(field, !column.is_list() && !column.extent().has_nulls);
             Ok(())
@@ -68,9 +73,9 @@ impl Source {
             .push((Name::Keyed(Kind::Term.key(field, term)), sets::encode(cells, rows).into()));
     }
 
-    /// Notes the ascending `cells` that hold a value of a filter column.
-    pub fn add_label(&mut self, field: i32, key: Key, cells: &[u32]) {
-        self.sets.push((Name::Label(field, key), sets::encode(cells, 0).into()));
+    /// Notes the ascending `cells` in which so many `rows` hold a value of a filter column.
+    pub fn add_label(&mut self, field: i32, key: Key, cells: &[u32], rows: u64) {
+        self.sets.push((Name::Label(field, key), sets::encode(cells, rows).into()));
     }
 
     /// Notes that all values of a filter column have been added, and whether each row has exactly one.
@@ -87,7 +92,7 @@ impl Source {
         let enter = |cell: u32| {
             let (point, mut layers) =
                 (tree.space.point(part.rotated_centroid(cell)), [Vec::new(), Vec::new()]);
-            let (offset, group) = tree.groups.nearest(&point);
+            let (offset, group) = tree.groups.nearest(&point, tree.habits.usual_offset);
             let anchor = tree.groups.anchor(group, tree.space.axis.as_deref());
             let radius = tree.space.length(part.hoped_radius(cell, tree.space.axis.is_some()));
             anchor.encode_first(&point, radius, &mut layers[0]);
@@ -123,9 +128,11 @@ impl Source {
             |(group, entry)| segments[shard.cell_of(entry).0 as usize].map_or(LEFT_OUT, |_| group);
         let keyed = shard.header.sets.starting_with(reads, shard.id, &[])?;
         let mut sets = keyed.into_iter().map(|(key, set)| (Name::Keyed(key), set)).collect_vec();
-        for (field, labels) in &shard.header.labels {
-            labels.for_each_key(reads, shard.id, |key, entries| {
-                sets.push((Name::Label(*field, key.into_owned()), sets::encode(entries, 0).into()));
+        for labels in &shard.header.labels {
+            labels.part.for_each_key(reads, shard.id, |key, entries| {
+                let key = key.into_owned();
+                let rows = (labels.rows_a_cell(&key) * entries.len() as f32).round() as u64;
+                sets.push((Name::Label(labels.field, key), sets::encode(entries, rows).into()));
             })?;
         }
         Ok(Self {

@@ -21,6 +21,9 @@ const POINTS_A_GROUP: usize = 12;
 const POINTS_A_REGION: usize = 64;
 /// A mean counts as so many points beside those that it draws, which damps the noise of a few.
 const INERTIA: f32 = 2.0;
+/// A point's chance to found a group grows with its squared distance from its own, up to so many times the
+/// usual one, by this power. In many dimensions distances differ little, and the farthest points are alone.
+const FOUNDING_MISFIT: (f32, i32) = (2.0, 6);
 const RESIDUALS: usize = 256;
 /// So many of the entries count as outliers for their distance from their groups.
 const OUTLYING_SHARE: f64 = 0.03;
@@ -192,8 +195,10 @@ fn cluster(sample: &Sample, points: usize, wanted: usize) -> (Points, Vec<Mean>,
     for round in 0..ROUNDS {
         let first = wanted + round * each;
         let room = if round + 1 < ROUNDS { wanted } else { 0 };
+        // Before the means have moved, all points fit badly.
+        let usual = if round == 0 { f32::MAX } else { quantile(&mut offsets, 0.5) };
         (means, offsets) =
-            moved_means(&regions, &means, &|index| sample(first + index), each, room);
+            moved_means(&regions, &means, &|index| sample(first + index), each, (room, usual));
         regions = moved_regions(&regions, &means);
     }
     // A region without a group would be of no use to the points that are nearest to it.
@@ -238,18 +243,18 @@ fn moved_regions(regions: &Points, means: &[Mean]) -> Points {
 }
 
 /// One round over so many `points`. New means are founded while there are fewer than `room`. Also
-/// returns the points' squared distances from the old means.
+/// returns the points' squared distances from the old means. The last round's median was `usual`.
 fn moved_means(
     regions: &Points,
     means: &[Mean],
     sample: &Sample,
     points: usize,
-    room: usize,
+    (room, usual): (usize, f32),
 ) -> (Vec<Mean>, Vec<f32>) {
     let (groups, mean_of_group) =
         Groups::new(regions.clone(), means, &homes(regions, means), 1, None);
     let assign = |index| {
-        let (distance, group) = groups.nearest(&sample(index));
+        let (distance, group) = groups.nearest(&sample(index), usual);
         (distance.max(0.0), mean_of_group[group as usize])
     };
     let (offsets, homes): (Vec<f32>, Vec<usize>) = (0..points).into_par_iter().map(assign).unzip();
@@ -267,7 +272,8 @@ fn moved_means(
     let founded = room.saturating_sub(next.len()).min(room.div_ceil(4));
     let mut rng = Rng::with_seed(next.len() as u64);
     let ticket = |index: usize| {
-        let misfit = f64::from(offsets[index]).powi(2) * members[homes[index]].len() as f64;
+        let misfit = (offsets[index] / usual.max(f32::MIN_POSITIVE)).min(FOUNDING_MISFIT.0);
+        let misfit = f64::from(misfit).powi(FOUNDING_MISFIT.1) * members[homes[index]].len() as f64;
         (-rng.f64().ln() / misfit, index)
     };
     let founders =

@@ -9,13 +9,15 @@ use lakepin_segment::vector::kernels::{Rows, add_bytes, byte_products, dot, quan
 use lakepin_segment::vector::{Effort, Metric, Spread};
 use serde::{Deserialize, Serialize};
 
-use crate::codes::{Anchor, First, code_bytes};
-use crate::lanes::{LANES, Lanes, with_lanes};
+use crate::codes::{Anchor, First, Second, code_bytes};
+use crate::lanes::{Lanes, with_lanes};
 use crate::picks::{Picks, Scored};
-use crate::probe::Probe;
+use crate::probe::{Probe, ones};
 
-/// A point looks for its group in so many regions.
-const PROBED_REGIONS: usize = 12;
+/// A point looks for its group in the nearest regions, and in more while it fits badly: if its squared
+/// distance is over so many times the usual one.
+const PROBED_REGIONS: [usize; 3] = [8, 32, 128];
+const MISFIT: f32 = 1.4;
 /// A probe's squared error does no harm up to this share of its squared distance from the regions.
 const HARMLESS_ROUNDING: f32 = 0.003;
 /// No coordinate is larger, so that single precision holds any sum of their squares.
@@ -139,10 +141,10 @@ pub(crate) struct Groups {
     pub regions: Points,
     /// The first group of each region in each stripe, stripe after stripe, and then the end.
     starts: Vec<u32>,
-    /// Each group's code for distances, by which entries are assigned.
-    by_distance: Bytes,
-    /// Under dot, each group's code for inner products. Only its bias differs.
-    by_product: Option<Bytes>,
+    /// Both layers of the groups' codes for distances, by which entries are assigned.
+    by_distance: [Bytes; 2],
+    /// Under dot, those of their codes for inner products. Only the biases differ.
+    by_product: Option<[Bytes; 2]>,
 }
 
 /// A group's mean, with its members' usual distance from it.
@@ -169,12 +171,13 @@ impl Groups {
             .map(|slot| slots.partition_point(|other| *other < slot) as u32)
             .collect();
         let encode = |axis| {
-            let mut codes = Vec::new();
+            let mut layers = [Vec::new(), Vec::new()];
             for &mean in &order {
                 let region = Anchor::exact(regions.get(homes[mean]), axis);
-                region.encode_first(&means[mean].point, means[mean].radius, &mut codes);
+                region.encode_first(&means[mean].point, means[mean].radius, &mut layers[0]);
+                region.encode_second(&means[mean].point, [0, 0], &mut layers[1]);
             }
-            Bytes::from(codes)
+            layers.map(Bytes::from)
         };
         let (by_distance, by_product) = (encode(None), axis.map(|axis| encode(Some(axis))));
         (Self { regions, starts, by_distance, by_product }, order)
@@ -184,7 +187,7 @@ impl Groups {
         (self.starts.len() - 1) / self.regions.len()
     }
 
-    fn of_region(&self, stripe: usize, region: usize) -> Range<u32> {
+    pub fn of_region(&self, stripe: usize, region: usize) -> Range<u32> {
         let slot = stripe * self.regions.len() + region;
         self.starts[slot]..self.starts[slot + 1]
     }
@@ -195,45 +198,46 @@ impl Groups {
     }
 
     /// The codes that rank groups, under dot if `is_dot`.
-    pub fn codes(&self, is_dot: bool) -> Rows<'_> {
-        let bytes = self.by_product.as_ref().filter(|_| is_dot).unwrap_or(&self.by_distance);
-        Rows { bytes, stride: code_bytes::<First>(self.regions.rows().stride) }
+    pub fn layers(&self, is_dot: bool) -> [Rows<'_>; 2] {
+        let layers = self.by_product.as_ref().filter(|_| is_dot).unwrap_or(&self.by_distance);
+        crate::codes::layers(layers, self.regions.rows().stride)
     }
 
-    /// All groups of a `stripe`, given the `scores` of the regions.
-    #[inline(always)]
-    pub fn picks(&self, stripe: u32, scores: &[f32]) -> Picks {
-        let mut picks = Picks::with_capacity(self.of_stripe(stripe).len());
-        for (region, score) in scores.iter().enumerate() {
-            picks.extend(self.of_region(stripe as usize, region), *score);
-        }
-        picks
-    }
-
-    /// The group that is nearest to `point`, nearly always, after its squared distance.
-    pub fn nearest(&self, point: &[f32]) -> (f32, u32) {
+    /// The group that is nearest to `point`, nearly always, after its squared distance. Half of all
+    /// points are within the `usual` one.
+    pub fn nearest(&self, point: &[f32], usual: f32) -> (f32, u32) {
         let ((probe, distances), mut picks) = (self.regions.distances(point), Picks::default());
-        let regions = distances.into_iter().enumerate();
-        for (region, distance) in
-            regions.k_smallest_relaxed_by(PROBED_REGIONS, |a, b| a.1.total_cmp(&b.1))
-        {
-            (0..self.stripes()).for_each(|it| picks.extend(self.of_region(it, region), distance));
-        }
-        let mut best = (f32::INFINITY, 0);
-        with_lanes!(&probe, |lanes| picks.score(
-            lanes,
-            probe.terms,
-            self.codes(false),
-            #[inline(always)]
-            |Scored { codes, scores, .. }| {
-                if lanes.at_most(scores, best.0) != 0 {
-                    for lane in 0..LANES {
-                        best =
-                            if scores[lane] < best.0 { (scores[lane], codes[lane]) } else { best };
+        let mut regions = distances.into_iter().enumerate().collect_vec();
+        let (mut best, mut probed) = ((f32::INFINITY, 0), 0);
+        for end in PROBED_REGIONS.map(|count| count.min(regions.len())) {
+            if end == probed || best.0 < MISFIT * usual {
+                break;
+            }
+            regions[probed..].select_nth_unstable_by(end - probed - 1, |a, b| a.1.total_cmp(&b.1));
+            with_lanes!(&probe, |lanes| {
+                for &(region, distance) in &regions[probed..end] {
+                    for stripe in 0..self.stripes() {
+                        picks.extend(self.of_region(stripe, region), distance);
                     }
                 }
-            },
-        ));
+                picks.score(
+                    lanes,
+                    probe.terms,
+                    self.layers(false)[0],
+                    #[inline(always)]
+                    |Scored { codes, scores, .. }| {
+                        for lane in ones(lanes.at_most(scores, best.0).into()) {
+                            best = if scores[lane] < best.0 {
+                                (scores[lane], codes[lane])
+                            } else {
+                                best
+                            };
+                        }
+                    },
+                );
+            });
+            probed = end;
+        }
         best
     }
 
@@ -241,17 +245,22 @@ impl Groups {
     pub fn anchor<'a>(&self, group: u32, axis: Option<&'a [f32]>) -> Anchor<'a> {
         let slot = self.starts.partition_point(|start| *start <= group) - 1;
         let region = Anchor::exact(self.regions.get(slot % self.regions.len()), axis);
-        region.child(self.codes(axis.is_some()).get(group))
+        region.child(self.layers(axis.is_some()).map(|layer| layer.get(group)))
     }
 
     fn is_valid(&self, width: usize, stripes: u32) -> bool {
-        let codes = self.starts.last().map(|end| *end as usize * code_bytes::<First>(width));
+        let groups = self.starts.last().map_or(0, |end| *end as usize);
+        let bytes = [groups * code_bytes::<First>(width), groups * code_bytes::<Second>(width)];
         self.regions.has_width(width)
             && self.regions.len() > 0
             && self.starts.len() == stripes as usize * self.regions.len() + 1
             && self.starts.is_sorted()
             && self.starts[0] == 0
-            && self.by_product.iter().chain([&self.by_distance]).all(|it| Some(it.len()) == codes)
+            && self
+                .by_product
+                .iter()
+                .chain([&self.by_distance])
+                .all(|it| it.each_ref().map(Bytes::len) == bytes)
     }
 }
 

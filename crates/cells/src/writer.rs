@@ -7,11 +7,11 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Result};
 use lakepin_segment::DictionaryWriter;
-use lakepin_segment::filter::{FilterPart, Key};
 use lakepin_segment::vector::kernels::Rows;
 use rayon::prelude::*;
 
 use crate::codes::{First, Second, code_bytes, end_of};
+use crate::labels::{Label, Labels};
 use crate::probe::ones;
 use crate::sets::{self, Name, Stored};
 use crate::shard::Header;
@@ -143,7 +143,7 @@ struct Writer {
     layers: [Vec<u8>; 2],
     out: ObjectWriter,
     sets: DictionaryWriter,
-    labels: BTreeMap<i32, Vec<(Key, Vec<u32>)>>,
+    labels: BTreeMap<i32, Vec<Label>>,
 }
 
 impl Writer {
@@ -160,7 +160,8 @@ impl Writer {
                 self.sets.push(key, &sets::encode(&entries, rows), &mut self.out);
             }
             Name::Label(field, key) => {
-                self.labels.entry(*field).or_default().push((key.clone(), entries))
+                let label = Label { key: key.clone(), entries, rows_a_cell: rows_a_cell as f32 };
+                self.labels.entry(*field).or_default().push(label);
             }
         }
     }
@@ -168,10 +169,8 @@ impl Writer {
     fn finish(self, tree: &Tree, segments: &[ObjectId], outliers: &[u32]) -> (ObjectRef, Bytes) {
         let Self { groups, sizes, layers, mut out, sets, labels } = self;
         let (entries, sets) = (sizes.iter().sum(), sets.finish(&mut out));
-        let labels = labels.into_iter().map(|(field, values)| {
-            let postings = values.iter().map(|(key, entries)| (key, &entries[..]));
-            (field, FilterPart::of_postings(entries, postings, &mut out))
-        });
+        let labels =
+            labels.iter().map(|(field, all)| Labels::write(*field, entries, all, &mut out));
         let labels = labels.collect();
         let layers =
             layers.map(|codes| codes.chunks(CODE_BLOCK_BYTES).map(|it| out.block(it)).collect());

@@ -82,7 +82,7 @@ fn source(tree: &Tree, outline: &Outline) -> Source {
             Mark::Word(word) => {
                 source.add_term(field(&schema, "notes"), word.as_bytes(), &own, rows)
             }
-            Mark::Label(field, key) => source.add_label(*field, key.clone(), &own),
+            Mark::Label(field, key) => source.add_label(*field, key.clone(), &own, rows),
         }
     }
     for name in FILTERS {

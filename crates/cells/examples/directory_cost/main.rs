@@ -41,9 +41,6 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static ALLOCATOR_OPTIONS: &[u8; 85] =
     b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728,thp:always\0";
 
-/// So many queries of each kind get their true hits.
-const QUERIES: u64 = 200;
-
 #[derive(Parser)]
 struct Options {
     /// Where the cells and the directory are kept between runs. Each table needs its own
@@ -59,6 +56,9 @@ struct Options {
     /// Queries are drawn for a table that is so many times as large, of which this one is a sample
     #[arg(long, default_value_t = 1)]
     times: u64,
+    /// The queries of each kind
+    #[arg(long, default_value_t = 200)]
+    queries: u64,
     /// A true hit is missed if its residual leans to the query by more than so many deviations
     #[arg(long, default_value_t = 5.0)]
     deviations: f32,
@@ -102,9 +102,11 @@ impl Options {
         segment * self.segment_rows..self.rows.min((segment + 1) * self.segment_rows)
     }
 
-    /// Queries of all kinds that have a vector, in turns.
+    /// Queries of all kinds of the mix that have a vector, in turns.
     fn queries(&self, world: &World) -> Vec<(Kind, Query)> {
-        let all = (0..QUERIES).cartesian_product(Kind::value_variants()).map(|(number, kind)| {
+        let mix = MixArgs { kinds: Vec::new(), query_seed: 0 };
+        let kinds = Kind::value_variants().iter().filter(|kind| mix.share(world, **kind) > 0.0);
+        let all = (0..self.queries).cartesian_product(kinds).map(|(number, kind)| {
             let mix = MixArgs { kinds: vec![*kind], query_seed: 1 + *kind as u64 };
             mix.query(world, self.rows * self.times, number)
         });

@@ -122,8 +122,11 @@ impl Lanes for Wide<'_> {
         cast(unsafe { _mm512_mask_compress_epi32(cast(values), mask, cast(values)) })
     }
 
+    /// A byte each.
+    type Places = __m512i;
+
     #[inline(always)]
-    fn places(self, word: u64) -> [u8; 64] {
+    fn places(self, word: u64) -> __m512i {
         const PLACES: [u8; 64] = {
             let (mut places, mut place) = ([0; 64], 0);
             while place < 64 {
@@ -132,7 +135,17 @@ impl Lanes for Wide<'_> {
             places
         };
         // SAFETY: see the type.
-        cast(unsafe { _mm512_mask_compress_epi8(cast(PLACES), word, cast(PLACES)) })
+        unsafe { _mm512_mask_compress_epi8(cast(PLACES), word, cast(PLACES)) }
+    }
+
+    #[inline(always)]
+    fn next_places(self, places: &mut __m512i) -> [u32; LANES] {
+        // SAFETY: see the type.
+        unsafe {
+            let first = _mm512_castsi512_si128(*places);
+            *places = _mm512_alignr_epi32::<4>(*places, *places);
+            cast(_mm512_cvtepu8_epi32(first))
+        }
     }
 }
 

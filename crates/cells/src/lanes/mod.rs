@@ -18,9 +18,11 @@ pub const LANES: usize = 16;
 pub struct Read {
     /// Each one's signs, weighted as a score needs them and added up.
     pub sums: [f32; LANES],
-    /// The last four words of each code, in their order.
-    pub ends: [[u32; LANES]; 4],
+    pub ends: Ends,
 }
+
+/// The last four words of 16 codes, word by word.
+pub type Ends = [[u32; LANES]; 4];
 
 /// A probe on one kind of processor.
 pub trait Lanes: Copy {
@@ -33,8 +35,13 @@ pub trait Lanes: Copy {
     /// Those of `values` whose bits are set in `mask`, and then anything.
     fn kept<T: Pod>(self, values: [T; LANES], mask: u16) -> [T; LANES];
 
-    /// The places of the set bits of `word`, and then anything.
-    fn places(self, word: u64) -> [u8; 64];
+    /// The places of the set bits of a word.
+    type Places;
+
+    fn places(self, word: u64) -> Self::Places;
+
+    /// Takes out the first 16 of them. After the last comes any number below 64.
+    fn next_places(self, places: &mut Self::Places) -> [u32; LANES];
 }
 
 /// Evaluates `$body` with `$lanes` for `$probe`, as code for this processor. What it calls with them
@@ -96,10 +103,19 @@ impl Lanes for Plain<'_> {
         kept
     }
 
+    type Places = u64;
+
     #[inline(always)]
-    fn places(self, word: u64) -> [u8; 64] {
-        let mut places = [0; 64];
-        places.iter_mut().zip(ones(word)).for_each(|(place, bit)| *place = bit as u8);
+    fn places(self, word: u64) -> u64 {
+        word
+    }
+
+    #[inline(always)]
+    fn next_places(self, word: &mut u64) -> [u32; LANES] {
+        let mut places = [0; LANES];
+        for (place, bit) in places.iter_mut().zip(ones(*word)) {
+            (*place, *word) = (bit as u32, *word & (*word - 1));
+        }
         places
     }
 }
@@ -154,7 +170,9 @@ mod tests {
         let Read { sums, ends } = lanes.read(codes, &picks);
         let mask = lanes.at_most(sums, sums[3]);
         let kept = lanes.kept(picks, mask).into_iter().take(mask.count_ones() as usize);
-        let places = lanes.places(word).into_iter().take(word.count_ones() as usize).map(u32::from);
+        let mut places = lanes.places(word);
+        let places =
+            (0..4).flat_map(|_| lanes.next_places(&mut places)).take(word.count_ones() as usize);
         sums.map(f32::to_bits).into_iter().chain(ends.concat()).chain(kept).chain(places).collect()
     }
 }
