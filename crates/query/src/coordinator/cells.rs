@@ -2,11 +2,14 @@
 //! the segments that it covers, so that only the best cells are visited.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use lakepin_cells::CellSearch;
+use lakepin_cluster::NodeId;
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::{Coverage, Found, Listing, Round, Search};
+use lakepin_serving::placement::Placement;
 use lakepin_serving::routing::Routes;
 
 use super::query::Query;
@@ -96,21 +99,14 @@ impl Query<'_> {
         segments: &RowSet,
         search: Arc<CellSearch>,
     ) -> Result<Option<Vec<Listing>>> {
-        let (placement, me) = (self.version.placement(Kind::Stripe), self.node.cluster.me());
-        let is_here = |copy: &&u32| placement.owners(**copy).contains(&me);
-        let choose = |copies: &Vec<u32>| {
-            *copies.iter().find(is_here).unwrap_or(&copies[fastrand::usize(..copies.len())])
+        let placement = self.version.placement(Kind::Stripe);
+        let (copies, owners): (Vec<u32>, Vec<NodeId>) =
+            self.choose_copies(directory, &placement).into_iter().unzip();
+        let route = |(&copy, owner)| {
+            let nodes = std::iter::once(owner).chain(placement.nodes(copy));
+            (placement.id(copy), nodes.unique().collect_vec())
         };
-        let copies = directory.copies.iter().map(choose).collect_vec();
-        // An owner has the stripe in memory whether it is the first or not, and needs no call.
-        let route = |copy: &u32| {
-            let mine = is_here(&copy).then_some(me);
-            (
-                placement.id(*copy),
-                mine.into_iter().chain(placement.nodes(*copy)).unique().collect_vec(),
-            )
-        };
-        let routes = copies.iter().map(route).collect_vec();
+        let routes = copies.iter().zip(owners).map(route).collect_vec();
         let only =
             (segments.len() < directory.segments.len()).then(|| segments.iter().collect_vec());
         let call = |stripes: &[u32], may_decline| Call::ListCells {
@@ -133,5 +129,27 @@ impl Query<'_> {
                 Ok(None)
             }
         }
+    }
+
+    /// A copy of each stripe, and the owner to ask. Both owners have it in memory, so this work can go
+    /// where the segments leave room: a node's chance falls with its delay and its number of copies.
+    fn choose_copies(&self, directory: &CellCoverage, placement: &Placement) -> Vec<(u32, NodeId)> {
+        const LEAST_DELAY: Duration = Duration::from_millis(1);
+        let owners = |&copy: &u32| placement.owners(copy).map(move |node| (copy, node));
+        let held = directory.copies.iter().flatten().flat_map(owners).counts_by(|(_, node)| node);
+        let (router, now) = (self.node.router.lock(), Instant::now());
+        // Of waits that are drawn like this, each is the least with a chance in inverse to its mean.
+        let wait = |node| match node == self.node.cluster.me() {
+            true => 0.0,
+            false => {
+                let delay = router.delay(node, now).max(LEAST_DELAY).as_secs_f64();
+                delay * held[&node] as f64 * -(1.0 - fastrand::f64()).ln()
+            }
+        };
+        let choose = |copies: &Vec<u32>| {
+            let waits = copies.iter().flat_map(owners).map(|owner| (wait(owner.1), owner));
+            waits.min_by(|a, b| a.0.total_cmp(&b.0)).expect("every stripe has an owner").1
+        };
+        directory.copies.iter().map(choose).collect()
     }
 }
