@@ -237,6 +237,17 @@ impl Extents {
 
 /// The indexes of those `extents` that overlap `range`.
 fn overlap(extents: &[Extent], range: Range<u64>) -> Range<usize> {
-    let first = extents.partition_point(|extent| extent.end() <= range.start);
+    let is_before = |extent: &Extent| extent.end() <= range.start;
+    // Nearly all extents of a whole copy are of the greatest size, and a search of all would miss the
+    // processor's cache ten times.
+    let guess = (range.start / MAX_EXTENT_BYTES) as usize;
+    let (mut from, mut reach) = (0, 1);
+    if extents.get(guess.wrapping_sub(1)).is_some_and(is_before) {
+        from = guess;
+    }
+    while extents.get(from + reach - 1).is_some_and(is_before) {
+        (from, reach) = (from + reach, 2 * reach);
+    }
+    let first = from + extents[from..extents.len().min(from + reach)].partition_point(is_before);
     first..first + extents[first..].iter().take_while(|extent| extent.offset < range.end).count()
 }
