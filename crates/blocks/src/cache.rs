@@ -136,6 +136,12 @@ pub trait Weight: Any + Send + Sync {
     fn weight(&self) -> usize;
 }
 
+impl<T: Weight> Weight for Option<T> {
+    fn weight(&self) -> usize {
+        self.as_ref().map_or(0, T::weight)
+    }
+}
+
 impl<T: Copy + Any + Send + Sync> Weight for Vec<T> {
     fn weight(&self) -> usize {
         self.capacity() * size_of::<T>()

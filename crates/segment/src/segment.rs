@@ -94,7 +94,7 @@ impl Segment {
         let tests = filter.map(Either::Left).into_iter().chain(text.map(Either::Right));
         narrowed(few, tests, |test, few| match test {
             Either::Left(filter) => {
-                filter.evaluate_among(reads, self.id, few, &|id| self.filter(id))
+                filter.evaluate_among(reads, self.id, self.rows(), few, &|id| self.filter(id))
             }
             Either::Right(text) => self.texts().matches_among(reads, text, few),
         })

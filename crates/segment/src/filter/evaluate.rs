@@ -26,13 +26,11 @@ impl Predicate {
         part_of: &dyn Fn(i32) -> Option<&'p FilterPart>,
     ) -> Result<RowSet> {
         let plan = Plan::new(&self.0, part_of);
-        // A few combinations of labels make most of the traffic.
-        if matches!(plan, Plan::Joined(..) | Plan::Not(_)) && plan.tests_only_labels() {
-            let inputs = (object, rows, Stored((), part_of), self);
-            let passing = reads.memo(inputs, |reads, (object, rows, part_of, filter)| {
-                Plan::new(&filter.0, part_of.1).run(reads, object, Among::All(rows))
-            });
-            return passing.map(Arc::unwrap_or_clone);
+        if matches!(plan, Plan::Joined(..) | Plan::Not(_))
+            && plan.tests_only_labels()
+            && let Some(passing) = &*self.of_labels(reads, object, rows, part_of)?
+        {
+            return Ok(passing.clone());
         }
         plan.run(reads, object, Among::All(rows))
     }
@@ -43,10 +41,32 @@ impl Predicate {
         &self,
         reads: &Reads,
         object: ObjectId,
+        rows: u32,
         few: &RowSet,
         part_of: &dyn Fn(i32) -> Option<&'p FilterPart>,
     ) -> Result<RowSet> {
-        Plan::new(&self.0, part_of).run(reads, object, Among::Few(few))
+        // To make a plan misses the processor's cache more often than this look-up does.
+        match &*self.of_labels(reads, object, rows, part_of)? {
+            Some(passing) => Ok(few.and(passing)),
+            None => Plan::new(&self.0, part_of).run(reads, object, Among::Few(few)),
+        }
+    }
+
+    /// The rows that pass, if only labels are tested. A few combinations of those make most of the
+    /// traffic, so their rows are kept.
+    fn of_labels(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        rows: u32,
+        part_of: PartOf,
+    ) -> Result<Arc<Option<RowSet>>> {
+        let inputs = (object, rows, Stored((), part_of), self);
+        reads.memo(inputs, |reads, (object, rows, part_of, filter)| {
+            let plan = Plan::new(&filter.0, part_of.1);
+            let is_kept = plan.tests_only_labels() && !matches!(plan, Plan::Constant(_));
+            is_kept.then(|| plan.run(reads, object, Among::All(rows))).transpose()
+        })
     }
 }
 

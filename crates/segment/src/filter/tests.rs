@@ -182,8 +182,9 @@ fn filters_equal_a_scan_in_one_wave_and_when_cached() {
             assert!(rows == expected && waves <= 1, "{sql} in {waves} waves");
             let (few, filter) = (sample.random_rows(&mut rng), indexed.parse(&sql));
             let part_of = |_| Some(&indexed.part);
-            let (passing, waves) =
-                indexed.cold(|reads| filter.evaluate_among(reads, indexed.object, &few, &part_of));
+            let (passing, waves) = indexed.cold(|reads| {
+                filter.evaluate_among(reads, indexed.object, indexed.part.rows, &few, &part_of)
+            });
             let expected = expected.into_iter().filter(|&row| few.contains(row));
             assert!(passing.iter().eq(expected) && waves <= 1, "{sql} among a few, {waves} waves");
             for _ in 0..2 {

@@ -85,7 +85,10 @@ impl Table {
         let (Self { reads, object, .. }, part_of) = (self, |id| self.parts.get(&id));
         let rows = sent.evaluate(reads, *object, self.rows, &part_of).unwrap();
         let few = RowSet::from_sorted((0..self.rows).filter(|row| row % 3 > 0));
-        assert_eq!(sent.evaluate_among(reads, *object, &few, &part_of).unwrap(), rows.and(&few));
+        assert_eq!(
+            sent.evaluate_among(reads, *object, self.rows, &few, &part_of).unwrap(),
+            rows.and(&few)
+        );
         Ok(rows)
     }
 
