@@ -26,20 +26,24 @@ pub(super) struct Glimpse {
 
 /// Keeps the best `limit` rows or groups, and returns the last one's score if there are as many.
 pub(super) fn keep_best(glimpses: &mut Vec<Glimpse>, limit: usize) -> f64 {
-    glimpses.sort_unstable_by(|a, b| {
+    let by_score = |a: &Glimpse, b: &Glimpse| {
         let by_margin = || a.margin.total_cmp(&b.margin).then(a.cell.cmp(&b.cell));
         a.score.total_cmp(&b.score).then_with(by_margin)
-    });
+    };
     if glimpses.iter().any(|row| row.group.is_some()) {
-        *glimpses = glimpses.iter().copied().unique_by(|row| row.group).collect();
+        *glimpses = glimpses.drain(..).sorted_by(by_score).unique_by(|row| row.group).collect();
     }
+    if glimpses.len() < limit {
+        return f64::INFINITY;
+    }
+    let last = glimpses.select_nth_unstable_by(limit - 1, by_score).1.score;
     glimpses.truncate(limit);
-    glimpses.get(limit - 1).map_or(f64::INFINITY, |last| last.score)
+    last
 }
 
 /// What a glance has shown of the whole table.
 pub(super) struct Glance {
-    /// The cells of the best rows, each once for each of them.
+    /// The cell of each of the best rows, in no order.
     pub cells: Vec<CellId>,
     /// The likely score of the last hit. Rows whose floors lie above it are not refined.
     pub bar: f64,

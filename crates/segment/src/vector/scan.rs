@@ -82,7 +82,7 @@ pub(super) fn scan(
         query,
         reads,
         signs: Signs::new(query.width),
-        contenders: Vec::with_capacity(FIRST_STEP_ROWS as usize),
+        contenders: Vec::new(),
         cuts: query.cuts(std::iter::empty()),
         bar: bar.unwrap_or(f64::INFINITY) / query.published(1.0),
         glimpses: bar.is_none().then(Vec::new),
@@ -93,7 +93,8 @@ pub(super) fn scan(
         residual: vec![0.0; query.width],
     };
     let visits = query.visits(cells);
-    let visits = best_first(&visits);
+    let has_bar = bar.is_some_and(f64::is_finite);
+    let visits = if has_bar { visits.iter().collect() } else { best_first(&visits) };
     let (mut done, mut rest) = (0, &visits[..]);
     while !rest.is_empty() {
         let enough = done + u64::from(FIRST_STEP_ROWS).max(done);
@@ -133,7 +134,7 @@ impl<'a> Scan<'a> {
                 Err(error) => return Err(error),
             }
         }
-        let mut survivors = Vec::with_capacity(2 * FIRST_STEP_ROWS as usize);
+        let mut survivors = Vec::new();
         let (mut ahead, mut rows_ahead) = (cells.iter(), 0);
         for (at, (visit, layer, cut)) in cells.iter().enumerate() {
             while rows_ahead < visit.matches + ROWS_AHEAD
@@ -204,7 +205,7 @@ impl<'a> Scan<'a> {
     /// the blocks that may be needed: enough for a first cut, and then, once there is one, far more.
     fn ask_disk(&mut self) {
         let limit = self.query.request.limit;
-        let blocks = match self.cuts.overall.is_finite() {
+        let blocks = match self.cuts.overall.min(self.bar).is_finite() {
             true => limit.saturating_mul(4).max(DISK_WAVE_BLOCKS),
             false => limit,
         };

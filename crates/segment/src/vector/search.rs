@@ -349,6 +349,7 @@ impl Search {
             winners: cells(usize::MAX)
                 .map(|cell| key(&cell).unwrap_or(f64::NEG_INFINITY))
                 .collect(),
+            is_odd: self.ranking.by_directory && self.ranking.standing == Standing::MaybeOdd,
             bests: possible.filter_map(|it| Some((key(&it.cell)?, key_of(it.best)))).collect(),
         }
     }

@@ -6,6 +6,9 @@
 
 /// A search ends once the unscanned cells are expected to hold this share of the hits at most.
 const MISSED_SHARE: f64 = 0.06;
+/// A query that is unlike all rows has its hits among the rows that stray furthest from their cells.
+/// Those are too rare to show in the gaps, so it is allowed less.
+const ODD_MISSED_SHARE: f64 = 0.025;
 /// If it must go on, it aims at this much of that, so that the next round is the last.
 const AIM: f64 = 0.3;
 /// Fewer gaps than this tell nothing of their tail.
@@ -41,6 +44,8 @@ pub(super) struct Evidence {
     pub hit_cells: usize,
     /// The key and the best score of each scanned cell that had a row to score.
     pub bests: Vec<(f64, f64)>,
+    /// Whether the directory has found the query unlike all rows.
+    pub is_odd: bool,
 }
 
 /// What a search should do.
@@ -85,7 +90,7 @@ pub(super) fn judge(
     };
     let (seen, unseen) = (chances(scanned), chances(rest));
     let hits = seen.iter().sum::<f64>().max(evidence.hit_cells as f64).max(1.0);
-    let allowed = MISSED_SHARE * hits;
+    let allowed = hits * if evidence.is_odd { ODD_MISSED_SHARE } else { MISSED_SHARE };
     let mut missed = if is_complete { 0.0 } else { beyond(&[seen, unseen.clone()].concat()) };
     if missed + unseen.iter().sum::<f64>() <= allowed {
         return if is_calm { Verdict::Stop } else { grow(scanned, rest) };
@@ -188,6 +193,7 @@ mod tests {
                         winners: winners.iter().map(|it| it.0).collect(),
                         hit_cells: winners.len(),
                         bests,
+                        is_odd: false,
                     };
                     match judge(&keys[..done], &keys[done..listed], listed == keys.len(), &evidence)
                     {
