@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 import requests
 from harness import Service, eventually, vectors
+from test_metrics import metrics
 
 ROWS = 10_000
 EXPORT = {"limit": ROWS, "select": ["*"]}
@@ -63,6 +64,20 @@ def test_a_client_that_fills_its_lane_delays_no_light_query(lake, url):
             assert ask(url, "greedy", select=[], priority="bulk").ok
         assert {response.result().status_code for response in held} <= {200, 429, 503}
     assert ask(url, "greedy", **heavy).ok
+
+
+def test_facets_hold_memory_until_their_answer_is_sent(lake, service, url):
+    def reserved():
+        return metrics(service)["lakepin_query_memory_bytes"]
+
+    with ThreadPoolExecutor() as threads:
+        with rows_held_back(lake):
+            asked = threads.submit(ask, url, facets=["id"], select=["v"], deadline_ms=10_000)
+            eventually(lambda: reserved() > 100 * ROWS, timeout=10)
+            assert metrics(service)['lakepin_lane_running{lane="heavy"}'] == 1
+        asked.result()
+    assert len(ask(url, facets=["id"], select=[]).json()["facets"]["id"]) == ROWS
+    eventually(lambda: reserved() == 0)
 
 
 def test_lists_that_do_not_fit_in_memory_together_take_turns(url):

@@ -17,6 +17,7 @@ const MAX_HITS: usize = 100;
 pub struct RecallSampler(Mutex<Option<oneshot::Sender<Sample>>>);
 
 /// A query that was answered, and its hits' scores.
+#[derive(Clone)]
 pub struct Sample {
     pub version: Arc<Version>,
     pub request: SearchRequest,

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::cursor::Progress;
 use super::plan::{Plan, Ranking};
 use super::query::Query;
+use crate::admission::cores;
 use crate::api::{AnswerBody, SearchRequest};
 use crate::failure::Result;
 use crate::limits;
@@ -44,15 +45,14 @@ impl Node {
         let (mut pause, mut misses_owed) = (period, HashMap::default());
         loop {
             sleep(pause).await;
-            let sample = self.recall.next(period, nodes).await;
-            let mut rerun = Rerun {
-                node: &self,
-                sample: &sample,
-                earned_pause: Duration::ZERO,
-                misses_owed: &mut misses_owed,
-            };
-            let outcome = rerun.measure().await.unwrap_or("failed");
+            let (node, sample) = (self.clone(), self.recall.next(period, nodes).await);
             let table = sample.version.name.table.clone();
+            let owed = misses_owed.remove(&table).unwrap_or(0);
+            let mut rerun = Rerun { node, sample, earned_pause: Duration::ZERO, misses_owed: owed };
+            let (outcome, rerun) =
+                cores::run_aside(Box::pin(async { (rerun.measure().await, rerun) })).await;
+            let outcome = outcome.unwrap_or("failed");
+            misses_owed.insert(table.clone(), rerun.misses_owed);
             counter!("lakepin_recall_samples_total", "table" => table, "outcome" => outcome)
                 .increment(1);
             pause = period.max(rerun.earned_pause * nodes());
@@ -60,18 +60,18 @@ impl Node {
     }
 }
 
-struct Rerun<'a> {
-    node: &'a Node,
-    sample: &'a Sample,
+struct Rerun {
+    node: Arc<Node>,
+    sample: Sample,
     earned_pause: Duration,
-    /// By table. Some segments may hold more misses than hits, and a counter cannot fall, so the next
+    /// Some segments may hold more misses than hits, and a counter cannot fall, so the table's next
     /// samples make up for it.
-    misses_owed: &'a mut HashMap<Arc<str>, u64>,
+    misses_owed: u64,
 }
 
-impl Rerun<'_> {
+impl Rerun {
     async fn measure(&mut self) -> Result<&'static str> {
-        let Sample { version, request, scores, .. } = self.sample;
+        let Sample { version, request, scores, .. } = self.sample.clone();
         if self.node.admission.is_busy() {
             return Ok("busy");
         }
@@ -99,17 +99,16 @@ impl Rerun<'_> {
         let best = self.run(&exact, drawn.as_ref()).await?.hits;
         let best = best.iter().filter_map(|hit| hit.score).collect_vec();
         let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
-        let Comparison { expected, missed } = compare(scores, &best, limit, drawn.is_some());
-        let owed = self.misses_owed.entry(version.name.table.clone()).or_default();
-        let missed = std::mem::take(owed) + missed;
-        *owed = missed.saturating_sub(expected);
+        let Comparison { expected, missed } = compare(&scores, &best, limit, drawn.is_some());
+        let missed = self.misses_owed + missed;
+        self.misses_owed = missed.saturating_sub(expected);
         count_recall(&version.name.table, expected.saturating_sub(missed), expected);
         Ok("measured")
     }
 
     /// How much of an exhaustive search of this many rows, each in its own cell, the nodes can bear.
     fn affordable_share(&self, matching_rows: u64) -> Result<f64> {
-        let Sample { version, request, as_written, .. } = self.sample;
+        let Sample { version, request, as_written, .. } = &self.sample;
         let Ranking::Nearest(vector) = Plan::new(request, version, *as_written, None)?.ranking
         else {
             return Ok(0.0);
@@ -136,10 +135,10 @@ impl Rerun<'_> {
         request: &SearchRequest,
         sampled: Option<&RowSet>,
     ) -> Result<AnswerBody> {
-        let (Sample { version, as_written, .. }, now) = (self.sample, Instant::now());
+        let (Sample { version, as_written, .. }, now) = (&self.sample, Instant::now());
         let (time, start) =
             (now..now + Duration::from_millis(limits::DEADLINE_MS), Progress::default());
-        let mut query = Query::new(self.node, version, request, *as_written, &start, time)?;
+        let mut query = Query::new(&self.node, version, request, *as_written, &start, time)?;
         query.sampled = sampled;
         let answer = query.answer().await;
         // What a failed search cost is unknown, so it is charged a core for all of its time.
