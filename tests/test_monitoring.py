@@ -187,6 +187,8 @@ def test_a_dead_indexer_and_a_node_that_starts_meanwhile(service, table, prometh
     service.start_node(1)
     refused = f'lakepin_table_refused{{instance="{service.addresses[1]}"}}'
     eventually(lambda: prometheus.values(refused) == [1], every=0.5)
+    lag = refused.replace("refused", "lag_seconds")
+    eventually(lambda: prometheus.series(f"{lag} > 60"), every=0.5)
     eventually(lambda: {"LakepinTableRefused", "LakepinQueriesFail"} <= prometheus.firing())
 
 

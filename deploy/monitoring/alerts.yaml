@@ -54,6 +54,7 @@ groups:
 
       - alert: LakepinTableBehind
         expr: max by (table) (lakepin_table_lag_seconds) > 30
+        for: 15s
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.table }} is served {{ $value | humanizeDuration }} behind its head"

@@ -112,8 +112,10 @@ pub fn render_tables(node: &Node) -> String {
         for table in node.tables() {
             let label = [("table", table.name.clone())];
             gauge!("lakepin_table_refused", &label).set(u8::from(node.refuses(&table.name)));
-            if let Some(lag_ms) = table.lag_ms {
-                gauge!("lakepin_table_lag_seconds", &label).set(lag_ms as f64 / 1e3);
+            // A node that starts while the index is behind has never known its snapshot to be the head.
+            let unproven = table.snapshot.is_some().then_some(f64::INFINITY);
+            if let Some(lag) = table.lag_ms.map(|lag_ms| lag_ms as f64 / 1e3).or(unproven) {
+                gauge!("lakepin_table_lag_seconds", &label).set(lag);
             }
             gauge!("lakepin_table_failing", &label).set(u8::from(table.error.is_some()));
             gauge!("lakepin_table_rows", &label).set(table.rows as f64);
