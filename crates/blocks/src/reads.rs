@@ -189,6 +189,11 @@ impl Reads {
         wanted
     }
 
+    /// Whether the disk holds any of the missed blocks.
+    pub fn awaits_disk(&self) -> bool {
+        !self.on_disk.lock().is_empty()
+    }
+
     /// Has the disk read the missed blocks that it holds, and tells whether there were any.
     pub async fn read_disk(&self) -> bool {
         let mut blocks = std::mem::take(&mut *self.on_disk.lock());

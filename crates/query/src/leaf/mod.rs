@@ -97,8 +97,9 @@ impl Searcher {
             Task::Example { filters, vectors, reads_store } => {
                 let session = Session::new(self);
                 let pick = |like| leaf.examples(&session.reads, like, *vectors);
+                let may_wait = || *reads_store || session.reads.awaits_disk();
                 let find = || match all(filters.iter().map(pick)) {
-                    Err(lakepin_blocks::Error::Pending) if !reads_store => Ok(None),
+                    Err(lakepin_blocks::Error::Pending) if !may_wait() => Ok(None),
                     found => found.map(Some),
                 };
                 let value = leaf.drive(&session, find, drop).await?;
