@@ -465,6 +465,23 @@ def documents(data: DataSet) -> None:
     data.seek("a rare phrase", things, data.plant(things, 12, 1, 0.7))
 
 
+def snapshots(data: DataSet) -> None:
+    """One frame of each episode, in no order, so that no row has a near-duplicate."""
+    spread = unit((np.arange(data.dimensions, dtype=np.float32) + 4) ** -0.5)
+    axes = spread[:, None] * data.basis()
+    scenes = 0.36 * data.rng.standard_normal((data.rows // 100, len(axes)), np.float32) @ axes
+    shared, language = 0.84 * data.directions(2)
+
+    def frames(rng: Rng, chunk: Array) -> Array:
+        own = 0.4 * rng.standard_normal(chunk.shape, np.float32) @ axes
+        return np.asarray(shared + scenes[rng.integers(len(scenes), size=chunk.shape[:2])] + own)
+
+    data.each_chunk(frames)
+    data.kinds["a prompt about a scene"] = lambda n: Query(
+        language + shared / 4 + scenes[n % len(scenes)] + 0.5 * data.directions()
+    )
+
+
 def real_motion(data: DataSet) -> None:
     """Blends of real robot clips. It needs `robot-frames/` in the folder `LAKEPIN_TEST_DATA`."""
     file = pq.read_table(Path(os.environ["LAKEPIN_TEST_DATA"], "robot-frames/robot-frames.parquet"))
@@ -509,6 +526,7 @@ SHAPES = {
         noise,
         heavy_tails,
         documents,
+        snapshots,
         real_motion,
     ]
 }

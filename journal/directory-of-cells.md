@@ -83,7 +83,7 @@ The closer look was first cut from 64 ms to 12, to save CPU time. That lost fain
 | 4.5M | Not run | 0.99 or more |
 | 9M | 0.62 to 0.88 | 0.56 to 0.90, so it is probably beyond the budget too |
 
-At 9M rows, release 0.2.0 reached 0.995 and 0.785 for two kinds that now reach 0.76 and 0.56. So beyond the budget, the new stopping rule loses more such rows.
+At 9M rows, release 0.2.0 reached 0.995 and 0.785 for two kinds that now reach 0.76 and 0.56. So beyond the budget, the new stopping rule loses more such rows. [A later entry](closer-look.md) brings them within it.
 
 ## Ingest
 
