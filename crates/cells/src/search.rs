@@ -192,14 +192,13 @@ impl<'a> Scan<'a> {
     }
 
     /// A query is ordinary if its nearest group would itself be a strong hit. Under dot, the groups'
-    /// scores do not tell. Where rows form no stretches, as texts do, each is odd in a way of its own.
+    /// scores do not tell.
     fn standing(&self) -> Standing {
         let (tree, metric) = (self.stripe.tree, self.search.request.metric);
         let distance = f64::from(self.ranking.least_score.max(0.0)).sqrt() * tree.space.unit;
         let entries = self.stripe.members.iter().map(|it| it.shard.entries() as f32);
         let matching = self.matches.iter().map(|it| it.row_share * it.count as f32);
         if self.ranking.probe.terms.is_dot
-            || !tree.habits.effort.has_entries()
             || tree.habits.spread.is_weak(metric, distance, false, Standing::MaybeOdd)
         {
             Standing::MaybeOdd

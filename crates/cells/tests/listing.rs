@@ -349,10 +349,8 @@ fn only_an_ordinary_query_with_few_matches_is_starved() {
         (0..100).map(|_| near(rng, &start, 0.3)).collect_vec()
     };
     let rows = (0..960).flat_map(episode).collect_vec();
-    let in_stretches =
-        (0..rows.len()).map(|row| near(rng, &rows[row - row % 10], 0.02)).collect_vec();
-    let [noisy, smooth] = [&rows, &in_stretches].map(|rows| Fixture::new(rng, Metric::L2, rows));
-    let standing = |fixture: &Fixture, query: &[f32], sql: &str| {
+    let fixture = Fixture::new(rng, Metric::L2, &rows);
+    let standing = |query: &[f32], sql: &str| {
         let filter = Some(Predicate::parse(sql, &schema(), &FILTERS).unwrap());
         let request = fixture.request(query);
         let search = CellSearch { filter, text: None, request, is_distinct: false, cells: 64 };
@@ -361,10 +359,9 @@ fn only_an_ordinary_query_with_few_matches_is_starved() {
     };
     let (few, most) = ("list_contains(tags, 4)", "site IS NOT NULL");
     for row in rows.iter().step_by(5_000) {
-        assert_eq!(standing(&smooth, row, few), Standing::Starved);
-        assert_eq!(standing(&noisy, row, few), Standing::MaybeOdd);
-        assert_eq!(standing(&smooth, row, most), Standing::Ordinary);
-        assert_eq!(standing(&smooth, &near(rng, row, 2.0), few), Standing::MaybeOdd);
+        assert_eq!(standing(row, few), Standing::Starved);
+        assert_eq!(standing(row, most), Standing::Ordinary);
+        assert_eq!(standing(&near(rng, row, 2.0), few), Standing::MaybeOdd);
     }
 }
 

@@ -13,9 +13,9 @@ const CENTROID_ROUNDING: f64 = 0.007;
 const WEAK_SHARE: f64 = 2.0 / 3.0;
 /// The same for a query that may be odd. Rows that are odd in its way can lie in any cell.
 const WEAK_SHARE_OF_ODD: f64 = 0.5;
-/// The same if only one row of a group counts. The neighbours of a good row then fill no other
-/// places, so every cell that is missed costs a hit.
-const WEAK_SHARE_OF_GROUPS: f64 = 1.0 / 3.0;
+/// The same if each hit stands alone, since only one row of a group counts or rows have no near-duplicates.
+/// The neighbours of a good row then fill no other places, so every cell that is missed costs a hit.
+const WEAK_SHARE_OF_LONE: f64 = 1.0 / 3.0;
 
 /// How a query stands to the table's rows, whether or not they match. Only the directory can tell.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,14 +82,14 @@ impl Spread {
     }
 
     /// Whether best rows whose last has the key `cut` are weak.
-    pub fn is_weak(self, metric: Metric, cut: f64, has_groups: bool, standing: Standing) -> bool {
+    pub fn is_weak(self, metric: Metric, cut: f64, are_lone: bool, standing: Standing) -> bool {
         let squared_distance = match metric {
             Metric::L2 | Metric::Cosine => cut * cut.abs(),
             // Only the query's direction matters, so it is taken to be as long as a row.
             Metric::Dot => 2.0 * (self.squared_length + self.squared_length.sqrt() * cut),
         };
         let share = match standing {
-            _ if has_groups => WEAK_SHARE_OF_GROUPS,
+            _ if are_lone => WEAK_SHARE_OF_LONE,
             Standing::MaybeOdd => WEAK_SHARE_OF_ODD,
             Standing::Ordinary => WEAK_SHARE,
             Standing::Starved => return false,

@@ -59,7 +59,7 @@ impl Effort {
     }
 
     /// Whether most of the rows have entries, which spare a closer look from scanning them.
-    pub fn has_entries(self) -> bool {
+    pub(super) fn has_entries(self) -> bool {
         self.entry_bytes < self.scan_bytes / 2
     }
 

@@ -326,7 +326,8 @@ impl Search {
         let unaided = self.candidates.iter().map(|row| row.estimate.unaided);
         let cut = self.request.keys()(unaided.fold(self.request.ceiling, f64::max));
         let has_groups = self.candidates.iter().any(|row| row.group.is_some());
-        self.ranking.spread.is_weak(self.request.metric, cut, has_groups, self.ranking.standing)
+        let Ranking { spread, effort, standing, .. } = self.ranking;
+        spread.is_weak(self.request.metric, cut, has_groups || !effort.has_entries(), standing)
     }
 
     fn unrefined_glance(&self) -> Option<&Glance> {
