@@ -15,7 +15,7 @@ order is now walked along its shortest tree, smaller branches first. A few odd r
 
 | Frames, strength | Before | Before, with no budget | With the walk | With the walk, and no closer look |
 |---|---|---|---|---|
-| 1, 0.25 | 0.770 | S1 | 0.990 / 514 | 0.747 / 558 |
+| 1, 0.25 | 0.770 / 304 | 0.997 / 689 | 0.990 / 514 | 0.747 / 558 |
 | 1, 0.45 | 0.870 / 432 | 0.997 / 693 | 0.983 / 312 | 0.813 / 504 |
 | 6, 0.25 | 0.663 / 173 | 1.000 / 451 | 0.977 / 182 | 0.667 / 299 |
 | 6, 0.45 | 0.603 / 11 | 0.997 / 106 | 0.997 / 52 | 0.623 / 15 |
@@ -47,7 +47,7 @@ Ranking 1,024 cells in it in place of 4,096 scanned fewer cells, but took more r
 
 ## Odd queries
 
-A run of all of `bench/recall.py` missed in three shapes, with or without the walk. In each, the example's own scene or topic gave hits that were just good enough to pass for strong.
+A run of 25 cases of `bench/recall.py` missed in four shapes. Three were also built without the walk, and missed alike. In each, the example's own scene or topic gave hits that were just good enough to pass for strong.
 
 | Shape and kind, 80 to 150 queries | Weak from 2/3 of the squared distance between rows | From 1/2 | 2/3, and a third of the allowed misses |
 |---|---|---|---|
@@ -59,7 +59,30 @@ A run of all of `bench/recall.py` missed in three shapes, with or without the wa
 Wider margins for the signs changed nothing. So the bar is now 1/2, unless the directory shows that the query is ordinary.
 
 The first test of that was the directory's own test for outliers: the distance from its group that 3% of the entries exceed. It failed on `clutter` in small segments, where so many
-cells are odd that an odd example looked ordinary. With a filter it then counted as starved, and fell from 0.98 to 0.85. Now the nearest group's centre must itself be a strong hit. ODD
+cells are odd that an odd example looked ordinary. With a filter it then counted as starved, and fell from 0.98 to 0.85. Now the nearest group's centre must itself be a strong hit. That gave 0.982 or more.
+
+In small segments, `documents` of one model still had 0.949. Where rows form no stretches the bar is therefore 1/3, as for `distinct_by`. That gave 0.988 or more for the three kinds of
+`documents` that had missed, and took "a row with a concept" in `concepts:dot:shuffled` from 0.918 to 1.000.
+
+## No budget without stretches
+
+The reference table in shuffled order has too few frames of an episode in a segment for the walk, from 9M rows of 256 dimensions in 18 segments on. These are 60 of its prompts.
+
+| Change | Recall | CPU ms |
+|---|---|---|
+| None: the look is over its budget | 0.732 | 150 |
+| Wider margins for the signs, or for both layers | 0.733 | 148 to 156 |
+| A third of the allowed misses | 0.770 | 162 |
+| No budget | 0.993 | 199 |
+
+No stopping rule helps, and the search is dear on such rows even without the look. So a far query among rows without stretches now takes it at any size, and fails at its deadline if it must.
+A query that is weak only by the bar of 1/3 keeps the budget, or nearly every search of a large table of texts would read all of it.
+
+## Interleaved streams
+
+At 4M rows, a query of the mix took 16.3 CPU ms on 6,667 streams and 8.7 on episodes in order. Sent a second time, with their pages cached, the same queries took 7.6 and 7.2. Half of the
+difference in the profile was unpacking and keeping pages, since an episode's frames lie in many: a query read 374 KB from the store in place of 144. The search itself took 1.4 times
+the samples and the directory 1.9 times. The indexer had cut the table into 12 segments, each with about 50 frames of a stream, so there were 2.1 times as many cells. Segments of 2M rows have 1.17 times as many.
 
 ## One pass that far queries share
 
@@ -70,8 +93,8 @@ cells are odd that an odd example looked ordinary. With a filter it then counted
 | CPU ms for each, in three runs | 253 to 521 | 180 to 311 | 110 to 213 | 82 to 140 | 63 to 72 |
 
 At 800 queries a second, 40 are prompts. A pass every 50 ms would serve two of them, and add at least 9 CPU ms to the mean of the mix, whose whole target is 10. It would also hold 3.5 GB more in memory.
-At 10M rows the look gained prompts 0.014 and 0.016 of recall, and they keep the promise without it. So the pass lost. The price is in the last column of the first table: beyond the budget,
-faint events in rows of no order are missed, and texts on rare topics reach only 0.89 to 0.95.
+At 10M rows the look gained prompts 0.014 and 0.016 of recall, and they keep the promise without it. So the pass lost. Rows without stretches cannot do without a pass, and each
+far query takes its own there. Beyond the budget, texts on rare topics still reach only 0.89 to 0.95.
 
 ## Not built
 

@@ -58,9 +58,9 @@ impl Effort {
         Self { cells, scan_bytes, entry_bytes }
     }
 
-    /// Whether most of the rows have entries, which spare a closer look from scanning them.
+    /// Whether nearly all rows have entries, which spare a closer look from scanning them.
     pub(super) fn has_entries(self) -> bool {
-        self.entry_bytes < self.scan_bytes / 2
+        self.entry_bytes < self.scan_bytes / 4
     }
 
     /// That of a `share` of the matches.

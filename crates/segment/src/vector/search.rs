@@ -9,7 +9,7 @@
 //! Cells are ranked by their centroids, in the directory or in their segments, whichever costs less.
 //! If the best rows turn out to be weak, and not just for lack of matches, the search takes a closer
 //! look where that is affordable: the cells are ranked again by their entries, and segments that have
-//! none are scanned whole.
+//! none are scanned whole. A far query among rows without entries takes it at any size.
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -39,12 +39,19 @@ pub(super) struct Budget {
     pub quick: u64,
     /// Up to this, a search whose best rows are weak looks at all entries.
     pub weak: u64,
+    /// Whether a far query does so at any cost if the rows have no entries. Their odd rows then have
+    /// no cells of their own either, so nothing else finds those.
+    pub is_lifted_without_entries: bool,
     /// So many rows probably have enough holders that a glance saves more than its round costs.
     pub glanced_rows: u64,
 }
 
-const BUDGET: Budget =
-    Budget { quick: MILLISECOND as u64, weak: 64 * MILLISECOND as u64, glanced_rows: 200_000_000 };
+const BUDGET: Budget = Budget {
+    quick: MILLISECOND as u64,
+    weak: 64 * MILLISECOND as u64,
+    is_lifted_without_entries: true,
+    glanced_rows: 200_000_000,
+};
 
 /// The latest ranking of cells.
 #[derive(Default)]
@@ -256,7 +263,7 @@ impl Search {
         }
         let visits = if *by_directory { self.coverage.cost_in_segments() as u64 } else { 0 };
         let is_affordable = effort.entry_bytes + visits <= self.budget.weak;
-        if !by_entries && is_affordable && self.unrefined_glance().is_none() && self.is_weak() {
+        if !by_entries && self.unrefined_glance().is_none() && self.needs_look(is_affordable) {
             return Some(self.rank(GROWTH * first, true, false));
         }
         let rest = rest.iter().map(|(key, ..)| *key).collect_vec();
@@ -322,12 +329,19 @@ impl Search {
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 
-    fn is_weak(&self) -> bool {
+    fn needs_look(&self, is_affordable: bool) -> bool {
         let unaided = self.candidates.iter().map(|row| row.estimate.unaided);
         let cut = self.request.keys()(unaided.fold(self.request.ceiling, f64::max));
         let has_groups = self.candidates.iter().any(|row| row.group.is_some());
         let Ranking { spread, effort, standing, .. } = self.ranking;
-        spread.is_weak(self.request.metric, cut, has_groups || !effort.has_entries(), standing)
+        let is_weak =
+            |are_lone, standing| spread.is_weak(self.request.metric, cut, are_lone, standing);
+        if is_affordable {
+            return is_weak(has_groups || !effort.has_entries(), standing);
+        }
+        self.budget.is_lifted_without_entries
+            && !effort.has_entries()
+            && is_weak(false, standing.max(Standing::Ordinary))
     }
 
     fn unrefined_glance(&self) -> Option<&Glance> {

@@ -144,6 +144,13 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
         let recall: f64 =
             events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
         assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
+        let budget = Budget { is_lifted_without_entries: true, ..NO_BUDGET };
+        let lifted = |event| Ask { budget, ..ask(event) };
+        assert_eq!(
+            events.iter().map(|it| table.recall(it, &lifted(it), &matches)).sum::<f64>(),
+            recall,
+            "{metric}"
+        );
         let first_scan = (FIRST_CELLS + PROBES + PLAINEST) as u64;
         assert!(table.search(&ask(&rows[5]), &matches).cells <= first_scan, "{metric}");
     }
