@@ -1,12 +1,14 @@
 //! What one stripe looks for, and how far the entries that it has found go towards that.
 
 use crate::matching::{CellSearch, Matches};
-use crate::odds::{Odds, Tally};
+use crate::odds::{AGES, Odds, Tally};
 use crate::sieve::{Entry, Sieve};
 use crate::tree::Tree;
 
 /// The later half of the work may have found these shares: of the expected hits, and of the best cells.
 const LATE_SHARES: (f32, f32) = (0.06, 0.07);
+/// A query that has no near group gets this much of those, since its hits thin out more slowly.
+const ODD_LATE_SHARE: f32 = 0.25;
 /// Those best cells are one for so many that must be listed.
 const LISTED_A_WITNESS: f32 = 4.0;
 /// The shares of the expected hits that may lie behind the list, and behind its head.
@@ -26,6 +28,8 @@ const CODE_NOISE: f32 = 0.133;
 const LEAST_ROWS: f32 = 0.1;
 /// The hits that one cell is trusted with, and the same if only one row of a group counts.
 const MOST_HITS_A_CELL: (f32, f32) = (2.0, 0.75);
+/// The cells are tallied afresh once their usual radius has changed by this share.
+const RADIUS_DRIFT: f32 = 0.05;
 /// A stripe knows only its own cells, so it looks for its share of the hits and this much more.
 const STRIPE_MARGIN: f32 = 1.6;
 
@@ -43,7 +47,10 @@ pub struct Goal {
     /// The usual radius of the cells that were found, and their tally.
     pub radius: f32,
     tally: Option<Tally>,
-    /// How many were kept when they were last pruned.
+    /// Where among them the step before this one starts, and this one.
+    step_starts: [usize; AGES - 1],
+    /// How many the tally has, and how many were kept when they were last pruned.
+    counted: usize,
     kept: usize,
 }
 
@@ -66,6 +73,8 @@ impl Goal {
             noise: CODE_NOISE * tree.habits.usual_offset / tree.space.width() as f32,
             radius: 0.0,
             tally: None,
+            step_starts: [0; _],
+            counted: 0,
             kept: 0,
         }
     }
@@ -77,19 +86,30 @@ impl Goal {
 
     /// Tallies what the `sieve` has found, and moves its limit.
     pub fn count(&mut self, sieve: &mut Sieve) {
-        self.radius = usual_radius(&sieve.found);
-        let deviation = ((self.lean * self.radius).powi(2) + self.noise).sqrt();
-        let cells = sieve.found.iter().map(|entry| (entry.key, entry.step + 2 > sieve.step));
-        self.tally = self.odds.tally(cells, deviation);
+        let (found, [early, before]) = (&sieve.found, self.step_starts);
+        let radius = usual_radius(found);
+        let tally =
+            self.tally.take().filter(|_| (radius - self.radius).abs() <= RADIUS_DRIFT * radius);
+        self.tally = tally
+            .and_then(|it| self.odds.extended(it, keys(&found[self.counted..])))
+            .or_else(|| {
+                self.radius = radius;
+                let deviation = ((self.lean * radius).powi(2) + self.noise).sqrt();
+                self.odds.tally(
+                    [&found[..early], &found[early..before], &found[before..]].map(keys),
+                    deviation,
+                )
+            });
+        self.counted = found.len();
         let Some(tally) = self.tally.as_ref().filter(|_| sieve.found.len() > self.least_cells)
         else {
             return;
         };
         let last = tally.end_of_best(self.least_cells).unwrap_or_else(|| {
-            let mut keys: Vec<_> = sieve.found.iter().map(|entry| entry.key).collect();
+            let mut keys: Vec<_> = keys(found).collect();
             *keys.select_nth_unstable_by(self.least_cells - 1, f32::total_cmp).1
         });
-        sieve.limit = last.max(tally.end(LIST_LOSS));
+        sieve.limit = last.max(tally.end(LIST_LOSS / self.thinness));
     }
 
     /// Whether so much has been found since the last pruning that the limit should move.
@@ -97,23 +117,38 @@ impl Goal {
         sieve.found.len() > self.kept.max(self.least_cells) * 3 / 2
     }
 
-    /// Drops what lies beyond the limit.
-    pub fn prune(&mut self, Sieve { found, limit, .. }: &mut Sieve) {
-        // Which entries stay is too random to branch on.
-        self.kept = 0;
-        for index in 0..found.len() {
-            found[self.kept] = found[index];
-            self.kept += usize::from(found[index].key <= *limit);
-        }
-        found.truncate(self.kept);
+    /// Counts, and drops what then lies beyond the limit.
+    pub fn prune(&mut self, sieve: &mut Sieve) {
+        self.count(sieve);
+        let (found, limit, [early, before]) = (&mut sieve.found[..], sieve.limit, self.step_starts);
+        let mut kept = 0;
+        let [early, before, all] = [0..early, early..before, before..found.len()].map(|places| {
+            // Which entries stay is too random to branch on.
+            for place in places {
+                let entry = found[place];
+                found[kept] = entry;
+                kept += usize::from(entry.key <= limit);
+            }
+            kept
+        });
+        sieve.found.truncate(all);
+        (self.step_starts, self.counted, self.kept) = ([early, before], all, all);
+    }
+
+    /// Begins the next step. What the last one found must have been counted.
+    pub fn end_step(&mut self) {
+        self.step_starts = [self.step_starts[1], self.counted];
+        self.tally.iter_mut().for_each(Tally::end_step);
     }
 
     /// Whether enough has been found, and the last two steps have added almost nothing to it.
-    pub fn is_met(&self, sieve: &Sieve) -> bool {
+    pub fn is_met(&self, sieve: &Sieve, is_odd: bool) -> bool {
+        let share = if is_odd { ODD_LATE_SHARE } else { 1.0 };
         let witnesses = self.asked_cells as f32 / LISTED_A_WITNESS;
         sieve.found.len() >= self.least_cells
             && self.tally.as_ref().is_some_and(|tally| {
-                tally.late_hits() <= LATE_SHARES.0 && tally.late_among(witnesses) <= LATE_SHARES.1
+                tally.late_hits() <= share * LATE_SHARES.0
+                    && tally.late_among(witnesses) <= share * LATE_SHARES.1
             })
     }
 
@@ -126,6 +161,10 @@ impl Goal {
     pub fn head_end(&self) -> f32 {
         self.tally.as_ref().map_or(f32::MAX, |tally| tally.end(HEAD_LOSS / self.thinness))
     }
+}
+
+fn keys(found: &[Entry]) -> impl Iterator<Item = f32> + Clone {
+    found.iter().map(|entry| entry.key)
 }
 
 fn usual_radius(found: &[Entry]) -> f32 {

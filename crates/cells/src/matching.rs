@@ -54,6 +54,12 @@ impl Matches {
         Self { count: bits.as_ref().map_or(shard.entries(), |bits| bits.count), bits, row_share }
     }
 
+    #[inline]
+    pub(crate) fn contains(&self, entry: u32) -> bool {
+        let has_bit = |word: &u64| word >> (entry % 64) & 1 == 1;
+        self.words().is_none_or(|words| words.get(entry as usize / 64).is_some_and(has_bit))
+    }
+
     /// A bit for each, unless all entries may match. Words that it lacks at its end are zero.
     pub(crate) fn words(&self) -> Option<&[u64]> {
         self.bits.as_ref().map(|bits| &bits.words[..])

@@ -14,6 +14,8 @@ const REACH: usize = 6;
 const BINS: usize = 4 * REACH * FINENESS;
 /// Near rows move together, so a cell has no more chances than this many unrelated rows would.
 const INDEPENDENT_ROWS: f32 = 16.0;
+/// Cells were found early, in the step before this one, or in this one. The last two are *late*.
+pub const AGES: usize = 3;
 
 /// The hits to expect of a cell, by its distance from the cut.
 pub struct Odds {
@@ -25,8 +27,8 @@ pub struct Odds {
 pub struct Tally {
     origin: f32,
     bin_width: f32,
-    /// All of them, and those that came late. The last bin has the ones that are out of reach.
-    counts: [[u32; 2]; BINS + 1],
+    /// Those of each age. The last bin has the ones that are out of reach.
+    counts: [[u32; BINS + 1]; AGES],
     /// The hits that are expected of one cell of each bin.
     hits: [f32; BINS + 1],
     /// The key at which the last wanted hit is likely to lie.
@@ -44,39 +46,69 @@ impl Odds {
         }
     }
 
-    /// Counts `cells`, each a key and whether it came late, about which rows have this `deviation`.
-    /// There is no tally while they are too few to hold the wanted hits.
+    /// Counts the `keys` of cells of each age, about which rows have this `deviation`. There is no tally
+    /// while they are too few to hold the wanted hits.
     pub fn tally(
         &self,
-        cells: impl Iterator<Item = (f32, bool)> + Clone,
+        keys: [impl Iterator<Item = f32> + Clone; AGES],
         deviation: f32,
     ) -> Option<Tally> {
         let fewest = (self.wanted / self.hits[0]).ceil() as usize + 1;
-        let keys = cells.clone().map(|(key, _)| key);
-        let middle = keys.k_smallest_relaxed_by(fewest, f32::total_cmp).nth(fewest - 1)?;
+        let all = keys.clone().into_iter().flatten();
+        let middle = all.k_smallest_relaxed_by(fewest, f32::total_cmp).nth(fewest - 1)?;
         let bin_width = (deviation / FINENESS as f32).max(1e-6 * middle.abs()).max(1e-20);
-        let (origin, mut counts) = (middle - bin_width * (BINS / 2) as f32, [[0; 2]; BINS + 1]);
-        let per_width = bin_width.recip();
-        for (key, is_late) in cells {
-            let [all, late] = &mut counts[(((key - origin) * per_width) as usize).min(BINS)];
-            (*all, *late) = (*all + 1, *late + u32::from(is_late));
-        }
+        let (origin, counts) = (middle - bin_width * (BINS / 2) as f32, [[0; BINS + 1]; AGES]);
+        let mut tally = Tally { origin, bin_width, counts, hits: [0.0; BINS + 1], cut: middle };
+        keys.into_iter().enumerate().for_each(|(age, keys)| tally.count(age, keys));
+        self.weigh(&mut tally);
+        Some(tally)
+    }
+
+    /// Adds the `keys` of this step to a `tally`, unless they move its cut too far for its bins.
+    pub fn extended(&self, mut tally: Tally, keys: impl Iterator<Item = f32>) -> Option<Tally> {
+        tally.count(AGES - 1, keys);
+        (self.weigh(&mut tally) >= REACH * FINENESS).then_some(tally)
+    }
+
+    /// Finds the cut of a `tally` and the hits in its bins. Returns the cut's bin.
+    fn weigh(&self, tally: &mut Tally) -> usize {
         let hits_at = |cut: usize, bin: usize| {
             let distance = (bin + REACH * FINENESS).saturating_sub(cut);
             self.hits.get(distance).copied().filter(|_| bin < BINS).unwrap_or(0.0)
         };
-        let total =
-            |cut| (0..BINS).map(|bin| counts[bin][0] as f32 * hits_at(cut, bin)).sum::<f32>();
+        let counts: [f32; BINS] = std::array::from_fn(|bin| tally.cells(0, bin));
+        let total = |cut| (0..BINS).map(|bin| counts[bin] * hits_at(cut, bin)).sum::<f32>();
         let cuts: [usize; BINS] = std::array::from_fn(|cut| cut);
         let cut = cuts.partition_point(|cut| total(*cut) < self.wanted);
-        let hits = std::array::from_fn(|bin| hits_at(cut, bin));
-        Some(Tally { origin, bin_width, counts, hits, cut: origin + bin_width * cut as f32 })
+        tally.hits = std::array::from_fn(|bin| hits_at(cut, bin));
+        tally.cut = tally.origin + tally.bin_width * cut as f32;
+        cut
     }
 }
 
 impl Tally {
-    fn hits(&self, which: usize) -> impl DoubleEndedIterator<Item = f32> + ExactSizeIterator {
-        self.counts.iter().zip(&self.hits).map(move |(counts, hits)| counts[which] as f32 * hits)
+    fn count(&mut self, age: usize, keys: impl Iterator<Item = f32>) {
+        let (origin, per_width) = (self.origin, self.bin_width.recip());
+        keys.for_each(|key| {
+            self.counts[age][(((key - origin) * per_width) as u32 as usize).min(BINS)] += 1
+        });
+    }
+
+    /// Makes every cell a step older.
+    pub fn end_step(&mut self) {
+        let [early, before, last] = &mut self.counts;
+        early.iter_mut().zip(&*before).for_each(|(early, more)| *early += more);
+        *before = std::mem::replace(last, [0; BINS + 1]);
+    }
+
+    /// The cells in a `bin` that have this `age` or a later one.
+    fn cells(&self, age: usize, bin: usize) -> f32 {
+        self.counts[age..].iter().map(|counts| counts[bin]).sum::<u32>() as f32
+    }
+
+    /// Those cells' hits in each bin.
+    fn hits(&self, age: usize) -> impl DoubleEndedIterator<Item = f32> + ExactSizeIterator {
+        self.hits.iter().enumerate().map(move |(bin, hits)| self.cells(age, bin) * hits)
     }
 
     /// The share of the expected hits that lies in the late cells.
@@ -87,9 +119,9 @@ impl Tally {
     /// The share of the late ones among the best `count` cells, as far as those are within reach.
     pub fn late_among(&self, count: f32) -> f32 {
         let (mut left, mut found) = (count, 0.0);
-        for [all, late] in self.counts[..BINS].iter().filter(|counts| counts[0] > 0) {
-            found += *late as f32 * (left / *all as f32).clamp(0.0, 1.0);
-            left -= *all as f32;
+        for bin in (0..BINS).filter(|bin| self.cells(0, *bin) > 0.0) {
+            found += self.cells(1, bin) * (left / self.cells(0, bin)).clamp(0.0, 1.0);
+            left -= self.cells(0, bin);
         }
         found / count
     }
@@ -97,8 +129,8 @@ impl Tally {
     /// A key that the best `count` cells are within, if they are within reach.
     pub fn end_of_best(&self, count: usize) -> Option<f32> {
         let mut seen = 0;
-        let last = self.counts[..BINS].iter().position(|[all, _]| {
-            seen += *all as usize;
+        let last = (0..BINS).position(|bin| {
+            seen += self.cells(0, bin) as usize;
             seen >= count
         });
         // A rounding may have put a key into the bin before its own.
@@ -120,6 +152,29 @@ impl Tally {
 mod tests {
     use super::*;
 
+    fn aged(
+        keys: &[f32],
+        [early, before]: [usize; 2],
+    ) -> [impl Iterator<Item = f32> + Clone; AGES] {
+        [&keys[..early], &keys[early..before], &keys[before..]].map(|keys| keys.iter().copied())
+    }
+
+    #[test]
+    fn a_tally_that_is_extended_step_by_step_equals_one_of_all_keys() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        // The best keys come first, so both have the same bins.
+        let keys = (0..4_000).map(|at| if at < 20 { 0.0 } else { rng.f32() }).collect_vec();
+        let odds = Odds::new(10.0, 1.0, 2.0);
+        let mut tally = odds.tally(aged(&keys[..1_000], [0, 0]), 0.1).unwrap();
+        for step in keys[1_000..].chunks(1_000) {
+            tally.end_step();
+            tally = odds.extended(tally, step.iter().copied()).unwrap();
+        }
+        let whole = odds.tally(aged(&keys, [2_000, 3_000]), 0.1).unwrap();
+        assert_eq!((tally.counts, tally.hits, tally.cut), (whole.counts, whole.hits, whole.cut));
+        assert!(odds.extended(tally, [-5.0; 20].into_iter()).is_none());
+    }
+
     /// Cells whose keys lie on a bell curve, each with one row.
     #[test]
     fn the_cells_before_the_end_hold_as_many_hits_as_it_promises() {
@@ -128,7 +183,7 @@ mod tests {
         let (odds, mut missed) = (Odds::new(10.0, 1.0, 2.0), 0);
         for _ in 0..200 {
             let cells = (0..20_000).map(|_| bell()).collect_vec();
-            let tally = odds.tally(cells.iter().map(|key| (*key, false)), 0.4).unwrap();
+            let tally = odds.tally(aged(&cells, [500, 1_000]), 0.4).unwrap();
             let end = tally.end(0.05);
             assert!(cells.iter().filter(|key| **key < end).count() < 500);
             let rows = cells.iter().map(|key| (key + 0.4 * bell(), *key));
@@ -136,6 +191,6 @@ mod tests {
                 rows.k_smallest_by(10, |a, b| a.0.total_cmp(&b.0)).filter(|it| it.1 > end).count();
         }
         assert!((40..130).contains(&missed), "{missed}");
-        assert!(odds.tally([(0.0, false); 9].into_iter(), 0.4).is_none());
+        assert!(odds.tally(aged(&[0.0; 9], [0, 0]), 0.4).is_none());
     }
 }

@@ -5,13 +5,15 @@ use std::ops::Range;
 use lakepin_segment::vector::kernels::Rows;
 
 use crate::codes::{First, SECOND_WEIGHT, Second};
-use crate::lanes::{Ends, LANES, Lanes, Read, append, each};
+use crate::lanes::{Ends, LANES, Lanes, Read, Sixteen, append, each, fetch};
 use crate::probe::Terms;
 
 /// So many picks are worth scoring together, and stay in the processor's nearest cache.
 pub const LOT: usize = 2048;
+/// So many sixteens are read in one loop and scored in another, since short loops overlap better.
+const BLOCK: usize = 8;
 /// A code is asked of the memory so many sixteens before it is read.
-const AHEAD: usize = 8;
+const AHEAD: usize = 16;
 
 /// Codes to be scored, each with its parent's score.
 #[derive(Default)]
@@ -31,6 +33,11 @@ pub struct Scored {
 }
 
 impl Picks {
+    /// A lot ends with whole groups, so it is mostly somewhat longer.
+    pub fn with_room_for_a_lot() -> Self {
+        Self { codes: Vec::with_capacity(2 * LOT), parents: Vec::with_capacity(2 * LOT) }
+    }
+
     #[inline]
     pub fn push(&mut self, code: u32, parent: f32) {
         self.codes.push(code);
@@ -51,6 +58,21 @@ impl Picks {
             self.append(each(|lane| start + lane as u32), [parent; LANES], count);
             start += LANES as u32;
         }
+    }
+
+    /// Adds those of some `offers` that are wanted, which is too random to branch on. They are `most` at most.
+    #[inline]
+    pub fn extend_where(&mut self, offers: impl Iterator<Item = (u32, f32, bool)>, most: usize) {
+        let mut end = self.len();
+        self.codes.resize(end + most, 0);
+        self.parents.resize(end + most, 0.0);
+        let (codes, parents) = (&mut self.codes[..], &mut self.parents[..]);
+        for (code, parent, is_wanted) in offers {
+            (codes[end], parents[end]) = (code, parent);
+            end += usize::from(is_wanted);
+        }
+        self.codes.truncate(end);
+        self.parents.truncate(end);
     }
 
     /// Adds the code `start + bit` for each set bit of `word`.
@@ -80,24 +102,31 @@ impl Picks {
         (span as usize * codes.stride, (self.len() - count) * (codes.stride + 56) / 64)
     }
 
-    /// Takes them out 16 at a time, while later ones are brought in from `layers`. `visit` gets their
-    /// numbers, their parents' scores, and how many they are.
+    /// Takes them out 16 at a time. `visit` gets their numbers, their parents' scores, how many they are,
+    /// and what some `layers` hold of them. So many of those are `at_hand` in the processor's cache.
     #[inline(always)]
-    fn drain(
+    fn drain<const LAYERS: usize>(
         &mut self,
-        layers: &[Rows],
-        mut visit: impl FnMut(&[u32; LANES], &[f32; LANES], usize),
+        lanes: impl Lanes,
+        (layers, at_hand): ([Rows; LAYERS], usize),
+        mut visit: impl FnMut(&Sixteen, &[f32; LANES], usize, [&Read; LAYERS]),
     ) {
         let (Some(&code), Some(&parent)) = (self.codes.last(), self.parents.last()) else { return };
-        let all = self.len();
+        let (mut left, mut reads) = (self.len(), [[Read::default(); BLOCK]; LAYERS]);
         self.append([code; LANES], [parent; LANES], LANES - 1);
         let (picks, parents) = (self.codes.as_chunks().0, self.parents.as_chunks().0);
-        picks.iter().take(AHEAD).for_each(|some| fetch(layers, some));
-        for (index, (some, parents)) in picks.iter().zip(parents).enumerate() {
-            if let Some(later) = picks.get(index + AHEAD) {
-                fetch(layers, later);
+        for layer in &layers[at_hand..] {
+            picks.iter().take(AHEAD).for_each(|some| fetch(*layer, some));
+        }
+        for (block, (some, parents)) in picks.chunks(BLOCK).zip(parents.chunks(BLOCK)).enumerate() {
+            for layer in 0..LAYERS {
+                let later = picks.get(BLOCK * block + AHEAD..).filter(|_| layer >= at_hand);
+                lanes.read(layers[layer], some, later.unwrap_or_default(), &mut reads[layer]);
             }
-            visit(some, parents, LANES.min(all - LANES * index));
+            for (index, (some, parents)) in some.iter().zip(parents).enumerate() {
+                visit(some, parents, LANES.min(left), std::array::from_fn(|it| &reads[it][index]));
+                left = left.saturating_sub(LANES);
+            }
         }
         self.codes.clear();
         self.parents.clear();
@@ -113,15 +142,15 @@ impl Picks {
         mut visit: impl FnMut(Scored),
     ) {
         self.drain(
-            &[codes],
+            lanes,
+            ([codes], 0),
             #[inline(always)]
-            |&some, &parents, count| {
-                let Read { sums, ends } = lanes.read(codes, &some);
+            |&some, &parents, count, [Read { sums, ends }]| {
                 let score = |it| {
-                    let first = First::of_lane(&ends, it);
+                    let first = First::of_lane(ends, it);
                     terms.score(parents[it], first.bias, first.factor(), sums[it])
                 };
-                let radii = each(|lane| First::of_lane(&ends, lane).radius());
+                let radii = each(|lane| First::of_lane(ends, lane).radius());
                 visit(Scored { codes: some, parents, scores: each(score), radii, count });
             },
         );
@@ -138,10 +167,10 @@ impl Picks {
         mut visit: impl FnMut(Scored, &Ends),
     ) {
         self.drain(
-            &layers[at_hand..],
+            lanes,
+            (layers, at_hand),
             #[inline(always)]
-            |&codes, &parents, count| {
-                let (coarse, fine) = (lanes.read(layers[0], &codes), lanes.read(layers[1], &codes));
+            |&codes, &parents, count, [coarse, fine]| {
                 let score = |it| {
                     let Second { factor, bias, .. } = Second::of_lane(&fine.ends, it);
                     let sum = coarse.sums[it] + SECOND_WEIGHT * fine.sums[it];
@@ -158,37 +187,6 @@ impl Picks {
 #[inline(always)]
 pub fn first_lanes(count: usize) -> u16 {
     ((1u32 << count.min(LANES)) - 1) as u16
-}
-
-/// Starts to bring some codes into the processor's cache, line by line if they lie close together.
-#[inline(always)]
-fn fetch(layers: &[Rows], picks: &[u32; LANES]) {
-    for &Rows { bytes, stride } in layers {
-        let start = |pick: u32| bytes.as_ptr().wrapping_add(pick as usize * stride);
-        if picks[LANES - 1].wrapping_sub(picks[0]) < 2 * LANES as u32 {
-            let length = (picks[LANES - 1] - picks[0] + 1) as usize * stride;
-            (0..length + 63)
-                .step_by(64)
-                .for_each(|at| prefetch_line(start(picks[0]).wrapping_add(at)));
-            continue;
-        }
-        for &pick in picks {
-            prefetch_line(start(pick));
-            prefetch_line(start(pick).wrapping_add(stride - 1));
-        }
-        for offset in (64..stride).step_by(64) {
-            picks.iter().for_each(|pick| prefetch_line(start(*pick).wrapping_add(offset)));
-        }
-    }
-}
-
-#[inline(always)]
-pub fn prefetch_line<T>(_address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
-    }
 }
 
 #[cfg(test)]

@@ -15,9 +15,9 @@ const GROUP_LEAN: f32 = 3.0;
 const SAMPLED_GROUPS: usize = 1024;
 
 pub struct Ranking {
-    /// The query in the tree's space.
-    pub point: Vec<f32>,
     pub probe: Probe,
+    /// The score of each region.
+    pub regions: Vec<f32>,
     /// What a key of zero stands for, as segments measure keys.
     pub origin: f64,
     /// The deviation of the cosine between a row's residual and the way to the query.
@@ -45,10 +45,10 @@ impl Ranking {
             None => (tree.space.point(rotated), 0.0),
         };
         let (probe, regions) = tree.probe(&point);
-        let (lean, terms) = (lean(tree, point.clone(), &regions), probe.terms);
+        let (lean, terms) = (lean(tree, point, &regions), probe.terms);
         let room = tree.groups.of_stripe(stripe).len() + LANES;
         let [mut scores, mut hopes] = [(); 2].map(|()| Vec::with_capacity(room));
-        let (cosine, mut picks) = ((GROUP_LEAN * lean).min(1.0), Picks::default());
+        let (cosine, mut picks) = ((GROUP_LEAN * lean).min(1.0), Picks::with_room_for_a_lot());
         with_lanes!(&probe, |lanes| {
             for (region, score) in regions.iter().enumerate() {
                 picks.extend(tree.groups.of_region(stripe as usize, region), *score);
@@ -75,7 +75,18 @@ impl Ranking {
         let sample = sample.sorted_unstable_by(f32::total_cmp).collect();
         hopes.resize(hopes.len().next_multiple_of(LANES), f32::NAN);
         let (least_score, least_hope, reached) = (least(&scores), least(&hopes), f32::NEG_INFINITY);
-        Self { point, probe, origin, lean, scores, hopes, least_score, least_hope, sample, reached }
+        Self {
+            probe,
+            regions,
+            origin,
+            lean,
+            scores,
+            hopes,
+            least_score,
+            least_hope,
+            sample,
+            reached,
+        }
     }
 
     /// Hands out those of the best `share` of the groups that are left, in the order of their numbers.

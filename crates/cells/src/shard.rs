@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codes::{self, First, Second, code_bytes, end_of};
 use crate::labels::Labels;
+use crate::outliers::Outliers;
 use crate::sets::Stored;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub struct Shard {
     /// The first entry of each of its groups, and then the end.
     pub(crate) starts: Vec<u32>,
     layers: [Vec<u8>; 2],
-    pub(crate) outliers: Vec<u64>,
+    pub(crate) outliers: Outliers,
     /// The entries of each segment.
     by_segment: OnceLock<Vec<Vec<u32>>>,
 }
@@ -70,9 +71,10 @@ impl Shard {
             *end += size;
             Some(*end)
         });
-        let (starts, mut outliers) =
+        let (starts, mut outliers): (Vec<_>, _) =
             ([0].into_iter().chain(ends).collect(), vec![0; entries.div_ceil(64)]);
         Stored::parse(&header.outliers)?.0.add_to(&mut outliers);
+        let outliers = Outliers::new(&outliers, &starts, codes::layers(&layers, header.width)[0]);
         let shard =
             Self { id: object.id, header, starts, layers, outliers, by_segment: OnceLock::new() };
         let is_named = |entry| (shard.cell_of(entry).0 as usize) < shard.segments().len();

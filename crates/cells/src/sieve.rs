@@ -1,11 +1,13 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
 use lakepin_segment::vector::CellId;
+use lakepin_segment::vector::kernels::Rows;
 
 use crate::codes::Second;
-use crate::lanes::{Lanes, each, with_lanes};
+use crate::lanes::{Lanes, each, prefetch_line, with_lanes};
 use crate::meter::{Meter, Stage};
-use crate::picks::{LOT, Picks, Scored, first_lanes, prefetch_line};
+use crate::outliers::Outliers;
+use crate::picks::{LOT, Picks, Scored, first_lanes};
 use crate::probe::{Probe, ones};
 use crate::stripe::Member;
 
@@ -22,8 +24,6 @@ pub struct Entry {
     pub plain: f32,
     pub radius: f32,
     pub cell: CellId,
-    /// The step that found it.
-    pub step: u32,
 }
 
 pub struct Sieve {
@@ -31,7 +31,6 @@ pub struct Sieve {
     pub cosine: f32,
     /// No entry with a greater key is kept.
     pub limit: f32,
-    pub step: u32,
     pub scanned: usize,
     pub found: Vec<Entry>,
     /// The entries that wait for their first layers to be scored.
@@ -125,8 +124,9 @@ fn word_at(bitmap: &[u8], byte: usize) -> u64 {
 
 impl Sieve {
     pub fn new(cosine: f32) -> Self {
-        let (found, picks, survivors, pieces) = Default::default();
-        Self { cosine, limit: f32::MAX, step: 0, scanned: 0, found, picks, survivors, pieces }
+        let (found, pieces) = (Vec::with_capacity(2 * LOT), Vec::new());
+        let [picks, survivors] = [(); 2].map(|()| Picks::with_room_for_a_lot());
+        Self { cosine, limit: f32::MAX, scanned: 0, found, picks, survivors, pieces }
     }
 
     /// Picks the entries of the `chosen` groups, or those of them whose bits are set in `words`, until
@@ -158,10 +158,10 @@ impl Sieve {
         chosen
     }
 
-    /// Scores the first layers of the picks, which are entries of `member`.
-    pub fn first_layers(&mut self, probe: &Probe, member: &Member, meter: &mut dyn Meter) {
+    /// Scores the first layers of the picks, which are `codes`.
+    pub fn first_layers(&mut self, probe: &Probe, codes: Rows, meter: &mut dyn Meter) {
         let Self { picks, survivors, cosine, .. } = self;
-        let (codes, terms, cosine) = (member.shard.layers()[0], probe.terms, *cosine);
+        let (terms, cosine) = (probe.terms, *cosine);
         meter.lap(Stage::Picking, &|| (0, 0));
         meter.lap(Stage::First, &|| picks.lines(codes));
         let bound = terms.hope_at(self.limit);
@@ -185,6 +185,20 @@ impl Sieve {
         meter.lap(Stage::First, &|| (0, 0));
     }
 
+    /// The same for picks that are numbers of `outliers`.
+    pub fn outliers_first_layers(
+        &mut self,
+        probe: &Probe,
+        outliers: &Outliers,
+        meter: &mut dyn Meter,
+    ) {
+        let earlier = self.survivors.len();
+        self.first_layers(probe, outliers.codes(), meter);
+        for code in &mut self.survivors.codes[earlier..] {
+            *code = outliers.places[*code as usize].0;
+        }
+    }
+
     /// How many entries wait for their second layers.
     pub fn waiting(&self) -> usize {
         self.survivors.len()
@@ -192,7 +206,7 @@ impl Sieve {
 
     /// Scores those by both layers.
     pub fn second_layers(&mut self, probe: &Probe, member: &Member, meter: &mut dyn Meter) {
-        let Self { survivors, found, cosine, limit, step, .. } = self;
+        let Self { survivors, found, cosine, limit, .. } = self;
         let (layers, terms, all) = (member.shard.layers(), probe.terms, survivors.len());
         with_lanes!(probe, |lanes| survivors.score_both(
             lanes,
@@ -207,7 +221,7 @@ impl Sieve {
                     let Some(segment) = member.indexes[segment as usize] else { continue };
                     let (key, plain, radius, cell) =
                         (keys[it], plains[it], radii[it], CellId { segment, cell });
-                    found.push(Entry { key, plain, radius, cell, step: *step });
+                    found.push(Entry { key, plain, radius, cell });
                 }
             },
         ));

@@ -5,7 +5,7 @@ use lakepin_segment::vector::Listing;
 
 use crate::matching::{CellSearch, Matches};
 use crate::meter::{Meter, Stage};
-use crate::search;
+use crate::scan::Scan;
 use crate::shard::Shard;
 use crate::tree::Tree;
 
@@ -60,7 +60,7 @@ impl Stripe<'_> {
         meter: &mut dyn Meter,
     ) -> Result<Listing> {
         self.check(search)?;
-        Ok(search::list(self, search, matches, meter))
+        Ok(Scan::new(self, search, matches, meter).list())
     }
 
     /// Where a `member`'s groups start among its own.

@@ -206,15 +206,22 @@ impl Groups {
     /// The group that is nearest to `point`, nearly always, after its squared distance. Half of all
     /// points are within the `usual` one.
     pub fn nearest(&self, point: &[f32], usual: f32) -> (f32, u32) {
-        let ((probe, distances), mut picks) = (self.regions.distances(point), Picks::default());
-        let mut regions = distances.into_iter().enumerate().collect_vec();
+        let (probe, distances) = self.regions.distances(point);
+        self.near(&probe, &distances, MISFIT * usual)
+    }
+
+    /// A group that is near a `probe` for distances, given the regions' `distances`. The search for a nearer
+    /// one ends early once its squared distance is below `enough`.
+    pub fn near(&self, probe: &Probe, distances: &[f32], enough: f32) -> (f32, u32) {
+        let (mut regions, mut picks) =
+            (distances.iter().copied().enumerate().collect_vec(), Picks::default());
         let (mut best, mut probed) = ((f32::INFINITY, 0), 0);
         for end in PROBED_REGIONS.map(|count| count.min(regions.len())) {
-            if end == probed || best.0 < MISFIT * usual {
+            if end == probed || best.0 < enough {
                 break;
             }
             regions[probed..].select_nth_unstable_by(end - probed - 1, |a, b| a.1.total_cmp(&b.1));
-            with_lanes!(&probe, |lanes| {
+            with_lanes!(probe, |lanes| {
                 for &(region, distance) in &regions[probed..end] {
                     for stripe in 0..self.stripes() {
                         picks.extend(self.of_region(stripe, region), distance);
@@ -315,6 +322,15 @@ impl Tree {
     /// Into how many stripes its groups are divided.
     pub fn stripes(&self) -> u32 {
         self.stripes
+    }
+
+    /// Has its stripes searched as those of a table that is so many `times` as large, so that a benchmark
+    /// need not build them all. Most queries' nearest groups are then missing, so none counts as odd.
+    pub fn into_sample(mut self, times: u32) -> Self {
+        if times > 1 {
+            (self.stripes, self.habits.outlying_offset) = (self.stripes * times, f32::INFINITY);
+        }
+        self
     }
 
     /// The groups of the shard of this `number`, in a level that cuts each stripe into so many `parts`.

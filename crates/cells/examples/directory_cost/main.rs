@@ -53,9 +53,9 @@ struct Options {
     vectors: Vectors,
     #[arg(long, default_value_t = 2_000_000)]
     segment_rows: u64,
-    /// Queries are drawn for a table that is so many times as large, of which this one is a sample
+    /// Takes the stripes for some of those of a table that is so many times as large, and multiplies their costs
     #[arg(long, default_value_t = 1)]
-    times: u64,
+    times: u32,
     /// The queries of each kind
     #[arg(long, default_value_t = 200)]
     queries: u64,
@@ -108,7 +108,7 @@ impl Options {
         let kinds = Kind::value_variants().iter().filter(|kind| mix.share(world, **kind) > 0.0);
         let all = (0..self.queries).cartesian_product(kinds).map(|(number, kind)| {
             let mix = MixArgs { kinds: vec![*kind], query_seed: 1 + *kind as u64 };
-            mix.query(world, self.rows * self.times, number)
+            mix.query(world, self.rows * u64::from(self.times), number)
         });
         all.filter(|(_, query)| query.vector.is_some()).collect()
     }
@@ -190,7 +190,7 @@ fn main() {
     let disk = RwLock::new(objects.chain([(tree.0.id, tree.1)]).collect());
     let cache = Arc::new(UnboundedCache { disk, ..UnboundedCache::default() });
     let reads = || Reads::new(cache.clone());
-    let tree = Tree::open(&reads(), tree.0).unwrap();
+    let tree = Tree::open(&reads(), tree.0).unwrap().into_sample(options.times);
     let index_of: foldhash::HashMap<_, u32> = segments.iter().zip(0..).collect();
     let open = |(stripe, object, _): (u32, _, _)| (stripe, Shard::open(&reads(), object).unwrap());
     let shards: Vec<_> = shards.into_par_iter().map(open).collect();
@@ -209,8 +209,17 @@ fn main() {
                 .list_metered(&reads(), &search, &mut laps)
                 .unwrap()
         };
-        let listings = (0..tree.stripes()).map(list).collect_vec();
-        (*kind, Some(Outcome::of(laps, &listings, options.cells, &truth[number])))
+        let listings = (0..options.shape.stripes).map(list).collect_vec();
+        (
+            *kind,
+            Some(Outcome::of(
+                laps,
+                &listings,
+                options.cells,
+                &truth[number],
+                options.times as usize,
+            )),
+        )
     };
     let is_wanted = |number: &usize| {
         (options.kinds.is_empty() || options.kinds.contains(&queries[*number].0))

@@ -42,9 +42,10 @@ impl Laps {
     }
 
     /// The CPU's clock is too slow to read for each stage, so each gets its share of the wall's time.
-    fn stop(mut self) -> Self {
+    fn stop(mut self, times: f64) -> Self {
         let running = (cpu_ms() - self.cpu_ms) / (self.start.elapsed().as_secs_f64() * 1e3);
-        self.ms.iter_mut().for_each(|ms| *ms *= running);
+        self.ms.iter_mut().for_each(|ms| *ms *= running * times);
+        self.streamed.iter_mut().chain(&mut self.scattered).for_each(|lines| *lines *= times);
         Self { cpu_ms: self.ms.iter().sum(), ..self }
     }
 
@@ -74,20 +75,29 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// Merges the `listings` as a coordinator does that has asked for so many `cells`.
-    pub fn of(laps: Laps, listings: &[Listing], cells: usize, truth: &[CellId]) -> Self {
-        let laps = laps.stop();
+    /// Merges the `listings` as a coordinator does that has asked for so many `cells`. The whole table has
+    /// so many `times` their stripes.
+    pub fn of(
+        laps: Laps,
+        listings: &[Listing],
+        cells: usize,
+        truth: &[CellId],
+        times: usize,
+    ) -> Self {
+        let (laps, truth) = (laps.stop(times as f64), &truth[..truth.len().div_ceil(times)]);
         let last = |it: &Listing| it.cells.iter().map(|cell| cell.0).fold(f32::MIN, f32::max);
         let end = listings.iter().filter(|it| !it.is_complete).map(last).fold(f32::MAX, f32::min);
         let all = listings.iter().flat_map(|it| &it.cells).filter(|cell| cell.0 <= end);
         let list = all.sorted_by(|a, b| a.0.total_cmp(&b.0)).collect_vec();
         let head_end = listings.iter().map(|it| it.head_end).fold(f32::MAX, f32::min);
+        let head = list.partition_point(|cell| cell.0 <= head_end);
+        let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.1 == *hit)?);
         Self {
             laps,
-            entries: listings.iter().map(|it| it.scanned).sum(),
-            head: list.partition_point(|cell| cell.0 <= head_end).max(cells / 4).min(list.len()),
-            listed: list.len(),
-            places: truth.iter().map(|hit| list.iter().position(|cell| cell.1 == *hit)).collect(),
+            entries: listings.iter().map(|it| it.scanned * times as u64).sum(),
+            head: (times * head).max(cells / 4).min(times * list.len()),
+            listed: times * list.len(),
+            places: truth.iter().map(place).collect(),
         }
     }
 

@@ -5,8 +5,8 @@ use std::arch::x86_64::*;
 use bytemuck::{Pod, cast};
 use lakepin_segment::vector::kernels::Rows;
 
-use super::{LANES, Lanes, Read};
-use crate::probe::Probe;
+use super::{LANES, Lanes, Read, Sixteen, fetch};
+use crate::probe::{Pass, Probe};
 
 /// For each four values of a query, their sum under each of the 16 patterns of bits.
 pub struct Tables {
@@ -77,37 +77,9 @@ impl<'a> Wide<'a> {
 
 impl Lanes for Wide<'_> {
     #[inline(always)]
-    fn read(self, codes: Rows, picks: &[u32; LANES]) -> Read {
-        let words = self.tables[0].words.len();
-        let last = codes.bytes.len().checked_sub(codes.stride);
-        let last =
-            last.filter(|_| codes.stride >= 4 * words + 8 && words >= 2).expect("whole codes");
-        // SAFETY: see the type. Each start is at most that of the last code. Words come in pairs, so the
-        // 16 bytes from any fourth word on are within the code, and so are its last 16.
-        unsafe {
-            let starts = starts(picks, codes.stride, last);
-            let mut sums = [0.0; LANES];
-            for (pass, tables) in self.probe.passes.iter().zip(self.tables) {
-                let mut totals = [_mm512_set1_epi32(-tables.lift), _mm512_setzero_si512()];
-                let (quads, pair) = tables.words.as_chunks::<4>();
-                for (index, quad) in quads.iter().enumerate() {
-                    let words = transposed(codes.bytes.as_ptr().add(16 * index), &starts);
-                    for word in 0..4 {
-                        add_word(&mut totals, words[word], &quad[word]);
-                    }
-                }
-                if let [first, second] = pair {
-                    let words = transposed(codes.bytes.as_ptr().add(16 * quads.len()), &starts);
-                    add_word(&mut totals, words[0], first);
-                    add_word(&mut totals, words[1], second);
-                }
-                pass.add(cast(_mm512_add_epi32(totals[0], totals[1])), &mut sums);
-            }
-            Read {
-                sums,
-                ends: cast(transposed(codes.bytes.as_ptr().add(codes.stride - 16), &starts)),
-            }
-        }
+    fn read(self, codes: Rows, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
+        // SAFETY: see the type.
+        unsafe { read(self, codes, picks, later, reads) }
     }
 
     #[inline(always)]
@@ -149,27 +121,74 @@ impl Lanes for Wide<'_> {
     }
 }
 
-/// Where each of the `picks` starts, but not beyond `last`.
-#[inline]
-#[target_feature(enable = "avx512bw")]
-fn starts(picks: &[u32; LANES], stride: usize, last: usize) -> [usize; LANES] {
-    let (stride, last) = (_mm512_set1_epi64(stride as i64), _mm512_set1_epi64(last as i64));
-    let [low, high]: [__m256i; 2] = cast(*picks);
-    let low = _mm512_min_epu64(_mm512_mul_epu32(_mm512_cvtepu32_epi64(low), stride), last);
-    let high = _mm512_min_epu64(_mm512_mul_epu32(_mm512_cvtepu32_epi64(high), stride), last);
-    // Taking them out of the registers one by one would cost more than reading them from memory.
-    std::hint::black_box(cast([low, high]))
+#[inline(never)]
+#[target_feature(enable = "avx512bw,avx512vbmi,avx512vnni")]
+fn read(wide: Wide, codes: Rows, picks: &[Sixteen], mut later: &[Sixteen], reads: &mut [Read]) {
+    let greatest = picks.as_flattened().iter().copied().fold(0, u32::max);
+    let words = wide.tables[0].words.len();
+    assert!(words >= 2 && codes.get(greatest).len() >= 4 * words + 8);
+    reads.iter_mut().for_each(|read| read.sums = [0.0; LANES]);
+    for (pass, Tables { words, lift }) in wide.probe.passes.iter().zip(wide.tables) {
+        let (with_stride, work) =
+            (|stride| Rows { stride, ..codes }, (picks, std::mem::take(&mut later)));
+        // SAFETY: the assertion showed that every picked code is there, and has these words and two more.
+        unsafe {
+            // The commonest shapes are much faster where the compiler knows them.
+            match (words.len(), codes.stride) {
+                (8, 40) => add_pass(pass, (&words[..8], *lift), with_stride(40), work, reads),
+                (8, 48) => add_pass(pass, (&words[..8], *lift), with_stride(48), work, reads),
+                _ => add_pass(pass, (words, *lift), codes, work, reads),
+            }
+        }
+    }
 }
 
-/// The four words at each of 16 `starts` from `base`, one word of all of them to a register.
+/// # Safety
+/// The processor has the features of [`read`]. Each picked code has a word for each of the `tables`, which
+/// come in pairs, and then two more.
+#[inline(always)]
+unsafe fn add_pass(
+    pass: &Pass,
+    (tables, lift): (&[[__m512i; 2]], i32),
+    codes: Rows,
+    (picks, later): (&[Sixteen], &[Sixteen]),
+    reads: &mut [Read],
+) {
+    let (quads, pair) = tables.as_chunks::<4>();
+    for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
+        if let Some(later) = later.get(index) {
+            fetch(codes, later);
+        }
+        // SAFETY: the caller's promise.
+        unsafe {
+            let mut totals = [_mm512_set1_epi32(-lift), _mm512_setzero_si512()];
+            for (index, quad) in quads.iter().enumerate() {
+                let words = transposed(codes, picks, 16 * index);
+                for word in 0..4 {
+                    add_word(&mut totals, words[word], &quad[word]);
+                }
+            }
+            if let [first, second] = pair {
+                let words = transposed(codes, picks, 16 * quads.len());
+                add_word(&mut totals, words[0], first);
+                add_word(&mut totals, words[1], second);
+            }
+            read.ends = cast(transposed(codes, picks, codes.stride - 16));
+            pass.add(cast(_mm512_add_epi32(totals[0], totals[1])), &mut read.sums);
+        }
+    }
+}
+
+/// The four words at `offset` of each of 16 codes, one word of all of them to a register.
 ///
 /// # Safety
-/// There are 16 bytes at each.
+/// Each is there, and has 16 bytes from there on.
 #[inline]
 #[target_feature(enable = "avx512bw")]
-unsafe fn transposed(base: *const u8, starts: &[usize; LANES]) -> [__m512i; 4] {
+unsafe fn transposed(codes: Rows, picks: &Sixteen, offset: usize) -> [__m512i; 4] {
+    let start = |lane: usize| picks[lane] as usize * codes.stride + offset;
     // SAFETY: the caller's promise.
-    let words = |lane: usize| unsafe { _mm_loadu_si128(base.add(starts[lane]).cast()) };
+    let words = |lane| unsafe { _mm_loadu_si128(codes.bytes.as_ptr().add(start(lane)).cast()) };
     let row = |at: usize| {
         let row = _mm512_inserti32x4::<1>(_mm512_castsi128_si512(words(at)), words(4 + at));
         _mm512_inserti32x4::<3>(_mm512_inserti32x4::<2>(row, words(8 + at)), words(12 + at))

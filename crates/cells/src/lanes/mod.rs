@@ -14,7 +14,12 @@ use crate::probe::{Probe, ones};
 
 pub const LANES: usize = 16;
 
+/// The numbers of some codes.
+pub type Sixteen = [u32; LANES];
+
 /// What a probe makes of 16 codes.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
 pub struct Read {
     /// Each one's signs, weighted as a score needs them and added up.
     pub sums: [f32; LANES],
@@ -26,8 +31,8 @@ pub type Ends = [[u32; LANES]; 4];
 
 /// A probe on one kind of processor.
 pub trait Lanes: Copy {
-    /// Reads some of the `codes`, wherever they lie.
-    fn read(self, codes: Rows, picks: &[u32; LANES]) -> Read;
+    /// Reads the `picks` of some `codes`, wherever they lie, and asks the memory for as many `later` ones.
+    fn read(self, codes: Rows, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]);
 
     /// A bit for each of `values` that is at most `bound`.
     fn at_most(self, values: [f32; LANES], bound: f32) -> u16;
@@ -78,17 +83,20 @@ pub struct Plain<'a>(pub &'a Probe);
 
 impl Lanes for Plain<'_> {
     #[inline(always)]
-    fn read(self, codes: Rows, picks: &[u32; LANES]) -> Read {
-        let (mut read, mut sums) = (Read { sums: [0.0; LANES], ends: [[0; LANES]; 4] }, [0; LANES]);
-        for pass in &self.0.passes {
-            masked_sums(&pass.bytes, codes, picks, &mut sums);
-            pass.add(sums, &mut read.sums);
+    fn read(self, codes: Rows, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
+        let mut sums = [0; LANES];
+        for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
+            later.get(index).into_iter().for_each(|later| fetch(codes, later));
+            read.sums = [0.0; LANES];
+            for pass in &self.0.passes {
+                masked_sums(&pass.bytes, codes, picks, &mut sums);
+                pass.add(sums, &mut read.sums);
+            }
+            for (lane, pick) in picks.iter().enumerate() {
+                let end: [u32; 4] = crate::codes::end_of(codes.get(*pick));
+                read.ends.iter_mut().zip(end).for_each(|(words, word)| words[lane] = word);
+            }
         }
-        for (lane, pick) in picks.iter().enumerate() {
-            let end: [u32; 4] = crate::codes::end_of(codes.get(*pick));
-            read.ends.iter_mut().zip(end).for_each(|(words, word)| words[lane] = word);
-        }
-        read
     }
 
     #[inline(always)]
@@ -117,6 +125,34 @@ impl Lanes for Plain<'_> {
             (*place, *word) = (bit as u32, *word & (*word - 1));
         }
         places
+    }
+}
+
+/// Starts to bring some codes into the processor's cache, line by line if they follow one another.
+#[inline(always)]
+pub fn fetch(Rows { bytes, stride }: Rows, picks: &Sixteen) {
+    if picks[LANES - 1].wrapping_sub(picks[0]) == LANES as u32 - 1 {
+        let start = bytes.as_ptr().wrapping_add(picks[0] as usize * stride);
+        return (0..=LANES * stride / 64)
+            .for_each(|line| prefetch_line(start.wrapping_add(64 * line)));
+    }
+    for pick in picks {
+        let start = bytes.as_ptr().wrapping_add(*pick as usize * stride);
+        prefetch_line(start);
+        prefetch_line(start.wrapping_add(stride - 1));
+    }
+    for offset in (64..stride).step_by(64) {
+        let base = bytes.as_ptr().wrapping_add(offset);
+        picks.iter().for_each(|pick| prefetch_line(base.wrapping_add(*pick as usize * stride)));
+    }
+}
+
+#[inline(always)]
+pub fn prefetch_line<T>(_address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
     }
 }
 
@@ -167,7 +203,9 @@ mod tests {
 
     #[inline(always)]
     fn results(lanes: impl Lanes, codes: Rows, picks: [u32; LANES], word: u64) -> Vec<u32> {
-        let Read { sums, ends } = lanes.read(codes, &picks);
+        let mut reads = [Read { sums: [1.0; LANES], ends: [[2; LANES]; 4] }; 2];
+        lanes.read(codes, &[[0; LANES], picks], &[picks], &mut reads);
+        let Read { sums, ends } = reads[1];
         let mask = lanes.at_most(sums, sums[3]);
         let kept = lanes.kept(picks, mask).into_iter().take(mask.count_ones() as usize);
         let mut places = lanes.places(word);

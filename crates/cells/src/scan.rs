@@ -1,0 +1,137 @@
+//! The ways in which a search goes through a stripe's entries.
+
+use lakepin_segment::vector::hoped_cosine;
+
+use crate::goal::Goal;
+use crate::matching::{CellSearch, Matches};
+use crate::meter::{Meter, Stage};
+use crate::picks::LOT;
+use crate::probe::ones;
+use crate::ranking::Ranking;
+use crate::sieve::{Groups, Sieve};
+use crate::stripe::{Member, Stripe};
+
+/// So many second layers are worth scoring together.
+const LOT_OF_SECONDS: usize = 256;
+
+pub struct Scan<'a> {
+    pub stripe: &'a Stripe<'a>,
+    pub search: &'a CellSearch,
+    /// Those of each member.
+    pub matches: &'a [Matches],
+    pub meter: &'a mut dyn Meter,
+    pub ranking: Ranking,
+    pub sieve: Sieve,
+    pub goal: Goal,
+}
+
+impl<'a> Scan<'a> {
+    /// Ranks the groups.
+    pub fn new(
+        stripe: &'a Stripe,
+        search: &'a CellSearch,
+        matches: &'a [Matches],
+        meter: &'a mut dyn Meter,
+    ) -> Self {
+        let tree = stripe.tree;
+        let ranking = Ranking::new(tree, stripe.number, search.request.rotated());
+        let stride: usize = tree.groups.layers(false).iter().map(|layer| layer.stride).sum();
+        meter.lap(Stage::Groups, &|| (ranking.scores.len() * stride, 0));
+        let goal = Goal::new(tree, search, matches, ranking.lean);
+        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32);
+        Self { stripe, search, matches, meter, ranking, sieve, goal }
+    }
+
+    pub fn matching(&self) -> usize {
+        self.matches.iter().map(|matches| matches.count as usize).sum()
+    }
+
+    /// The members that have a match.
+    fn members(&self) -> impl Iterator<Item = (&'a Member<'a>, &'a Matches)> + use<'a> {
+        self.stripe.members.iter().zip(self.matches).filter(|it| it.1.count > 0)
+    }
+
+    /// Scans those of the best `share` of the groups that are left.
+    pub fn groups_up_to(&mut self, share: f32) {
+        let chosen = self.ranking.up_to(share);
+        for (member, matches) in self.members() {
+            let (first, starts) = (self.stripe.first_group(member), &member.shard.starts);
+            let from = &chosen[chosen.partition_point(|group| *group < first)..];
+            let mut own = &from[..from.partition_point(|it| it - first + 1 < starts.len() as u32)];
+            while !own.is_empty() {
+                let groups =
+                    Groups { starts, scores: &self.ranking.scores[first as usize..], first };
+                own = self.sieve.pick(&self.ranking.probe, groups, own, matches.words());
+                self.score(member, own.is_empty());
+            }
+        }
+    }
+
+    /// Scans all the groups that are left.
+    pub fn rest(&mut self) {
+        if self.matching() > self.ranking.scores.len() {
+            return self.groups_up_to(1.0);
+        }
+        // There are fewer matches to look up than groups.
+        for (member, matches) in self.members() {
+            let (first, starts) = (self.stripe.first_group(member) as usize, &member.shard.starts);
+            let (entries, mut group) = (member.shard.entries(), 0);
+            for place in 0..matches.words().map_or(entries.div_ceil(64) as usize, <[_]>::len) {
+                let own = ones(matches.words().map_or(u64::MAX, |words| words[place]));
+                for entry in own.map(|bit| (64 * place + bit) as u32).take_while(|it| *it < entries)
+                {
+                    while starts[group + 1] <= entry {
+                        group += 1;
+                    }
+                    if self.ranking.is_left(first + group) {
+                        self.sieve.picks.push(entry, self.ranking.scores[first + group]);
+                    }
+                }
+                if self.sieve.picks.len() >= LOT {
+                    self.score(member, false);
+                }
+            }
+            self.score(member, true);
+        }
+        self.ranking.end();
+    }
+
+    /// Scans the outliers of all the groups that are left.
+    pub fn outliers(&mut self) {
+        for (member, matches) in self.members() {
+            let (first, outliers) = (self.stripe.first_group(member), &member.shard.outliers);
+            for (start, some) in (0..).step_by(LOT).zip(outliers.places.chunks(LOT)) {
+                let Self { sieve, ranking, .. } = self;
+                sieve.picks.extend_where(
+                    (start..).zip(some).map(|(number, &(entry, group))| {
+                        let group = (first + group) as usize;
+                        let may_match = matches.contains(entry);
+                        (number, ranking.scores[group], may_match & ranking.is_left(group))
+                    }),
+                    some.len(),
+                );
+                sieve.outliers_first_layers(&ranking.probe, outliers, self.meter);
+                self.score(member, false);
+            }
+            self.score(member, true);
+        }
+    }
+
+    /// Scores the picked entries of a `member`. Unless they are its last, some may wait for more.
+    fn score(&mut self, member: &Member, are_last: bool) {
+        self.sieve.first_layers(&self.ranking.probe, member.shard.layers()[0], self.meter);
+        if are_last || self.sieve.waiting() >= LOT_OF_SECONDS {
+            self.sieve.second_layers(&self.ranking.probe, member, self.meter);
+        }
+        if self.goal.is_due(&self.sieve) {
+            self.goal.prune(&mut self.sieve);
+            self.meter.lap(Stage::Odds, &|| (0, 0));
+        }
+    }
+
+    /// Brings the goal up to date.
+    pub fn count(&mut self) {
+        self.goal.count(&mut self.sieve);
+        self.meter.lap(Stage::Odds, &|| (0, 0));
+    }
+}
