@@ -169,6 +169,8 @@ impl<R: Routes> Round<R> {
                 }
             }
             Verdict::NoStore | Verdict::Unreachable => view.router.note_absence(node, view.now),
+            // A quick refusal shows no queue, but other nodes should now take what this one is cold for.
+            Verdict::Full => view.router.note_delay(node, COLD, view.now),
             _ => {}
         }
         let may_not_decline = attempt.choice.insist && is_decline(&verdict);

@@ -97,6 +97,17 @@ fn where_all_are_cold_the_first_owner_reads_the_store() {
 }
 
 #[test]
+fn a_cold_owner_that_has_no_room_leaves_the_reads_to_the_other() {
+    let mut rig = Rig::new();
+    let first_is_full = |sent: &Sent| match sent {
+        (1, _, false) => Some(Verdict::Full),
+        _ => all_cold(sent),
+    };
+    assert_eq!(rig.run(LIGHT, first_is_full).1, [1]);
+    assert_eq!(rig.asked(LIGHT, first_is_full), [2]);
+}
+
+#[test]
 fn a_stalled_call_is_doubled_only_if_it_is_light_and_another_node_is_warm() {
     let stalls =
         |then: fn(&Sent) -> Option<Verdict>| move |sent: &Sent| then(sent).filter(|_| sent.0 != 1);

@@ -107,8 +107,9 @@ fn a_slower_network_fails_no_query_unless_it_is_taken_for_a_queue() {
 }
 
 #[test]
-fn few_nodes_read_a_segment_whose_whole_route_has_died() {
-    [7793, 9496, 9997].into_par_iter().for_each(|seed| {
+fn schedules_that_once_failed_pass() {
+    // Whole routes die in the first three, nodes are cut off in the next, and a cold one is full in the last.
+    [7793, 9496, 9997, 549, 3611].into_par_iter().for_each(|seed| {
         assert_eq!(run(&Schedule::new(seed)).violations(), [""; 0], "seed {seed}");
     });
 }
