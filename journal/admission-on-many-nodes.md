@@ -20,7 +20,7 @@ a host that takes a quarter of the time in stops of some 15 ms, and chores of so
 | All three | 44% and 45% | 1,916 and 1,910 | 0 | 470 and 490 |
 | 2,000 q/s and no trouble | 16 and 17% | 1,188 and 1,245 | 4.7 and 3.9% | 649 and 653 |
 
-Each cell has two seeds. The right half is from before the last three changes below. So the guess that one slow node throttles all was wrong: routing
+Each cell has two seeds. The right half is from before the changes in the last four rows below. So the guess that one slow node throttles all was wrong: routing
 avoids a node that stays slow. It cannot avoid stalls that come and go, and those did the harm.
 
 ## What to steer by
@@ -52,6 +52,7 @@ Facets are now always heavy. They had been learnt as light whenever no piece too
 | Growth by the square of the room under the target | Bulk work overshot, and light queries were refused. The fourth power cured that, but alone it failed 4 queries on a slow network at 80% load, so growth is also at least the mirror of the cut |
 | Bulk work falls to its floor when the light lane is congested | It got 0.76 of 1.2 spare cores. Halving got 0.87, with 116 light refusals. Steering by the light lane's queue got 1.12, with none |
 | A resting window of 32 queries a core, whatever they cost | In 10 of 600 schedules a node held 2,000 to 3,800 calls after a sudden overload. Bounded by 250 ms of measured CPU time a core, those held 100 to 640 |
+| A floor of two queries | On a machine with five times as many busy threads as cores, three nodes answered 29 q/s. The floor is now 25 ms of measured CPU time a core, which cannot itself cause a queue of 25 ms |
 
 ## The tail
 

@@ -105,6 +105,20 @@ fn bulk_takes_what_is_left_and_is_not_refused() {
 }
 
 #[test]
+fn a_queue_that_never_goes_leaves_a_window_too_small_to_have_caused_it() {
+    let (mut gate, mut bill) = (Gate::new(CORES as usize), Bill::default());
+    let [queued, worked, took] = [100, 10, 200].map(Duration::from_millis);
+    bill.add_call(Timing { queued, worked, ..Timing::default() });
+    (bill.took, bill.is_answered) = (took, true);
+    for id in 0..100 {
+        gate.arrive(id, Priority::default()).unwrap();
+        assert_eq!(gate.admit(), Some(id));
+        gate.leave(id, &bill);
+    }
+    assert_eq!(gate.occupancy(Lane::Light).window, 10);
+}
+
+#[test]
 fn a_line_that_does_not_move_is_bounded_and_empties_when_its_queries_leave() {
     let mut gate = Gate::new(1);
     let priority = |client| Priority { client: ClientId(client), lane: Lane::Bulk };

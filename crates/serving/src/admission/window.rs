@@ -14,7 +14,7 @@ const TARGET_QUEUE: Duration = Duration::from_millis(25);
 /// At rest, the window holds this much CPU time for each core. With more, the queues of a sudden
 /// overload would make busy nodes look silent to their peers.
 const RESTING_WORK: Duration = Duration::from_millis(250);
-/// Queues that other programs cause do not go away, however little is admitted.
+/// This many queries may always run, whatever they cost.
 const SMALLEST: f64 = 2.0;
 /// The cores count as full from this share of the target.
 const CONGESTED: f64 = 0.5;
@@ -70,14 +70,18 @@ impl Window {
             // Room that is not in use holds nothing back.
             let used =
                 if self.fullness > 1.0 { self.size.min(running as f64 + 1.0) } else { self.size };
-            self.size = SMALLEST.max(used * (1.0 - off_target * weight));
+            self.size = used * (1.0 - off_target * weight);
         } else if bill.is_answered {
             // A slow store needs many more at once, however long each takes.
             let idleness = (1.0 - fullness.max(self.fullness).min(1.0)).powi(4);
             self.size *= 1.0 + weight * off_target.max(idleness);
         }
-        let resting = self.cores * RESTING_WORK.div_duration_f64(self.cost());
-        self.size = self.size.min(resting.min(self.most_at_rest).max(2.0 * running as f64));
+        let resting =
+            self.most_at_rest.min(self.cores * RESTING_WORK.div_duration_f64(self.cost()));
+        // So few cannot make a queue as long as the target. One that other programs cause would not
+        // go away, however little was admitted.
+        let harmless = resting * TARGET_QUEUE.div_duration_f64(RESTING_WORK);
+        self.size = self.size.min(resting.max(2.0 * running as f64)).max(harmless).max(SMALLEST);
     }
 
     /// The lane is empty, so no query would tell that the queues have gone.
