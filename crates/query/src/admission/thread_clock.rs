@@ -1,6 +1,8 @@
 //! What the operating system says of the running thread.
 
 use std::cell::Cell;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -10,6 +12,8 @@ const NOTABLE_PAUSE: Duration = Duration::from_millis(1);
 
 thread_local! {
     static LAST_WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// Opening it takes many times as long as reading it.
+    static COUNTS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
 }
 
 /// How long the thread has run.
@@ -25,7 +29,9 @@ pub fn queued_in(pause: Duration) -> Duration {
 }
 
 fn waited_for_cores() -> Option<Duration> {
-    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut line = [0; 64];
+    let len = COUNTS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
+    let counts = str::from_utf8(&line[..len]).ok()?;
     let [_, waited_ns, turns] = counts.split_whitespace().collect::<Vec<_>>()[..] else {
         return None;
     };
