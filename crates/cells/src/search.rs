@@ -80,8 +80,12 @@ impl Scan<'_> {
     }
 
     fn has_weak_hits(&self) -> bool {
-        let unhoped = self.goal.cut().map(|cut| cut + self.sieve.cosine * self.goal.radius);
-        unhoped.is_none_or(|cut| self.is_weak(cut, self.search.is_distinct))
+        self.unhoped_cut().is_none_or(|cut| self.is_weak(cut, self.search.is_distinct))
+    }
+
+    /// The key of the row that is likely to be the last hit.
+    fn unhoped_cut(&self) -> Option<f32> {
+        Some(self.goal.cut()? + self.sieve.cosine * self.goal.radius)
     }
 
     /// A query is ordinary if its nearest group would itself be a strong hit. Under dot, the groups'
@@ -108,6 +112,9 @@ impl Scan<'_> {
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
         let listing = Listing {
+            likely_cut: self
+                .unhoped_cut()
+                .map_or(f64::INFINITY, |cut| ranking.origin + f64::from(cut) * tree.space.unit),
             head_end: self.goal.head_end(),
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,

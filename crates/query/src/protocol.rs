@@ -203,7 +203,6 @@ impl Task {
             Self::Example { .. } => "example",
             Self::Prefetch { .. } => "prefetch",
             Self::Statistics { .. } => "statistics",
-            Self::Nearest { round, .. } if round.is_glance() => "glance",
             Self::Nearest { round: Round::Scan { .. } | Round::ScanAll, .. } => "scan",
             Self::Nearest { .. } | Self::First { .. } => "rank",
             Self::Within { .. } => "within",

@@ -1,7 +1,8 @@
-//! A first scan that reads only signs, and so tells which rows are worth their second layer.
+//! Which rows are worth their second layer, judged by the signs of a first scan.
 //!
-//! That layer lies on the disk. Without a cut, each holder would read it for its own best rows, of
-//! which nearly none is among the best of the table.
+//! That layer lies on the disk. Left alone, each holder would read it for its own best rows, of which
+//! nearly none is among the best of the table. So a scan has a *bar*, and refines no row whose floor
+//! lies above that. The first bar is a guess, and the best rows by their signs show a better one.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -11,8 +12,8 @@ use super::rounds::CellId;
 /// The best estimates are the lucky ones. So the last hit is taken to be worse than the last of them,
 /// by this share of the way from an estimate to its floor.
 const LUCK: f64 = 0.4;
-/// Unless it is worse by over this share, too few hits lie beyond the bar to be worth another round.
-const MOST_LUCK: f64 = 0.8;
+/// A bar may lie this share of that way below the last hit, since so few hits are beyond it.
+const SLACK: f64 = 0.4;
 
 /// What its signs say of a row.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -45,19 +46,23 @@ pub(super) fn keep_best(glimpses: &mut Vec<Glimpse>, limit: usize) -> f64 {
 pub(super) struct Glance {
     /// The cell of each of the best rows, in no order.
     pub cells: Vec<CellId>,
-    /// The likely score of the last hit. Rows whose floors lie above it are not refined.
+    /// The likely score of the last hit.
     pub bar: f64,
-    /// The bar stands unless the last hit is worse than this.
-    pub worst: f64,
+    slack: f64,
 }
 
 impl Glance {
     /// From each holder's best `glimpses`.
     pub fn of(mut glimpses: Vec<Glimpse>, limit: usize) -> Self {
         let last = keep_best(&mut glimpses, limit);
-        let with =
-            |luck: f64| glimpses.iter().map(|it| it.score + luck * it.margin).fold(last, f64::max);
+        let bar = glimpses.iter().map(|row| row.score + LUCK * row.margin).fold(last, f64::max);
+        let margin = glimpses.iter().map(|row| row.margin).reduce(f64::min).unwrap_or(0.0);
         let cells = glimpses.iter().map(|row| row.cell).collect();
-        Self { cells, bar: with(LUCK), worst: with(MOST_LUCK) }
+        Self { cells, bar, slack: SLACK * margin }
+    }
+
+    /// Whether `bar` is high enough, given that the last hit is no worse than `ceiling`.
+    pub fn lets_stand(&self, bar: f64, ceiling: f64) -> bool {
+        ceiling <= bar + self.slack
     }
 }

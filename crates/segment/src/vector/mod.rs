@@ -7,7 +7,8 @@
 //! Searching: one `search` decides for the whole table which cells are scanned, in `rounds`. In a
 //! round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
 //! a holder returns never depends on which other segments it has, so neither do the hits. The
-//! directory of cells ranks many segments at once, from their `summary`. `stopping` says when to end.
+//! directory of cells ranks many segments at once, from their `summary`. `stopping` says when to end,
+//! and a `glance` which rows are worth refining.
 
 mod builder;
 mod candidate;

@@ -59,18 +59,19 @@ pub enum Round {
     Scan {
         /// In ascending order.
         cells: Vec<CellId>,
-        /// Rows whose signs show them to score above this may be left out. Without one the scan is a
-        /// glance, which reads only signs and finds no candidates.
-        bar: Option<f64>,
+        /// Rows whose signs show them to score above this may be left out.
+        bar: f64,
+        /// Whether the best rows by their signs alone are wanted too, whatever the bar.
+        glances: bool,
     },
     /// The best rows of all cells.
     ScanAll,
 }
 
 impl Round {
-    /// Whether it is a scan of signs alone.
+    /// Whether it is a scan whose bar is only a guess, so that another may follow on its cells.
     pub fn is_glance(&self) -> bool {
-        matches!(self, Self::Scan { bar: None, .. })
+        matches!(self, Self::Scan { glances: true, .. })
     }
 
     /// Whether it takes about a millisecond on the segments of one node.
@@ -85,9 +86,9 @@ impl Round {
 
     /// The part of it that concerns `segments`.
     pub fn for_segments(&self, segments: &[u32]) -> Self {
-        let Self::Scan { cells, bar } = self else { return self.clone() };
+        let &Self::Scan { ref cells, bar, glances } = self else { return self.clone() };
         let own = segments.iter().sorted_unstable().flat_map(|&it| CellId::of_segment(cells, it));
-        Self::Scan { cells: own.copied().collect(), bar: *bar }
+        Self::Scan { cells: own.copied().collect(), bar, glances }
     }
 }
 

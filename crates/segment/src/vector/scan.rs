@@ -58,10 +58,11 @@ struct Scan<'a> {
     signs: Signs,
     contenders: Vec<Contender>,
     cuts: Cuts,
-    /// Rows whose floors lie above this are passed over. In a glance it is the last glimpse's score.
+    /// Rows whose floors lie above this are not refined.
     bar: f64,
-    /// Present in a glance.
-    glimpses: Option<Vec<Glimpse>>,
+    glimpses: Vec<Glimpse>,
+    /// No row whose signs score above this is glimpsed.
+    last_glimpse: f64,
     yields: Vec<Yield>,
     /// Once a block is missing, the scan only works out which further ones the wave should bring.
     is_cold: bool,
@@ -71,12 +72,13 @@ struct Scan<'a> {
     residual: Vec<f32>,
 }
 
-/// Scans `cells`, which are in ascending order, in one wave. Without a `bar` it is a glance.
+/// Scans `cells`, which are in ascending order, in one wave.
 pub(super) fn scan(
     reads: &Reads,
     query: &Query,
     cells: &[CellId],
-    bar: Option<f64>,
+    bar: f64,
+    glances: bool,
 ) -> Result<Found> {
     let mut scan = Scan {
         query,
@@ -84,8 +86,13 @@ pub(super) fn scan(
         signs: Signs::new(query.width),
         contenders: Vec::new(),
         cuts: query.cuts(std::iter::empty()),
-        bar: bar.unwrap_or(f64::INFINITY) / query.published(1.0),
-        glimpses: bar.is_none().then(Vec::new),
+        bar: bar / query.published(1.0),
+        glimpses: Vec::new(),
+        last_glimpse: if glances {
+            query.request.ceiling / query.published(1.0)
+        } else {
+            f64::NEG_INFINITY
+        },
         yields: Vec::with_capacity(cells.len()),
         is_cold: false,
         unread: Vec::new(),
@@ -93,8 +100,7 @@ pub(super) fn scan(
         residual: vec![0.0; query.width],
     };
     let visits = query.visits(cells);
-    let has_bar = bar.is_some_and(f64::is_finite);
-    let visits = if has_bar { visits.iter().collect() } else { best_first(&visits) };
+    let visits = best_first(&visits);
     let (mut done, mut rest) = (0, &visits[..]);
     while !rest.is_empty() {
         let enough = done + u64::from(FIRST_STEP_ROWS).max(done);
@@ -125,7 +131,7 @@ impl<'a> Scan<'a> {
         let (query, mut cells) = (self.query, Vec::with_capacity(visits.len()));
         for &visit in visits {
             let cut = self.loosest_cut(visit);
-            if visit.bound > cut {
+            if visit.bound > cut.max(self.last_glimpse) {
                 continue;
             }
             match visit.target.first_layer(self.reads, visit.cell) {
@@ -144,27 +150,23 @@ impl<'a> Scan<'a> {
                 rows_ahead += next.matches;
             }
             rows_ahead -= visit.matches;
-            let (cell, bar) = (visit.id(), cut.min(self.bar));
-            let [best, floor] = self.signs.scan(query, visit, layer, bar, |index, score, floor| {
-                let group = query.group_at(visit.target, visit.first_place() + index);
-                match &mut self.glimpses {
-                    Some(glimpses) if score <= bar => {
-                        let [score, margin] = [score, score - floor].map(|it| query.published(it));
-                        glimpses.push(Glimpse { cell, group, score, margin });
-                    }
-                    None if floor <= self.cuts.for_group(group).min(bar) => {
+            let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
+            let [best, floor] =
+                self.signs.scan(query, visit, layer, reach, |index, score, floor| {
+                    let group = query.group_at(visit.target, visit.first_place() + index);
+                    if floor <= self.cuts.for_group(group).min(self.bar) {
                         survivors.push(Survivor { floor, cell: at as u32, index, group });
                     }
-                    _ => {}
-                }
-            });
+                    if score <= self.last_glimpse {
+                        let [score, margin] = [score, score - floor].map(|it| query.published(it));
+                        self.glimpses.push(Glimpse { cell, group, score, margin });
+                    }
+                });
             let [best, floor, bound] = [best, floor, visit.bound].map(|it| query.published(it));
             self.yields.push(Yield { cell, best, floor, bound });
         }
-        if let Some(glimpses) = &mut self.glimpses {
-            self.bar = glance::keep_best(glimpses, query.request.limit) / query.published(1.0);
-            return Ok(());
-        }
+        let last = glance::keep_best(&mut self.glimpses, query.request.limit);
+        self.last_glimpse = self.last_glimpse.min(last / query.published(1.0));
         if !self.is_cold {
             match self.refine_survivors(&cells, &mut survivors) {
                 Err(Error::Pending) => {}
@@ -312,7 +314,7 @@ impl<'a> Scan<'a> {
             Candidate { cell, row, address, group, estimate, caution: WIDE }
         });
         let (candidates, scanned) = (candidates.collect(), self.yields.len() as u64);
-        let (yields, glimpses) = (self.yields, self.glimpses.unwrap_or_default());
+        let (yields, glimpses) = (self.yields, self.glimpses);
         Ok(Found { candidates, yields, glimpses, scanned, ..Found::default() })
     }
 }

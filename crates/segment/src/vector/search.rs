@@ -65,6 +65,8 @@ struct Ranking {
     wanted: usize,
     by_entries: bool,
     by_directory: bool,
+    /// The key at which the directory expects the last hit.
+    likely_cut: Option<f64>,
     standing: Standing,
     /// The segments that still have unscanned cells, unless the directory stood in for some.
     open: Option<Vec<u32>>,
@@ -87,9 +89,7 @@ pub struct Search {
     /// The cells that were handed out to be scanned, with their keys if the ranking has them.
     keys: HashMap<CellId, Option<f64>>,
     glance: Option<Glance>,
-    /// Whether a scan has followed the glance.
-    is_refined: bool,
-    /// That of the scans which are no glance.
+    /// That of the latest scan.
     bar: f64,
     yields: Vec<Yield>,
     scanned: u64,
@@ -122,7 +122,6 @@ impl Search {
             ranking: Ranking::default(),
             keys: HashMap::default(),
             glance: None,
-            is_refined: false,
             bar: f64::INFINITY,
             yields: Vec::new(),
             scanned: 0,
@@ -173,7 +172,7 @@ impl Search {
             Some(Round::Rank { cells, by_entries, .. }) => {
                 self.after_ranking(found, cells, by_entries)
             }
-            Some(Round::Scan { bar: None, .. }) => {
+            Some(Round::Scan { glances: true, .. }) => {
                 self.glance = Some(Glance::of(found.glimpses, self.request.limit));
                 self.after_scan()
             }
@@ -182,7 +181,7 @@ impl Search {
         };
         self.round = next.or_else(|| {
             let cells = Some(self.take_unrefined()).filter(|cells| !cells.is_empty())?;
-            Some(Round::Scan { cells, bar: Some(self.bar) })
+            Some(Round::Scan { cells, bar: self.bar, glances: false })
         });
         self.segments = match &self.round {
             Some(Round::Scan { cells, .. }) => {
@@ -212,6 +211,10 @@ impl Search {
             wanted,
             by_entries,
             by_directory,
+            likely_cut: listings
+                .iter()
+                .map(|it| it.likely_cut / listings.len() as f64)
+                .reduce(|a, b| a + b),
             standing: listings.iter().map(|listing| listing.standing).max().unwrap_or_default(),
             effort: open.effort,
             spread: listings.first().map_or_else(|| open.moments.spread(), |it| it.spread),
@@ -263,7 +266,7 @@ impl Search {
         }
         let visits = if *by_directory { self.coverage.cost_in_segments() as u64 } else { 0 };
         let is_affordable = effort.entry_bytes + visits <= self.budget.weak;
-        if !by_entries && self.unrefined_glance().is_none() && self.needs_look(is_affordable) {
+        if !by_entries && self.guessed_too_low().is_none() && self.needs_look(is_affordable) {
             return Some(self.rank(GROWTH * first, true, false));
         }
         let rest = rest.iter().map(|(key, ..)| *key).collect_vec();
@@ -286,17 +289,16 @@ impl Search {
         Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries }
     }
 
-    /// Scans the next `count` cells of the ranking. The first scan of a large table is only a glance.
+    /// Scans the next `count` cells of the ranking. The first scan of a large table has a guessed bar.
     fn scan(&mut self, count: usize) -> Round {
         let is_large = self.coverage.rows >= self.budget.glanced_rows;
-        let is_glance = is_large && self.keys.is_empty() && !self.request.exhaustive;
-        let mut cells = self.hand_out(count);
-        cells.sort_unstable();
-        if is_glance {
-            return Round::Scan { cells, bar: None };
+        let glances = is_large && self.keys.is_empty() && !self.request.exhaustive;
+        if glances {
+            let guess = self.ranking.likely_cut.map(|key| self.request.score_at(key));
+            self.bar = guess.unwrap_or(f64::NEG_INFINITY);
         }
-        let cells = cells.into_iter().merge(self.take_unrefined()).collect();
-        Round::Scan { cells, bar: Some(self.bar) }
+        let new = self.hand_out(count).into_iter().sorted_unstable();
+        Round::Scan { cells: new.merge(self.take_unrefined()).collect(), bar: self.bar, glances }
     }
 
     /// Raises the bar as far as the rows so far demand, and gives the scanned cells that are then due
@@ -304,11 +306,11 @@ impl Search {
     fn take_unrefined(&mut self) -> Vec<CellId> {
         let ceiling = self.request.ceiling;
         self.bar = match &self.glance {
-            Some(glance) if !self.is_refined => glance.bar,
-            Some(glance) if ceiling > glance.worst && self.bar < ceiling => f64::INFINITY,
-            _ => return Vec::new(),
+            Some(glance) if glance.lets_stand(self.bar, ceiling) => return Vec::new(),
+            Some(glance) if self.bar < glance.bar => glance.bar,
+            Some(_) => f64::INFINITY,
+            None => return Vec::new(),
         };
-        self.is_refined = true;
         let due = self.yields.extract_if(.., |it| it.floor <= self.bar.min(ceiling));
         due.map(|it| it.cell).sorted_unstable().collect()
     }
@@ -344,13 +346,15 @@ impl Search {
             && is_weak(false, standing.max(Standing::Ordinary))
     }
 
-    fn unrefined_glance(&self) -> Option<&Glance> {
-        self.glance.as_ref().filter(|_| !self.is_refined)
+    /// The glance, while it knows more of the best rows than the candidates do.
+    fn guessed_too_low(&self) -> Option<&Glance> {
+        let ceiling = self.request.ceiling;
+        self.glance.as_ref().filter(|it| self.bar < it.bar && !it.lets_stand(self.bar, ceiling))
     }
 
     /// Whether a cell that its radius rules out was scanned depends on its holder, so none counts.
     fn evidence(&self) -> Evidence {
-        let (cut, best) = match self.unrefined_glance() {
+        let (cut, best) = match self.guessed_too_low() {
             Some(glance) => (self.request.ceiling.min(glance.bar), glance.cells.clone()),
             None => (self.request.ceiling, self.candidates.iter().map(|it| it.cell).collect()),
         };

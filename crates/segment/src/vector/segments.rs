@@ -105,11 +105,11 @@ impl Segments<'_> {
         let segments = cells.iter().map(|cell| cell.segment).dedup();
         let scopes = segments.filter_map(|segment| self.scope_of(segment));
         let mut query = Query::new(reads, request, self, scopes)?;
-        if let Round::Scan { bar, .. } = round {
-            return scan::scan(reads, &query, cells, *bar);
+        if let &Round::Scan { bar, glances, .. } = round {
+            return scan::scan(reads, &query, cells, bar, glances);
         }
         query.is_whole = true;
-        Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, Some(f64::INFINITY))? })
+        Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, f64::INFINITY, false)? })
     }
 
     /// Carries out a whole round. Under a cold cache, all its passes stay in memory.

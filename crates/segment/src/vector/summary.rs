@@ -22,6 +22,8 @@ pub struct Listing {
     pub unit: f64,
     /// The cells up to this key are expected to hold nearly all hits.
     pub head_end: f32,
+    /// The key, as segments measure them, at which the last hit is likely to lie.
+    pub likely_cut: f64,
     /// Whether no other cell may match.
     pub is_complete: bool,
     /// How the query stands to the stripe's rows.
@@ -59,6 +61,16 @@ impl Request {
             Metric::L2 => SHRINK * score.abs().sqrt().copysign(score),
             Metric::Cosine => SHRINK * (2.0 * score).abs().sqrt().copysign(score),
             Metric::Dot => SHRINK * score / length,
+        }
+    }
+
+    /// The inverse of that.
+    pub(super) fn score_at(&self, key: f64) -> f64 {
+        let length = key / SHRINK;
+        match self.metric {
+            Metric::L2 => length * length.abs(),
+            Metric::Cosine => length * length.abs() / 2.0,
+            Metric::Dot => length * super::metric::norm(&self.query.values),
         }
     }
 }
