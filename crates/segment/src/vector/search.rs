@@ -224,6 +224,8 @@ impl Search {
         if let Some(segments) = &self.ranking.open
             && (is_all || open.effort.scan_bytes <= self.budget.quick)
         {
+            // Each segment is then scanned whole, so no cell is due again.
+            self.yields.clear();
             return (!segments.is_empty()).then_some(Round::ScanAll);
         }
         let (mut cells, is_complete) = merged(ranked, wanted, &listings);
