@@ -215,7 +215,7 @@ impl Search {
                 .iter()
                 .map(|it| it.likely_cut / listings.len() as f64)
                 .reduce(|a, b| a + b),
-            standing: listings.iter().map(|listing| listing.standing).max().unwrap_or_default(),
+            standing: listings.iter().map(|it| it.standing).fold(self.ranking.standing, Ord::max),
             effort: open.effort,
             spread: listings.first().map_or_else(|| open.moments.spread(), |it| it.spread),
             open: (!by_directory).then_some(open.segments),
@@ -275,6 +275,9 @@ impl Search {
         let more = GROWTH * listed.max(self.ranking.wanted);
         match judge(scanned, &rest, *is_complete, &self.evidence()) {
             Verdict::Stop => None,
+            _ if *by_directory && !self.coverage.favours_directory_for(self.listed_for(first)) => {
+                Some(self.rank(first, false, false))
+            }
             Verdict::Scan(cells) => Some(self.scan(cells)),
             Verdict::RankMore if *by_directory => {
                 let is_worthwhile = self.coverage.favours_directory_for(more);
@@ -284,6 +287,13 @@ impl Search {
             Verdict::RankMore if more as u64 * 2 >= effort.cells => Some(Round::ScanAll),
             Verdict::RankMore => Some(self.rank(more, by_entries, false)),
         }
+    }
+
+    /// How many cells the directory must list for so many that hold a match. It cannot judge every
+    /// filter, such as a window of time.
+    fn listed_for(&self, matching_cells: usize) -> usize {
+        let possible = self.yields.iter().filter(|it| it.bound <= self.request.ceiling).count();
+        matching_cells * self.keys.len() / possible.max(1)
     }
 
     fn rank(&mut self, cells: usize, by_entries: bool, asks_directory: bool) -> Round {
