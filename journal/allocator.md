@@ -24,6 +24,11 @@ pages each time, and a page that is read before it is written costs a fault and 
 machines of 4 cores, that was 30% of a node's profile, and 33% of 800 queries a second were shed. With `oversize_threshold`
 and `calloc_madvise_threshold` at 128 MiB or more, 0.6% were. These are single runs.
 
+## Moving small blocks
+
+jemalloc has a short path for allocating and freeing, but none for `realloc` or `calloc`, and `do_rallocx` alone was 1 to 2% of a node's profile. Blocks of up to 14 KiB are now
+moved and zeroed by the plain calls. Side by side the old way took 1.8% more CPU in the mean of six runs, which is [within their noise](call-cost.md#cold-code).
+
 ## Huge pages
 
 The query profile is flat and full of cache misses, so `thp:always` looked like a free gain, and one pair of runs showed

@@ -54,6 +54,46 @@ caches, so fewer calls are worth more than cheaper ones. A key query is as flat:
 
 An idle node takes 5 ms a second, in 50 wake-ups. On 32 nodes at 800 q/s that is 0.2 ms a query, so it was left alone.
 
+## Cold code
+
+A key query's profile has no function over 3%, and each step takes about ten times what it does in a loop: tokenising `frame_id = 7` takes 25 µs. A node runs each piece of code once, then
+other code, so it waits for instructions, addresses and branches that it has forgotten. So the two levers are fewer wake-ups, and less code to fetch for each.
+
+The clusters again ran side by side, under a load average of 70 to 150, with the reference mix on 4M rows. *Many* is 508 segments on eight nodes of four threads, and *few* is 16 segments on three.
+Two clusters of one binary differed by up to 7% in a run, so a gain under 3% is known only from the profile or the counts.
+
+| Change | Shape | CPU without it, against with it, in each run | Other evidence |
+|---|---|---|---|
+| Code laid out by a profile (`scripts/build-profiled`), against thin link-time optimisation | Many | 1.19, 1.23, 1.21, 1.22 | |
+| The same | Few | 1.25, 1.23, 1.19, 1.21 | |
+| The same, one row by its key | Few | 1.40, 1.55, 1.36, 1.40 | |
+| A coordinator is woken once for a round's successes | Many | 1.10, 1.03, 1.07, 1.07, 1.02, 1.04 | |
+| A long computation stays on its worker while half of the turns are free | Many | 1.12, 1.02, 0.97, 1.08, 1.04, 1.00 | A node on a billion rows had 698 threads |
+| A round's first check comes after 125 ms, and not 40 | Many | 1.09, 0.97, 0.97, 1.04, 1.02, 0.95 | One context switch less |
+| [Small blocks move by the allocator's short path](allocator.md#moving-small-blocks) | Many | 1.09, 0.97, 1.01, 1.02, 1.02, 1.00 | |
+| None: the same binary again | Many | 1.06, 1.01, 1.01, 1.05, 0.93, 0.97 | |
+| One worker is roused and not two, and a store read no longer wakes its own task | Many | Not timed alone | `futex` calls a query fell from 34 to 19, with other changes |
+| The scheduler's counts stay open | | Not timed | Opening them was 1.1 to 1.9% of a node on a billion rows |
+
+The profile comes from another table and other queries than those that were timed, but from the same generator and mix. It is not checked in, since it fits only one state of the code.
+
+**Where wake-ups came from.** Tokio wakes a second worker when a task wakes itself or two are ready, and a worker that finds a task then wakes a third. That chain was half of all wakes.
+
+- `block_in_place` gives the worker to the thread of the blocking pool that has been idle longest. At 70 hand-overs a second, 700 threads each ran just often enough to stay alive, on cold stacks and allocator caches.
+- A worker that computes leaves the sockets unwatched, so another must be roused. Two empty tasks do that, but the roused worker finds one and wakes a third. A task that wakes itself is taken
+  back by its own worker before the other arrives.
+- A `Shared` future wakes every task that has polled it, also the one that finishes it. A wave's requests now lie in `OnceCell`s.
+
+| Tried | Result |
+|---|---|
+| A worker sleeps 1 ms or 2.5 ms before it waits for sockets, so that calls come together | 0.97 to 1.11, and 0.90 to 0.99 times the CPU at 300 q/s, with as many context switches. Every round would be later, so it was dropped |
+| The program's code in huge pages; no `mincore` before a read | 0.96 to 1.05, and 0.90 to 0.99, in runs whose noise was 10%. The second is no option on a slow disk |
+| Freed pages kept for 60 s, and not 10 | No gain on few: a query makes about one page fault either way |
+| [Disk waves without a thread](disk-waves.md#waves-without-a-thread) | 5 to 10% less where the disk is read much, but a worse p99 |
+| Fewer packets | Not tried: a call takes only 0.6 bare acknowledgements beside its two packets |
+
+No warm query of the mix waited for two waves of the store in these runs, which `bench/sizes.py` now counts. Several examples do take two, since the search needs their true vectors first.
+
 ## Admission at a billion rows
 
 With cold caches, 128 cores refused queries while 25 were in use. That run was not repeated, so these causes are from reading the code.

@@ -49,6 +49,23 @@ A scan that could resume, and not start again, is the next thing to try.
 
 On a billion rows, second copies pushed the segments in use out of the page cache. Those of 32 MiB or more are now synced and dropped from it.
 
+## Waves without a thread
+
+On machines that reclaim idle page cache, a query on a billion rows made 25 waves of about eight reads, and each went to a reader's thread and back. `experiments/asynchronous-reads.patch`
+submits a wave from the task itself, by Linux's own asynchronous reads, and an `eventfd` wakes the task through the reactor. io_uring would also wake the thread that submitted.
+
+Three nodes on 4M rows ran beside three of the old kind, on one virtual disk and a busy machine. Their caches' files were dropped from the page cache twice a second.
+
+| Load | CPU a query, against threads | Context switches, with threads and without | p99 ms, with threads and without |
+|---|---|---|---|
+| 50 q/s, five runs | 0.90 to 0.95 | 73 to 85, and 43 to 52 | 156 to 195, and 168 to 215 |
+| 100 q/s, two runs | 0.90 and 0.92 | 67 and 73, and 38 and 40 | 185 and 190, and 205 and 206 |
+| 120 q/s, six runs | 0.84 to 0.95 | | 217 to 556, and 245 to 1,096 |
+| 70 q/s on each of four clusters, which saturated the disk | 0.88 to 0.96 | | 299 to 1,261, and 355 to 3,975 or refusals |
+
+The p99 was worse in every run, so **the threads stay**. The cause was not proved. No read was refused at 100 q/s, and neither batches of 256 nor rousing a second worker before each computation helped.
+Submitting took 0.26 ms at the median and 2.6 ms at the p99 under `strace`, during which the worker serves nothing else. A first version destroyed the queue of a wave that was given up, which takes 50 ms, and so collapsed under load.
+
 ## One limit
 
 An extent takes whole pages of 4 KiB, so room is the only limit, and the plan counts that room. The list of extents is a hash table of objects with a sorted vector each,
