@@ -1,0 +1,135 @@
+//! Searches a directory that is large enough for them to stop early. Its cells have no rows.
+
+use std::sync::{Arc, LazyLock};
+
+use fastrand::Rng;
+use iceberg::spec::{NestedField, PrimitiveType, Schema};
+use itertools::Itertools;
+use lakepin_blocks::{ObjectId, Reads};
+use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, write_shards};
+use lakepin_segment::filter::{Key, Predicate};
+use lakepin_segment::vector::{Approximate, Listing, Metric, Request, VectorPart};
+
+const DIMENSIONS: usize = 64;
+const CELLS: usize = 120_000;
+const SCENES: u64 = 600;
+const LABEL: i32 = 2;
+/// So many cells lie further along the first axis than their scenes do, but no further from those.
+const HUBS: usize = 12;
+
+fn near(rng: &mut Rng, point: &[f32], size: f32) -> Vec<f32> {
+    point.iter().map(|value| value + size * (0..12).map(|_| rng.f32() - 0.5).sum::<f32>()).collect()
+}
+
+fn scene(number: u64) -> Vec<f32> {
+    near(&mut Rng::with_seed(number), &[0.0; DIMENSIONS], 1.0)
+}
+
+struct Fixture {
+    centroids: Vec<Vec<f32>>,
+    tree: Tree,
+    reads: Reads,
+    /// One for each stripe.
+    shards: Vec<Shard>,
+}
+
+/// Every cell has the labels 0 and 1: the first in all its rows, and the second in one.
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let rng = &mut Rng::with_seed(1);
+    let centroid = |cell: usize| {
+        let scene = scene(rng.u64(..SCENES));
+        let mut point = near(rng, &scene, if cell < HUBS { 0.3 } else { 0.8 });
+        point[0] += if cell < HUBS { 6.0 } else { 0.0 };
+        point
+    };
+    let centroids = (0..CELLS).map(centroid).collect_vec();
+    let cells = centroids.iter().map(|point| (point.clone(), 4.0, 100)).collect_vec();
+    let (part, mut trainer) =
+        (VectorPart::without_rows(&cells), Trainer::new(1, Metric::L2, DIMENSIONS));
+    trainer.add_with(&part, (0..256).map(|_| near(rng, &[0.0; DIMENSIONS], 1.0)).collect(), 0.4);
+    let tree = trainer.finish(100 * CELLS as u64, 2).unwrap();
+
+    let (mut source, all) =
+        (Source::of_part(&tree, ObjectId::random(), &part), (0..CELLS as u32).collect_vec());
+    source.add_label(LABEL, Key::Number(0), &all, 100 * CELLS as u64);
+    source.add_label(LABEL, Key::Number(1), &all, CELLS as u64);
+    source.end_labels(LABEL, false);
+    let reads = Reads::of_objects([]);
+    let write = |sources: &[Source]| {
+        let written = write_shards(&tree, sources, 1, 0..2).unwrap().into_iter();
+        written.map(|(object, bytes)| (reads.supply(object.id, 0, bytes), object).1).collect_vec()
+    };
+    let again = |object| Source::of_shard(&reads, object, |_| true).unwrap();
+    let merged = write(&write(&[source]).into_iter().map(again).collect_vec());
+    let shards = merged.into_iter().map(|object| Shard::open(&reads, object).unwrap()).collect();
+    Fixture { centroids, tree, reads, shards }
+});
+
+fn list(query: &[f32], sql: Option<&str>) -> Vec<Listing> {
+    let label = NestedField::optional(LABEL, "label", PrimitiveType::Long.into());
+    let schema = Schema::builder().with_fields([Arc::new(label)]).build().unwrap();
+    let query = Approximate { values: query.to_vec(), error: 0.0 };
+    let search = CellSearch {
+        filter: sql.map(|sql| Predicate::parse(sql, &schema, &[LABEL]).unwrap()),
+        text: None,
+        request: Request {
+            query,
+            metric: Metric::L2,
+            limit: 10,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        },
+        is_distinct: false,
+        cells: 256,
+    };
+    let Fixture { tree, reads, shards, .. } = &*FIXTURE;
+    let list = |(number, shard)| {
+        let members = vec![Member { shard, indexes: &[Some(0)] }];
+        Stripe { tree, number, members }.list(reads, &search).unwrap()
+    };
+    (0..).zip(shards).map(list).collect()
+}
+
+/// How many of the ten cells that are nearest to `query` are listed, and the entries that were scanned.
+fn listed_of_nearest(query: &[f32]) -> (usize, u64) {
+    let distance = |cell: &usize| Metric::L2.distance(query, &FIXTURE.centroids[*cell]);
+    let nearest = (0..CELLS)
+        .map(|cell| (distance(&cell), cell))
+        .k_smallest_by(10, |a, b| a.0.total_cmp(&b.0));
+    let listings = list(query, None);
+    let listed =
+        listings.iter().flat_map(|it| &it.cells).map(|it| it.1.cell as usize).collect_vec();
+    assert!(listed.iter().all_unique() && listed.len() < CELLS / 10);
+    (
+        nearest.filter(|it| listed.contains(&it.1)).count(),
+        listings.iter().map(|it| it.scanned).sum(),
+    )
+}
+
+#[test]
+fn a_query_in_a_scene_lists_its_nearest_cells_from_a_part_of_the_entries() {
+    let (rng, mut listed, mut scanned) = (&mut Rng::with_seed(2), 0, 0);
+    for number in 0..40 {
+        let (own, entries) = listed_of_nearest(&near(rng, &scene(number), 0.8));
+        (listed, scanned) = (listed + own, scanned + entries / 40);
+    }
+    assert!(listed >= 394 && scanned < CELLS as u64 * 2 / 3, "{listed} in {scanned}");
+}
+
+#[test]
+fn a_remote_query_lists_the_cells_that_point_at_it_from_groups_of_any_rank() {
+    let rng = &mut Rng::with_seed(3);
+    for _ in 0..20 {
+        let mut query = near(rng, &[0.0; DIMENSIONS], 0.5);
+        query[0] += 40.0;
+        assert_eq!(listed_of_nearest(&query).0, 10);
+    }
+}
+
+#[test]
+fn a_label_that_few_rows_of_each_cell_have_gets_a_longer_list() {
+    let query = near(&mut Rng::with_seed(4), &scene(0), 0.8);
+    let cells = |sql| list(&query, sql).iter().map(|it| it.cells.len()).sum::<usize>();
+    let [all, full, thin] = [None, Some("label = 0"), Some("label = 1")].map(cells);
+    assert!(full == all && thin > all * 3 / 2, "{all}, {full} and {thin}");
+}
