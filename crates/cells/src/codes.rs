@@ -4,6 +4,9 @@
 //! offset, with a factor that makes inner products right on average, after RaBitQ (Gao and Long,
 //! SIGMOD 2024). Its bias makes the estimate exact for a query at the parent, so the error shrinks as
 //! queries come near. A score is then the parent's plus one sum over signs, for any parent.
+//!
+//! A first layer has signs for the space's head, which may be all of it. A second layer has a bit for every
+//! coordinate: it refines those of the head, and is the sign of any other.
 
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 use lakepin_segment::vector::kernels::{Rows, dot};
@@ -71,12 +74,31 @@ pub fn code_bytes<T>(width: usize) -> usize {
     width / 8 + size_of::<T>()
 }
 
-/// The codes of `width` signs that two layers' `bytes` hold.
-pub fn layers(bytes: &[impl AsRef<[u8]>; 2], width: usize) -> [Rows<'_>; 2] {
-    [
-        Rows { bytes: bytes[0].as_ref(), stride: code_bytes::<First>(width) },
-        Rows { bytes: bytes[1].as_ref(), stride: code_bytes::<Second>(width) },
-    ]
+/// One layer of some codes.
+#[derive(Clone, Copy)]
+pub struct Layer<'a> {
+    pub rows: Rows<'a>,
+    /// How many each has.
+    pub signs: usize,
+}
+
+impl<'a> Layer<'a> {
+    /// So many `codes` that end in a `T`.
+    pub fn new<T>(bytes: &'a [u8], codes: u32) -> Self {
+        let stride = bytes.len() / codes.max(1) as usize;
+        Self { rows: Rows { bytes, stride }, signs: 8 * stride.saturating_sub(size_of::<T>()) }
+    }
+
+    /// Whether it is so many whole `codes`, whose signs fit a space of this `width`.
+    pub fn is_valid(self, codes: u32, width: usize) -> bool {
+        self.rows.bytes.len() == codes as usize * self.rows.stride
+            && (codes == 0 || (64..=width).contains(&self.signs) && self.signs.is_multiple_of(64))
+    }
+}
+
+/// Both layers of so many `codes`.
+pub fn layers(bytes: &[impl AsRef<[u8]>; 2], codes: u32) -> [Layer<'_>; 2] {
+    [Layer::new::<First>(bytes[0].as_ref(), codes), Layer::new::<Second>(bytes[1].as_ref(), codes)]
 }
 
 /// The numbers that end a `code`.
@@ -89,6 +111,7 @@ pub fn end_of<T: Pod>(code: &[u8]) -> T {
 #[derive(Clone)]
 pub struct Anchor<'a> {
     pub point: Vec<f32>,
+    head: usize,
     /// Under dot, the direction of the table's centre, along which scores are exact.
     axis: Option<&'a [f32]>,
     /// The score that the codes give it for a query at `point`, or under dot along `axis`.
@@ -97,16 +120,16 @@ pub struct Anchor<'a> {
 
 impl<'a> Anchor<'a> {
     /// A `point` that is known exactly.
-    pub fn exact(point: Vec<f32>, axis: Option<&'a [f32]>) -> Self {
+    pub fn exact(point: Vec<f32>, head: usize, axis: Option<&'a [f32]>) -> Self {
         let score = axis.map_or(0.0, |axis| -dot(axis, &point) as f32);
-        Self { point, axis, score }
+        Self { point, head, axis, score }
     }
 
     /// The child that has these `layers`.
     pub fn child(&self, layers: [&[u8]; 2]) -> Self {
         let Second { factor, bias, .. } = end_of(layers[1]);
         let mut step = vec![0.0; self.point.len()];
-        add_signs(layers[0], factor, &mut step);
+        add_signs(layers[0], factor, &mut step[..self.head]);
         add_signs(layers[1], SECOND_WEIGHT * factor, &mut step);
         let score = match self.axis {
             Some(_) => self.score + bias,
@@ -116,16 +139,16 @@ impl<'a> Anchor<'a> {
             }
         };
         step.iter_mut().zip(&self.point).for_each(|(step, value)| *step += value);
-        Self { point: step, axis: self.axis, score }
+        Self { point: step, score, ..*self }
     }
 
     /// Appends the first layer of a child at `point`, and returns its squared offset.
     pub fn encode_first(&self, point: &[f32], radius: f32, out: &mut Vec<u8>) -> f32 {
         let offset = self.offset_of(point);
-        let shape: Vec<f32> = offset.iter().map(|value| 1f32.copysign(*value)).collect();
+        let shape = self.head_signs(&offset);
         let factor = upper_half(unbiased_factor(&offset, &shape));
         let bias = self.bias(point, &offset, &shape, f32::from_bits(factor << 16));
-        put_signs(&shape, out);
+        put_signs(&shape[..self.head], out);
         out.extend(bytes_of(&First { factor_and_radius: upper_half(radius) << 16 | factor, bias }));
         dot(&offset, &offset) as f32
     }
@@ -133,15 +156,22 @@ impl<'a> Anchor<'a> {
     /// Appends the second layer of a child at `point`.
     pub fn encode_second(&self, point: &[f32], [segment, cell]: [u32; 2], out: &mut Vec<u8>) {
         let offset = self.offset_of(point);
-        let split = SPLIT_DEVIATIONS * (dot(&offset, &offset) / offset.len() as f64).sqrt() as f32;
-        let rest: Vec<f32> = offset.iter().map(|value| value - split.copysign(*value)).collect();
-        let both =
-            |(value, rest): (&f32, &f32)| 1f32.copysign(*value) + SECOND_WEIGHT.copysign(*rest);
-        let shape: Vec<f32> = offset.iter().zip(&rest).map(both).collect();
+        let (head, signs) = (&offset[..self.head], self.head_signs(&offset));
+        let split = SPLIT_DEVIATIONS * (dot(head, head) / head.len() as f64).sqrt() as f32;
+        let rest: Vec<_> = offset.iter().zip(&signs).map(|(it, sign)| it - split * sign).collect();
+        let both = |(sign, rest): (&f32, &f32)| sign + SECOND_WEIGHT.copysign(*rest);
+        let shape: Vec<f32> = signs.iter().zip(&rest).map(both).collect();
         let factor = unbiased_factor(&offset, &shape);
         let bias = self.bias(point, &offset, &shape, factor);
         put_signs(&rest, out);
         out.extend(bytes_of(&Second { factor, bias, segment, cell }));
+    }
+
+    /// The signs of the head of an `offset`, and then zeros.
+    fn head_signs(&self, offset: &[f32]) -> Vec<f32> {
+        let mut signs: Vec<_> = offset[..self.head].iter().map(|it| 1f32.copysign(*it)).collect();
+        signs.resize(offset.len(), 0.0);
+        signs
     }
 
     fn offset_of(&self, point: &[f32]) -> Vec<f32> {

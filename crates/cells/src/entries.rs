@@ -75,6 +75,11 @@ impl Entries {
         Self(vec![Kept::List(list.collect())])
     }
 
+    /// The memory that working them out reads.
+    pub fn work_bytes(&self) -> usize {
+        if let [Kept::Bits(_)] = &self.0[..] { 0 } else { self.weight() }
+    }
+
     /// Works them out, unless they are all.
     pub fn bitmap(&self) -> Option<Arc<Bitmap>> {
         if let [Kept::Bits(only)] = &self.0[..] {

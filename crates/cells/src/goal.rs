@@ -22,7 +22,7 @@ const LONGEST_THIN_LIST: f32 = 5120.0;
 /// The hits of a remote query lean to it by more than a bell curve allows, so its list is so many times
 /// as long as was asked.
 const REMOTE_LIST: usize = 8;
-/// The variance of a cosine that was estimated from both layers, times the width.
+/// The variance of a cosine that was estimated from both layers, times the length of the head.
 const CODE_NOISE: f32 = 0.133;
 /// A cell that may match is taken to have at least so many matching rows, since words go together.
 const LEAST_ROWS: f32 = 0.1;
@@ -70,7 +70,7 @@ impl Goal {
             thinness,
             odds: Odds::new(search.request.limit as f32 * portion, rows, most),
             lean,
-            noise: CODE_NOISE * tree.habits.usual_offset / tree.space.width() as f32,
+            noise: CODE_NOISE * tree.habits.usual_offset / tree.space.head() as f32,
             radius: 0.0,
             tally: None,
             step_starts: [0; _],

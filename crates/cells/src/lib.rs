@@ -9,6 +9,7 @@
 //! scans the entries of the best until further ones add almost nothing, and lists the best cells.
 //! It only ever says that a cell *may* match, and the segment then decides each row.
 
+mod axes;
 mod codes;
 mod entries;
 mod goal;
@@ -27,6 +28,7 @@ mod sets;
 mod shard;
 mod sieve;
 mod source;
+mod space;
 mod stripe;
 mod training;
 mod tree;

@@ -41,6 +41,8 @@ pub struct Matches {
     pub(crate) count: u32,
     /// The share of the rows of such a cell that is likely to match.
     pub(crate) row_share: f32,
+    /// The memory that was read to find them.
+    pub(crate) work_bytes: usize,
 }
 
 impl Matches {
@@ -51,7 +53,12 @@ impl Matches {
 
     fn of(shard: &Shard, entries: &Entries, row_share: f32) -> Self {
         let bits = entries.bitmap().filter(|bits| bits.count < shard.entries());
-        Self { count: bits.as_ref().map_or(shard.entries(), |bits| bits.count), bits, row_share }
+        Self {
+            count: bits.as_ref().map_or(shard.entries(), |bits| bits.count),
+            bits,
+            row_share,
+            work_bytes: entries.work_bytes(),
+        }
     }
 
     #[inline]
@@ -114,7 +121,7 @@ impl Shard {
         cell_rows: f32,
     ) -> Result<Matches> {
         if asked.iter().all(Option::is_none) {
-            return Ok(Matches { bits: None, count: 0, row_share: 1.0 });
+            return Ok(Matches { bits: None, count: 0, row_share: 1.0, work_bytes: 0 });
         }
         let may_pass = |test: Test| self.may_pass(reads, test, cell_rows);
         let may_hold = |field, term: &Term| {

@@ -4,13 +4,13 @@
 
 use lakepin_segment::vector::kernels::Rows;
 
+use crate::codes::{First, Layer};
 use crate::probe::ones;
 
 pub struct Outliers {
     /// Each one's entry, ascending, and the shard's number for its group.
     pub places: Vec<(u32, u32)>,
     codes: Vec<u8>,
-    stride: usize,
 }
 
 impl Outliers {
@@ -29,11 +29,11 @@ impl Outliers {
             places.push((entry, group as u32));
             copies.extend_from_slice(codes.get(entry));
         }
-        Self { places, codes: copies, stride: codes.stride }
+        Self { places, codes: copies }
     }
 
     /// Their first layers, in the order of their places.
-    pub fn codes(&self) -> Rows<'_> {
-        Rows { bytes: &self.codes, stride: self.stride }
+    pub fn codes(&self) -> Layer<'_> {
+        Layer::new::<First>(&self.codes, self.places.len() as u32)
     }
 }

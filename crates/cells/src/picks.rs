@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lakepin_segment::vector::kernels::Rows;
 
-use crate::codes::{First, SECOND_WEIGHT, Second};
+use crate::codes::{First, Layer, SECOND_WEIGHT, Second};
 use crate::lanes::{Ends, LANES, Lanes, Read, Sixteen, append, each, fetch};
 use crate::probe::Terms;
 
@@ -28,6 +28,8 @@ pub struct Scored {
     pub parents: [f32; LANES],
     pub scores: [f32; LANES],
     pub radii: [f32; LANES],
+    /// What a set bit of each first layer stands for.
+    pub factors: [f32; LANES],
     /// How many lanes hold a pick.
     pub count: usize,
 }
@@ -108,7 +110,7 @@ impl Picks {
     fn drain<const LAYERS: usize>(
         &mut self,
         lanes: impl Lanes,
-        (layers, at_hand): ([Rows; LAYERS], usize),
+        (layers, at_hand): ([Layer; LAYERS], usize),
         mut visit: impl FnMut(&Sixteen, &[f32; LANES], usize, [&Read; LAYERS]),
     ) {
         let (Some(&code), Some(&parent)) = (self.codes.last(), self.parents.last()) else { return };
@@ -116,7 +118,7 @@ impl Picks {
         self.append([code; LANES], [parent; LANES], LANES - 1);
         let (picks, parents) = (self.codes.as_chunks().0, self.parents.as_chunks().0);
         for layer in &layers[at_hand..] {
-            picks.iter().take(AHEAD).for_each(|some| fetch(*layer, some));
+            picks.iter().take(AHEAD).for_each(|some| fetch(layer.rows, some));
         }
         for (block, (some, parents)) in picks.chunks(BLOCK).zip(parents.chunks(BLOCK)).enumerate() {
             for layer in 0..LAYERS {
@@ -138,7 +140,7 @@ impl Picks {
         &mut self,
         lanes: impl Lanes,
         terms: Terms,
-        codes: Rows,
+        codes: Layer,
         mut visit: impl FnMut(Scored),
     ) {
         self.drain(
@@ -151,7 +153,8 @@ impl Picks {
                     terms.score(parents[it], first.bias, first.factor(), sums[it])
                 };
                 let radii = each(|lane| First::of_lane(ends, lane).radius());
-                visit(Scored { codes: some, parents, scores: each(score), radii, count });
+                let factors = each(|lane| First::of_lane(ends, lane).factor());
+                visit(Scored { codes: some, parents, scores: each(score), radii, factors, count });
             },
         );
     }
@@ -163,7 +166,7 @@ impl Picks {
         &mut self,
         lanes: impl Lanes,
         terms: Terms,
-        (layers, at_hand): ([Rows; 2], usize),
+        (layers, at_hand): ([Layer; 2], usize),
         mut visit: impl FnMut(Scored, &Ends),
     ) {
         self.drain(
@@ -177,7 +180,11 @@ impl Picks {
                     terms.score(parents[it], bias, factor, sum)
                 };
                 let radii = each(|lane| First::of_lane(&coarse.ends, lane).radius());
-                visit(Scored { codes, parents, scores: each(score), radii, count }, &fine.ends);
+                let factors = each(|lane| First::of_lane(&coarse.ends, lane).factor());
+                visit(
+                    Scored { codes, parents, scores: each(score), radii, factors, count },
+                    &fine.ends,
+                );
             },
         );
     }
@@ -194,7 +201,7 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
-    use crate::codes::{Anchor, code_bytes};
+    use crate::codes::Anchor;
     use crate::lanes::with_lanes;
     use crate::probe::Probe;
 
@@ -203,14 +210,14 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for (width, is_dot) in [64, 128, 192, 768].into_iter().cartesian_product([false, true]) {
             let mut point = || (0..width).map(|_| rng.f32() - 0.5).collect_vec();
-            let (query, axis) = (point(), crate::tree::direction(&point()));
+            let (query, axis) = (point(), crate::space::direction(&point()));
             let (axis, points) =
                 (is_dot.then_some(&axis[..]), (0..200).map(|_| point()).collect_vec());
             let (parent, mut bytes, mut picks) =
-                (Anchor::exact(vec![0.0; width], axis), Vec::new(), Picks::default());
+                (Anchor::exact(vec![0.0; width], width, axis), Vec::new(), Picks::default());
             points.iter().for_each(|point| _ = parent.encode_first(point, 0.3, &mut bytes));
             let (probe, mut scores) = (&Probe::new(&query, axis), Vec::new());
-            let codes = Rows { bytes: &bytes, stride: code_bytes::<First>(width) };
+            let codes = Layer::new::<First>(&bytes, 200);
             let picked = (0..171).map(|_| rng.u32(..200)).collect_vec();
             picked
                 .iter()

@@ -23,7 +23,7 @@ pub struct Pass {
     pub bytes: Vec<i8>,
     pub step: f32,
     squared_length: f32,
-    sum: i32,
+    sums: Vec<i32>,
     /// What a sum of its bytes under a code's signs adds to a score, for each unit of the code's factor.
     weight: f32,
 }
@@ -33,22 +33,32 @@ impl Pass {
         let mut bytes = vec![0; vector.len()];
         let rounded = quantise_to(63.0, vector, &mut bytes);
         Self {
+            sums: running_sums(&bytes, |value| value),
             bytes,
             step: rounded.step,
             squared_length: rounded.sum_of_squares as f32 * rounded.step * rounded.step,
-            sum: rounded.sum,
             weight: rounded.step * if is_dot { -1.0 } else { -2.0 },
         }
     }
 
-    /// Adds its part to some codes' `sums`, given the sums of its bytes at their `set_bits`.
+    /// Adds its part to some codes' `sums`, which have so many `signs`, given the sums of its
+    /// bytes at their `set_bits`.
     #[inline(always)]
-    pub fn add(&self, set_bits: [i32; LANES], sums: &mut [f32; LANES]) {
+    pub fn add(&self, signs: usize, set_bits: [i32; LANES], sums: &mut [f32; LANES]) {
+        let all = self.sums[signs / 64];
         for lane in 0..LANES {
-            sums[lane] +=
-                self.weight * set_bits[lane].wrapping_mul(2).wrapping_sub(self.sum) as f32;
+            sums[lane] += self.weight * set_bits[lane].wrapping_mul(2).wrapping_sub(all) as f32;
         }
     }
+}
+
+/// The sums of a `term` of the first 0, 64, 128 and so on of some `bytes`.
+pub fn running_sums(bytes: &[i8], term: impl Fn(i32) -> i32) -> Vec<i32> {
+    let mut sums = vec![0];
+    for some in bytes.as_chunks::<64>().0 {
+        sums.push(sums[sums.len() - 1] + some.iter().map(|it| term((*it).into())).sum::<i32>());
+    }
+    sums
 }
 
 /// What turns a code's sum into its score and its hope.

@@ -7,7 +7,8 @@ use lakepin_segment::vectorised;
 use crate::lanes::{LANES, Lanes, append, each, with_lanes};
 use crate::picks::{LOT, Picks, Scored};
 use crate::probe::Probe;
-use crate::tree::{Tree, direction};
+use crate::space::direction;
+use crate::tree::Tree;
 
 /// A group's best member is hoped to lean to the query by so many deviations.
 const GROUP_LEAN: f32 = 3.0;
@@ -22,6 +23,8 @@ pub struct Ranking {
     pub origin: f64,
     /// The deviation of the cosine between a row's residual and the way to the query.
     pub lean: f32,
+    /// See [`crate::space::Space::doubt`].
+    pub doubt: f32,
     /// The score and the hope of each group. The hopes fill their last lanes with NaN.
     pub scores: Vec<f32>,
     hopes: Vec<f32>,
@@ -36,7 +39,7 @@ pub struct Ranking {
 impl Ranking {
     /// The groups of a `stripe` for a `rotated` query.
     pub fn new(tree: &Tree, stripe: u32, rotated: Vec<f32>) -> Self {
-        let (point, origin) = match tree.space.axis {
+        let (point, origin) = match tree.space.axis() {
             Some(_) => {
                 let point = direction(&rotated);
                 let origin = -dot(&point, &tree.space.centre);
@@ -44,7 +47,7 @@ impl Ranking {
             }
             None => (tree.space.point(rotated), 0.0),
         };
-        let (probe, regions) = tree.probe(&point);
+        let ((probe, regions), doubt) = (tree.probe(&point), tree.space.doubt(&point));
         let (lean, terms) = (lean(tree, point, &regions), probe.terms);
         let room = tree.groups.of_stripe(stripe).len() + LANES;
         let [mut scores, mut hopes] = [(); 2].map(|()| Vec::with_capacity(room));
@@ -80,6 +83,7 @@ impl Ranking {
             regions,
             origin,
             lean,
+            doubt,
             scores,
             hopes,
             least_score,
@@ -135,7 +139,7 @@ vectorised! {
 /// The deviation of the cosine between a row's residual and the way from its cell to `point`. Rows
 /// spread more along some axes than along others, so it differs from query to query.
 fn lean(tree: &Tree, mut point: Vec<f32>, region_scores: &[f32]) -> f32 {
-    if tree.space.axis.is_none() {
+    if tree.space.axis().is_none() {
         let nearest = region_scores.iter().position_min_by(|a, b| a.total_cmp(b)).unwrap_or(0);
         point
             .iter_mut()

@@ -35,10 +35,10 @@ impl<'a> Scan<'a> {
     ) -> Self {
         let tree = stripe.tree;
         let ranking = Ranking::new(tree, stripe.number, search.request.rotated());
-        let stride: usize = tree.groups.layers(false).iter().map(|layer| layer.stride).sum();
+        let stride: usize = tree.groups.layers(false).iter().map(|layer| layer.rows.stride).sum();
         meter.lap(Stage::Groups, &|| (ranking.scores.len() * stride, 0));
         let goal = Goal::new(tree, search, matches, ranking.lean);
-        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32);
+        let sieve = Sieve::new(hoped_cosine(tree.dimensions) as f32, ranking.doubt);
         Self { stripe, search, matches, meter, ranking, sieve, goal }
     }
 
@@ -58,6 +58,10 @@ impl<'a> Scan<'a> {
             let (first, starts) = (self.stripe.first_group(member), &member.shard.starts);
             let from = &chosen[chosen.partition_point(|group| *group < first)..];
             let mut own = &from[..from.partition_point(|it| it - first + 1 < starts.len() as u32)];
+            let lines = |bytes: usize| own.len().min(bytes / 64);
+            let (of_starts, of_words) =
+                (size_of_val(&starts[..]), matches.words().map_or(0, size_of_val));
+            self.meter.lap(Stage::Picking, &|| (0, lines(of_starts) + lines(of_words)));
             while !own.is_empty() {
                 let groups =
                     Groups { starts, scores: &self.ranking.scores[first as usize..], first };

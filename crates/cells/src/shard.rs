@@ -9,10 +9,9 @@ use std::sync::OnceLock;
 
 use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, Reads, Result, all};
 use lakepin_segment::Dictionary;
-use lakepin_segment::vector::kernels::Rows;
 use serde::{Deserialize, Serialize};
 
-use crate::codes::{self, First, Second, code_bytes, end_of};
+use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
 use crate::outliers::Outliers;
 use crate::sets::Stored;
@@ -61,10 +60,13 @@ impl Shard {
         let layers = [first?.concat(), second?.concat()];
         let sizes = std::mem::take(&mut header.sizes);
         let entries: usize = sizes.iter().map(|size| *size as usize).sum();
-        let strides = [code_bytes::<First>(header.width), code_bytes::<Second>(header.width)];
         let contradiction =
             || Error::Corrupt(format!("the shard {} contradicts itself", object.id));
-        if (0..2).any(|layer| Some(layers[layer].len()) != entries.checked_mul(strides[layer])) {
+        let count = u32::try_from(entries).map_err(|_| contradiction())?;
+        let [first, second] = codes::layers(&layers, count);
+        let is_whole =
+            entries.checked_mul(code_bytes::<Second>(header.width)) == Some(layers[1].len());
+        if !(is_whole && [first, second].iter().all(|layer| layer.is_valid(count, header.width))) {
             return Err(contradiction());
         }
         let ends = sizes.iter().scan(0, |end, size| {
@@ -74,7 +76,7 @@ impl Shard {
         let (starts, mut outliers): (Vec<_>, _) =
             ([0].into_iter().chain(ends).collect(), vec![0; entries.div_ceil(64)]);
         Stored::parse(&header.outliers)?.0.add_to(&mut outliers);
-        let outliers = Outliers::new(&outliers, &starts, codes::layers(&layers, header.width)[0]);
+        let outliers = Outliers::new(&outliers, &starts, first.rows);
         let shard =
             Self { id: object.id, header, starts, layers, outliers, by_segment: OnceLock::new() };
         let is_named = |entry| (shard.cell_of(entry).0 as usize) < shard.segments().len();
@@ -93,7 +95,7 @@ impl Shard {
 
     /// The number of an entry's segment, and its cell there.
     pub fn cell_of(&self, entry: u32) -> (u32, u32) {
-        let second: Second = end_of(self.layers()[1].get(entry));
+        let second: Second = end_of(self.layers()[1].rows.get(entry));
         (second.segment, second.cell)
     }
 
@@ -101,8 +103,8 @@ impl Shard {
         self.header.first_group..self.header.first_group + self.starts.len() as u32 - 1
     }
 
-    pub(crate) fn layers(&self) -> [Rows<'_>; 2] {
-        codes::layers(&self.layers, self.header.width)
+    pub(crate) fn layers(&self) -> [Layer<'_>; 2] {
+        codes::layers(&self.layers, self.entries())
     }
 
     pub(crate) fn entries_of_segment(&self, number: usize) -> &[u32] {

@@ -1,9 +1,8 @@
 //! Scores a shard's entries, and keeps those that both layers put within a limit.
 
 use lakepin_segment::vector::CellId;
-use lakepin_segment::vector::kernels::Rows;
 
-use crate::codes::Second;
+use crate::codes::{Layer, Second};
 use crate::lanes::{Lanes, each, prefetch_line, with_lanes};
 use crate::meter::{Meter, Stage};
 use crate::outliers::Outliers;
@@ -29,6 +28,8 @@ pub struct Entry {
 pub struct Sieve {
     /// The lean that is hoped for.
     pub cosine: f32,
+    /// See [`crate::space::Space::doubt`].
+    doubt: f32,
     /// No entry with a greater key is kept.
     pub limit: f32,
     pub scanned: usize,
@@ -123,10 +124,10 @@ fn word_at(bitmap: &[u8], byte: usize) -> u64 {
 }
 
 impl Sieve {
-    pub fn new(cosine: f32) -> Self {
+    pub fn new(cosine: f32, doubt: f32) -> Self {
         let (found, pieces) = (Vec::with_capacity(2 * LOT), Vec::new());
         let [picks, survivors] = [(); 2].map(|()| Picks::with_room_for_a_lot());
-        Self { cosine, limit: f32::MAX, scanned: 0, found, picks, survivors, pieces }
+        Self { cosine, doubt, limit: f32::MAX, scanned: 0, found, picks, survivors, pieces }
     }
 
     /// Picks the entries of the `chosen` groups, or those of them whose bits are set in `words`, until
@@ -159,11 +160,12 @@ impl Sieve {
     }
 
     /// Scores the first layers of the picks, which are `codes`.
-    pub fn first_layers(&mut self, probe: &Probe, codes: Rows, meter: &mut dyn Meter) {
+    pub fn first_layers(&mut self, probe: &Probe, codes: Layer, meter: &mut dyn Meter) {
         let Self { picks, survivors, cosine, .. } = self;
         let (terms, cosine) = (probe.terms, *cosine);
         meter.lap(Stage::Picking, &|| (0, 0));
-        meter.lap(Stage::First, &|| picks.lines(codes));
+        meter.lap(Stage::First, &|| picks.lines(codes.rows));
+        let doubt = self.doubt;
         let bound = terms.hope_at(self.limit);
         self.scanned += picks.len();
         with_lanes!(probe, |lanes| picks.score(
@@ -172,7 +174,11 @@ impl Sieve {
             codes,
             #[inline(always)]
             |scored: Scored| {
-                let hopes = each(|it| terms.hope(scored.scores[it], scored.radii[it], cosine));
+                let Scored { parents, factors, mut scores, .. } = scored;
+                if doubt > 0.0 {
+                    scores = each(|it| scores[it] - doubt * factors[it] * parents[it].abs().sqrt());
+                }
+                let hopes = each(|it| terms.hope(scores[it], scored.radii[it], cosine));
                 let mask = lanes.at_most(hopes, bound) & first_lanes(scored.count);
                 let count = mask.count_ones() as usize;
                 survivors.append(
@@ -225,7 +231,7 @@ impl Sieve {
                 }
             },
         ));
-        meter.lap(Stage::Second, &|| (0, all * (layers[1].stride + 48) / 64));
+        meter.lap(Stage::Second, &|| (0, all * (layers[1].rows.stride + 48) / 64));
     }
 }
 
@@ -248,7 +254,7 @@ mod tests {
             let words = Some((0..length).map(word).collect_vec()).filter(|_| rng.u8(..4) > 0);
             let chosen = (7..7 + sizes.len() as u32).filter(|_| rng.bool()).collect_vec();
             let (groups, mut sieve) =
-                (Groups { starts: &starts, scores: &scores, first: 7 }, Sieve::new(0.0));
+                (Groups { starts: &starts, scores: &scores, first: 7 }, Sieve::new(0.0, 0.0));
             let (mut left, mut picked) = (&chosen[..], Vec::new());
             while !left.is_empty() {
                 left = sieve.pick(&probe, groups, left, words.as_deref());

@@ -93,8 +93,8 @@ impl Source {
             let (point, mut layers) =
                 (tree.space.point(part.rotated_centroid(cell)), [Vec::new(), Vec::new()]);
             let (offset, group) = tree.groups.nearest(&point, tree.habits.usual_offset);
-            let anchor = tree.groups.anchor(group, tree.space.axis.as_deref());
-            let radius = tree.space.length(part.hoped_radius(cell, tree.space.axis.is_some()));
+            let anchor = tree.groups.anchor(group, &tree.space);
+            let radius = tree.space.length(part.hoped_radius(cell, tree.space.axis().is_some()));
             anchor.encode_first(&point, radius, &mut layers[0]);
             anchor.encode_second(&point, [0, cell], &mut layers[1]);
             let is_small =
@@ -138,7 +138,7 @@ impl Source {
         Ok(Self {
             groups: groups.map(kept).collect(),
             segments,
-            layers: shard.layers().map(|layer| layer.bytes.to_vec()),
+            layers: shard.layers().map(|layer| layer.rows.bytes.to_vec()),
             outliers: shard.header.outliers.into(),
             sets,
         })

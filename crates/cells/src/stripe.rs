@@ -43,7 +43,7 @@ impl Stripe<'_> {
         let cell_rows = self.tree.habits.cell_rows;
         let matches = |it: &Member| it.shard.matches(reads, search, it.indexes, cell_rows);
         let matches = all(self.members.iter().map(matches))?;
-        let bytes = || matches.iter().flat_map(Matches::words).map(size_of_val).sum();
+        let bytes = || matches.iter().map(|it| it.work_bytes).sum();
         meter.lap(Stage::Sets, &|| (bytes(), 0));
         self.scan(search, &matches, meter)
     }
@@ -73,6 +73,7 @@ impl Stripe<'_> {
         let fits = |Member { shard, indexes }: &Member| {
             let (all, own) = (tree.groups.of_stripe(*number), shard.groups());
             (shard.header.width, shard.segments().len()) == (tree.space.width(), indexes.len())
+                && (shard.entries() == 0 || shard.layers()[0].signs == tree.space.head())
                 && all.start <= own.start
                 && own.end <= all.end
         };

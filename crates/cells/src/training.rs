@@ -8,11 +8,13 @@
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Reads, Result, all};
-use lakepin_segment::vector::kernels::{add_bytes, dot};
+use lakepin_segment::vector::kernels::{add_bytes, dot, quantise};
 use lakepin_segment::vector::{Effort, Metric, Moments, VectorPart};
 use rayon::prelude::*;
 
-use crate::tree::{Groups, Habits, Mean, Points, Space, Tree, direction};
+use crate::axes::{Axes, WANTED_POINTS};
+use crate::space::{Frame, Space, direction};
+use crate::tree::{Groups, Habits, Mean, Points, Tree};
 
 const ENTRIES_A_GROUP: u64 = 96;
 const ROUNDS: usize = 6;
@@ -114,20 +116,22 @@ impl Trainer {
     /// The tree for a table of so many `rows`, unless no part had a vector of the right length. Its
     /// groups are dealt to so many `stripes`.
     pub fn finish(mut self, rows: u64, stripes: u32) -> Option<Tree> {
-        let space = self.space()?;
+        let mut space = self.space()?;
         let cells = (self.effort.cells as f64 * rows as f64 / self.rows[0]).ceil() as u64;
         let wanted = (cells.div_ceil(ENTRIES_A_GROUP) as usize)
             .min(self.cells.len().div_ceil(POINTS_A_GROUP))
             .max(1);
         let mut order = (0..self.cells.len()).collect_vec();
         self.rng.shuffle(&mut order);
-        let point = |index: usize| self.point(&space, order[index % order.len()]);
-        let (regions, means, mut offsets) = cluster(&point, order.len(), wanted);
+        self.move_into(&mut space, &order);
+        let point = |index: usize| self.point(order[index % order.len()]);
+        let (regions, means, mut offsets) = cluster(&point, order.len(), wanted, space.head());
 
         let homes = homes(&regions, &means);
-        let (groups, _) = Groups::new(regions, &means, &homes, stripes, space.axis.as_deref());
+        let (groups, _) =
+            Groups::new(regions, &means, &homes, stripes, (space.head(), space.axis()));
         let habits = Habits {
-            residuals: Points::new(self.residuals.iter().map(|residual| direction(residual))),
+            residuals: Points::new(&self.residuals),
             cell_rows: (self.rows[1] / self.rows[0]) as f32,
             usual_offset: quantile(&mut offsets, 0.5).max(0.0),
             outlying_offset: quantile(&mut offsets, 1.0 - OUTLYING_SHARE),
@@ -156,14 +160,40 @@ impl Trainer {
             dot(&gap, &gap).sqrt() as f32 + length
         };
         let unit = middle(self.parts.iter().map(reach).collect());
-        Some(Space::new(centre, unit.into(), self.metric))
+        let frame =
+            if self.metric == Metric::Dot { Frame::Dot(direction(&centre)) } else { Frame::Plain };
+        Some(Space { centre, unit: unit.into(), frame })
     }
 
-    fn point(&self, space: &Space, cell: usize) -> Vec<f32> {
+    /// Gives the sample the coordinates of `space`, and that the principal axes of its first cells in this
+    /// `order`, if they are worth having.
+    fn move_into(&mut self, space: &mut Space, order: &[usize]) {
+        self.parts.iter_mut().for_each(|(centre, _)| *centre = space.point(std::mem::take(centre)));
+        self.cells.iter_mut().for_each(|(_, step)| *step = space.length(*step));
+        self.residuals.iter_mut().for_each(|residual| *residual = direction(residual));
+        if space.axis().is_some() || !Axes::may_suit(space.width()) {
+            return;
+        }
+        let points = order.iter().take(WANTED_POINTS).map(|cell| self.point(*cell)).collect_vec();
+        let Some(axes) = Axes::of(&points) else { return };
+        let centres = self.parts.iter_mut().map(|(centre, _)| centre);
+        centres.chain(&mut self.residuals).for_each(|vector| axes.turn(vector));
+        let centroids = self.centroids.par_chunks_mut(space.width());
+        centroids.zip(&mut self.cells).for_each(|(bytes, (_, step))| {
+            let mut centroid = vec![0.0; bytes.len()];
+            add_bytes(&mut centroid, bytes, *step);
+            axes.turn(&mut centroid);
+            *step = quantise(&centroid, bytes).step;
+        });
+        space.frame = Frame::Principal(axes);
+    }
+
+    fn point(&self, cell: usize) -> Vec<f32> {
         let (part, step) = self.cells[cell];
-        let mut rotated = self.parts[part as usize].0.clone();
-        add_bytes(&mut rotated, &self.centroids[cell * space.width()..][..space.width()], step);
-        space.point(rotated)
+        let mut point = self.parts[part as usize].0.clone();
+        let width = point.len();
+        add_bytes(&mut point, &self.centroids[cell * width..][..width], step);
+        point
     }
 }
 
@@ -176,7 +206,12 @@ type Sample<'a> = dyn Fn(usize) -> Vec<f32> + Sync + 'a;
 
 /// Regions and about `wanted` means for a `sample` of so many `points`, which repeats beyond them.
 /// Also returns the squared distances of some points from their groups.
-fn cluster(sample: &Sample, points: usize, wanted: usize) -> (Points, Vec<Mean>, Vec<f32>) {
+fn cluster(
+    sample: &Sample,
+    points: usize,
+    wanted: usize,
+    head: usize,
+) -> (Points, Vec<Mean>, Vec<f32>) {
     let count = ((2.0 * (wanted as f64).sqrt()) as usize).min(wanted);
     let few = (0..points.min(POINTS_A_REGION * count))
         .map(|index| Mean { point: sample(index), radius: 0.0 });
@@ -197,8 +232,13 @@ fn cluster(sample: &Sample, points: usize, wanted: usize) -> (Points, Vec<Mean>,
         let room = if round + 1 < ROUNDS { wanted } else { 0 };
         // Before the means have moved, all points fit badly.
         let usual = if round == 0 { f32::MAX } else { quantile(&mut offsets, 0.5) };
-        (means, offsets) =
-            moved_means(&regions, &means, &|index| sample(first + index), each, (room, usual));
+        (means, offsets) = moved_means(
+            &regions,
+            &means,
+            &|index| sample(first + index),
+            each,
+            (room, usual, head),
+        );
         regions = moved_regions(&regions, &means);
     }
     // A region without a group would be of no use to the points that are nearest to it.
@@ -249,10 +289,10 @@ fn moved_means(
     means: &[Mean],
     sample: &Sample,
     points: usize,
-    (room, usual): (usize, f32),
+    (room, usual, head): (usize, f32, usize),
 ) -> (Vec<Mean>, Vec<f32>) {
     let (groups, mean_of_group) =
-        Groups::new(regions.clone(), means, &homes(regions, means), 1, None);
+        Groups::new(regions.clone(), means, &homes(regions, means), 1, (head, None));
     let assign = |index| {
         let (distance, group) = groups.nearest(&sample(index), usual);
         (distance.max(0.0), mean_of_group[group as usize])

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use itertools::{Itertools, izip};
 use lakepin_blocks::{Error, ObjectRef, ObjectWriter, Reads, Result};
 use lakepin_segment::vector::kernels::{Rows, add_bytes, byte_products, dot, quantise};
-use lakepin_segment::vector::{Effort, Metric, Spread};
+use lakepin_segment::vector::{Effort, Spread};
 use serde::{Deserialize, Serialize};
 
-use crate::codes::{Anchor, First, Second, code_bytes};
+use crate::codes::{Anchor, First, Layer, Second, code_bytes};
 use crate::lanes::{Lanes, with_lanes};
 use crate::picks::{Picks, Scored};
 use crate::probe::{Probe, ones};
+use crate::space::Space;
 
 /// A point looks for its group in the nearest regions, and in more while it fits badly: if its squared
 /// distance is over so many times the usual one.
@@ -20,8 +21,6 @@ const PROBED_REGIONS: [usize; 3] = [8, 32, 128];
 const MISFIT: f32 = 1.4;
 /// A probe's squared error does no harm up to this share of its squared distance from the regions.
 const HARMLESS_ROUNDING: f32 = 0.003;
-/// No coordinate is larger, so that single precision holds any sum of their squares.
-const FARTHEST: f32 = 1e12;
 
 /// Points at one byte a value.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -97,44 +96,6 @@ impl Points {
     }
 }
 
-/// The coordinates of a tree's points: rotated as segments are, from the table's centre, and in a unit
-/// of about the rows' distance from it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Space {
-    pub centre: Vec<f32>,
-    pub unit: f64,
-    /// Under dot, the direction of the centre.
-    pub axis: Option<Vec<f32>>,
-}
-
-impl Space {
-    pub fn new(centre: Vec<f32>, unit: f64, metric: Metric) -> Self {
-        let axis = (metric == Metric::Dot).then(|| direction(&centre));
-        Self { centre, unit, axis }
-    }
-
-    pub fn width(&self) -> usize {
-        self.centre.len()
-    }
-
-    /// The point of a `rotated` vector.
-    pub fn point(&self, mut rotated: Vec<f32>) -> Vec<f32> {
-        let pairs = rotated.iter_mut().zip(&self.centre);
-        pairs.for_each(|(value, centre)| *value = self.length(*value - centre));
-        rotated
-    }
-
-    pub fn length(&self, rotated: f32) -> f32 {
-        ((f64::from(rotated) * self.unit.recip()) as f32).clamp(-FARTHEST, FARTHEST)
-    }
-}
-
-/// `vector` at length 1, unless it is zero.
-pub(crate) fn direction(vector: &[f32]) -> Vec<f32> {
-    let length = dot(vector, vector).sqrt().max(f64::MIN_POSITIVE);
-    vector.iter().map(|value| (f64::from(*value) / length) as f32).collect()
-}
-
 /// Regions and their groups.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Groups {
@@ -160,7 +121,7 @@ impl Groups {
         means: &[Mean],
         homes: &[usize],
         stripes: u32,
-        axis: Option<&[f32]>,
+        (head, axis): (usize, Option<&[f32]>),
     ) -> (Self, Vec<usize>) {
         let by_region = (0..means.len()).sorted_by_key(|mean| homes[*mean]);
         let slot = |(turn, mean): (usize, usize)| {
@@ -173,7 +134,7 @@ impl Groups {
         let encode = |axis| {
             let mut layers = [Vec::new(), Vec::new()];
             for &mean in &order {
-                let region = Anchor::exact(regions.get(homes[mean]), axis);
+                let region = Anchor::exact(regions.get(homes[mean]), head, axis);
                 region.encode_first(&means[mean].point, means[mean].radius, &mut layers[0]);
                 region.encode_second(&means[mean].point, [0, 0], &mut layers[1]);
             }
@@ -198,9 +159,9 @@ impl Groups {
     }
 
     /// The codes that rank groups, under dot if `is_dot`.
-    pub fn layers(&self, is_dot: bool) -> [Rows<'_>; 2] {
+    pub fn layers(&self, is_dot: bool) -> [Layer<'_>; 2] {
         let layers = self.by_product.as_ref().filter(|_| is_dot).unwrap_or(&self.by_distance);
-        crate::codes::layers(layers, self.regions.rows().stride)
+        crate::codes::layers(layers, self.starts[self.starts.len() - 1])
     }
 
     /// The group that is nearest to `point`, nearly always, after its squared distance. Half of all
@@ -249,15 +210,18 @@ impl Groups {
     }
 
     /// What the codes say of a group.
-    pub fn anchor<'a>(&self, group: u32, axis: Option<&'a [f32]>) -> Anchor<'a> {
+    pub fn anchor<'a>(&self, group: u32, space: &'a Space) -> Anchor<'a> {
+        let axis = space.axis();
         let slot = self.starts.partition_point(|start| *start <= group) - 1;
-        let region = Anchor::exact(self.regions.get(slot % self.regions.len()), axis);
-        region.child(self.layers(axis.is_some()).map(|layer| layer.get(group)))
+        let region = Anchor::exact(self.regions.get(slot % self.regions.len()), space.head(), axis);
+        region.child(self.layers(axis.is_some()).map(|layer| layer.rows.get(group)))
     }
 
-    fn is_valid(&self, width: usize, stripes: u32) -> bool {
+    fn is_valid(&self, space: &Space, stripes: u32) -> bool {
+        let width = space.width();
         let groups = self.starts.last().map_or(0, |end| *end as usize);
-        let bytes = [groups * code_bytes::<First>(width), groups * code_bytes::<Second>(width)];
+        let bytes =
+            [groups * code_bytes::<First>(space.head()), groups * code_bytes::<Second>(width)];
         self.regions.has_width(width)
             && self.regions.len() > 0
             && self.starts.len() == stripes as usize * self.regions.len() + 1
@@ -309,12 +273,10 @@ impl Tree {
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
         let tree: Self = reads.header(object)?;
         let width = tree.space.width();
-        let is_valid = width > 0
-            && width.is_multiple_of(64)
+        let is_valid = tree.space.is_valid()
             && tree.stripes > 0
-            && tree.space.axis.as_ref().is_none_or(|axis| axis.len() == width)
             && tree.habits.residuals.has_width(width)
-            && tree.groups.is_valid(width, tree.stripes);
+            && tree.groups.is_valid(&tree.space, tree.stripes);
         let contradiction = || Error::Corrupt(format!("the tree {} contradicts itself", object.id));
         is_valid.then_some(tree).ok_or_else(contradiction)
     }
@@ -345,7 +307,7 @@ impl Tree {
     /// A probe for `point`, and the score of each region.
     pub(crate) fn probe(&self, point: &[f32]) -> (Probe, Vec<f32>) {
         let regions = &self.groups.regions;
-        let Some(axis) = &self.space.axis else { return regions.distances(point) };
+        let Some(axis) = self.space.axis() else { return regions.distances(point) };
         let (probe, along) =
             (Probe::new(point, Some(axis)), |region| dot(axis, &regions.get(region)) as f32);
         let products = regions.products(&probe).into_iter().enumerate();

@@ -16,6 +16,7 @@ use crate::probe::ones;
 use crate::sets::{self, Name, Stored};
 use crate::shard::Header;
 use crate::source::{LEFT_OUT, Source};
+use crate::space::Space;
 use crate::tree::Tree;
 
 /// Codes are stored in blocks of this size, which are read side by side.
@@ -40,7 +41,7 @@ pub fn write_shards(
         .collect_vec();
     let segments = sources.iter().flat_map(|source| source.segments.iter().flatten().copied());
     let segments = segments.sorted_unstable().dedup().collect_vec();
-    let places = Places::of(sources, &segments, &mut writers, tree.space.width());
+    let places = Places::of(sources, &segments, &mut writers, &tree.space);
 
     let outliers = sources.iter().map(|source| &source.outliers[..]).enumerate();
     let outliers = places.deal(&outliers.filter(|(_, set)| !set.is_empty()).collect_vec())?.0;
@@ -68,7 +69,13 @@ struct Places {
 
 impl Places {
     /// Puts the entries in the order of their groups, and hands their codes to the `writers`.
-    fn of(sources: &[Source], segments: &[ObjectId], writers: &mut [Writer], width: usize) -> Self {
+    fn of(
+        sources: &[Source],
+        segments: &[ObjectId],
+        writers: &mut [Writer],
+        space: &Space,
+    ) -> Self {
+        let width = space.width();
         let entries = sources.iter().enumerate().flat_map(|(index, source)| {
             source.groups.iter().zip(0..).map(move |(group, entry)| (*group, index, entry))
         });
@@ -86,7 +93,8 @@ impl Places {
             for &(group, index, entry) in from.iter().take_while(|entry| groups.contains(&entry.0))
             {
                 let [first, second] = &sources[index].layers;
-                let first = Rows { bytes: first, stride: code_bytes::<First>(width) }.get(entry);
+                let first =
+                    Rows { bytes: first, stride: code_bytes::<First>(space.head()) }.get(entry);
                 let second = Rows { bytes: second, stride: code_bytes::<Second>(width) }.get(entry);
                 let mut end: Second = end_of(second);
                 end.segment = numbers[index][end.segment as usize];

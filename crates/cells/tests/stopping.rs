@@ -10,43 +10,54 @@ use lakepin_cells::{CellSearch, Member, Shard, Source, Stripe, Trainer, Tree, wr
 use lakepin_segment::filter::{Key, Predicate};
 use lakepin_segment::vector::{Approximate, Listing, Metric, Request, VectorPart};
 
-const DIMENSIONS: usize = 64;
 const CELLS: usize = 120_000;
 const SCENES: u64 = 600;
 const LABEL: i32 = 2;
-/// So many cells lie further along the first axis than their scenes do, but no further from those.
+/// So many cells lie further along the last axis than their scenes do, but no further from those.
 const HUBS: usize = 12;
+/// The axes after so many vary little.
+const MAIN_AXES: usize = 64;
 
 fn near(rng: &mut Rng, point: &[f32], size: f32) -> Vec<f32> {
-    point.iter().map(|value| value + size * (0..12).map(|_| rng.f32() - 0.5).sum::<f32>()).collect()
+    let moved = |(axis, value): (usize, &f32)| {
+        let bell = 2.0 * (0..3).map(|_| rng.f32() - 0.5).sum::<f32>();
+        value + bell * if axis < MAIN_AXES { size } else { size / 20.0 }
+    };
+    point.iter().enumerate().map(moved).collect()
 }
 
-fn scene(number: u64) -> Vec<f32> {
-    near(&mut Rng::with_seed(number), &[0.0; DIMENSIONS], 1.0)
+fn scene(number: u64, width: usize) -> Vec<f32> {
+    near(&mut Rng::with_seed(number), &vec![0.0; width], 1.0)
 }
 
 struct Fixture {
     centroids: Vec<Vec<f32>>,
     tree: Tree,
+    /// What its shards take.
+    bytes: u64,
     reads: Reads,
     /// One for each stripe.
     shards: Vec<Shard>,
 }
 
+/// The second is long enough for principal axes.
+static FIXTURES: LazyLock<[Fixture; 2]> = LazyLock::new(|| [MAIN_AXES, 512].map(fixture));
+
 /// Every cell has the labels 0 and 1: the first in all its rows, and the second in one.
-static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    let rng = &mut Rng::with_seed(1);
+fn fixture(width: usize) -> Fixture {
+    let (rng, scenes) =
+        (&mut Rng::with_seed(1), (0..SCENES).map(|it| scene(it, width)).collect_vec());
     let centroid = |cell: usize| {
-        let scene = scene(rng.u64(..SCENES));
-        let mut point = near(rng, &scene, if cell < HUBS { 0.3 } else { 0.8 });
-        point[0] += if cell < HUBS { 6.0 } else { 0.0 };
+        let scene = rng.choice(&scenes).unwrap();
+        let mut point = near(rng, scene, if cell < HUBS { 0.3 } else { 0.8 });
+        point[width - 1] += if cell < HUBS { 6.0 } else { 0.0 };
         point
     };
     let centroids = (0..CELLS).map(centroid).collect_vec();
     let cells = centroids.iter().map(|point| (point.clone(), 4.0, 100)).collect_vec();
     let (part, mut trainer) =
-        (VectorPart::without_rows(&cells), Trainer::new(1, Metric::L2, DIMENSIONS));
-    trainer.add_with(&part, (0..256).map(|_| near(rng, &[0.0; DIMENSIONS], 1.0)).collect(), 0.4);
+        (VectorPart::without_rows(&cells), Trainer::new(1, Metric::L2, width));
+    trainer.add_with(&part, (0..256).map(|_| near(rng, &vec![0.0; width], 1.0)).collect(), 0.4);
     let tree = trainer.finish(100 * CELLS as u64, 2).unwrap();
 
     let (mut source, all) =
@@ -61,11 +72,12 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     };
     let again = |object| Source::of_shard(&reads, object, |_| true).unwrap();
     let merged = write(&write(&[source]).into_iter().map(again).collect_vec());
+    let bytes = merged.iter().map(|object| object.size()).sum();
     let shards = merged.into_iter().map(|object| Shard::open(&reads, object).unwrap()).collect();
-    Fixture { centroids, tree, reads, shards }
-});
+    Fixture { centroids, tree, bytes, reads, shards }
+}
 
-fn list(query: &[f32], sql: Option<&str>) -> Vec<Listing> {
+fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<Listing> {
     let label = NestedField::optional(LABEL, "label", PrimitiveType::Long.into());
     let schema = Schema::builder().with_fields([Arc::new(label)]).build().unwrap();
     let query = Approximate { values: query.to_vec(), error: 0.0 };
@@ -82,7 +94,7 @@ fn list(query: &[f32], sql: Option<&str>) -> Vec<Listing> {
         is_distinct: false,
         cells: 256,
     };
-    let Fixture { tree, reads, shards, .. } = &*FIXTURE;
+    let Fixture { tree, reads, shards, .. } = fixture;
     let list = |(number, shard)| {
         let members = vec![Member { shard, indexes: &[Some(0)] }];
         Stripe { tree, number, members }.list(reads, &search).unwrap()
@@ -91,12 +103,12 @@ fn list(query: &[f32], sql: Option<&str>) -> Vec<Listing> {
 }
 
 /// How many of the ten cells that are nearest to `query` are listed, and the entries that were scanned.
-fn listed_of_nearest(query: &[f32]) -> (usize, u64) {
-    let distance = |cell: &usize| Metric::L2.distance(query, &FIXTURE.centroids[*cell]);
+fn listed_of_nearest(fixture: &Fixture, query: &[f32]) -> (usize, u64) {
+    let distance = |cell: &usize| Metric::L2.distance(query, &fixture.centroids[*cell]);
     let nearest = (0..CELLS)
         .map(|cell| (distance(&cell), cell))
         .k_smallest_by(10, |a, b| a.0.total_cmp(&b.0));
-    let listings = list(query, None);
+    let listings = list(fixture, query, None);
     let listed =
         listings.iter().flat_map(|it| &it.cells).map(|it| it.1.cell as usize).collect_vec();
     assert!(listed.iter().all_unique() && listed.len() < CELLS / 10);
@@ -108,28 +120,38 @@ fn listed_of_nearest(query: &[f32]) -> (usize, u64) {
 
 #[test]
 fn a_query_in_a_scene_lists_its_nearest_cells_from_a_part_of_the_entries() {
-    let (rng, mut listed, mut scanned) = (&mut Rng::with_seed(2), 0, 0);
-    for number in 0..40 {
-        let (own, entries) = listed_of_nearest(&near(rng, &scene(number), 0.8));
-        (listed, scanned) = (listed + own, scanned + entries / 40);
+    for fixture in &*FIXTURES {
+        let (rng, mut listed, mut scanned) = (&mut Rng::with_seed(2), 0, 0);
+        for number in 0..40 {
+            let query = near(rng, &scene(number, fixture.centroids[0].len()), 0.8);
+            let (own, entries) = listed_of_nearest(fixture, &query);
+            (listed, scanned) = (listed + own, scanned + entries / 40);
+        }
+        assert!(listed >= 394 && scanned < CELLS as u64 * 2 / 3, "{listed} in {scanned}");
     }
-    assert!(listed >= 394 && scanned < CELLS as u64 * 2 / 3, "{listed} in {scanned}");
 }
 
 #[test]
 fn a_remote_query_lists_the_cells_that_point_at_it_from_groups_of_any_rank() {
     let rng = &mut Rng::with_seed(3);
-    for _ in 0..20 {
-        let mut query = near(rng, &[0.0; DIMENSIONS], 0.5);
-        query[0] += 40.0;
-        assert_eq!(listed_of_nearest(&query).0, 10);
+    for (fixture, _) in FIXTURES.iter().cartesian_product(0..20) {
+        let mut query = near(rng, &vec![0.0; fixture.centroids[0].len()], 0.5);
+        *query.last_mut().unwrap() += 40.0;
+        assert_eq!(listed_of_nearest(fixture, &query).0, 10);
     }
 }
 
 #[test]
+fn a_first_layer_of_long_vectors_has_bits_for_the_principal_axes_alone() {
+    let entry_bytes = FIXTURES[1].bytes / CELLS as u64;
+    assert_eq!(entry_bytes, (256 / 8 + 8) + (512 / 8 + 16));
+}
+
+#[test]
 fn a_label_that_few_rows_of_each_cell_have_gets_a_longer_list() {
-    let query = near(&mut Rng::with_seed(4), &scene(0), 0.8);
-    let cells = |sql| list(&query, sql).iter().map(|it| it.cells.len()).sum::<usize>();
+    let query = near(&mut Rng::with_seed(4), &scene(0, MAIN_AXES), 0.8);
+    let cells =
+        |sql| list(&FIXTURES[0], &query, sql).iter().map(|it| it.cells.len()).sum::<usize>();
     let [all, full, thin] = [None, Some("label = 0"), Some("label = 1")].map(cells);
     assert!(full == all && thin > all * 3 / 2, "{all}, {full} and {thin}");
 }

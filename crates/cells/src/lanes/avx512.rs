@@ -6,14 +6,15 @@ use bytemuck::{Pod, cast};
 use lakepin_segment::vector::kernels::Rows;
 
 use super::{LANES, Lanes, Read, Sixteen, fetch};
-use crate::probe::{Pass, Probe};
+use crate::codes::Layer;
+use crate::probe::{Pass, Probe, running_sums};
 
 /// For each four values of a query, their sum under each of the 16 patterns of bits.
 pub struct Tables {
     /// By 32-bit word of a code: the tables of its bytes' low halves, and of their high halves.
     words: Vec<[__m512i; 2]>,
-    /// What was added to all of them together, so that none is negative.
-    lift: i32,
+    /// What was added to them so that none is negative, as running sums by pair of words.
+    lifts: Vec<i32>,
 }
 
 impl Tables {
@@ -32,7 +33,7 @@ impl Tables {
             })
         };
         let words = query.as_chunks().0.iter().map(|values| [half(values, 0), half(values, 1)]);
-        Self { words: words.collect(), lift: query.iter().map(|it| -i32::from(*it).min(0)).sum() }
+        Self { words: words.collect(), lifts: running_sums(query, |it| -it.min(0)) }
     }
 }
 
@@ -77,7 +78,7 @@ impl<'a> Wide<'a> {
 
 impl Lanes for Wide<'_> {
     #[inline(always)]
-    fn read(self, codes: Rows, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
+    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
         // SAFETY: see the type.
         unsafe { read(self, codes, picks, later, reads) }
     }
@@ -123,21 +124,22 @@ impl Lanes for Wide<'_> {
 
 #[inline(never)]
 #[target_feature(enable = "avx512bw,avx512vbmi,avx512vnni")]
-fn read(wide: Wide, codes: Rows, picks: &[Sixteen], mut later: &[Sixteen], reads: &mut [Read]) {
+fn read(wide: Wide, layer: Layer, picks: &[Sixteen], mut later: &[Sixteen], reads: &mut [Read]) {
     let greatest = picks.as_flattened().iter().copied().fold(0, u32::max);
-    let words = wide.tables[0].words.len();
+    let (codes, words) = (layer.rows, layer.signs / 64 * 2);
     assert!(words >= 2 && codes.get(greatest).len() >= 4 * words + 8);
     reads.iter_mut().for_each(|read| read.sums = [0.0; LANES]);
-    for (pass, Tables { words, lift }) in wide.probe.passes.iter().zip(wide.tables) {
+    for (pass, tables) in wide.probe.passes.iter().zip(wide.tables) {
+        let (words, lift) = (&tables.words[..words], tables.lifts[words / 2]);
         let (with_stride, work) =
             (|stride| Rows { stride, ..codes }, (picks, std::mem::take(&mut later)));
         // SAFETY: the assertion showed that every picked code is there, and has these words and two more.
         unsafe {
             // The commonest shapes are much faster where the compiler knows them.
             match (words.len(), codes.stride) {
-                (8, 40) => add_pass(pass, (&words[..8], *lift), with_stride(40), work, reads),
-                (8, 48) => add_pass(pass, (&words[..8], *lift), with_stride(48), work, reads),
-                _ => add_pass(pass, (words, *lift), codes, work, reads),
+                (8, 40) => add_pass(pass, (&words[..8], lift), with_stride(40), work, reads),
+                (8, 48) => add_pass(pass, (&words[..8], lift), with_stride(48), work, reads),
+                _ => add_pass(pass, (words, lift), codes, work, reads),
             }
         }
     }
@@ -174,7 +176,11 @@ unsafe fn add_pass(
                 add_word(&mut totals, words[1], second);
             }
             read.ends = cast(transposed(codes, picks, codes.stride - 16));
-            pass.add(cast(_mm512_add_epi32(totals[0], totals[1])), &mut read.sums);
+            pass.add(
+                32 * tables.len(),
+                cast(_mm512_add_epi32(totals[0], totals[1])),
+                &mut read.sums,
+            );
         }
     }
 }

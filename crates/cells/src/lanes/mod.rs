@@ -10,6 +10,7 @@ use bytemuck::Pod;
 use lakepin_segment::vector::kernels::{Rows, masked_sums};
 use lakepin_segment::vectorised;
 
+use crate::codes::{Layer, end_of};
 use crate::probe::{Probe, ones};
 
 pub const LANES: usize = 16;
@@ -32,7 +33,7 @@ pub type Ends = [[u32; LANES]; 4];
 /// A probe on one kind of processor.
 pub trait Lanes: Copy {
     /// Reads the `picks` of some `codes`, wherever they lie, and asks the memory for as many `later` ones.
-    fn read(self, codes: Rows, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]);
+    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]);
 
     /// A bit for each of `values` that is at most `bound`.
     fn at_most(self, values: [f32; LANES], bound: f32) -> u16;
@@ -83,17 +84,17 @@ pub struct Plain<'a>(pub &'a Probe);
 
 impl Lanes for Plain<'_> {
     #[inline(always)]
-    fn read(self, codes: Rows, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
+    fn read(self, codes: Layer, picks: &[Sixteen], later: &[Sixteen], reads: &mut [Read]) {
         let mut sums = [0; LANES];
         for (index, (picks, read)) in picks.iter().zip(reads).enumerate() {
-            later.get(index).into_iter().for_each(|later| fetch(codes, later));
+            later.get(index).into_iter().for_each(|later| fetch(codes.rows, later));
             read.sums = [0.0; LANES];
             for pass in &self.0.passes {
-                masked_sums(&pass.bytes, codes, picks, &mut sums);
-                pass.add(sums, &mut read.sums);
+                masked_sums(&pass.bytes[..codes.signs], codes.rows, picks, &mut sums);
+                pass.add(codes.signs, sums, &mut read.sums);
             }
             for (lane, pick) in picks.iter().enumerate() {
-                let end: [u32; 4] = crate::codes::end_of(codes.get(*pick));
+                let end: [u32; 4] = end_of(codes.rows.get(*pick));
                 read.ends.iter_mut().zip(end).for_each(|(words, word)| words[lane] = word);
             }
         }
@@ -185,9 +186,10 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for (width, end_bytes) in [64, 128, 192, 256, 768].into_iter().cartesian_product([8, 16]) {
             let query = (0..width).map(|_| rng.f32() - 0.5).collect_vec();
-            let stride = width / 8 + end_bytes;
+            let signs = if end_bytes == 8 { width.min(256) } else { width };
+            let stride = signs / 8 + end_bytes;
             let bytes = (0..50 * stride).map(|_| rng.u8(..)).collect_vec();
-            let codes = Rows { bytes: &bytes, stride };
+            let codes = Layer { rows: Rows { bytes: &bytes, stride }, signs };
             let probes = [Probe::new(&query, None), Probe::with_rest(&query)];
             for (probe, _) in probes.iter().cartesian_product(0..100) {
                 let picks: [u32; LANES] = std::array::from_fn(|_| rng.u32(..50));
@@ -202,7 +204,7 @@ mod tests {
     }
 
     #[inline(always)]
-    fn results(lanes: impl Lanes, codes: Rows, picks: [u32; LANES], word: u64) -> Vec<u32> {
+    fn results(lanes: impl Lanes, codes: Layer, picks: [u32; LANES], word: u64) -> Vec<u32> {
         let mut reads = [Read { sums: [1.0; LANES], ends: [[2; LANES]; 4] }; 2];
         lanes.read(codes, &[[0; LANES], picks], &[picks], &mut reads);
         let Read { sums, ends } = reads[1];

@@ -1,0 +1,84 @@
+//! The coordinates of a tree's points.
+
+use lakepin_segment::vector::kernels::dot;
+use serde::{Deserialize, Serialize};
+
+use crate::axes::Axes;
+
+/// No coordinate is larger, so that single precision holds any sum of their squares.
+const FARTHEST: f32 = 1e12;
+/// With less, queries that are far from all rows lose hits. With more, too many second layers are read.
+const DOUBT: f32 = 1.25;
+
+/// Points are rotated as segments are, and measured from the table's centre, in a unit of about the rows'
+/// distance from it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Space {
+    pub centre: Vec<f32>,
+    pub unit: f64,
+    pub frame: Frame,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Frame {
+    Plain,
+    /// Under dot, with the direction of the centre.
+    Dot(Vec<f32>),
+    /// Points are turned once more, onto these.
+    Principal(Axes),
+}
+
+impl Space {
+    pub fn width(&self) -> usize {
+        self.centre.len()
+    }
+
+    /// How many coordinates a first layer has bits for.
+    pub fn head(&self) -> usize {
+        if let Frame::Principal(axes) = &self.frame { axes.head() } else { self.width() }
+    }
+
+    /// How much nearer to `point` an entry may be than its first layer says, for not seeing beyond the head.
+    /// The unit is that layer's factor times the group's distance, which is about half a deviation of its score.
+    pub fn doubt(&self, point: &[f32]) -> f32 {
+        let Frame::Principal(axes) = &self.frame else { return 0.0 };
+        let head = &point[..axes.head()];
+        // A query that avoids the head leaves the first layers next to nothing to say.
+        let even = dot(point, point) * head.len() as f64 / point.len() as f64;
+        DOUBT * (even / dot(head, head).max(f64::MIN_POSITIVE)).clamp(1.0, FARTHEST.into()) as f32
+    }
+
+    /// Under dot, the direction of the centre.
+    pub fn axis(&self) -> Option<&[f32]> {
+        if let Frame::Dot(axis) = &self.frame { Some(axis) } else { None }
+    }
+
+    /// The point of a `rotated` vector.
+    pub fn point(&self, mut rotated: Vec<f32>) -> Vec<f32> {
+        let pairs = rotated.iter_mut().zip(&self.centre);
+        pairs.for_each(|(value, centre)| *value = self.length(*value - centre));
+        if let Frame::Principal(axes) = &self.frame {
+            axes.turn(&mut rotated);
+        }
+        rotated
+    }
+
+    pub fn length(&self, rotated: f32) -> f32 {
+        ((f64::from(rotated) * self.unit.recip()) as f32).clamp(-FARTHEST, FARTHEST)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        let fits = match &self.frame {
+            Frame::Plain => true,
+            Frame::Dot(axis) => axis.len() == self.width(),
+            Frame::Principal(axes) => axes.fit(self.width()),
+        };
+        fits && self.width() > 0 && self.width().is_multiple_of(64)
+    }
+}
+
+/// `vector` at length 1, unless it is zero.
+pub fn direction(vector: &[f32]) -> Vec<f32> {
+    let length = dot(vector, vector).sqrt().max(f64::MIN_POSITIVE);
+    vector.iter().map(|value| (f64::from(*value) / length) as f32).collect()
+}
