@@ -139,7 +139,7 @@ pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
 /// The first `costs` columns are summed for the mix, and the others averaged.
 fn table(world: &World, outcomes: &[(Kind, Option<Outcome>)], columns: &[Column], costs: usize) {
     let line = |name: &str, fields: Vec<String>| {
-        let width = |column: &Column| column.0.len().max(5) + 2;
+        let width = |column: &Column| column.0.len().max(7) + 1;
         let fields =
             fields.iter().zip(columns).map(|(it, column)| format!("{it:>0$}", width(column)));
         println!("{name:16}{}", fields.format(""));
