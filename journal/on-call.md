@@ -20,6 +20,8 @@
 The exact search was skipped when it was too large, so the main query was never sampled at size. It now searches the share of the segments that the same budgets allow. A row found there
 is a miss if it would have made the answer's top k, and the answer's own hits there are what is expected. Summed over samples, the ratio is the recall. Misses in different segments
 cannot displace each other, so it errs on the low side. A sample can have more misses than hits, and a counter cannot fall, so the excess is carried to the next sample.
+The budget was first a million rows for each node. At a billion rows on 32 nodes, a sample then took tens of CPU seconds and millions of disk reads, and each node's first was free:
+the mix rose from 50 to 62 to 66 CPU ms a query. It is now a million rows in all, so a query that matches most rows of larger segments is still left out.
 It was tested on 40,000 rows, and not compared with a full scan at size.
 
 ## The memory of facets

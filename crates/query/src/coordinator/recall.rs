@@ -29,8 +29,9 @@ use crate::sampler::Sample;
 /// Samples tend to take one part in this many of one core, summed over the cluster.
 const PAUSE_PER_SEARCH_TIME: f64 = 500.0;
 const STORE_BYTES_PER_SECOND: f64 = 100e3;
-/// Rows times dimensions. Scanning this many holds a core for a few tenths of a second.
-const MAX_VALUES_PER_NODE: u64 = 1 << 28;
+/// Rows times dimensions, on all nodes together. An exact search reads most of them from the disk, and
+/// so many take it about a second.
+const MAX_VALUES: u64 = 1 << 28;
 const USUAL_CELL_ROWS: u64 = 128;
 /// The codes' first layer passes through the memory caches, and may take this share of them.
 const MEMORY_PERCENT: u64 = 25;
@@ -122,7 +123,7 @@ impl Rerun {
         let disk_share =
             nodes * cache.disk_capacity() / 2 / self.node.tables.all().len().max(1) as u64;
         let budgets = [
-            (matching_rows.min(all_rows) * dimensions, nodes * MAX_VALUES_PER_NODE),
+            (matching_rows.min(all_rows) * dimensions, MAX_VALUES),
             (rows * dimensions / 8, nodes * cache.memory_capacity() / 100 * MEMORY_PERCENT),
             (if root.index_bytes <= disk_share { 0 } else { read_bytes }, MAX_UNCACHED_BYTES),
         ];
