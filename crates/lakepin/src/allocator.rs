@@ -11,17 +11,18 @@ const SMALL_BYTES: usize = 14 << 10;
 static ALLOCATOR: Allocator = Allocator;
 
 /// Each arena keeps its own freed pages for a while, and by default there are four a core. A query
-/// on a large segment takes tens of megabytes, which by default come as new pages every time.
+/// on a large segment takes tens of megabytes, which by default come as new pages every time. Freed
+/// pages stay for a minute, since a virtual machine takes about a millisecond to get a huge one back.
 // SAFETY: jemalloc declares this symbol weak, as a pointer to a C string, for programs to define.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static ALLOCATOR_OPTIONS: &[u8; OPTIONS.len()] = OPTIONS;
 
 #[cfg(target_os = "linux")]
-const OPTIONS: &[u8; 85] =
-    b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728,thp:always\0";
+const OPTIONS: &[u8; 106] =
+    b"narenas:4,dirty_decay_ms:60000,oversize_threshold:134217728,calloc_madvise_threshold:134217728,thp:always\0";
 #[cfg(not(target_os = "linux"))]
-const OPTIONS: &[u8; 74] =
-    b"narenas:4,oversize_threshold:134217728,calloc_madvise_threshold:134217728\0";
+const OPTIONS: &[u8; 95] =
+    b"narenas:4,dirty_decay_ms:60000,oversize_threshold:134217728,calloc_madvise_threshold:134217728\0";
 
 /// jemalloc, which has a short path only for plain allocating and freeing. Small blocks are zeroed and
 /// moved with those two.
