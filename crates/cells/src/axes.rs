@@ -17,7 +17,7 @@ use crate::space::direction;
 const HEADS: [usize; 2] = [256, 512];
 const LEAST_VARIANCE_SHARE: f64 = 0.7;
 /// So many points are enough to find it in. One in so many of them only judges the result.
-pub const WANTED_POINTS: usize = 16_384;
+const WANTED_POINTS: usize = 16_384;
 const JUDGING_ONE_IN: usize = 8;
 const ROUNDS: usize = 4;
 
@@ -35,8 +35,8 @@ impl Axes {
     }
 
     /// Those of some `points`, unless no head holds enough of them. A wild point counts like any other.
-    pub fn of(points: &[Vec<f32>]) -> Option<Self> {
-        let points = points.iter().map(|point| direction(point)).collect_vec();
+    pub fn of(points: impl Iterator<Item = Vec<f32>>) -> Option<Self> {
+        let points = points.take(WANTED_POINTS).map(|point| direction(&point)).collect_vec();
         let (judges, rest) = points.split_at(points.len() / JUDGING_ONE_IN);
         let (width, rng) = (judges.first()?.len(), &mut Rng::with_seed(0));
         HEADS.into_iter().filter(|head| 2 * head <= width.min(rest.len())).find_map(|head| {
@@ -138,7 +138,7 @@ mod tests {
     fn the_head_gets_the_variance_evenly_and_products_stay() {
         for (step, rest) in [(3, 0.1), (100, 0.0)] {
             let points = points(step, rest);
-            let (axes, mut turned) = (Axes::of(&points).unwrap(), points.clone());
+            let (axes, mut turned) = (Axes::of(points.iter().cloned()).unwrap(), points.clone());
             turned.iter_mut().for_each(|point| axes.turn(point));
             assert!(axes.fit(WIDTH) && !axes.fit(WIDTH + 64));
             for (a, b) in (0..50).tuple_combinations() {
@@ -158,7 +158,7 @@ mod tests {
         for points in
             [points(1, 1.0), vec![vec![0.0; WIDTH]; 2_000], points(3, 0.1)[..300].to_vec()]
         {
-            assert!(Axes::of(&points).is_none());
+            assert!(Axes::of(points.into_iter()).is_none());
         }
     }
 }

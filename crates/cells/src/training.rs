@@ -12,7 +12,7 @@ use lakepin_segment::vector::kernels::{add_bytes, dot, quantise};
 use lakepin_segment::vector::{Effort, Metric, Moments, VectorPart};
 use rayon::prelude::*;
 
-use crate::axes::{Axes, WANTED_POINTS};
+use crate::axes::Axes;
 use crate::space::{Frame, Space, direction};
 use crate::tree::{Groups, Habits, Mean, Points, Tree};
 
@@ -174,8 +174,9 @@ impl Trainer {
         if space.axis().is_some() || !Axes::may_suit(space.width()) {
             return;
         }
-        let points = order.iter().take(WANTED_POINTS).map(|cell| self.point(*cell)).collect_vec();
-        let Some(axes) = Axes::of(&points) else { return };
+        // As floats, these take half as much memory as the whole sample.
+        let points = order[..order.len() / 8].iter().map(|cell| self.point(*cell));
+        let Some(axes) = Axes::of(points) else { return };
         let centres = self.parts.iter_mut().map(|(centre, _)| centre);
         centres.chain(&mut self.residuals).for_each(|vector| axes.turn(vector));
         let centroids = self.centroids.par_chunks_mut(space.width());
