@@ -23,6 +23,7 @@ opening only the nearest regions. Stop settings that were chosen by hand for eac
 
 [The product](../docs/cell-directory.md) differs in three ways. Stripes stop alone, so the directory takes one round and not six. Codes use all dimensions
 and not 256 principal axes, so the prototype's figures for 768 dimensions do not hold for it. The coordinator judges by the rows that it has seen.
+[A later entry](directory-speed.md) adds the principal axes, and finds where prompts lost their hits.
 
 ## At a billion rows
 

@@ -150,12 +150,11 @@ fn table(world: &World, outcomes: &[(Kind, Option<Outcome>)], columns: &[Column]
     line("", columns.iter().map(|column| column.0.clone()).collect());
     let (mix, mut sums, mut weights) =
         (MixArgs { kinds: Vec::new(), query_seed: 0 }, vec![0.0; columns.len()], 0.0);
-    for kind in outcomes.iter().map(|it| it.0).sorted().dedup() {
+    for kind in outcomes.iter().filter(|it| it.1.is_some()).map(|it| it.0).sorted().dedup() {
         let all = outcomes.iter().filter(|it| it.0 == kind).collect_vec();
         let own = all.iter().filter_map(|it| it.1.as_ref()).collect_vec();
-        let mean = |column: &Column| {
-            own.iter().map(|it| column.2(it)).sum::<f64>() / own.len().max(1) as f64
-        };
+        let mean =
+            |column: &Column| own.iter().map(|it| column.2(it)).sum::<f64>() / own.len() as f64;
         let means = columns.iter().map(mean).collect_vec();
         let weight = mix.share(world, kind) * own.len() as f64 / all.len() as f64;
         sums.iter_mut().zip(&means).for_each(|(sum, mean)| *sum += weight * mean);
