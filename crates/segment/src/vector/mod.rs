@@ -20,6 +20,7 @@ mod entries;
 mod excursions;
 mod floats;
 mod glance;
+mod list;
 mod metric;
 mod moments;
 mod order;

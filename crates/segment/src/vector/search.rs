@@ -17,20 +17,14 @@ use itertools::Itertools;
 use super::candidate::Candidate;
 use super::coverage::{Coverage, MILLISECOND};
 use super::glance::Glance;
-use super::moments::{Spread, Standing};
-use super::ranking::{Effort, Ranked, by_key};
+use super::list::{Ranking, merged};
+use super::moments::Standing;
+use super::ranking::Ranked;
 use super::rounds::{CellId, Found, Request, Round, Yield};
 use super::stopping::{Evidence, GROWTH, Verdict, judge};
-use super::summary::Listing;
 
 /// The first scan takes at least this many cells, of a ranking that is [`GROWTH`] times as long.
 pub(super) const FIRST_CELLS: usize = 256;
-
-/// Each scan also takes so many cells from all over the rest of the ranking. Its first cells may be of
-/// a kind whose keys promise too much or too little, and would then mislead about the others.
-pub(super) const PROBES: usize = 64;
-/// It takes so many more by their plain keys, since wide cells' hopes can crowd out a tight, good cell.
-pub(super) const PLAINEST: usize = 16;
 
 /// Limits on work.
 #[derive(Clone, Copy)]
@@ -52,27 +46,6 @@ const BUDGET: Budget = Budget {
     is_lifted_without_entries: true,
     glanced_rows: 200_000_000,
 };
-
-/// The latest ranking of cells.
-#[derive(Default)]
-struct Ranking {
-    /// The keys of those that were handed out to be scanned, ascending.
-    scanned: Vec<f64>,
-    /// The others, best first.
-    rest: Vec<Ranked>,
-    is_complete: bool,
-    /// How many cells were asked for.
-    wanted: usize,
-    by_entries: bool,
-    by_directory: bool,
-    /// The key at which the directory expects the last hit.
-    likely_cut: Option<f64>,
-    standing: Standing,
-    /// The segments that still have unscanned cells, unless the directory stood in for some.
-    open: Option<Vec<u32>>,
-    effort: Effort,
-    spread: Spread,
-}
 
 /// One search of a table. It does no I/O: the caller carries out each [`Search::round`] on the
 /// [`Search::segments`], and hands over what was found.
@@ -329,17 +302,8 @@ impl Search {
 
     /// The next `count` cells of the ranking, and the probes.
     fn hand_out(&mut self, count: usize) -> Vec<CellId> {
-        let mut behind = self.ranking.rest.split_off(count);
-        let (stride, mut places) = (behind.len() / PROBES + 1, 1..);
-        let plainest = behind.iter().map(|it| it.2).k_smallest_by(PLAINEST + 1, f32::total_cmp);
-        let bar = plainest.last().unwrap_or_default();
-        let is_probe =
-            |it: &mut Ranked| places.next().is_some_and(|place| place % stride == 0) || it.2 < bar;
-        self.ranking.rest.extend(behind.extract_if(.., is_probe));
-        let next = std::mem::replace(&mut self.ranking.rest, behind);
+        let next = self.ranking.take_next(count);
         self.keys.extend(next.iter().map(|(key, cell, _)| (*cell, Some(*key))));
-        let scanned = std::mem::take(&mut self.ranking.scanned).into_iter();
-        self.ranking.scanned = scanned.merge(next.iter().map(|(key, ..)| *key)).collect();
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 
@@ -384,30 +348,4 @@ impl Search {
             bests: possible.filter_map(|it| Some((key(&it.cell)?, key_of(it.best)))).collect(),
         }
     }
-}
-
-/// One ranking of the `wanted` best cells that segments have `ranked`, and of the directory's. It ends
-/// where the first of its sources does. Also tells whether it has all cells that may match.
-fn merged(mut ranked: Vec<Ranked>, wanted: usize, listings: &[Listing]) -> (Vec<Ranked>, bool) {
-    let mut end = f64::INFINITY;
-    if ranked.len() >= wanted {
-        end = ranked.select_nth_unstable_by(wanted - 1, by_key).1.0;
-        ranked.truncate(wanted);
-    }
-    let is_complete = ranked.len() < wanted && listings.iter().all(|listing| listing.is_complete);
-    for Listing { cells, origin, unit, is_complete, .. } in listings {
-        let start = ranked.len();
-        let scaled = |key: f32| origin + unit * f64::from(key);
-        ranked.extend(
-            cells.iter().map(|&(key, cell, plain)| (scaled(key), cell, scaled(plain) as f32)),
-        );
-        if !is_complete {
-            end = end.min(
-                ranked[start..].iter().map(|(key, ..)| *key).fold(f64::NEG_INFINITY, f64::max),
-            );
-        }
-    }
-    ranked.retain(|(key, ..)| *key <= end);
-    ranked.sort_unstable_by(by_key);
-    (ranked, is_complete)
 }

@@ -1,7 +1,8 @@
 //! How many of the best rows a search finds, and in how many cells.
 
 use super::*;
-use crate::vector::search::{FIRST_CELLS, PLAINEST, PROBES};
+use crate::vector::list::{PLAINEST, PROBES};
+use crate::vector::search::FIRST_CELLS;
 
 #[test]
 fn recall_holds_on_awkward_data() {
