@@ -97,7 +97,10 @@ With 880M rows of 768 dimensions in one stripe, and 48 queries of each kind:
 | With 1.25, as chosen | 5.9 | 48 | 1.000, 0.985, 0.998 |
 | With 2 | Not run | 73 | 1.000, 1.000, 0.998 |
 
-The doubt was chosen on these same queries. For thirty billion rows the axes took the mix from 266 and 365 ms, in two runs, to 186. The prototype took 46, with stripes that stop together,
+The tests' reshaped tables were also run once at 512 dimensions and 800,000 rows, and all kept a recall of 0.99 but one. With one dimension of noise from 0 to 1,000, 72 queries reached 0.935 with the axes
+and 0.940 without. All groups are scanned at that size, so the cells' keys or the list's length lose those hits. That is not fixed, and the old code was not run on it.
+
+The doubt was chosen on the queries of the table above. For thirty billion rows the axes took the mix from 266 and 365 ms, in two runs, to 186. The prototype took 46, with stripes that stop together,
 groups of 32 bytes and no full pass for prompts.
 
 ## What is left

@@ -13,7 +13,7 @@ use lakepin_segment::vector::{Approximate, Listing, Metric, Request, VectorPart}
 const CELLS: usize = 120_000;
 const SCENES: u64 = 600;
 const LABEL: i32 = 2;
-/// So many cells lie further along the last axis than their scenes do, but no further from those.
+/// Only so many cells lie further along the last axis than their scenes do. They lie no further from those.
 const HUBS: usize = 12;
 /// The axes after so many vary little.
 const MAIN_AXES: usize = 64;
@@ -50,7 +50,7 @@ fn fixture(width: usize) -> Fixture {
     let centroid = |cell: usize| {
         let scene = rng.choice(&scenes).unwrap();
         let mut point = near(rng, scene, if cell < HUBS { 0.3 } else { 0.8 });
-        point[width - 1] += if cell < HUBS { 6.0 } else { 0.0 };
+        point[width - 1] = scene[width - 1] + if cell < HUBS { 6.0 } else { 0.0 };
         point
     };
     let centroids = (0..CELLS).map(centroid).collect_vec();
