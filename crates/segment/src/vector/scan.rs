@@ -185,9 +185,11 @@ impl<'a> Scan<'a> {
     }
 
     /// The worst score with which a row of a cell could still count. While there are too few groups
-    /// for an overall cut, a cell of known groups must beat what each has.
+    /// for an overall cut, a cell of known groups must beat what each has. That is only for a whole scan,
+    /// since the yields of any other must not depend on which groups their holder has seen.
     fn loosest_cut(&self, visit: &Visit) -> f64 {
-        if self.cuts.overall.is_finite() || self.query.segments.group_of.is_none() {
+        let goes_by_group = self.query.is_whole && self.query.segments.group_of.is_some();
+        if self.cuts.overall.is_finite() || !goes_by_group {
             return self.cuts.overall;
         }
         let places = visit.rows.iter().map(|index| visit.first_place() + index);

@@ -146,6 +146,8 @@ impl Search {
                 self.after_ranking(found, cells, by_entries)
             }
             Some(Round::Scan { glances: true, .. }) => {
+                // Whether a row above the ceiling was glimpsed depends on its holder's passes.
+                found.glimpses.retain(|row| row.score <= self.request.ceiling);
                 self.glance = Some(Glance::of(found.glimpses, self.request.limit));
                 self.after_scan()
             }

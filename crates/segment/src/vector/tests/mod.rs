@@ -1,6 +1,7 @@
 //! Whole searches against a scan of the true vectors. This file makes the data and runs the searches.
 
 mod cells;
+mod glances;
 mod guarantees;
 mod recall;
 
@@ -99,6 +100,10 @@ struct Ask<'a> {
     budget: Budget,
     /// The segments are dealt out to so many.
     holders: usize,
+    /// Each of them scans at most so many cells in one pass.
+    pass_cells: usize,
+    /// If set, a directory ranks the cells, and expects the last hit to have this score.
+    guess: Option<f64>,
 }
 
 #[derive(Debug)]
@@ -107,6 +112,7 @@ struct Outcome {
     cells: u64,
     /// The rows that holders have refined and sent.
     sent: usize,
+    rounds: Vec<Round>,
 }
 
 impl Ask<'_> {
@@ -117,10 +123,16 @@ impl Ask<'_> {
         will_need: &dyn Fn(usize, Range<u32>),
     ) -> lakepin_blocks::Result<Outcome> {
         let rows = scopes.iter().map(|scope| u64::from(scope.part.rankable_rows())).sum();
-        let mut search =
-            Search::within(self.budget, self.request.clone(), rows, Coverage::default());
-        let mut sent = 0;
+        let coverage = self.guess.map_or_else(Coverage::default, |_| Coverage::whole(500, 1 << 30));
+        let mut search = Search::within(self.budget, self.request.clone(), rows, coverage);
+        let (mut sent, mut rounds) = (0, Vec::new());
         while let Some(round) = search.round() {
+            rounds.push(round.clone());
+            if let Some((cells, guess)) = search.cells_from_directory().zip(self.guess) {
+                let listing = glances::listing(reads, scopes, search.request(), cells, guess)?;
+                search.advance([listing.into()]);
+                continue;
+            }
             let is_asked = |scope: &&Scope| {
                 search.segments().is_none_or(|asked| asked.contains(&scope.segment))
             };
@@ -143,12 +155,17 @@ impl Ask<'_> {
                 };
                 let round =
                     round.for_segments(&held.iter().map(|scope| scope.segment).collect_vec());
-                segments.run(reads, search.request(), &round)
+                let mut request = search.request().clone();
+                let (mut found, passes) = segments.begin(reads, &request, &round)?;
+                for cells in passes.iter().flat_map(|pass| pass.chunks(self.pass_cells)) {
+                    found.add(segments.scan(reads, &request, &round, cells)?, &mut request);
+                }
+                Ok(found)
             }))?;
             sent += replies.iter().map(|found| found.candidates.len()).sum::<usize>();
             search.advance(replies);
         }
-        Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish(), sent })
+        Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish(), sent, rounds })
     }
 }
 
@@ -200,7 +217,14 @@ impl Table {
     fn ask<'a>(&self, query: &[f32], limit: usize) -> Ask<'a> {
         let (query, metric) = (Approximate { values: query.to_vec(), error: 0.0 }, self.metric);
         let request = Request { query, metric, limit, ceiling: f64::INFINITY, exhaustive: false };
-        Ask { request, group_of: None, budget: NO_BUDGET, holders: 1 }
+        Ask {
+            request,
+            group_of: None,
+            budget: NO_BUDGET,
+            holders: 1,
+            pass_cells: usize::MAX,
+            guess: None,
+        }
     }
 
     fn scopes<'a>(&'a self, rows: &'a [RowSet]) -> Vec<Scope<'a>> {
