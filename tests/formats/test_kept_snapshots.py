@@ -5,15 +5,32 @@ The archive is written with the release's own binary:
     PYTHONPATH=tests python tests/formats/test_kept_snapshots.py tests/formats/kept/format-N.tar.gz
 """
 
+import json
 import sys
 import tempfile
 from pathlib import Path
 
 import pytest
+from changes.checks import index_folder
 from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
 from harness.archives import TABLE, restore, save
 
 REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
+
+
+def restore_at_own_address(lake, archive):
+    """An upgrade does not move the catalog. At a new address, clean-up would spare every object."""
+    other = lake.create_table("other.frames", frames(0, 1))
+    lake.lakepin("index", "create", "other.frames", "--filter=frame_id")
+    state = json.loads((index_folder(lake, other) / "state.json").read_text())["state"]
+    lake.lakepin("index", "drop", "other.frames")
+    table = restore(lake, archive)
+    for path in lake.objects.rglob("state.json"):
+        stored = json.loads(path.read_text())
+        if owner := stored["state"].get("owner"):
+            owner["catalog"] = state["owner"]["catalog"]
+            path.write_text(json.dumps(stored))
+    return table
 
 
 @pytest.mark.parametrize(
@@ -21,7 +38,7 @@ REQUEST = {"text": {"query": "cup"}, "filter": "model = 'v7'", "count": True}
 )
 def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
     with Lake(tmp_path) as lake:
-        table = restore(lake, archive)
+        table = restore_at_own_address(lake, archive)
         service = Service(lake, 2, 0, memory="0", disk="0", LAKEPIN_HOLD_SECONDS="2")
 
         def check(snapshot, **choice):
