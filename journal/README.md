@@ -1,0 +1,119 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried, and their numbers. An entry's figures and constants are those of the time
+at which it was written, even where its design is current. [The docs](../README.md#docs) describe today's product, and [the glossary](../docs/glossary.md) defines the terms.
+
+## Vector search
+
+| Entry | Subject | Status |
+|---|---|---|
+| [vector-codes](vector-codes.md) | The two layers of a vector's code, and their error bounds | Current |
+| [vector-clustering](vector-clustering.md) | How rows are clustered into cells, and how streams are found | Current |
+| [recall-by-construction](recall-by-construction.md) | Cells for outliers, stretches and today's stopping rule | Current |
+| [closer-look](closer-look.md) | Which queries take the closer look | Current |
+| [crowded-vectors](crowded-vectors.md) | Rows that their codes cannot tell apart | Current |
+| [second-layer](second-layer.md) | Which rows are worth their second layer on a large table | Current |
+| [cost-of-a-cell](cost-of-a-cell.md) | Testing filters and words on the scanned cells alone | Current |
+| [distance-limit](distance-limit.md) | Counting and paging within `max_distance` | Current |
+| [warm-vector-search](warm-vector-search.md) | The CPU time of a search within segments | Partly replaced by [directory-of-cells](directory-of-cells.md) and [cost-of-a-cell](cost-of-a-cell.md) |
+| [cold-query](cold-query.md) | Requests and bytes of a query with nothing cached | Its choice of cells is replaced by [recall-by-construction](recall-by-construction.md) |
+| [vector-stopping-rule](vector-stopping-rule.md) | The first stopping rule | Replaced by [recall-by-construction](recall-by-construction.md) |
+| [vector-hubs](vector-hubs.md) | A list of the rows that are near to every prompt | Replaced by [recall-by-construction](recall-by-construction.md) |
+
+## The two directories
+
+| Entry | Subject | Status |
+|---|---|---|
+| [directory-runs](directory-runs.md) | Runs, which rule out segments | Current, except that runs no longer hold cells |
+| [directory-of-cells](directory-of-cells.md) | One directory of cells for the whole table | Current |
+| [directory-speed](directory-speed.md) | That directory's speed and stopping rule | Current |
+| [keeping-up-with-ingest](keeping-up-with-ingest.md) | Covering new segments within seconds | Current |
+| [overview](overview.md) | An index of cells within each run | Replaced by [directory-of-cells](directory-of-cells.md) |
+| [cell-directory](cell-directory.md) | Why release 0.1.0 had no directory of cells | Replaced by [directory-of-cells](directory-of-cells.md) |
+
+## Text, filters and queries
+
+| Entry | Subject | Status |
+|---|---|---|
+| [text-words](text-words.md) | Tokens and the query grammar | Current |
+| [text-postings](text-postings.md) | What a segment stores for text | Current |
+| [text-ranking](text-ranking.md) | BM25 within a segment | Current, where the runs cannot rank |
+| [bm25-in-runs](bm25-in-runs.md) | BM25 over many segments at once | Current |
+| [filter-index](filter-index.md) | Bins and slices of filter columns | Current |
+| [filter-semantics](filter-semantics.md) | Giving the same results as DuckDB | Current |
+| [nested-filters](nested-filters.md) | List lengths, null structs and lists of structs | Current |
+| [row-sets](row-sets.md) | How sets of rows are represented | Current |
+| [paging-groups](paging-groups.md) | Pages with `distinct_by` | Current |
+| [batches](batches.md) | Many searches in one request | Current |
+| [repeating-an-export](repeating-an-export.md) | Getting an export's rows again | Current |
+| [cache-keys](cache-keys.md) | What the key of a cached result must hold | Current |
+| [python-client](python-client.md) | The Python client | Current |
+
+## Reading the table
+
+| Entry | Subject | Status |
+|---|---|---|
+| [reading-the-lake](reading-the-lake.md) | Following an Iceberg table's metadata | Current |
+| [finding-tables](finding-tables.md) | Finding indexed tables without flooding the catalog | Current |
+| [clouds-and-access](clouds-and-access.md) | More catalogs and stores, and which settings to trust | Current |
+| [store-reads](store-reads.md) | The store's client, stalls and throttling | Current |
+| [page-decoding](page-decoding.md) | Decoding Parquet pages, and caching narrow columns | Current |
+| [partial-pages](partial-pages.md) | Reading one vector from part of a page | Current |
+| [fleet-row-fetch](fleet-row-fetch.md) | The row fetch on wide and unusual tables | Current |
+
+## Indexing
+
+| Entry | Subject | Status |
+|---|---|---|
+| [indexer-coordination](indexer-coordination.md) | How indexers share a table's work | Current, except for publishing by a catalog commit |
+| [commit-cost](commit-cost.md) | Making a commit's cost independent of the table's size | Current |
+| [freshness](freshness.md) | The time from a commit to its version | Current |
+| [merges](merges.md) | When and how segments are merged | Current, as amended by [keeping-up-with-ingest](keeping-up-with-ingest.md) |
+| [row-map](row-map.md) | How row maps are stored | Current |
+| [row-matching](row-matching.md) | Recognising a row after a compaction | Current |
+| [column-signatures](column-signatures.md) | When a schema change makes a segment unusable | Current |
+
+## Versions
+
+| Entry | Subject | Status |
+|---|---|---|
+| [publishing-without-a-race](publishing-without-a-race.md) | Publishing by a conditional write | Current, but [tagging-before-serving](tagging-before-serving.md) replaces its timing of tags |
+| [tagging-before-serving](tagging-before-serving.md) | Tagging a snapshot before it is served | Current |
+| [whose-index](whose-index.md) | Copies of a table, and clones of a catalog | Current |
+| [publishing-and-clean-up](publishing-and-clean-up.md) | Safe clean-up, and publishing by a catalog commit | Its publishing is replaced by [publishing-without-a-race](publishing-without-a-race.md) |
+
+## Serving
+
+| Entry | Subject | Status |
+|---|---|---|
+| [serving](serving.md) | One model for routing, and one plan for residency | Current |
+| [placement](placement.md) | Which node owns a segment | Its hashing is current, and its routing is replaced by [serving](serving.md) |
+| [membership](membership.md) | How nodes find each other | Current, but [placement](placement.md) replaces its bound on load |
+| [stampede](stampede.md) | Bringing a new version to a thousand nodes | Its second design is current |
+| [peer-calls](peer-calls.md) | The protocol between nodes | Current |
+| [call-cost](call-cost.md) | The CPU time of a call | Current |
+| [overload](overload.md) | Lanes and fair shares | Current, but [admission-on-many-nodes](admission-on-many-nodes.md) replaces its signal of overload |
+| [admission-on-many-nodes](admission-on-many-nodes.md) | Admission when every query visits every node | Current |
+| [node-cache](node-cache.md) | A node's memory and disk caches | Current, but [disk-waves](disk-waves.md) replaces its blocking reads |
+| [disk-waves](disk-waves.md) | The disk cache on a slow or full disk | Current |
+| [allocator](allocator.md) | The choice of memory allocator | Current |
+| [ordinary-outages](ordinary-outages.md) | Four ordinary events that stopped the service, and their fixes | Current |
+| [on-call](on-call.md) | The query log, metrics and alerts | Current |
+| [sampled-recall](sampled-recall.md) | Measuring recall on live traffic | Current |
+| [cold-start](cold-start.md) | Nodes that never got warm | Largely replaced by [serving](serving.md) |
+
+## Tests and measurements
+
+| Entry | Subject | Status |
+|---|---|---|
+| [reference-workload](reference-workload.md) | The generated table, and how answers are checked | Current |
+| [fault-testing](fault-testing.md) | Testing the promises while processes fail | Current |
+| [finding-missed-rows](finding-missed-rows.md) | Data and queries that show lost recall | Current |
+| [real-writers](real-writers.md) | What PyIceberg, Spark, Sail and Trino showed | A record of findings |
+| [spec-review](spec-review.md) | A reading of the code against the specifications | A record of findings |
+| [spec-review-2](spec-review-2.md) | A second such reading | A record of findings |
+| [going-wide](going-wide.md) | Every feature, on a table unlike the generated one | A record of findings |
+| [baseline](baseline.md) | The first commit that ran from start to finish | Earlier figures |
+| [real-machines](real-machines.md) | The first runs on a cluster, at 100M rows | Earlier figures |
+| [versus-lance](versus-lance.md) | How release 0.1.0 was measured beside Lance | Earlier figures |
+| [earlier-figures](earlier-figures.md) | The figures of releases 0.1.0 and 0.2.0 | Earlier figures |
