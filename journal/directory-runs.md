@@ -3,7 +3,7 @@
 ## Problem
 
 Every query visited every segment. On 2,004 segments and 16 nodes, one row by its key cost 11.7 ms of CPU, and the newest ten rows 42.5.
-[The directory's page](../docs/directory.md#cost) has the figures before and after. The options that lost here were reasoned about and not built,
+[The last section](#what-the-runs-gained) has the figures before and after. The options that lost here were reasoned about and not built,
 unless a number is given.
 
 ## Who searches a run
@@ -53,3 +53,20 @@ These are the kinds of query that the directory of cells and the runs' postings 
 
 With nothing cached, the reference mix on that table and three nodes takes 820 store reads a query, against 1,297 in 0.1.0. But it takes up to 8 waves,
 against 4, so its p99 is 1,253 ms, against 590. That is one run of 268 queries each, by `bench/reference.py` with `--cache-scale 0 --rate 5`.
+
+## What the runs gained
+
+The table gives the CPU time of a warm query on all nodes, beyond what they use when idle. It is one benchmark of release 0.2.0, with 200 queries of each kind, on
+2M rows in 2,004 segments and 16 nodes. The column without runs is that of 0.1.0. The 32-core machine was very busy, so only large differences are meaningful.
+
+| Query | CPU ms without runs | CPU ms | Segments visited | Nodes |
+|---|---|---|---|---|
+| One row by its key | 11.7 | 1.6 | 1 | 2 |
+| A filter alone | 19.1 | 2.2 | 8 | 8 |
+| The newest rows that pass a filter | 42.5 | 2.7 | 8 | 5 |
+| A repeated count with facets | 28.9 | 2.1 | 8 | 8 |
+
+```sh
+bench/segments.py target/release/lakepin --rows 2000000 --max-segment-rows 1000 --vectors plain --cache-scale 3 --queries 200 \
+  --kind key filter-only newest same-facets
+```
