@@ -56,7 +56,7 @@ An idle node takes 5 ms a second, in 50 wake-ups. On 32 nodes at 800 q/s that is
 
 ## Cold code
 
-A key query's profile has no function over 3%, and each step takes about ten times what it does in a loop: tokenising `frame_id = 7` takes 25 µs. A node runs each piece of code once, then
+A key query's profile has no function of the program over 3%, and every small step is slow: tokenising its filter takes 25 µs. A node runs each piece of code once, then
 other code, so it waits for instructions, addresses and branches that it has forgotten. So the two levers are fewer wake-ups, and less code to fetch for each.
 
 The clusters again ran side by side, under a load average of 70 to 150, with the reference mix on 4M rows. *Many* is 508 segments on eight nodes of four threads, and *few* is 16 segments on three.
@@ -88,7 +88,7 @@ The profile comes from another table and other queries than those that were time
 |---|---|
 | A worker sleeps 1 ms or 2.5 ms before it waits for sockets, so that calls come together | 0.97 to 1.11, and 0.90 to 0.99 times the CPU at 300 q/s, with as many context switches. Every round would be later, so it was dropped |
 | The program's code in huge pages; no `mincore` before a read | 0.96 to 1.05, and 0.90 to 0.99, in runs whose noise was 10%. The second is no option on a slow disk |
-| Freed pages kept for 60 s, and not 10 | No gain on few: a query makes about one page fault either way |
+| Freed pages kept for 60 s, and not 10 | No gain on few. On 508 segments and four nodes, 0.3 to 1.6 page faults a query against 2.5 to 3.9, and 1 to 6% less CPU. One arena gave 0.5 to 1.5 faults. Neither was taken, since their peak memory and contention were not measured |
 | [Disk waves without a thread](disk-waves.md#waves-without-a-thread) | 5 to 10% less where the disk is read much, but a worse p99 |
 | Fewer packets | Not tried: a call takes only 0.6 bare acknowledgements beside its two packets |
 
