@@ -76,6 +76,7 @@ Two clusters of one binary differed by up to 7% in a run, so a gain under 3% is 
 | The scheduler's counts stay open | | Not timed | Opening them was 1.1 to 1.9% of a node on a billion rows |
 
 The profile comes from another table and other queries than those that were timed, but from the same generator and mix. It is not checked in, since it fits only one state of the code.
+Twenty features that the training never uses took 0.70 to 1.25 times the CPU (`bench/features.py`, one run of eight queries each). Only two kinds of facets took more, and indexing was 4% faster.
 
 **Where wake-ups came from.** Tokio wakes a second worker when a task wakes itself or two are ready, and a worker that finds a task then wakes a third. That chain was half of all wakes.
 
@@ -90,7 +91,20 @@ The profile comes from another table and other queries than those that were time
 | The program's code in huge pages; no `mincore` before a read | 0.96 to 1.05, and 0.90 to 0.99, in runs whose noise was 10%. The second is no option on a slow disk |
 | Freed pages kept for 60 s, and not 10 | No gain on few. On 508 segments and four nodes, 0.3 to 1.6 page faults a query against 2.5 to 3.9, and 1 to 6% less CPU. One arena gave 0.5 to 1.5 faults. Neither was taken, since their peak memory and contention were not measured |
 | [Disk waves without a thread](disk-waves.md#waves-without-a-thread) | 5 to 10% less where the disk is read much, but a worse p99 |
+| Coding a listing's numbers without a call to `memcpy` for each | 8.6 ns a cell against 14.7, alone. That is 0.06 ms for a listing of 10,000 cells, so it was left |
 | Fewer packets | Not tried: a call takes only 0.6 bare acknowledgements beside its two packets |
+
+**Against release 0.2.0.** These ran side by side under a load average of 30 to 65, and include the changes to the search of the same day. The plain build had no link-time optimisation.
+
+| CPU a query | 0.2.0 | Plain build | Profiled build |
+|---|---|---|---|
+| The mix on few, at 400 q/s, ms | 8.1, 9.1, 9.0, 8.1 | 6.7, 7.1, 7.1, 6.6 | 5.4, 5.9, 5.8, 5.4 |
+| One row by its key there, ms | 2.1, 2.0, 2.2, 1.9 | 1.9, 1.8, 2.0, 1.7 | 1.4, 1.3, 1.4, 1.3 |
+| One more call (`bench/calls.py`, 800 q/s), µs | 105, 118, 192 | 116, 145, 191 | 97, 152, 150 |
+
+**All three targets are still missed:** a quarter for the mix, a third for a key, and 40 µs a call. That benchmark cannot tell a call from what it cost in 0.2.0. The largest parts of one are TCP's
+path through the kernel and a wake-up on each side. Reading all peers in one task that also runs their brief calls might save some wake-ups. It was not built,
+since one slow call would then hold up every link.
 
 No warm query of the mix waited for two waves of the store in these runs, which `bench/sizes.py` now counts. Several examples do take two, since the search needs their true vectors first.
 
