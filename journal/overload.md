@@ -170,3 +170,24 @@ The same change starts shedding as soon as the line is twice the bound while a n
 | One node starved: its p99, ms | 961, 295, 445 refused | 338, 182, 386 |
 
 Shedding sooner took a refusal's p99 from 1,037 to 93 ms in one run on a busy machine, but not here, where over 1% still waited their second.
+
+## Measured with the window of estimated cost
+
+`bench/overload.py target/release/lakepin --cores 24-31` runs three nodes on 8 cores of an AMD EPYC VM, with 10M rows and the reference caches.
+Each node's address space is capped at the [documented bound](../docs/operations.md#memory). The reference mix runs at 800 q/s, which is 85% of the peak
+of 936 q/s on those cores. Each row is one run of 7 s. They were measured with the heavy lane at niceness 5, and with large
+bodies refused at once. Both were changed because of the misses below, which have not been measured again.
+
+| Beside the mix | The mix's p99 | Its queries that failed | Greedy answers in 10 s | Peak memory of a node | Target |
+|---|---|---|---|---|---|
+| Nothing | 158 ms | 0 | | 611 MiB | |
+| 5% of store reads stall for 1 to 2 s | 309 ms | 0 | | 609 MiB | Under 500 ms: met |
+| 10% of store reads get SlowDown | 430 ms | 0 | | 617 MiB | |
+| Exports, on 256 connections | 237 ms | 0 | 82 | 1,395 MiB | 250 ms and none fails: met |
+| `exact`, the same | 266 ms | 0 | 3 | 1,042 MiB | **Missed** |
+| Large facets, the same | | 14% | 495 | 850 MiB | **Missed** |
+| `IN` lists of 400,000 ids, the same | | 8% | 67 | 1,748 MiB | **Missed** |
+
+In 4 s at twice the peak, 1,198 q/s were answered, some of them from the line after the load had ended, and refusals had a p99 of 53 ms. The targets are 90% of the peak and 100 ms.
+
+No node aborted.

@@ -104,6 +104,27 @@ They were traced later, by logging who read the worst segment and why. Of the 10
 | 1999, 5786, 7999 | Not traced | They passed before that change, for a reason that is not known |
 | 899 | Not traced. One second, 11 s after the faults, has one failure and a p99 of 557 ms | It still fails |
 
+## Ten thousand schedules again
+
+The schedules are now harder: 1,000 have 100 nodes or more, a quarter have [the directory's rounds](admission-on-many-nodes.md), and the bound on failures again covers faults of up to a quarter
+of the nodes, with any disks. They led to two fixes in the policies.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1799, 8099, 9199 and 549 | A node that is cut off copied the newest segment, as did every other | For 10 s after it has lost most of its peers, a node fetches only what its queries miss. The first three went from 26 or more readers to 8 or 9 |
+| 3611, 3760, 4285, 4613 | A cold owner had no memory for more reads. Its refusals were quick, so it seemed idle and was asked again | Such a refusal counts as a delay. Failures in the worst 3 s fell from 55 to 74% to 1 to 11% |
+
+Letting a refused call go on to another cold node did as well in three of those, but read more. Hedging for free when a node is silent helped one schedule and hurt another. Neither was kept.
+Seed 320 found a fault in the simulation itself, which gave a paused coordinator the replies of its last round.
+
+Then 9,993 of 10,000 passed, and 997 of the 1,000 large ones. None collapsed, and no query failed after recovery. The window's floor was raised after that run, which at the simulation's costs moves it by less than one query.
+
+| Seeds | Miss | Cause |
+|---|---|---|
+| 1987, 3678, 4761 | 55 to 64% failed in the worst 3 s | Two or three nodes are away, and the disks do not hold second copies. In 4761, both owners of a segment are gone, and queries wait for the budget that stand-ins' reads share. The others were not traced |
+| 629, 1188, 5779 | A p99 of 413, 606 and 430 ms after recovery | Not traced. Seed 5779 has seconds of over 300 ms before any fault |
+| 9009 | 24 nodes read one segment | Not traced. Two groups of 17 nodes are cut off |
+
 ## Very many files
 
 One run each of a development build, on a busy machine. The files have four rows each.
