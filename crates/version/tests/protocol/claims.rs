@@ -16,6 +16,8 @@ pub struct Claims {
     served: Option<Claim>,
     /// Those of earlier versions, and when they were superseded.
     superseded: Vec<(Claim, Instant)>,
+    /// Whether someone has removed our tags since the last version.
+    may_be_misled: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -25,6 +27,11 @@ struct Claim {
 }
 
 impl Claims {
+    /// What is left once someone has removed our tags.
+    pub fn forgiven() -> Self {
+        Self { may_be_misled: true, ..Self::default() }
+    }
+
     pub fn check(&mut self, lake: &Lake, table: &Table) -> Verdict {
         self.superseded.retain(|(_, since)| since.elapsed() < HOLD);
         // A default query gets a version for a minute after its snapshot was the head.
@@ -46,7 +53,9 @@ impl Claims {
     /// Takes in that a version of the snapshot `new` has replaced one of `old`.
     pub fn supersede(&mut self, lake: &Lake, table: &Table, old: Option<i64>, new: Option<i64>) {
         // Tags that go after a planner's last look, while its write is under way, are not its fault.
-        let needs_tag = lake.writer_had_seen >= lake.untagged_at;
+        // That excuses one version at most, or a planner that never looked would be excused for ever.
+        let is_first = std::mem::take(&mut self.may_be_misled);
+        let needs_tag = !is_first || lake.writer_had_seen >= lake.untagged_at;
         let claim = |snapshot_id| Claim { snapshot_id, needs_tag };
         let is_whole =
             |&id: &i64| table.metadata.snapshot_by_id(id).is_some() || is_tagged(lake, table, id);

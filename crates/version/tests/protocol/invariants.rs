@@ -73,7 +73,7 @@ impl Invariants {
         let mut lake = self.world.lake.lock();
         lake.untagged_at = lake.commits;
         if let Some(index) = &mut self.index {
-            index.claims = Claims::default();
+            index.claims = Claims::forgiven();
         }
     }
 
