@@ -6,12 +6,11 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::NodeCache;
-use lakepin_serving::residency::{Holding, Role, Tense, Urgency, Want};
+use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
 use strum::VariantArray;
 
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
-use super::share::Asked;
 use crate::mount::{Kind, Objects, Part, Pin, Version};
 
 /// A node that answers for this many rows has enough in memory to fill huge pages.
@@ -56,8 +55,10 @@ impl HeldParts {
         let roles = shares.filter_map(|(part, rank, tense)| {
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
-            let urgency = Urgency::of(asked.get(&id).is_some_and(|asked| asked.was_cold), is_new);
-            let role = Role::of(rank, tense, asked.contains_key(&id), cache.disk_bytes_of(id) > 0)?;
+            let bytes = part.copied().into_iter().map(|object| object.size()).sum();
+            let asked = asked.get(&id).filter(|it| rank == 0 || it.is_worth_holding(bytes));
+            let urgency = Urgency::of(asked.is_some_and(|asked| asked.was_cold), is_new);
+            let role = Role::of(rank, tense, asked.is_some(), cache.disk_bytes_of(id) > 0)?;
             Some((part, role, urgency))
         });
         // A part that has moved here has a warm former owner meanwhile, and a merged one has none.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_serving::residency::ASKED_FOR;
+use lakepin_serving::residency::Asked;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
@@ -36,13 +36,6 @@ pub(super) struct Versions {
     /// A newer one, to which queries are about to move.
     pub next: Option<(u64, Arc<Version>)>,
     pub is_dropped: bool,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Asked {
-    at: Instant,
-    /// Whether the call had to read the store.
-    pub was_cold: bool,
 }
 
 impl Share {
@@ -124,7 +117,9 @@ impl Share {
             if !was_cold {
                 recent.note_warm(indexes[offset], at);
             }
-            let earlier = self.asked.lock().insert(id, Asked { at, was_cold });
+            let mut asked = self.asked.lock();
+            let earlier = asked.get(&id).copied();
+            asked.insert(id, Asked::again(earlier, at.into_std(), was_cold));
             if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
                 self.replan.notify_one();
             }
@@ -160,7 +155,7 @@ impl Share {
 
     pub(super) fn lately_asked(&self) -> HashMap<ObjectId, Asked> {
         let mut asked = self.asked.lock();
-        asked.retain(|_, asked| asked.at.elapsed() < ASKED_FOR);
+        asked.retain(|_, asked| asked.is_recent(Instant::now().into_std()));
         asked.clone()
     }
 

@@ -4,10 +4,12 @@
 //! those wants, and a [`Backlog`] paces the work towards the plan. Nothing is remembered from one plan
 //! to the next, so the node can plan again whenever anything changes.
 
+mod asked;
 mod backlog;
 mod plan;
 mod settling;
 
+pub use asked::Asked;
 pub use backlog::{Backlog, Job, Lane, Urgency};
 pub use plan::{Budgets, Holding, Role, Tense, Want, plan};
 pub use settling::Settling;
@@ -16,5 +18,3 @@ use std::time::Duration;
 
 /// A node plans at least this often, which mends what failed or was evicted.
 pub const PLAN_EVERY: Duration = Duration::from_secs(2);
-/// A part that a node has not been asked about for this long is being answered elsewhere.
-pub const ASKED_FOR: Duration = Duration::from_secs(2);

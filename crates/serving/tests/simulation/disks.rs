@@ -17,8 +17,7 @@ const OBJECT_BYTES_PER_US: u64 = 1000;
 pub struct Disk {
     held: BTreeMap<u32, u64>,
     protected: BTreeSet<u32>,
-    /// When it last took a call for each segment, and whether it lacked it then.
-    asked: BTreeMap<u32, (Time, bool)>,
+    asked: BTreeMap<u32, Asked>,
     backlog: Backlog<u32>,
     /// Each copy under way, with its number and the bytes of the chunk that it is reading.
     copies: BTreeMap<u32, Copy>,
@@ -64,8 +63,10 @@ impl World {
     }
 
     pub fn note_asked(&mut self, node: usize, segment: u32, was_cold: bool) {
-        let earlier = self.nodes[node].disk.asked.insert(segment, (self.now, was_cold));
-        if was_cold && earlier.is_none_or(|(_, was_cold)| !was_cold) {
+        let (now, asked) = (self.instant(), &mut self.nodes[node].disk.asked);
+        let earlier = asked.get(&segment).copied();
+        asked.insert(segment, Asked::again(earlier, now, was_cold));
+        if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
             self.after(0, node, NodeEvent::Plan { is_due: false });
         }
     }
@@ -78,8 +79,8 @@ impl World {
 
     /// Each segment that the node has a use for, with its want, its urgency and its grant.
     fn plan_of(&mut self, node: usize) -> Vec<(u32, Want, Urgency, u64)> {
-        let it = &mut self.nodes[node];
-        it.disk.asked.retain(|_, (at, _)| self.now - *at < ASKED_FOR.as_micros() as Time);
+        let (now, it) = (self.instant(), &mut self.nodes[node]);
+        it.disk.asked.retain(|_, asked| asked.is_recent(now));
         let served = it.layout.clone();
         let next =
             self.table.next().map(|next| self.table.layout(&it.members, next, Some(&served)));
@@ -91,9 +92,10 @@ impl World {
         for (layout, tense) in layouts {
             for &(segment, rank) in layout.shares.get(node).into_iter().flatten() {
                 let (asked, is_held) = (it.disk.asked.get(&segment), it.disk.held(segment) > 0);
-                let is_missed = asked.is_some_and(|(_, was_cold)| *was_cold);
-                let urgency = Urgency::of(is_missed, self.table.new_segment() == Some(segment));
                 let bytes = self.table.sizes[segment as usize];
+                let asked = asked.filter(|it| rank == 0 || it.is_worth_holding(bytes));
+                let is_missed = asked.is_some_and(|asked| asked.was_cold);
+                let urgency = Urgency::of(is_missed, self.table.new_segment() == Some(segment));
                 let want = |role| {
                     (segment, Want { holding: Holding::Part, role, bytes, is_held }, urgency)
                 };
