@@ -30,6 +30,8 @@ const COPY_CHUNK_BYTES: u64 = 4 << 20;
 const CHUNKS_AT_ONCE: usize = 8;
 /// A copy that queries are missing takes few waves.
 const MISSED_CHUNKS_AT_ONCE: usize = 40;
+/// One object may lie on one machine of the store, whose other reads wait behind these.
+const CHUNKS_OF_ONE_OBJECT: usize = 16;
 
 type Loaded = Result<Option<Bytes>>;
 type Load = WeakShared<BoxFuture<'static, Loaded>>;
@@ -89,9 +91,9 @@ impl Ranges {
         scopeguard::defer! {
             self.copies.lock().retain(|_, other| !other.same_channel(&copy));
         }
-        let (turns, at_once) = match urgency {
-            Urgency::Missed => (&self.missed_copy_turns, MISSED_CHUNKS_AT_ONCE),
-            Urgency::Awaited | Urgency::Later => (&self.copy_turns, CHUNKS_AT_ONCE),
+        let turns = match urgency {
+            Urgency::Missed => &self.missed_copy_turns,
+            Urgency::Awaited | Urgency::Later => &self.copy_turns,
         };
         let end = object.header.offset;
         let starts = stream::iter((0..end).step_by(COPY_CHUNK_BYTES as usize));
@@ -103,7 +105,7 @@ impl Ranges {
             }
             Result::Ok(())
         };
-        starts.map(Ok).try_for_each_concurrent(at_once, copy_chunk).await
+        starts.map(Ok).try_for_each_concurrent(CHUNKS_OF_ONE_OBJECT, copy_chunk).await
     }
 
     /// Waits for the end of a copy of one of the objects of `wave`. False if none is under way.
