@@ -6,14 +6,14 @@ use crate::sieve::{Entry, Sieve};
 use crate::tree::Tree;
 
 /// The later half of the work may have found these shares: of the expected hits, and of the best cells.
-const LATE_SHARES: (f32, f32) = (0.06, 0.07);
+const LATE_SHARES: (f32, f32) = (0.03, 0.035);
 /// A query that has no near group gets this much of those, since its hits thin out more slowly.
 const ODD_LATE_SHARE: f32 = 0.25;
 /// Those best cells are one for so many that must be listed.
 const LISTED_A_WITNESS: f32 = 4.0;
 /// The shares of the expected hits that may lie behind the list, and behind its head.
 const LIST_LOSS: f32 = 0.0002;
-const HEAD_LOSS: f32 = 0.02;
+const HEAD_LOSS: f32 = 0.01;
 /// A cell of which few rows match is cheap to scan, and costs as little as one part in so many of a whole
 /// one. Its list and head are more generous by as much, which saves the query a round.
 const MOST_THINNESS: f32 = 5.0;
