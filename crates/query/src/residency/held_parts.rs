@@ -56,7 +56,7 @@ impl HeldParts {
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
-            let asked = asked.get(&id).filter(|it| rank == 0 || it.is_worth_holding(bytes));
+            let asked = asked.get(&id).filter(|it| it.is_worth_holding(rank, bytes));
             let urgency = Urgency::of(asked.is_some_and(|asked| asked.was_cold), is_new);
             let role = Role::of(rank, tense, asked.is_some(), cache.disk_bytes_of(id) > 0)?;
             Some((part, role, urgency))

@@ -30,10 +30,12 @@ impl Asked {
         now.saturating_duration_since(self.last) < ASKED_FOR
     }
 
-    /// Whether a node that is not the first owner should hold all `bytes` of the part. It copies them
-    /// only once the calls have lasted as long as that takes, since an owner may just have paused.
-    pub fn is_worth_holding(&self, bytes: u64) -> bool {
-        !self.was_cold || bytes as f64 <= COPY_RATE * (self.last - self.first + WAVE).as_secs_f64()
+    /// Whether the node at `rank` on the part's route should hold all its `bytes`. The second owner
+    /// copies them only once the calls have lasted as long as that takes, since the first may just
+    /// have paused.
+    pub fn is_worth_holding(&self, rank: usize, bytes: u64) -> bool {
+        let lasted = self.last - self.first + WAVE;
+        rank != 1 || !self.was_cold || bytes as f64 <= COPY_RATE * lasted.as_secs_f64()
     }
 }
 
@@ -45,10 +47,11 @@ mod tests {
     fn a_large_part_is_copied_only_for_calls_that_go_on() {
         let (start, second, large) = (Instant::now(), Duration::from_secs(1), 500 << 20);
         let once = Asked::again(None, start, true);
-        assert!(once.is_worth_holding(10 << 20) && !once.is_worth_holding(large));
-        assert!(Asked::again(None, start, false).is_worth_holding(large));
+        assert!(once.is_worth_holding(1, 10 << 20) && !once.is_worth_holding(1, large));
+        assert!(Asked::again(None, start, false).is_worth_holding(1, large));
+        assert!(once.is_worth_holding(0, large) && once.is_worth_holding(2, large));
         let thrice = (1..3).fold(once, |it, at| Asked::again(Some(it), start + at * second, true));
-        assert!(thrice.is_worth_holding(large));
-        assert!(!Asked::again(Some(thrice), start + 9 * second, true).is_worth_holding(large));
+        assert!(thrice.is_worth_holding(1, large));
+        assert!(!Asked::again(Some(thrice), start + 9 * second, true).is_worth_holding(1, large));
     }
 }

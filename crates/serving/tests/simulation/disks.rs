@@ -93,7 +93,7 @@ impl World {
             for &(segment, rank) in layout.shares.get(node).into_iter().flatten() {
                 let (asked, is_held) = (it.disk.asked.get(&segment), it.disk.held(segment) > 0);
                 let bytes = self.table.sizes[segment as usize];
-                let asked = asked.filter(|it| rank == 0 || it.is_worth_holding(bytes));
+                let asked = asked.filter(|it| it.is_worth_holding(rank, bytes));
                 let is_missed = asked.is_some_and(|asked| asked.was_cold);
                 let urgency = Urgency::of(is_missed, self.table.new_segment() == Some(segment));
                 let want = |role| {
