@@ -173,6 +173,7 @@ class Checker:
             query = {
                 "kind": batch["kinds"][line["index"]],
                 "request": queries[line["index"]] | shared,
+                "pinned": [it["id"] for it in named[:1]],
             }
             self.judge(self.reply, batch | query | {"status": status, "answer": line}, report)
         return "whole batch"

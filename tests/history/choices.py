@@ -104,6 +104,12 @@ class Choices:
                 is_old = done - exchange.get("earlier", exchange)["sent"] > CURSOR_SECONDS
                 require(is_old or self.is_hurried, LASTS, "a cursor ended early")
                 true = self.is_hurried or self.has_lost(exchange)
+            case "snapshot_expired" if "pinned" in exchange:
+                # A batch cannot move to another snapshot, so it lasts as long as a cursor.
+                is_old = done - exchange["sent"] > CURSOR_SECONDS
+                require(is_old or self.is_hurried, LASTS, "a batch ended early")
+                snapshots = exchange["pinned"] or self.named_by(exchange)
+                true = any(self.timeline.has_expired(id, done) for id in snapshots)
             case _:
                 true = code != "snapshot_expired"
         require(true, ERRORS, f"an untrue {code}")

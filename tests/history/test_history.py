@@ -93,7 +93,10 @@ def is_fit(checker, exchange):
     if exchange["status"] != 200:
         return False
     if exchange["kind"] == "batch":
-        return len(answer) > 2 and all(line.get("hits") for line in answer[:2])
+        is_plain = (
+            "snapshot" not in exchange["request"] and exchange["done"] - exchange["sent"] < 60
+        )
+        return is_plain and len(answer) > 2 and all(line.get("hits") for line in answer[:2])
     is_full = len(answer["hits"]) >= min(exchange["request"].get("limit", 10), 10)
     return is_full and exchange["sent"] > checker.calm_at
 
@@ -308,6 +311,11 @@ def a_batch_that_moves_on(plot):
 @bug("batch", SNAPSHOT, "a hit is not in the snapshot")
 def a_wrong_row_in_a_batch(plot):
     plot.hits[0]["position"] = -1
+
+
+@bug("batch", LASTS, "a batch ended early")
+def a_batch_that_expiry_ends(plot):
+    plot.answer[1] |= {"error": {"code": "snapshot_expired", "message": "no"}}
 
 
 @bug("later page", LASTS, "a cursor ended early")
