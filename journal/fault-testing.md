@@ -257,3 +257,17 @@ A model that wrote none of the code reviewed the changed tests and ran both chec
 
 All 35,386 queries that were owed an answer got one. The history checker accepts `snapshot_expired` for a cursor whose snapshot has expired, so it does not
 hold the 70 s. Neither checker sends batches, several examples, `max_distance` or `as_of`.
+
+## After the glance and the new admission
+
+A model that wrote none of the code reviewed the changed tests and made five runs with expiry at once. [docs/promises.md](../docs/promises.md) has their figures.
+Three runs before them, on an overloaded machine, had no wrong row either. They failed for late replies, refusals in good health, a node that ended by SIGHUP,
+and `as_of` on a node whose clock was behind, which has been fixed.
+
+| Found | Remedy |
+|---|---|
+| The protocol's simulation excused every version of a planner that had not looked at the table since our tags were removed | It excuses one at most. 4,000 schedules pass |
+| No test reached a first scan under a guessed bar. With `distinct_by`, or in several passes, a search's rounds depended on its holders | Fixed, with a test of eight guesses. No hit was seen to differ |
+| 55 lines of batches got a `snapshot_expired` that the checker called untrue. The batch examined ran for 64 s on a node that was cut off, under a hold of 15 s | The checker holds a batch to a cursor's 70 s, and requires that its snapshot has expired |
+| After the indexers had lost the catalog for 70 s, no version was served for another 25 s | None. The cause is not known |
+| `as_of` just before a rollback was refused, though both snapshots were retained | None. Probably the metadata file that would prove the move was out of reach, which the checker does not model |
