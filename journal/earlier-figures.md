@@ -272,3 +272,57 @@ lasts one frame, and its strength is how far it moves that frame. Neighbouring f
 | A prompt for an event of strength 0.6 | 1.000 | 427 | 9.6 ms | 1.000 |
 | `like` a frame with an event of 0.6, in other episodes | 1.000 | 1,012 | 9.4 ms | 1.000 |
 | The lowest of all 29 kinds | 0.981 | | | 0.988 |
+
+## A billion rows, with the first directory of cells
+
+The table has 1,004,800,000 rows. Its index has 503 segments and takes 232 GB, with a directory of cells of 4.7 GB in four stripes. Thirty-two query nodes have 4 virtual cores,
+16 GB, `--cache-memory 3GB` and `--cache-disk 20GB` each, and 72 machines of one core are the store. That is a quarter more disk than the reference
+caches allow, and the caches were warm. The hosts were shared, and in the later runs they took up to a quarter of some machines' time.
+[Sizing](../docs/sizing.md#repeating-the-run-on-a-billion-rows) has the commands.
+
+| Code and table | Runs at 800 q/s | CPU ms a query | p99 | Failed |
+|---|---|---|---|---|
+| `fd95c89`, freshly indexed | 15, 15 and 30 s | 52.8, 52.0, 53.7 | 312, 309, 290 ms | None |
+| `fd95c89`, later | One after a full scan, and one after ingest | 60.9, 64.2 | 497, 735 ms | 0 and 6 queries |
+| `bc57490`, grown to 1,047.8M rows in 527 segments | 20 s, three times | 66.4, 66.4, 66.6 | 469, 410, 415 ms | None |
+| `bc57490`, with 66 new segments not yet covered by the directory | Three | | | 4 to 6%, as overloaded |
+
+`bc57490` scans a few more cells, for the sake of recall. The present search also takes [its closer look](../docs/vectors.md#how-a-search-chooses-cells) at five times as many rows, which no figure on this page includes. How much of the rise comes from the code, the table's state or the hosts is not known.
+In the first row the median was 152 ms. The busiest node used 1.3 to 1.6 times the mean CPU time there, and 1.4 times in the third. The highest possible rate was not measured.
+
+With disk caches of 16 GB, release 0.2.0 took 1,600 CPU ms a query on such a table, and a quarter of its queries failed at 40 q/s. Release 0.1.0 took 355 CPU ms, and 7% failed at 200 q/s.
+
+### Each kind of query
+
+Of the 30 s run of `fd95c89`, 1,397 answers were checked against a full scan, 79 to 130 of each kind. None had a wrong row, field or score. [The sandbox](../docs/sandbox.md) describes the kinds.
+
+| Kind | Recall@10 | p99, ms | Kind | Recall@10 | p99, ms |
+|---|---|---|---|---|---|
+| `typical-like` | 0.995 | 327 | `anti-correlated` | 0.980 | 245 |
+| `typical-values` | 0.982 | 287 | `prompt` | 0.957 | 281 |
+| `vector-own` | 0.999 | 228 | `time-window` | 0.986 | 279 |
+| `vector-new` | 0.994 | 245 | `rare-like` | 0.995 | 390 |
+| `broad-filter` | 0.992 | 241 | `rare-prompt` | 0.985 | 299 |
+| `narrow-filter` | 0.994 | 219 | `bm25` | Exact | 159 |
+| `correlated` | 0.991 | 231 | `key` | Exact | 78 |
+
+Of the last run of `bc57490`, 1,392 answers were checked in the same way, and none was wrong. Prompts had a recall of 0.943, and every other kind 0.972 or more.
+
+### Where the time goes
+
+The row fetch alone takes about 110 ms at the median and 130 ms at the p99. Before it, the search waits for the slowest of 32 nodes in each of two or three rounds.
+
+In a node's profile the directory takes about 30% and the kernel 23%, and the rest is flat. On these machines a call between nodes costs about 0.2 ms, and a scattered line
+of memory costs 250 to 380 ns, or 7 to 14 ns if it is prefetched. The hardware's limit for this design is about 3.5 CPU ms a query.
+That is an estimate, which prices the bytes, scattered lines and calls of each stage at the best speeds measured on a faster machine.
+
+### While rows arrive
+
+Writers added 200,000 rows a second, and two machines of 8 cores indexed them. Each row is one run of 35 s.
+
+| Code | Queries a second | Result |
+|---|---|---|
+| `fd95c89` | 800 | 23% of queries were refused as overloaded, with 46 cores in use |
+| `bc57490` | 400 | None failed. A query took 89.5 CPU ms against 73.9 without ingest, which is 1.21 times, and the p99 was 1,538 ms against 329 |
+
+Commit to searchable had a median of 10.7 s and a p99 of 14.3 s. [The journal](directory-of-cells.md#ingest) has the causes.

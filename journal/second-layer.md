@@ -77,3 +77,12 @@ These were not timed alone. The figures are their shares of a node's profile bef
 | A stripe is asked on either owner, by its delay and its copies | The busiest node had 1.4 to 1.5 times the mean | No clear change |
 
 Asking up to three segments for a key, without the runs, changed nothing: the bounds of a key leave more segments than that.
+
+## What a slow host sets off
+
+With 16 GB of disk, some runs with no fault had a p99 of 2 s and a few failures, while nodes copied segments. The likely chain is that a host pauses a machine, coordinators insist on second owners
+that lack the copy, and each of those reads 460 MB with 160 MB under way from one store machine of one core. A second owner now copies only once the calls have lasted as long as the copy takes, and
+reads 64 MB of one object at once. Delaying the further stand-ins too broke seed 9496 of the simulation. The two changes were not timed alone, and one later warm-up at 16 GB still failed 242 queries.
+
+Anti-correlated filters had 0.978 against the stricter search, but 0.955 against a full scan of 76 answers. Halving the directory's allowed loss gave 0.982 against the former, and a longer head 0.981.
+The first was kept, with a smaller step of the second. Another full scan of 26 answers gave 0.958. So something that the stricter search also misses may remain.
