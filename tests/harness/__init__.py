@@ -1,6 +1,7 @@
 """Real processes to test against, and a full scan to check their answers with."""
 
 from .frames import FRAME_INDEX, frames, vectors
+from .known_bugs import known_bug
 from .lake import Lake
 from .oracle import Oracle
 from .outside import outside_data, program
@@ -18,6 +19,7 @@ __all__ = [
     "frames",
     "free_ports",
     "kept_on_failure",
+    "known_bug",
     "outside_data",
     "program",
     "vectors",

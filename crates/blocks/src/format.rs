@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer};
 use crate::{Error, Result, from_bytes};
 
 /// The format of every object that this release writes. It also reads all earlier ones.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 thread_local! {
     static BEING_READ: Cell<u32> = const { Cell::new(FORMAT_VERSION) };
@@ -34,6 +34,13 @@ pub fn since_format_3<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
     from: D,
 ) -> std::result::Result<T, D::Error> {
     if format_being_read() < 3 { Ok(T::default()) } else { T::deserialize(from) }
+}
+
+/// The same for a field that formats 1 to 3 lack.
+pub fn since_format_4<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
+    from: D,
+) -> std::result::Result<T, D::Error> {
+    if format_being_read() < 4 { Ok(T::default()) } else { T::deserialize(from) }
 }
 
 /// For `deserialize_with` on a field that format 3 lacks, beside `skip_serializing`.

@@ -16,7 +16,7 @@ mod reads;
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
 pub use format::{
     FORMAT_VERSION, before_format_3, format_being_read, only_in_format_1, since_format_2,
-    since_format_3,
+    since_format_3, since_format_4,
 };
 pub use join::Joining;
 pub use object::{Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};

@@ -18,7 +18,7 @@ use crate::tags::wall_clock_ms;
 use crate::{Error, IndexState, IndexStore, Result, properties};
 
 /// The format of the state file and of the record. A release stops at one that is later than its own.
-pub(crate) const STATE_FORMAT: u32 = 3;
+pub(crate) const STATE_FORMAT: u32 = 4;
 /// A catalog that shows an older table than the state rests on is a replica that lags. Once it has
 /// done so for this long with no one writing the state, it was restored from a backup instead.
 const LONGEST_CATALOG_LAG: Duration = Duration::from_secs(30);
