@@ -19,6 +19,7 @@ mod graph;
 mod handover;
 mod index;
 mod keep;
+mod lag;
 mod lineage;
 mod log;
 mod orphans;

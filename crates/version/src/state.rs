@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::Retired;
 use crate::handover::Handover;
+use crate::lag::{Seen, SetAside};
 use crate::lineage::Link;
 use crate::owner::Owner;
 use crate::served::Served;
@@ -67,6 +68,12 @@ pub struct IndexState {
     /// The table's last sequence number when this state was written.
     #[serde(default)]
     pub(crate) table_sequence_number: i64,
+    /// The table when this state was written. Formats 1 to 3 did not say.
+    #[serde(default)]
+    pub(crate) seen: Option<Seen>,
+    /// The versions that a catalog may show again, since it has lagged or was restored.
+    #[serde(default)]
+    pub(crate) set_aside: Option<SetAside>,
     /// The earlier definitions that retained snapshots still have, oldest first.
     pub(crate) retired: Vec<Retired>,
     /// The versions that tags keep, although their snapshots were indexed again with another
@@ -103,6 +110,8 @@ impl IndexState {
             handover: None,
             disowned: BTreeSet::new(),
             table_sequence_number: 0,
+            seen: None,
+            set_aside: None,
             retired: Vec::new(),
             bound: BTreeMap::new(),
             served: Vec::new(),
