@@ -63,6 +63,33 @@ def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
         eventually(lambda: sum(name.startswith("lakepin-") for name in table.refresh().refs()) == 1)
 
 
+@pytest.mark.parametrize(
+    "archive", sorted(Path(__file__).parent.glob("kept/*.tar.gz")), ids=lambda p: p.name
+)
+def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive):
+    with Lake(tmp_path) as lake:
+        table = restore_at_own_address(lake, archive)
+        head = table.current_snapshot().snapshot_id
+        table.manage_snapshots().create_tag(head, "weekly", max_ref_age_ms=10**15).commit()
+        service = Service(lake, nodes=1)
+
+        def ages():
+            return {name: ref.max_ref_age_ms for name, ref in table.refresh().refs().items()}
+
+        eventually(lambda: ages()["early"] == ages()["last"] == 2**63 - 1, timeout=60)
+        table.manage_snapshots().create_tag(head, "an-engines").commit()
+        lake.lakepin("keep", TABLE, "new")
+        guards = ages().keys()
+        table.append(frames(500, 5))
+        service.catch_up(table)
+        eventually(lambda: ages().keys() != guards)
+        assert [ages()[name] for name in ("new", "weekly", "an-engines")] == [
+            2**63 - 1,
+            10**15,
+            None,
+        ]
+
+
 def write_archive(path):
     """There are more versions than the table's properties hold, so the first are in the log."""
     with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:

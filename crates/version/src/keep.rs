@@ -5,10 +5,12 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
 
 use crate::tags::{is_our_name, may_tag};
-use crate::{Error, Follower, Index, Resolution, Result, Versions, Wanted, resolve};
+use crate::{Error, Follower, Index, Resolution, Result, Versions, Wanted, properties, resolve};
 
 /// The maximum age of the refs that have none of their own.
 const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
+/// A tag without an age of its own would take on whatever default the table gets later.
+const ENDLESS: SnapshotRetention = SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
 
 /// A tag that is not an indexer's.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -70,10 +72,8 @@ pub async fn keep(
         let id = taken.snapshot_id;
         return Err(Error::Invalid(format!("`{name}` already names snapshot {id}")));
     }
-    let max_ref_age_ms = default_age_ms(table).map(|_| i64::MAX);
-    let reference = SnapshotReference::new(snapshot_id, SnapshotRetention::Tag { max_ref_age_ms });
-    if existing != Some(&reference) {
-        let update = TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference };
+    if existing.is_none_or(|tag| tag.retention != ENDLESS) {
+        let update = endless_tag(name, snapshot_id);
         let tagged = catalog.commit(table, vec![unmoved(table, name)], vec![update]).await?;
         if !tagged.refs.contains_key(name) {
             return Err(Error::Invalid("the catalog does not keep tags".into()));
@@ -108,6 +108,24 @@ pub async fn release(catalog: &Catalog, table: &Table, tag: &Kept) -> Result<()>
     let update = TableUpdate::RemoveSnapshotRef { ref_name: tag.name.clone() };
     catalog.commit(table, vec![unmoved(table, &tag.name)], vec![update]).await?;
     Ok(())
+}
+
+/// The changes that keep the tags of releases up to 0.3.0 from ageing out. Those had no age of their
+/// own, and look like an engine's. There are none once a later release has recorded the index.
+pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
+    let is_ageless = |tag: &Kept| {
+        table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
+    };
+    let upgrade = |tag: Kept| (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id));
+    if !properties::are_before_format_4(table) {
+        return Vec::new();
+    }
+    kept(table).into_iter().filter(is_ageless).map(upgrade).collect()
+}
+
+fn endless_tag(name: &str, snapshot_id: i64) -> TableUpdate {
+    let reference = SnapshotReference::new(snapshot_id, ENDLESS);
+    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference }
 }
 
 async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {

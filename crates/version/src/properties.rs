@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectRef;
 use lakepin_lake::{Properties, Table};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::definition::{Retired, is_folder_of};
@@ -62,6 +62,12 @@ fn head_in(table: &Table, key: &str) -> Result<Option<Head>> {
         }
         stored => Ok(stored.map(|(_, head)| head)),
     }
+}
+
+/// Whether `table` names an index, and only releases up to 0.3.0 have recorded it.
+pub(crate) fn are_before_format_4(table: &Table) -> bool {
+    let head = property::<(u32, IgnoredAny)>(table, HEAD);
+    folder(table).is_some() && !matches!(head, Ok(Some((4.., _))))
 }
 
 /// The state that `table` records, if it names an index.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::pace::{Need, Pace};
 use crate::pins::Pins;
 use crate::tags::{Tag, guard_post, may_tag, tags};
-use crate::{Error, Follower, Index, Result, Timing, properties};
+use crate::{Error, Follower, Index, Result, Timing, keep, properties};
 
 /// How often the catalog is asked whether a writer has committed, and how often if it has a quota.
 const POLL: Duration = Duration::from_millis(15);
@@ -193,7 +193,9 @@ pub(crate) async fn commit_guarded(
 ) -> lakepin_lake::Result<Table> {
     let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
     updates.extend(guards.iter().map(Tag::removal));
-    catalog.commit(table, guards.iter().map(Tag::assertion).collect(), updates).await
+    let (mut requirements, upgrades): (Vec<_>, Vec<_>) = keep::upgrades(table).into_iter().unzip();
+    requirements.extend(guards.iter().map(Tag::assertion));
+    catalog.commit(table, requirements, [updates, upgrades].concat()).await
 }
 
 /// Removes the index's properties and tags, and leaves just `remains`.
