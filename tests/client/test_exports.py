@@ -134,3 +134,30 @@ def test_a_repeat_stays_on_its_snapshot_if_its_name_leads_to_another(
     with pytest.raises(lakepin.BadRequest, match="records no query"):
         handle.repeat(path, again)
     assert "records no query" in shell(f"--repeat={path}", check=False).stderr
+
+
+@pytest.mark.parametrize("exists", [True, False])
+def test_an_export_through_a_link_appears_only_when_whole(handle, shell, tmp_path, exists):
+    link, file = tmp_path / "latest.parquet", tmp_path / "runs" / "1.parquet"
+    file.parent.mkdir()
+    link.symlink_to("middle")
+    (tmp_path / "middle").symlink_to("runs/1.parquet")
+    if exists:
+        file.write_bytes(b"the earlier export")
+        file.chmod(0o600)
+    assert shell("--filter=no_such_column", "-o", link, check=False).returncode == 2
+    assert [it.read_bytes() for it in file.parent.iterdir()] == [b"the earlier export"] * exists
+    shell("--limit=7", "-o", link)
+    assert link.is_symlink() and len(pq.read_table(file)) == 7
+    assert not exists or file.stat().st_mode & 0o777 == 0o600
+    handle.export(link, limit=8)
+    assert link.is_symlink() and len(pq.read_table(file)) == 8
+
+
+def test_an_export_reaches_a_file_that_the_caller_holds_open(shell, tmp_path):
+    with (tmp_path / "log").open("a+") as log:
+        print("earlier", file=log, flush=True)
+        flags = ["--limit=3", "--select=frame_id", "--format=jsonl", "-o", "/dev/stdout"]
+        shell(*flags, capture_output=False, stdout=log)
+        log.seek(0)
+        assert len(log.readlines()) == 4

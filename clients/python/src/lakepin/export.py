@@ -85,7 +85,8 @@ def write(
     limit, request, schema = query.get("limit"), _repeatable(query, first), first.to_arrow().schema
     metadata = {"snapshot": schema.metadata[b"snapshot"], "query": encode(request)}
     schema = schema.with_metadata(metadata)
-    unfinished, rows = Path(f"{os.fspath(path)}.{uuid4().hex}.tmp"), 0
+    destination = Path(path).resolve()
+    unfinished, rows = Path(f"{destination}.{uuid4().hex}.tmp"), 0
     written = Digest()
     try:
         with (
@@ -109,7 +110,9 @@ def write(
                 "rebuilt since, or the file was edited. The best hits of a vector search outlast a "
                 "rebuild only with `exact`"
             )
-        unfinished.replace(path)
+        with unfinished.open("r+b") as whole:
+            os.fsync(whole)
+        unfinished.replace(destination)
     finally:
         unfinished.unlink(missing_ok=True)
     return Export(rows, first.snapshot, query_for(json.loads(metadata["query"])))

@@ -2,9 +2,7 @@
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::fs::Permissions;
 use std::io::{self, BufWriter, IsTerminal, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -23,9 +21,9 @@ use parquet::file::properties::WriterProperties;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use tempfile::TempPath;
 
 use super::csv;
+use super::draft::Draft;
 use super::record::Record;
 use super::repeat::Digest;
 use crate::exit;
@@ -55,8 +53,7 @@ type Sink = Box<dyn Write + Send>;
 pub struct Output {
     format: Format,
     sink: BufWriter<Sink>,
-    /// The file being written, and the name that it gets when it is whole.
-    file: Option<(TempPath, PathBuf)>,
+    draft: Option<Draft>,
     /// Those of the first page, where all pages must have the same.
     columns: Option<SchemaRef>,
     query: Option<SearchRequest>,
@@ -75,9 +72,11 @@ impl Output {
                 .map_err(|_| exit::usage(format!("give a --format for a .{extension} file")))?,
             (None, None) => Format::Table,
         };
-        let (sink, file) = match path {
+        let (sink, draft) = match path {
             Some(path) => {
-                open(&path).with_context(|| format!("cannot write {}", path.display()))?
+                let (file, draft) = Draft::open(&path)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+                (Box::new(file) as Sink, draft)
             }
             None => {
                 let is_fit = format != Format::Parquet || !io::stdout().is_terminal();
@@ -88,7 +87,7 @@ impl Output {
         Ok(Self {
             format,
             sink: BufWriter::new(sink),
-            file,
+            draft,
             columns: None,
             query: None,
             repeat: None,
@@ -97,7 +96,7 @@ impl Output {
     }
 
     pub fn is_terminal(&self) -> bool {
-        self.file.is_none() && io::stdout().is_terminal()
+        self.draft.is_none() && io::stdout().is_terminal()
     }
 
     /// What to ask the node for.
@@ -208,23 +207,8 @@ impl Output {
             self.sink.write_all(&writer.into_inner()?)?;
         }
         self.sink.flush()?;
-        if let Some((draft, path)) = self.file {
-            draft.persist(path)?;
-        }
-        Ok(())
+        Ok(self.draft.map_or(Ok(()), Draft::publish)?)
     }
-}
-
-/// Opens a draft beside `path`, or `path` itself if it is a link, a pipe or a device.
-fn open(path: &Path) -> io::Result<(Sink, Option<(TempPath, PathBuf)>)> {
-    if path.symlink_metadata().is_ok_and(|existing| !existing.is_file()) {
-        return Ok((Box::new(std::fs::File::create(path)?), None));
-    }
-    let path = std::path::absolute(path)?;
-    let mut options = tempfile::Builder::new();
-    options.prefix(".lakepin-").permissions(Permissions::from_mode(0o666));
-    let (file, draft) = options.tempfile_in(path.parent().unwrap_or(&path))?.into_parts();
-    Ok((Box::new(file), Some((draft, path))))
 }
 
 /// An Arrow answer's hits, with the number of their `query` if there is one, and the rest of it.
