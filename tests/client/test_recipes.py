@@ -3,7 +3,6 @@
 import inspect
 import json
 import os
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -63,11 +62,89 @@ def test_duplicates_among_equal_rows_and_rows_that_came_twice(lake, service):
     assert sorted(table.scan().to_arrow()["frame_id"].to_pylist()) == [0, *range(535, 543)]
 
 
-def test_new_model(lake, service, table, handle, monkeypatch):
+@pytest.fixture
+def small(lake, service, request):
+    """Makes an indexed table with a frame for each of the `values`, and gives it and its handle."""
+
+    def make(values, *flags, **columns):
+        embedding = vectors(np.asarray(values, np.float32))
+        rows = pa.table({"frame_id": range(len(values)), "embedding": embedding} | columns)
+        name = f"robots.{request.node.name}".replace("[", "_").rstrip("]")
+        table = lake.create_table(name, rows)
+        filters = ",".join(name for name in rows.column_names if name in ("frame_id", "model"))
+        service.index(table, "--vector=embedding", f"--filter={filters}", *flags)
+        return table, lakepin.Client(service.urls).table(name)
+
+    return make
+
+
+@pytest.fixture
+def shell(lake, tmp_path, monkeypatch):
+    """Lets the recipes run `lakepin` on the lake."""
     for name, value in lake.environment.items():
         monkeypatch.setenv(name, value)
-    monkeypatch.setenv("PATH", f"{Path(LAKEPIN).parent}{os.pathsep}{os.environ['PATH']}")
+    (tmp_path / "lakepin").symlink_to(LAKEPIN)
+    monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
 
+
+def column(table, name="frame_id"):
+    return sorted(table.refresh().scan().to_arrow()[name].to_pylist())
+
+
+def test_duplicates_are_dropped_once(small):
+    table, handle = small(np.eye(4)[[0, 1, 2, 3, 1]], frame_id=[0, 1, 2, 3, 1])
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+    recipes.drop_duplicates(table, found)
+    assert not recipes.near_duplicates(handle, "frame_id >= 0", 0.02)
+    with pytest.raises(RuntimeError, match="count them again"):
+        recipes.drop_duplicates(table, found)
+    assert column(table) == [0, 1, 2, 3]
+
+
+def test_a_duplicate_stays_if_the_frame_that_stood_for_it_is_gone(small):
+    table, handle = small(np.eye(2))
+    table.append(table.scan("frame_id = 1").to_arrow().set_column(0, "frame_id", pa.array([2])))
+    handle.search(at_least=table)
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+    table.delete("frame_id = 1")
+    with pytest.raises(RuntimeError, match="count them again"):
+        recipes.drop_duplicates(table, found)
+    assert column(table) == [0, 2]
+
+
+def test_only_the_counted_rows_are_dropped(small):
+    ids, models = [0, 1, 1, 2], ["v7", "v7", "v6", "v7"]
+    table, handle = small(np.eye(2)[[0, 0, 0, 1]], frame_id=ids, model=models)
+    found = recipes.near_duplicates(handle, "model = 'v7'", 0.01)
+    table.append(table.scan("model = 'v6'").to_arrow().set_column(2, "model", pa.array(["v8"])))
+    recipes.drop_duplicates(table, found)
+    assert (column(table), column(table, "model")) == ([0, 1, 1, 2], ["v6", "v7", "v7", "v8"])
+
+
+@pytest.mark.parametrize(("metric", "dropped"), [("l2", [1, 5]), ("cosine", [5])])
+def test_duplicates_among_zero_and_broken_vectors(small, metric, dropped):
+    values = [[0, 0], [0, 0], [np.nan, 1], [np.inf, 1], [1, 2], [1, 2]]
+    _, handle = small(values, f"--metric={metric}")
+    assert sorted(recipes.near_duplicates(handle, "frame_id >= 0", 0.01)) == dropped
+
+
+def test_a_new_model_becomes_the_default_and_finds_the_duplicates(service, small, shell):
+    table, handle = small(np.eye(4), "--vector=wrist", wrist=vectors(np.eye(4, dtype=np.float32)))
+    recipes.try_new_model(table, lambda _: vectors(np.eye(4, dtype=np.float32)[[3, 2, 2, 0]]))
+    recipes.adopt_new_model(table)
+
+    def columns():
+        return [
+            [it["column"] for it in service.status(table, n)["index"]["vector"]] for n in range(3)
+        ]
+
+    eventually(lambda: all("embedding" not in found for found in columns()))
+    assert columns()[0] == ["embedding_v2", "wrist"]
+    service.catch_up(table)
+    assert recipes.near_duplicates(handle, "frame_id >= 0", 0.01) == {2: 1}
+
+
+def test_new_model(lake, service, table, handle, shell):
     def embed(rows):
         angles = rows["frame_id"].to_numpy() / 500
         return vectors(np.stack([np.cos(angles), np.sin(angles)], axis=1).astype(np.float32))

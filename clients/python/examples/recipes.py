@@ -1,15 +1,24 @@
 """The recipes of docs/recipes.md. Each works on a table of frames with `frame_id` as its key."""
 
+import json
+import math
 import subprocess
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import pyarrow as pa
+from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.io.pyarrow import ArrowScan
+from pyiceberg.table import FileScanTask
 from pyiceberg.table import Table as IcebergTable
 from pyiceberg.types import FloatType, ListType
 
 import lakepin
+
+# A row's file and position, and rows with their frames.
+Address = tuple[str, int]
+Rows = dict[Address, int]
 
 
 def mine_training_set(
@@ -26,41 +35,76 @@ def mine_training_set(
     return frames.export(path, **query, snapshot=preview.snapshot, reading=preview.reading)
 
 
-def near_duplicates(frames: lakepin.Table, where: str, radius: float) -> Counter[int]:
-    """How many rows of each frame to drop, so that no two that remain lie within `radius`."""
-    copies, vectors = Counter[int](), dict[int, Any]()
-    for page in frames.pages(filter=where, select=["frame_id", "embedding"], limit=10_000):
-        hits = page.to_arrow()
-        for frame, vector in zip(hits["frame_id"].to_pylist(), hits["embedding"], strict=True):
-            copies[frame] += 1
-            if any(vector.as_py() or []):
-                vectors.setdefault(frame, vector)
+class Duplicates(Counter[int]):
+    """How many rows of each frame to drop, and which rows that count rests on."""
+
+    def __init__(self, frames: lakepin.Table, dropped: Rows, staying: Rows) -> None:
+        super().__init__(dropped.values())
+        self.frames, self.dropped, self.staying = frames, dropped, staying
+
+
+def near_duplicates(frames: lakepin.Table, where: str, radius: float) -> Duplicates:
+    """The rows to drop, so that no two that remain lie within `radius`."""
+    index = frames.status()["index"]["vector"][0]
+    rows, vectors = Rows(), dict[Address, Any]()
+    for page in frames.pages(filter=where, select=["frame_id", index["column"]], limit=10_000):
+        for hit, vector in zip(page.to_list(), page.to_arrow()[1], strict=True):
+            if hit["frame_id"] is not None:
+                rows[address(hit)] = hit["frame_id"]
+                if is_searchable(hit[index["column"]], index):
+                    vectors[address(hit)] = vector
+    # Of a frame's copies, the first that has a vector stands for the frame.
+    copies = {rows[row]: row for row in reversed([*vectors, *rows])}
+    kept, order = set(copies.values()), [copies[frame] for frame in sorted(copies)]
     near: dict[str, Any] = {"max_distance": radius, "filter": where, "select": ["frame_id"]}
-    near |= {"exact": True, "snapshot": page.snapshot, "reading": page.reading}
-    kept, ids = set(copies), sorted(vectors)
-    for start in range(0, len(ids), 1000):
-        asked = [frame for frame in ids[start : start + 1000] if frame in kept]
-        queries: list[lakepin.Query] = [{"vector": vectors[frame]} for frame in asked]
+    near |= {"vector_column": index["column"], "exact": True, "now": page.now}
+    near |= {"snapshot": page.snapshot, "reading": page.reading}
+    standing = Rows()
+    for start in range(0, len(order), 1000):
+        asked = [row for row in order[start : start + 1000] if row in kept and row in vectors]
+        queries: list[lakepin.Query] = [{"vector": vectors[row]} for row in asked]
         batch = frames.batch(queries, **near, limit=50, progress=False)
-        for frame, first in zip(asked, batch.results.values(), strict=True):
-            if frame in kept:
+        for row, first in zip(asked, batch.results.values(), strict=True):
+            if row in kept:
                 rest: dict[str, Any] = near | {"cursor": first.next_cursor, "snapshot": None}
-                later = frames.pages(vector=vectors[frame], limit=10_000, **rest)
+                later = frames.pages(vector=vectors[row], limit=10_000, **rest)
                 for found in [first, *later] if first.next_cursor else [first]:
-                    kept -= {hit["frame_id"] for hit in found.to_list() if hit["frame_id"] > frame}
-    return copies - Counter(kept)
+                    for other in map(address, found.to_list()):
+                        if other in kept and rows[other] > rows[row]:
+                            kept.remove(other)
+                            standing[row] = rows[row]
+    dropped = {row: frame for row, frame in rows.items() if row not in kept}
+    standing |= {copies[frame]: frame for frame in dropped.values() if copies[frame] in kept}
+    return Duplicates(frames, dropped, standing)
 
 
-def drop_duplicates(table: IcebergTable, dropped: Counter[int]) -> None:
-    """Deletes so many rows of each frame, in one commit."""
-    if not dropped:
+def drop_duplicates(table: IcebergTable, found: Duplicates) -> None:
+    """Deletes the rows that were found, in one commit, unless the table has lost or moved any."""
+    if not found:
         return
-    affected = f"frame_id IN ({', '.join(map(str, dropped))})"
-    rows, left, kept = table.refresh().scan(affected).to_arrow(), dropped.copy(), []
-    for frame in reversed(rows["frame_id"].to_pylist()):
-        left[frame] -= 1
-        kept.append(left[frame] < 0)
-    table.overwrite(rows.filter(pa.array(kept[::-1], pa.bool_())), affected)
+    ids, live = sorted({*found, *found.staying.values()}), Rows()
+    head = table.refresh().current_snapshot()
+    for start in range(0, len(ids), 10_000):
+        where = any_of(ids[start : start + 10_000])
+        for page in found.frames.pages(
+            filter=where, select=["frame_id"], snapshot=head, limit=10_000
+        ):
+            live |= {address(hit): hit["frame_id"] for hit in page.to_list()}
+    if not (found.dropped | found.staying).items() <= live.items():
+        raise RuntimeError("the rows have changed since they were counted: count them again")
+    spared = defaultdict[str, list[int]](list)
+    for (file, position), frame in live.items():
+        if frame in found and (file, position) not in found.dropped:
+            spared[file].append(position)
+    reader = ArrowScan(table.metadata, table.io, table.schema(), AlwaysTrue())
+    files = {task.file.file_path: task.file for task in table.scan(any_of(found)).plan_files()}
+    rows = [reader.to_table([FileScanTask(files[file])]).take(at) for file, at in spared.items()]
+    if rows:
+        table.overwrite(pa.concat_tables(rows, promote_options="permissive"), any_of(found))
+    else:
+        table.delete(any_of(found))
+    # From here on, this client's answers lack the deleted rows.
+    found.frames.search(at_least=table, limit=0, select=[])
 
 
 def try_new_model(table: IcebergTable, embed: Callable[[pa.Table], pa.Array]) -> None:
@@ -85,9 +129,32 @@ def adopt_new_model(table: IcebergTable) -> None:
         raise RuntimeError("`main` has writes that the branch lacks: run try_new_model again")
     # This commit fails if `main` has moved since the check.
     table.manage_snapshots().set_current_snapshot(ref_name="new-model").commit()
-    alter(table, "--remove=embedding")
+    others = [it for it in vector_columns(table) if it not in ("embedding", "embedding_v2")]
+    alter(table, "--remove=embedding", *(f"--vector={it}" for it in ["embedding_v2", *others]))
 
 
-def alter(table: IcebergTable, flag: str) -> None:
+def alter(table: IcebergTable, *flags: str) -> None:
     name = ".".join(table.name())
-    subprocess.run(["lakepin", "index", "alter", name, flag, "--wait"], check=True)
+    subprocess.run(["lakepin", "index", "alter", name, *flags, "--wait"], check=True)
+
+
+def vector_columns(table: IcebergTable) -> list[str]:
+    command = ["lakepin", "index", "status", ".".join(table.name()), "--json"]
+    status = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+    return [vector["column"] for vector in status["index"]["vector"]]
+
+
+def address(hit: dict[str, Any]) -> Address:
+    return hit["_file"], hit["_position"]
+
+
+def any_of(frames: Iterable[int]) -> str:
+    return f"frame_id IN ({', '.join(map(str, frames))})"
+
+
+def is_searchable(vector: list[float | None] | None, index: dict[str, Any]) -> bool:
+    """Whether the vector has a distance to others, in the `index` of its column."""
+    if not vector or len(vector) != index["dimensions"]:
+        return False
+    is_finite = all(value is not None and math.isfinite(value) for value in vector)
+    return is_finite and (index["metric"] != "cosine" or any(vector))
