@@ -2,134 +2,52 @@
 //!
 //! A table is indexed if it has a certain property, or if its [marker](Catalog::marker_of) file has
 //! contents. An empty marker only says that the table is worth loading again.
+//!
+//! A sweep lists the whole catalog. Each of its listings and loads is a task of its own, so one that
+//! is slow holds up no other. One that fails changes nothing that is known, and is soon repeated.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
-use super::survey::{Errand, Survey};
-use super::{Catalog, Listed, Namespaces, limited};
+use super::listing::PARALLEL_LISTINGS;
+use super::seen::{Known, Marker, Seen, Task};
+use super::survey::Errand;
+use super::{Catalog, limited};
 use crate::storage::Home;
-use crate::{Error, Found, Result, Revision, Storage, Table, TableName};
+use crate::{Error, Found, Result, Table, TableName};
 
-/// How many tables that were seen before one call loads again. The others wait their turn.
-const REVISITS_PER_CALL: usize = 32;
-/// How many markers one call reads.
-const PROBES_PER_CALL: usize = 16;
 const PARALLEL_VISITS: usize = 32;
-/// A call returns once no visit has ended for this long. The slow ones go on for a later call.
+/// A call that will be repeated goes on once no task has ended for this long. The slow ones then
+/// count for a later call.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How long a table that only seems to be indexed is left out, if it is not seen to change.
-const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
 
 pub(super) struct Discovery {
-    tables: Mutex<BTreeMap<TableName, Seen>>,
-    /// None until the whole catalog has been listed once.
-    survey: Mutex<Option<Survey>>,
+    known: Mutex<Known>,
+    listings: Semaphore,
     visits: Semaphore,
-}
-
-#[derive(Default)]
-struct Seen {
-    /// The metadata file that `properties` come from.
-    location: Option<String>,
-    properties: Vec<String>,
-    home: Option<Home>,
-    /// None if the table can have none, or if we may not read it.
-    marker: Option<Marker>,
-    visited_at: Option<Instant>,
-    probed_at: Option<Instant>,
-    /// When a metadata file was found to name the index of another table.
-    passed_over: Option<(Arc<str>, Instant)>,
-    is_busy: bool,
-    is_failing: bool,
-}
-
-#[derive(Clone)]
-struct Marker {
-    storage: Storage,
-    location: String,
-    revision: Option<Revision>,
-    has_contents: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Look {
-    /// Loads the table from the catalog, and reads its marker.
-    Visit,
-    /// Reads only the marker.
-    Probe,
 }
 
 impl Default for Discovery {
     fn default() -> Self {
-        let (tables, survey) = Default::default();
-        Self { tables, survey, visits: Semaphore::new(PARALLEL_VISITS) }
-    }
-}
-
-impl Seen {
-    fn has(&self, property: &str) -> bool {
-        self.properties.iter().any(|name| name == property)
-    }
-
-    fn is_indexed(&self, property: &str) -> bool {
-        self.has(property) || self.marker.as_ref().is_some_and(|marker| marker.has_contents)
-    }
-
-    fn is_passed_over(&self) -> bool {
-        self.passed_over.as_ref().is_some_and(|(_, at)| at.elapsed() < PASSED_OVER_FOR)
-    }
-
-    fn note_metadata_file(&mut self, location: &str) {
-        self.passed_over.take_if(|(judged, _)| **judged != *location);
+        let (listings, visits) =
+            (Semaphore::new(PARALLEL_LISTINGS), Semaphore::new(PARALLEL_VISITS));
+        Self { known: Mutex::default(), listings, visits }
     }
 }
 
 impl Discovery {
-    pub async fn refresh(
-        self: &Arc<Self>,
-        catalog: &Catalog,
-        property: &str,
-        spacing: Duration,
-    ) -> Result<Vec<TableName>> {
-        let is_paced = !spacing.is_zero() && self.survey.lock().is_some();
-        let changed = match catalog.backend.namespaces().filter(|_| is_paced) {
-            Some(namespaces) => self.run_errand(namespaces, property, spacing).await?,
-            None => {
-                let listed = limited(catalog.backend.list(), Error::Catalog).await?;
-                let left_out =
-                    catalog.backend.namespaces().map(|it| it.left_out()).unwrap_or_default();
-                self.survey.lock().get_or_insert_default().owe(&left_out);
-                self.take_listing(listed, &left_out)
-            }
-        };
-        let mut looks = FuturesUnordered::new();
-        for (name, look, is_failing) in self.due(changed, property) {
-            let look = self.clone().look(catalog.clone(), name, look, property.to_owned());
-            let look = tokio::spawn(look);
-            if !is_failing {
-                looks.push(look);
-            }
-        }
-        while let Ok(Some(_)) = timeout(PATIENCE, looks.next()).await {}
-        let tables = self.tables.lock();
-        let found = tables.iter().filter(|(_, it)| it.is_indexed(property) && !it.is_passed_over());
-        Ok(found.map(|(name, _)| name.clone()).collect())
-    }
-
     /// Learns from a load that was made for another purpose.
     pub fn note(&self, table: &Table) {
-        let mut tables = self.tables.lock();
-        let seen = tables.entry(table.name.clone()).or_default();
+        let mut known = self.known.lock();
+        let seen = known.tables.entry(table.name.clone()).or_default();
         seen.properties = table.metadata.properties().keys().cloned().collect();
         seen.note_metadata_file(&table.metadata_location);
     }
@@ -140,122 +58,125 @@ impl Discovery {
     }
 
     pub fn homes(&self) -> Vec<Home> {
-        self.tables.lock().values().filter_map(|seen| seen.home.clone()).collect()
+        self.known.lock().tables.values().filter_map(|seen| seen.home.clone()).collect()
     }
 
     pub fn forget(&self, name: &TableName) {
-        self.tables.lock().remove(name);
+        self.known.lock().tables.remove(name);
     }
 
-    /// Returns the tables that may have changed. Those in namespaces that were `left_out` stay.
-    fn take_listing(&self, listed: Vec<Listed>, left_out: &[Vec<String>]) -> Vec<TableName> {
-        let mut tables = self.tables.lock();
-        let mut before = std::mem::take(&mut *tables);
-        let mut changed = Vec::new();
-        for Listed { name, location } in listed {
-            let mut seen = before.remove(&name).unwrap_or_default();
-            // Its metadata may never be readable.
-            seen.home = seen.home.or_else(|| Home::new(name.clone(), None, location.as_ref()?));
-            if location.is_none() || location != seen.location {
-                changed.push(name.clone());
-            }
-            tables.insert(name, seen);
-        }
-        before.retain(|name, _| left_out.iter().any(|outer| name.namespace.starts_with(outer)));
-        tables.append(&mut before);
-        changed
+    fn update<T>(&self, name: &TableName, change: impl FnOnce(&mut Seen) -> T) -> Option<T> {
+        self.known.lock().tables.get_mut(name).map(change)
     }
+}
 
-    /// Makes at most one request, and returns the table that it is time to load, if any.
-    async fn run_errand(
-        &self,
-        catalog: &dyn Namespaces,
+/// One call's search for the tables that have `property`.
+#[derive(Clone)]
+pub(super) struct Search {
+    catalog: Catalog,
+    property: Arc<str>,
+    patience: Duration,
+}
+
+impl Search {
+    /// See [`Catalog::indexed_tables`].
+    pub async fn run(
+        catalog: &Catalog,
         property: &str,
         spacing: Duration,
     ) -> Result<Vec<TableName>> {
-        let errand = {
-            let tables = self.tables.lock();
-            let tables = tables.iter().map(|(name, seen)| (name, seen.is_indexed(property)));
-            self.survey.lock().as_mut().and_then(|survey| survey.next(tables, spacing))
-        };
-        let Some(errand) = errand else { return Ok(Vec::new()) };
-        let outcome = match &errand {
-            Errand::Load(name) => return Ok(vec![name.clone()]),
-            Errand::ListNamespaces(parent) => {
-                let children = limited(catalog.namespaces_in(parent), Error::Catalog).await;
-                children
-                    .map(|it| self.survey.lock().get_or_insert_default().take_children(parent, it))
-            }
-            Errand::ListTables(namespace) => {
-                let names = limited(catalog.tables_in(namespace), Error::Catalog).await;
-                names.map(|names| self.take_tables(namespace, names))
-            }
-        };
-        match outcome {
-            Ok(()) => self.survey.lock().get_or_insert_default().settle(&errand),
-            Err(error) if errand == Errand::ListNamespaces(Vec::new()) => return Err(error),
-            Err(error) => tracing::warn!(?errand, %error, "cannot list a namespace"),
+        let patience = if spacing.is_zero() { Duration::MAX } else { PATIENCE };
+        let search = Self { catalog: catalog.clone(), property: property.into(), patience };
+        let known = &catalog.discovery.known;
+        let mut tasks = Vec::new();
+        if spacing.is_zero() || !catalog.has_quota() || known.lock().swept_at.is_none() {
+            search.begin_sweep().await?;
+        } else {
+            tasks.extend(known.lock().survey(property, spacing));
         }
-        Ok(Vec::new())
+        tasks.extend(known.lock().untried());
+        search.see_through(tasks).await;
+        let tasks = known.lock().due(property);
+        search.see_through(tasks).await;
+        Ok(known.lock().indexed(property))
     }
 
-    fn take_tables(&self, namespace: &[String], names: Vec<TableName>) {
-        let mut tables = self.tables.lock();
-        tables.retain(|name, _| name.namespace != namespace || names.contains(name));
-        for name in names {
-            tables.entry(name).or_default();
+    async fn begin_sweep(&self) -> Result<()> {
+        let (Catalog { backend, discovery, .. }, began_at) = (&self.catalog, Instant::now());
+        match backend.namespaces() {
+            Some(namespaces) => {
+                let top = namespaces.namespaces_in(&[]).await?;
+                discovery.known.lock().begin_sweep(began_at, top);
+            }
+            None => {
+                let listed = limited(backend.list(), Error::Catalog).await?;
+                discovery.known.lock().take_sweep(began_at, listed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for `tasks` and for those that they lead to.
+    async fn see_through(&self, tasks: Vec<Task>) {
+        let (ends, mut ended) = mpsc::unbounded_channel();
+        self.start(tasks, Some(ends));
+        while let Ok(Some(())) = timeout(self.patience, ended.recv()).await {}
+    }
+
+    fn start(&self, tasks: Vec<Task>, ends: Option<mpsc::UnboundedSender<()>>) {
+        for task in tasks {
+            // A task that has failed before may well hang, and is not waited for.
+            let is_failing = self.catalog.discovery.known.lock().is_failing(&task);
+            let (search, ends) = (self.clone(), ends.clone().filter(|_| !is_failing));
+            tokio::spawn(async move {
+                let outcome = search.perform(&task).await;
+                let mut known = search.catalog.discovery.known.lock();
+                known.end(&task, outcome);
+                let is_listing = !matches!(task, Task::Probe(_) | Task::Run(Errand::Load(_)));
+                let next = if is_listing { known.untried() } else { Vec::new() };
+                drop(known);
+                let _nobody_may_wait = ends.as_ref().map(|ends| ends.send(()));
+                search.start(next, ends);
+            });
         }
     }
 
-    /// The new tables, those of `changed` that have waited longest, and the markers that have. Each
-    /// comes with whether the last look at it failed.
-    fn due(&self, changed: Vec<TableName>, property: &str) -> Vec<(TableName, Look, bool)> {
-        let mut tables = self.tables.lock();
-        let mut due = Vec::new();
-        let mut choose = |look, most, waited: &dyn Fn(&TableName, &Seen) -> Option<_>| {
-            let idle = tables.iter_mut().filter(|(_, seen)| !seen.is_busy);
-            let mut waiting: Vec<(Option<Instant>, _, _)> =
-                idle.filter_map(|(name, seen)| Some((waited(name, seen)?, name, seen))).collect();
-            waiting.sort_by_key(|(since, ..)| *since);
-            for (_, name, seen) in waiting.into_iter().take(most) {
-                seen.is_busy = true;
-                due.push((name.clone(), look, seen.is_failing));
+    async fn perform(&self, task: &Task) -> Result<()> {
+        let Discovery { known, listings, visits } = &*self.catalog.discovery;
+        let namespaces = || self.catalog.backend.namespaces().expect("only these have errands");
+        match task {
+            Task::Run(errand @ Errand::ListNamespaces(parent)) => {
+                let _turn = listings.acquire().await;
+                let found = namespaces().namespaces_in(parent).await?;
+                let mut known = known.lock();
+                let is_sweep = known.is_owed(errand);
+                known.take_namespaces(parent, found, is_sweep);
             }
-        };
-        let changed: HashSet<_> = changed.into_iter().collect();
-        choose(Look::Visit, usize::MAX, &|_, seen| seen.visited_at.is_none().then_some(None));
-        choose(Look::Visit, REVISITS_PER_CALL, &|name, seen| {
-            changed.contains(name).then_some(seen.visited_at)
-        });
-        choose(Look::Probe, PROBES_PER_CALL, &|_, seen| {
-            (seen.marker.is_some() && !seen.has(property)).then_some(seen.probed_at)
-        });
-        due
-    }
-
-    async fn look(self: Arc<Self>, catalog: Catalog, name: TableName, look: Look, key: String) {
-        let _turn = self.visits.acquire().await;
-        let looked = async {
-            if look == Look::Visit {
-                self.visit(&catalog, &name).await?;
+            Task::Run(errand @ Errand::ListTables(namespace)) => {
+                let _turn = listings.acquire().await;
+                let listed = namespaces().tables_in(namespace).await?;
+                let mut known = known.lock();
+                let is_sweep = known.is_owed(errand);
+                known.take_tables(|name| name.namespace == *namespace, listed, is_sweep);
             }
-            if self.probe(&name, &key).await? && look == Look::Probe {
-                self.visit(&catalog, &name).await?;
+            Task::Run(Errand::Load(name)) => {
+                let _turn = visits.acquire().await;
+                self.visit(name).await?;
+                self.probe(name).await?;
             }
-            Ok::<_, Error>(())
-        };
-        let looked = looked.await;
-        self.update(&name, |seen| {
-            let was_failing = std::mem::replace(&mut seen.is_failing, looked.is_err());
-            (seen.is_busy, seen.probed_at) = (false, Some(Instant::now()));
-            if let (Err(error), false) = (looked, was_failing) {
-                tracing::warn!(table = %name, %error, "cannot tell whether a table is indexed");
+            Task::Probe(name) => {
+                let _turn = visits.acquire().await;
+                if self.probe(name).await? {
+                    self.catalog.discovery.update(name, |seen| seen.is_loaded = false);
+                    self.visit(name).await?;
+                }
             }
-        });
+        }
+        Ok(())
     }
 
     /// Of the table's metadata, only a few fields are parsed.
-    async fn visit(&self, catalog: &Catalog, name: &TableName) -> Result<()> {
+    async fn visit(&self, name: &TableName) -> Result<()> {
         #[derive(Deserialize)]
         #[serde(rename_all = "kebab-case")]
         struct Metadata {
@@ -263,7 +184,10 @@ impl Discovery {
             table_uuid: Option<Uuid>,
             location: Option<String>,
         }
-        self.update(name, |seen| seen.visited_at = Some(Instant::now()));
+        let catalog = &self.catalog;
+        catalog.discovery.update(name, |seen| {
+            (seen.visited_at, seen.may_have_changed) = (Some(Instant::now()), false);
+        });
         let load = catalog.backend.load(name, catalog.known(name));
         let loaded = limited(load, Error::Catalog).await?;
         let Metadata { properties, table_uuid, location } = serde_json::from_slice(&loaded.json)
@@ -272,10 +196,10 @@ impl Discovery {
         let marker = table_uuid.and_then(|id| catalog.marker_of(id, &location));
         let storage = catalog.storages.confine(name, table_uuid, &location, &loaded);
         let storage = storage.preferring_own_credentials();
-        self.update(name, |seen| {
+        catalog.discovery.update(name, |seen| {
             seen.home = Home::new(name.clone(), table_uuid, &loaded.metadata_file(&location));
             seen.note_metadata_file(&loaded.location);
-            seen.location = Some(loaded.location);
+            (seen.location, seen.is_loaded) = (Some(loaded.location), true);
             seen.properties = properties.unwrap_or_default().into_keys().collect();
             seen.marker = marker.map(|location| match seen.marker.take() {
                 Some(known) if known.location == location => Marker { storage, ..known },
@@ -286,25 +210,30 @@ impl Discovery {
     }
 
     /// Reads the marker of a table that lacks the property, and says whether it is new and empty.
-    async fn probe(&self, name: &TableName, property: &str) -> Result<bool> {
-        let marker = self.update(name, |seen| seen.marker.clone().filter(|_| !seen.has(property)));
+    async fn probe(&self, name: &TableName) -> Result<bool> {
+        let discovery = &self.catalog.discovery;
+        let marker = discovery.update(name, |seen| {
+            seen.probed_at = Some(Instant::now());
+            seen.marker.clone().filter(|_| !seen.has(&self.property))
+        });
         let Some(marker) = marker.flatten() else { return Ok(false) };
         let found = marker.storage.get_if_changed(&marker.location, marker.revision.as_ref()).await;
+        if let Err(error) = &found
+            && error.is_transient()
+        {
+            return Err(error.clone());
+        }
+        let outcome = found.as_ref().map(drop).map_err(Error::clone);
+        discovery.update(name, |seen| _ = seen.refusals.end(outcome));
         let marker = match found {
-            Ok(Found::Unchanged) => return Ok(false),
-            Ok(Found::Nothing) => Some(Marker { revision: None, has_contents: false, ..marker }),
+            Ok(Found::Unchanged) | Err(_) => return Ok(false),
+            Ok(Found::Nothing) => Marker { revision: None, has_contents: false, ..marker },
             Ok(Found::Changed(bytes, new)) => {
-                Some(Marker { revision: Some(new), has_contents: !bytes.is_empty(), ..marker })
+                Marker { revision: Some(new), has_contents: !bytes.is_empty(), ..marker }
             }
-            Err(error) if error.is_transient() => return Err(error),
-            Err(_) => None,
         };
-        let is_hint = marker.as_ref().is_some_and(|it| it.revision.is_some() && !it.has_contents);
-        self.update(name, |seen| seen.marker = marker);
+        let is_hint = marker.revision.is_some() && !marker.has_contents;
+        discovery.update(name, |seen| seen.marker = Some(marker));
         Ok(is_hint)
-    }
-
-    fn update<T>(&self, name: &TableName, change: impl FnOnce(&mut Seen) -> T) -> Option<T> {
-        self.tables.lock().get_mut(name).map(change)
     }
 }

@@ -11,7 +11,6 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, Url};
 use serde_json::{Value, json};
 
-use super::closed::ClosedNamespaces;
 use super::metastore::{self, database};
 use super::pointer::Pointers;
 use super::rest_session::http_client;
@@ -54,7 +53,6 @@ pub(super) struct Glue {
     /// None for the catalog of the account that we sign in to.
     catalog_id: Option<String>,
     skips_archive: bool,
-    closed: ClosedNamespaces,
 }
 
 /// Why a call failed.
@@ -110,7 +108,6 @@ impl Glue {
             catalog_id: in_uri.filter(|id| !id.is_empty()).or(settings.get("glue.id").cloned()),
             skips_archive: crate::storage::settings::flag(&settings, "glue.skip-archive")
                 .unwrap_or(true),
-            closed: ClosedNamespaces::default(),
         })
     }
 
@@ -174,23 +171,6 @@ impl Glue {
         Ok(databases.iter().filter_map(|found| Some(found["Name"].as_str()?.to_owned())).collect())
     }
 
-    /// A database that is gone or closed to us holds nothing.
-    async fn tables(&self, database: String) -> Result<Vec<Listed>> {
-        let tables =
-            match self.all("GetTables", json!({"DatabaseName": database}), "TableList").await {
-                Err(failure) if failure.is(NOT_FOUND) => Vec::new(),
-                Err(Failure::Refused(name, message)) if name == DENIED => {
-                    self.closed.report(&database, &message);
-                    Vec::new()
-                }
-                tables => tables?,
-            };
-        let listed = |table: &Value| {
-            metastore::listed(&database, table["Name"].as_str()?, &parameters(table))
-        };
-        Ok(tables.iter().filter_map(listed).collect())
-    }
-
     /// Null if there is none.
     async fn table(&self, name: &TableName) -> Result<Value> {
         let input = json!({"DatabaseName": database(name)?, "Name": name.name});
@@ -221,8 +201,7 @@ fn parameters(table: &Value) -> Properties {
 #[async_trait]
 impl Pointers for Glue {
     async fn list(&self) -> Result<Vec<Listed>> {
-        let databases = self.databases().await?;
-        Ok(metastore::list_all(databases, &self.closed, |database| self.tables(database)).await)
+        super::listing::all(self).await
     }
 
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
@@ -282,11 +261,17 @@ impl Namespaces for Glue {
         Ok(databases.into_iter().map(|database| vec![database]).collect())
     }
 
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>> {
-        Ok(self.tables(namespace.join(".")).await?.into_iter().map(|table| table.name).collect())
-    }
-
-    fn left_out(&self) -> Vec<Vec<String>> {
-        self.closed.failing()
+    /// A database that is gone holds nothing.
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>> {
+        let database = namespace.join(".");
+        let tables =
+            match self.all("GetTables", json!({"DatabaseName": database}), "TableList").await {
+                Err(failure) if failure.is(NOT_FOUND) => Vec::new(),
+                tables => tables?,
+            };
+        let listed = |table: &Value| {
+            metastore::listed(&database, table["Name"].as_str()?, &parameters(table))
+        };
+        Ok(tables.iter().filter_map(listed).collect())
     }
 }

@@ -1,16 +1,12 @@
 //! What Glue and the Hive metastore have in common: one level of databases, and tables of any kind,
 //! whose parameters mark those of Iceberg.
 
-use futures::{StreamExt, stream};
-
 use super::Listed;
-use super::closed::ClosedNamespaces;
 use crate::{Error, Properties, Result, TableName};
 
 const KIND: &str = "table_type";
 pub(super) const POINTER: &str = "metadata_location";
 const PREVIOUS_POINTER: &str = "previous_metadata_location";
-const PARALLEL_LISTINGS: usize = 8;
 
 /// The database that holds the table.
 pub(super) fn database(name: &TableName) -> Result<&str> {
@@ -44,17 +40,4 @@ pub(super) fn swapped(mut parameters: Properties, old: &str, new: &str) -> Optio
     parameters.insert(POINTER.to_owned(), new.to_owned());
     parameters.insert(PREVIOUS_POINTER.to_owned(), old.to_owned());
     Some(parameters)
-}
-
-/// The tables of those `databases` that can be listed.
-pub(super) async fn list_all<F: Future<Output = Result<Vec<Listed>>>>(
-    databases: Vec<String>,
-    closed: &ClosedNamespaces,
-    tables_in: impl Fn(String) -> F,
-) -> Vec<Listed> {
-    let list = |database: String| {
-        let listing = tables_in(database.clone());
-        async move { closed.contain(&[database], listing.await) }
-    };
-    stream::iter(databases).map(list).buffer_unordered(PARALLEL_LISTINGS).concat().await
 }

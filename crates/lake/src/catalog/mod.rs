@@ -1,17 +1,19 @@
 //! Finds, loads and commits to tables, whatever kind of catalog holds them.
 
-mod closed;
 mod config;
 mod discovery;
 mod glue;
 mod hive;
+mod listing;
 mod metadata_file;
 mod metastore;
 mod pointer;
 mod rest;
 mod rest_session;
+mod seen;
 mod sql;
 mod survey;
+mod tries;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -24,13 +26,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::config::CatalogConfig;
-use self::discovery::Discovery;
+use self::discovery::{Discovery, Search};
 use self::pointer::PointerCatalog;
 use crate::snapshot::ParsedFiles;
 use crate::storage::{Allowed, TableStorages, indexes_beside};
 use crate::{Error, Result, Storage, Table, TableName};
 
-/// The longest that any call takes. Its single steps have shorter limits.
+/// The longest that any call about one table takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 /// How long a process that has no other reason to list the catalog trusts what it knows of the tables'
 /// folders.
@@ -116,14 +118,12 @@ pub trait Namespaces: Send + Sync {
     /// The namespaces directly in `parent`, which is empty for the top level.
     async fn namespaces_in(&self, parent: &[String]) -> Result<Vec<Vec<String>>>;
 
-    /// The tables directly in `namespace`.
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>>;
-
-    /// The namespaces that the last listing of the whole catalog had to leave out.
-    fn left_out(&self) -> Vec<Vec<String>>;
+    /// The tables directly in `namespace`. Fails with [`Error::Denied`] if the catalog says that it
+    /// is closed to us. Each request has a time limit, but a large namespace takes many.
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>>;
 }
 
-/// A connection to a catalog. It is cheap to clone, and every call has a time limit.
+/// A connection to a catalog. It is cheap to clone, and every request has a time limit.
 #[derive(Clone)]
 pub struct Catalog {
     backend: Arc<dyn Backend>,
@@ -238,7 +238,7 @@ impl Catalog {
 
     /// Every table, sorted by name.
     pub async fn list_tables(&self) -> Result<Vec<TableName>> {
-        let listed = limited(self.backend.list(), Error::Catalog).await?;
+        let listed = self.backend.list().await?;
         let mut names: Vec<_> = listed.into_iter().map(|table| table.name).collect();
         names.sort();
         Ok(names)
@@ -246,7 +246,7 @@ impl Catalog {
 
     /// The tables that have `property` or a [marker](Self::marker_of), sorted by name. It is meant to
     /// be called every second or so. A table that cannot be read keeps its last verdict, and holds
-    /// up no other.
+    /// up no other. With a `spacing` of zero, the call waits for slow ones too.
     ///
     /// The first call looks at every table. On a catalog with a quota, later calls together make one
     /// request for each `spacing`, and one for each new table.
@@ -255,7 +255,7 @@ impl Catalog {
         property: &str,
         spacing: Duration,
     ) -> Result<Vec<TableName>> {
-        let tables = self.discovery.refresh(self, property, spacing).await?;
+        let tables = Search::run(self, property, spacing).await?;
         self.known.lock().retain(|name, _| tables.binary_search(name).is_ok());
         if self.storages.needs_homes() {
             self.storages.set_homes(self.discovery.homes());

@@ -1,11 +1,11 @@
 //! The Iceberg REST catalog.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
 use reqwest::header::IF_NONE_MATCH;
@@ -14,14 +14,12 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use super::closed::ClosedNamespaces;
-use super::rest_session::Session;
-use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
+use super::rest_session::{Reply, Session};
+use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces, listing};
 use crate::storage::settings::overlay;
 use crate::storage::{Grants, Renew, is_credential};
 use crate::{Error, Properties, Result, Storage, TableName};
 
-const PARALLEL_LISTINGS: usize = 16;
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "\u{1f}";
 /// How catalogs answer a commit that they do not support, or not from us.
 const DENIALS: [u16; 6] = [400, 403, 405, 406, 422, 501];
@@ -35,7 +33,6 @@ pub(super) struct Rest {
     storages: Mutex<HashMap<TableName, (Access, Storage)>>,
     /// The tables that came with a token of their own, which their commits must bear.
     have_tokens: Mutex<HashSet<TableName>>,
-    closed: ClosedNamespaces,
 }
 
 /// A table's storage settings, and the prefixes that it has credentials for.
@@ -86,11 +83,42 @@ impl TableReply {
     }
 }
 
+/// What an error of the catalog says is the case. A status alone says nothing, since a gateway
+/// that has lost its route to the catalog also answers 403 or 404.
+#[derive(PartialEq)]
+enum Verdict {
+    /// The table or the namespace does not exist.
+    Absent,
+    /// The table's metadata file does not exist.
+    FileMissing,
+    Forbidden,
+    /// The catalog does not support the request.
+    Unsupported,
+}
+
+impl Verdict {
+    fn of(reply: &Reply) -> Option<Self> {
+        let status = Some(reply.status).filter(|status| !status.is_success())?;
+        let body: serde_json::Value = serde_json::from_slice(&reply.body).ok()?;
+        // Servers spell the types in several ways, such as NoSuchTableException and no_such_table.
+        let kind = body["error"]["type"].as_str()?.to_lowercase().replace('_', "");
+        let has_any = |words: [&str; 2]| words.iter().any(|word| kind.contains(word));
+        let is_absent = has_any(["nosuch", "notfound"]) && has_any(["table", "namespace"]);
+        match status.as_u16() {
+            404 if is_absent => Some(Self::Absent),
+            404 | 500 if kind == "notfoundexception" => Some(Self::FileMissing),
+            403 => Some(Self::Forbidden),
+            400 | 406 => Some(Self::Unsupported),
+            _ => None,
+        }
+    }
+}
+
 impl Rest {
     pub fn new(config: &CatalogConfig) -> Result<Self> {
         let session = Arc::new(Session::new(config)?);
-        let (storages, have_tokens, closed) = Default::default();
-        Ok(Self { session, plain: Storage::default(), storages, have_tokens, closed })
+        let (storages, have_tokens) = Default::default();
+        Ok(Self { session, plain: Storage::default(), storages, have_tokens })
     }
 
     /// A server that plans scans may hide rows, which a reader of the manifests would show.
@@ -133,7 +161,25 @@ impl Rest {
         Ok(storage)
     }
 
-    /// All pages of a listing. A namespace that is gone or closed to us holds nothing.
+    /// What a failed `reply` about a table means. A listing can prove what a bare 404 does not.
+    async fn failure_of(&self, name: &TableName, reply: Reply) -> Error {
+        let is_it = |table: &Listed| table.name.name.eq_ignore_ascii_case(&name.name);
+        let is_unlisted =
+            async || self.tables_in(&name.namespace).await.is_ok_and(|all| !all.iter().any(is_it));
+        match Verdict::of(&reply) {
+            Some(Verdict::Absent) => Error::NoSuchTable(name.clone()),
+            Some(Verdict::Forbidden) => Error::Denied(reply.complaint),
+            _ if reply.status == StatusCode::NOT_FOUND && is_unlisted().await => {
+                Error::NoSuchTable(name.clone())
+            }
+            Some(Verdict::FileMissing) => {
+                Error::Unreadable(format!("the catalog cannot read {name}: {}", reply.complaint))
+            }
+            _ => Error::Catalog(reply.complaint),
+        }
+    }
+
+    /// All pages of a listing. A namespace that is gone holds nothing.
     async fn pages(&self, segments: &[&str], parent: Option<&str>) -> Result<Page> {
         let mut all = Page::default();
         let mut token = String::new();
@@ -142,15 +188,14 @@ impl Rest {
             let request = request.query(&[("pageToken", Some(&*token)), ("parent", parent)]);
             let reply = self.session.send(request).await?;
             let is_top = segments.len() == 1 && parent.is_none();
-            if !is_top && matches!(reply.status.as_u16(), 400 | 403 | 404 | 406) {
-                if reply.status == StatusCode::FORBIDDEN {
-                    let namespace = parent.or(segments.get(1).copied()).unwrap_or_default();
-                    self.closed.report(
-                        &namespace.replace(DEFAULT_NAMESPACE_SEPARATOR, "."),
-                        &reply.complaint,
-                    );
+            match Verdict::of(&reply).filter(|_| !is_top) {
+                Some(Verdict::Absent) => return Ok(Page::default()),
+                // Some catalogs have only one level of namespaces.
+                Some(Verdict::Unsupported) if parent.is_some() => return Ok(all),
+                Some(Verdict::Forbidden | Verdict::Unsupported) => {
+                    return Err(Error::Denied(reply.complaint));
                 }
-                return Ok(all);
+                _ => {}
             }
             let page: Page = reply.parse()?;
             all.namespaces.extend(page.namespaces);
@@ -160,13 +205,6 @@ impl Rest {
                 _ => return Ok(all),
             }
         }
-    }
-
-    /// The tables and namespaces directly in `namespace`.
-    async fn contents(&self, namespace: Vec<String>) -> Page {
-        let listing = tokio::try_join!(self.tables_in(&namespace), self.namespaces_in(&namespace));
-        let (identifiers, namespaces) = self.closed.contain(&namespace, listing);
-        Page { identifiers, namespaces, ..Page::default() }
     }
 }
 
@@ -178,33 +216,19 @@ impl Namespaces for Rest {
         Ok(self.pages(&["namespaces"], parent).await?.namespaces)
     }
 
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>> {
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>> {
         let joined = joined(&self.session, namespace).await?;
-        Ok(self.pages(&["namespaces", &joined, "tables"], None).await?.identifiers)
-    }
-
-    fn left_out(&self) -> Vec<Vec<String>> {
-        self.closed.failing()
+        let names = self.pages(&["namespaces", &joined, "tables"], None).await?.identifiers;
+        let listed: HashSet<_> = names.iter().collect();
+        self.storages.lock().retain(|name, _| name.namespace != namespace || listed.contains(name));
+        Ok(names.into_iter().map(|name| Listed { name, location: None }).collect())
     }
 }
 
 #[async_trait]
 impl Backend for Rest {
     async fn list(&self) -> Result<Vec<Listed>> {
-        let mut level = self.namespaces_in(&[]).await?;
-        let mut namespaces: BTreeSet<_> = level.iter().cloned().collect();
-        let mut tables = BTreeSet::new();
-        while !level.is_empty() {
-            let listings = stream::iter(std::mem::take(&mut level)).map(|ns| self.contents(ns));
-            let mut listings = listings.buffer_unordered(PARALLEL_LISTINGS);
-            while let Some(page) = listings.next().await {
-                tables.extend(page.identifiers);
-                level
-                    .extend(page.namespaces.into_iter().filter(|ns| namespaces.insert(ns.clone())));
-            }
-        }
-        self.storages.lock().retain(|name, _| tables.contains(name));
-        Ok(tables.into_iter().map(|name| Listed { name, location: None }).collect())
+        listing::all(self).await
     }
 
     async fn load(&self, name: &TableName, known: Option<Loaded>) -> Result<Loaded> {
@@ -215,7 +239,7 @@ impl Backend for Rest {
         let reply = self.session.send(request).await?;
         match (reply.status, known) {
             (StatusCode::NOT_MODIFIED, Some(known)) => Ok(known),
-            (StatusCode::NOT_FOUND, _) => Err(Error::NoSuchTable(name.clone())),
+            (status, _) if !status.is_success() => Err(self.failure_of(name, reply).await),
             _ => {
                 let etag = reply.etag.clone();
                 let table: TableReply = reply.parse()?;
@@ -251,7 +275,7 @@ impl Backend for Rest {
         let reply = reply.map_err(unknown)?;
         match reply.status {
             StatusCode::CONFLICT => Err(Error::Conflict(reply.complaint)),
-            StatusCode::NOT_FOUND => Err(Error::NoSuchTable(name.clone())),
+            StatusCode::NOT_FOUND => Err(self.failure_of(name, reply).await),
             status if DENIALS.contains(&status.as_u16()) => Err(Error::Denied(reply.complaint)),
             status if status.is_client_error() => Err(Error::Catalog(reply.complaint)),
             _ => Ok(reply.parse::<TableReply>().map_err(unknown)?.into_loaded(storage, None)),
@@ -291,7 +315,7 @@ impl Backend for Rest {
     async fn drop_table(&self, name: &TableName) -> Result<()> {
         let reply = self.session.send(about(&self.session, Method::DELETE, name).await?).await?;
         if reply.status == StatusCode::NOT_FOUND {
-            return Err(Error::NoSuchTable(name.clone()));
+            return Err(self.failure_of(name, reply).await);
         }
         reply.successful().map(drop)
     }

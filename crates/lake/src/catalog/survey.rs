@@ -19,10 +19,17 @@ pub(super) enum Errand {
     Load(TableName),
 }
 
+impl Errand {
+    pub fn namespace(&self) -> &[String] {
+        match self {
+            Self::ListNamespaces(namespace) | Self::ListTables(namespace) => namespace,
+            Self::Load(name) => &name.namespace,
+        }
+    }
+}
+
 pub(super) struct Survey {
     namespaces: BTreeSet<Vec<String>>,
-    /// What the listing of the whole catalog failed to do. It is as likely to find a table as any.
-    owed: BTreeSet<Errand>,
     /// The turn at which each errand was last run or, failing that, first known.
     last_turns: BTreeMap<Errand, usize>,
     turn: usize,
@@ -31,17 +38,19 @@ pub(super) struct Survey {
 
 impl Default for Survey {
     fn default() -> Self {
-        let (namespaces, owed, last_turns) = Default::default();
-        Self { namespaces, owed, last_turns, turn: 0, turn_at: Instant::now() }
+        let (namespaces, last_turns) = Default::default();
+        Self { namespaces, last_turns, turn: 0, turn_at: Instant::now() }
     }
 }
 
 impl Survey {
     /// The errand that is most overdue, if `spacing` has passed since the last. `tables` are the
-    /// known ones, each with whether it is indexed.
+    /// known ones, each with whether it is indexed. The listings that are `owed` have never
+    /// succeeded, and so are as likely to find a table as any.
     pub fn next<'a>(
         &mut self,
         tables: impl Iterator<Item = (&'a TableName, bool)>,
+        owed: impl Iterator<Item = &'a Errand>,
         spacing: Duration,
     ) -> Option<Errand> {
         if self.turn_at.elapsed() < spacing {
@@ -49,7 +58,7 @@ impl Survey {
         }
         self.turn_at = (self.turn_at + spacing).max(Instant::now() - spacing);
         let mut likely = BTreeSet::from([Errand::ListNamespaces(Vec::new())]);
-        likely.extend(self.owed.iter().cloned());
+        likely.extend(owed.cloned());
         let mut errands = likely.clone();
         let mut namespaces = self.namespaces.clone();
         for (name, is_indexed) in tables {
@@ -85,18 +94,6 @@ impl Survey {
         Some(errand.clone())
     }
 
-    /// Notes the namespaces that a listing of the whole catalog has `left_out`.
-    pub fn owe(&mut self, left_out: &[Vec<String>]) {
-        let errands =
-            |it: &Vec<String>| [Errand::ListTables(it.clone()), Errand::ListNamespaces(it.clone())];
-        self.owed = left_out.iter().flat_map(errands).collect();
-    }
-
-    /// Notes that `errand` has succeeded.
-    pub fn settle(&mut self, errand: &Errand) {
-        self.owed.remove(errand);
-    }
-
     /// Takes in the namespaces that lie directly in `parent`.
     pub fn take_children(&mut self, parent: &[String], children: Vec<Vec<String>>) {
         let is_child = |known: &Vec<String>| known.split_last().is_some_and(|(_, of)| of == parent);
@@ -116,7 +113,7 @@ mod tests {
         for _ in 0..3000 {
             tokio::time::advance(Duration::from_millis(500)).await;
             let tables = names.iter().map(|name| (name, *name == names[7]));
-            if let Some(errand) = survey.next(tables, Duration::from_secs(1)) {
+            if let Some(errand) = survey.next(tables, [].iter(), Duration::from_secs(1)) {
                 *runs.entry(errand).or_default() += 1;
             }
         }

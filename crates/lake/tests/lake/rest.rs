@@ -39,12 +39,17 @@ struct Server {
     is_read_only: bool,
     /// The contents of marker files, by location.
     markers: HashMap<String, &'static str>,
+    is_store_closed: bool,
     loses_commit_replies: bool,
     token_life_s: Option<u32>,
     issues_no_tokens: bool,
     is_polaris: bool,
     /// The namespace whose tables cannot be listed.
     broken: Option<&'static str>,
+    /// The namespace of which each page takes seconds.
+    slow: Option<&'static str>,
+    /// The status and the body that requests get whose path ends with the first text.
+    fault: Option<(&'static str, u16, &'static str)>,
     /// What a load gives as `config`. Only a `token` in it may commit.
     table_config: Arguments,
 }
@@ -58,6 +63,10 @@ fn refusal(status: StatusCode, message: String) -> Response {
 
 async fn authenticate(server: Shared, request: Request, next: Next) -> Response {
     server.lock().requests += 1;
+    let fault = server.lock().fault;
+    if let Some((_, status, body)) = fault.filter(|(end, ..)| request.uri().path().ends_with(end)) {
+        return (StatusCode::from_u16(status).unwrap(), body).into_response();
+    }
     if let Some(pause) = server.lock().retry_after.take() {
         return (StatusCode::TOO_MANY_REQUESTS, [("retry-after", pause)]).into_response();
     }
@@ -128,6 +137,9 @@ async fn tables(
     Query(query): Query<Arguments>,
 ) -> Response {
     let levels: Value = namespace.split(SEPARATOR).collect();
+    if server.lock().slow == Some(&namespace) {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    }
     let server = server.lock();
     if server.broken == Some(&namespace) {
         return refusal(StatusCode::INTERNAL_SERVER_ERROR, "broken".into());
@@ -216,6 +228,9 @@ async fn forget(server: Shared, Path(key): Path<(String, String)>) -> StatusCode
 
 /// Stands for S3, and answers with the key that signed the request.
 async fn object(server: Shared, Path(key): Path<String>, headers: HeaderMap) -> Response {
+    if server.lock().is_store_closed {
+        return StatusCode::FORBIDDEN.into_response();
+    }
     if key.ends_with(".json") {
         let marker = server.lock().markers.get(&format!("s3://lake/{key}")).copied();
         let found = marker.map(|contents| ([("etag", format!("\"{contents}\""))], contents));
@@ -463,6 +478,57 @@ async fn a_namespace_that_fails_hides_no_other_and_is_soon_asked_again() {
 }
 
 #[tokio::test]
+async fn one_failed_look_at_the_start_is_repeated_without_the_survey() {
+    for fault in [
+        ("/n7/tables/t", 503, ""),
+        ("/n7/tables/t", 403, r#"{"error": {"type": "ForbiddenException"}}"#),
+        ("/n7/tables", 404, "404 page not found"),
+    ] {
+        let (server, writer, catalog, tables) = many_tables(|n| format!("n{n}.t")).await;
+        writer.commit(&tables[7], Vec::new(), vec![set("mark", "")]).await.unwrap();
+        let look =
+            async || catalog.indexed_tables("mark", Duration::from_secs(3600)).await.unwrap();
+        server.lock().fault = Some(fault);
+        assert_eq!(look().await, []);
+        server.lock().fault = None;
+        finds_a_table(&catalog).await;
+        // Nor does a failure make a sweep forget the table.
+        server.lock().fault = Some(fault);
+        let found = catalog.indexed_tables("mark", Duration::ZERO).await.unwrap();
+        assert_eq!(found, [tables[7].name.clone()], "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_namespace_whose_listing_takes_long_hides_no_other() {
+    let (server, writer, catalog, tables) = many_tables(|n| format!("n{}.t{n}", n / 50)).await;
+    writer.commit(&tables[70], Vec::new(), vec![set("mark", "")]).await.unwrap();
+    server.lock().slow = Some("n0");
+    finds_a_table(&catalog).await;
+}
+
+#[tokio::test]
+async fn a_marker_that_was_refused_once_is_read_again() {
+    let (server, catalog, table) = with_table().await;
+    let marker = catalog.marker_of(table.metadata.uuid(), table.metadata.location());
+    server.lock().markers.insert(marker.unwrap(), "state");
+    server.lock().is_store_closed = true;
+    assert_eq!(catalog.indexed_tables("mark", Duration::ZERO).await.unwrap(), []);
+    server.lock().is_store_closed = false;
+    finds_a_table(&catalog).await;
+}
+
+/// Waits until an indexed table is found with no help from the survey.
+async fn finds_a_table(catalog: &Catalog) {
+    let found = async {
+        while catalog.indexed_tables("mark", Duration::from_secs(3600)).await.unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), found).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_paced_survey_finds_a_table_in_a_new_namespace() {
     let (server, writer, catalog, _) = many_tables(|n| format!("n{n}.t")).await;
     let look = async || catalog.indexed_tables("mark", Duration::from_nanos(1)).await.unwrap();
@@ -478,6 +544,36 @@ async fn a_paced_survey_finds_a_table_in_a_new_namespace() {
         assert!(calls < 400);
     }
     assert!(server.lock().whole_loads - before <= calls + 1);
+}
+
+#[tokio::test]
+async fn only_the_catalogs_own_word_makes_a_table_absent() {
+    let (server, catalog, table) = with_table().await;
+    let absent = Error::NoSuchTable(table.name.clone());
+    for (body, is_absent) in [
+        ("404 page not found", false),
+        (r#"{"message": "no Route matched with those values"}"#, false),
+        (r#"{"error": {"type": "NoSuchWarehouseException"}}"#, false),
+        (r#"{"error": {"type": "NoSuchTableException"}}"#, true),
+        (r#"{"error": {"type": "NamespaceNotFound"}}"#, true),
+        (r#"{"error": {"type": "no_such_table"}}"#, true),
+    ] {
+        server.lock().fault = Some(("", 404, body));
+        let errors = [
+            catalog.load(&table.name).await.unwrap_err(),
+            catalog.commit(&table, Vec::new(), vec![set("a", "b")]).await.unwrap_err(),
+            catalog.drop_table(&table.name).await.unwrap_err(),
+        ];
+        for error in errors {
+            assert_eq!((error == absent, error.is_transient()), (is_absent, !is_absent), "{body}");
+        }
+    }
+    // This server's own 404 has no type, so a listing decides.
+    server.lock().fault = Some(("%3B", 404, ""));
+    assert!(catalog.load(&table.name).await.unwrap_err().is_transient());
+    server.lock().fault = None;
+    catalog.drop_table(&table.name).await.unwrap();
+    assert_eq!(catalog.load(&table.name).await.unwrap_err(), absent);
 }
 
 #[tokio::test]

@@ -10,8 +10,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 
 use self::thrift::Connection;
-use super::closed::ClosedNamespaces;
-use super::metastore::{self, database};
+use super::metastore::database;
 use super::pointer::Pointers;
 use super::{CatalogConfig, Listed, Namespaces};
 use crate::storage::settings::flag;
@@ -27,7 +26,6 @@ const LOCK_SEARCH_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
 pub(super) struct Hive {
     pool: Arc<Pool>,
     takes_locks: bool,
-    closed: ClosedNamespaces,
 }
 
 struct Pool {
@@ -93,7 +91,6 @@ impl Hive {
         Ok(Self {
             pool: Arc::new(Pool { servers, idle: Mutex::default() }),
             takes_locks: flag(&settings, TAKES_LOCKS).unwrap_or(true),
-            closed: ClosedNamespaces::default(),
         })
     }
 
@@ -109,18 +106,6 @@ impl Hive {
     async fn databases(&self) -> Result<Vec<String>> {
         self.blocking(|pool| pool.repeatable(Connection::databases)).await
     }
-
-    /// A database that is closed to us holds nothing.
-    async fn tables(&self, database: String) -> Result<Vec<Listed>> {
-        let listed = database.clone();
-        match self.blocking(move |pool| pool.repeatable(|hive| hive.tables(&listed))).await {
-            Err(Error::Denied(cause)) => {
-                self.closed.report(&database, &cause);
-                Ok(Vec::new())
-            }
-            tables => tables,
-        }
-    }
 }
 
 fn parts(name: &TableName) -> Result<(String, String)> {
@@ -130,8 +115,7 @@ fn parts(name: &TableName) -> Result<(String, String)> {
 #[async_trait]
 impl Pointers for Hive {
     async fn list(&self) -> Result<Vec<Listed>> {
-        let databases = self.databases().await?;
-        Ok(metastore::list_all(databases, &self.closed, |database| self.tables(database)).await)
+        super::listing::all(self).await
     }
 
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
@@ -189,11 +173,8 @@ impl Namespaces for Hive {
         Ok(databases.into_iter().map(|database| vec![database]).collect())
     }
 
-    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<TableName>> {
-        Ok(self.tables(namespace.join(".")).await?.into_iter().map(|table| table.name).collect())
-    }
-
-    fn left_out(&self) -> Vec<Vec<String>> {
-        self.closed.failing()
+    async fn tables_in(&self, namespace: &[String]) -> Result<Vec<Listed>> {
+        let database = namespace.join(".");
+        self.blocking(move |pool| pool.repeatable(|hive| hive.tables(&database))).await
     }
 }
