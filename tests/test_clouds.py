@@ -15,6 +15,7 @@ from harness.clouds import (
     glue_lake,
     google_variables,
     hive,
+    hive_lake,
     moto,
 )
 from harness.job import behind_rest, go_on_writing, start_the_job
@@ -133,12 +134,10 @@ def test_a_store_that_wants_etags_without_quotes_or_matches_none(tmp_path, aws):
         check_queries(service, table, seed=1, total=10)
 
 
-def test_hive(tmp_path):
-    settings = {"hive.hive2-compatible": "true", "lock-check-min-wait-time": "0.05"}
-    # The metastore makes a table's folder itself, and these jars hold no client for S3.
-    options = {"settings": settings, "warehouse": f"file://{tmp_path}/tables"}
-    with hive() as uri, Lake(tmp_path, catalog_uri=uri, **options) as lake:
-        lake.catalog.create_namespace("robots", {"location": options["warehouse"]})
+@pytest.mark.parametrize("version", ["2.3.9", "2.3.10"])
+def test_hive(tmp_path, version):
+    with hive(version) as uri, hive_lake(tmp_path, uri) as lake:
+        lake.catalog.create_namespace("robots", {"location": f"file://{tmp_path}/tables"})
         job = start_the_job(lake)
         go_on_writing(*job)
         race_with_writers(lake, *job)

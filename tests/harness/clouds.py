@@ -159,11 +159,12 @@ def azure_lake(folder, connection):
 
 
 @contextmanager
-def hive():
-    """The URI of an empty Hive metastore, from the jars that come with Spark."""
+def hive(version="2.3.9"):
+    """The URI of an empty Hive metastore. Version 2.3.10 has HIVE-26882, and 2.3.9 lacks it."""
     java = CACHE / "engines" / "trino" / "lib" / "jvm" / "bin" / "java"
     jars = next(CACHE.glob("engines/spark/lib/*/site-packages/pyspark/jars"), None)
-    if not jars or not java.exists():
+    first = jars if version == "2.3.9" else CACHE / "engines" / f"hive-{version}"
+    if not jars or not java.exists() or not first.exists():
         pytest.skip("the engines are not installed: run scripts/install-engines")
 
     def command(folder, port):
@@ -175,11 +176,18 @@ def hive():
             "hive.metastore.warehouse.dir": f"file://{folder}/warehouse",
         }
         flags = [f"-D{name}={value}" for name, value in settings.items()]
-        flags += ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", f"{jars}/*"]
+        flags += ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", f"{first}/*:{jars}/*"]
         return [java, *flags, HERE / "Metastore.java", port]
 
     with server("hive", command) as port:
         yield f"thrift://127.0.0.1:{port}"
+
+
+def hive_lake(folder, uri):
+    """A `Lake` whose catalog is the metastore at `uri`."""
+    settings = {"hive.hive2-compatible": "true", "lock-check-min-wait-time": "0.05"}
+    # The metastore makes a table's folder itself, and these jars hold no client for S3.
+    return Lake(folder, catalog_uri=uri, settings=settings, warehouse=f"file://{folder}/tables")
 
 
 @contextmanager

@@ -13,12 +13,16 @@ from .processes import in_background
 class Metastore:
     """The database `robots` holds the added tables, an insert-only one and a broken one.
 
-    The database `broken` cannot be listed.
+    The database `broken` cannot be listed. Unless `checks_swaps` is off, it has HIVE-26882.
     """
 
     def __init__(self):
         self.tables, self.locks, self.locks_asked_for = {}, {}, 0
-        self.loses_next_lock_reply = False
+        self.loses_next_lock_reply, self.checks_swaps = False, True
+        self.after_swap = lambda: None
+
+    def pointer(self, name):
+        return self.tables[name].parameters["metadata_location"]
 
     def add(self, table):
         parameters = {"table_type": "ICEBERG", "metadata_location": table.metadata_location}
@@ -67,8 +71,14 @@ class Metastore:
             raise ttypes.NoSuchObjectException(request.tblName)
         return ttypes.GetTableResult(self.tables[request.tblName])
 
-    def alter_table_with_environment_context(self, _database, name, table, _context):
+    def alter_table_with_environment_context(self, _database, name, table, context):
+        expected = context.properties["expected_parameter_value"]
+        if self.checks_swaps and expected != self.pointer(name):
+            raise ttypes.MetaException("The table has been modified")
+        if table.partitionKeys:
+            raise ttypes.InvalidOperationException("partition keys can not be changed.")
         self.tables[name] = table
+        self.after_swap()
 
     def lock(self, request):
         self.locks_asked_for += 1

@@ -48,6 +48,10 @@ class Server:
                 return Response(json.dumps(refusal), 400)
             if self.refuses_etag(request, authorization):
                 return Response("<Error><Code>PreconditionFailed</Code></Error>", 412)
+            # The key `twice` has a gateway that sends each request again.
+            if "=twice/" in authorization and "/glue/" in authorization:
+                again = request.environ | {"wsgi.input": io.BytesIO(body)}
+                Response.from_app(self.moto, again, buffered=True)
             return Response.from_app(self.moto, request.environ, buffered=True)
 
     def refuses_etag(self, request, authorization):

@@ -3,6 +3,7 @@
 import os
 import pwd
 import shutil
+import socket
 import subprocess
 import tempfile
 from contextlib import contextmanager
@@ -70,3 +71,21 @@ def postgres():
             yield f"postgresql+psycopg2://lake@127.0.0.1:{port}/postgres"
         finally:
             control("stop", "--mode=immediate")
+
+
+@contextmanager
+def pgbouncer(uri):
+    """The URI of the database at `uri` through PgBouncer, with one connection for all transactions."""
+    command, port = [program("pgbouncer", "/usr/sbin")], free_ports()
+    server = uri.rpartition(":")[2].partition("/")[0]
+    with tempfile.TemporaryDirectory() as folder, Processes(folder, {}) as processes:
+        os.chmod(folder, 0o755)
+        Path(folder, "pgbouncer.ini").write_text(
+            f"[databases]\npostgres = host=127.0.0.1 port={server} user=lake\n[pgbouncer]\n"
+            f"listen_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\nauth_type = any\n"
+            "pool_mode = transaction\ndefault_pool_size = 1\n"
+        )
+        user = ["--user=nobody"] if os.geteuid() == 0 else []
+        processes.start("pgbouncer", [*command, *user, f"{folder}/pgbouncer.ini"])
+        eventually(lambda: socket.create_connection(("127.0.0.1", port)).close() or True)
+        yield f"postgresql://lake@127.0.0.1:{port}/postgres"

@@ -19,7 +19,8 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<()> {
-    let (command, settings) = cli::parse()?;
+    let (command, mut settings) = cli::parse()?;
+    settings.catalog.is_command = command.commits_on_request();
     let _flush_logs = telemetry::start_logs(&settings);
     let runtime = process::runtime(settings.threads)?;
     let outcome = runtime.block_on(command.run(&settings));

@@ -71,6 +71,10 @@ pub struct CatalogConfig {
     /// Whether to create a SQL catalog that does not exist, as a writer would.
     #[arg(skip)]
     pub create: bool,
+    /// Whether a user has asked for each commit, unlike an indexer's. It may then take the risks that
+    /// an engine's commit takes.
+    #[arg(skip)]
+    pub is_command: bool,
 }
 
 impl CatalogConfig {

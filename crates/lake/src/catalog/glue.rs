@@ -12,7 +12,7 @@ use reqwest::{Client, Url};
 use serde_json::{Value, json};
 
 use super::metastore::{self, database};
-use super::pointer::Pointers;
+use super::pointer::{Pointers, Swap};
 use super::rest_session::http_client;
 use super::{CatalogConfig, Listed, Namespaces};
 use crate::aws::{self, Aws, RequestSigner};
@@ -183,6 +183,22 @@ impl Glue {
         }
     }
 
+    /// The request that gives `table` these `parameters`, if it has not changed since it was read.
+    fn update(&self, name: &TableName, table: &Value, parameters: &Properties) -> Result<Value> {
+        // Without a version the update would be unconditional, and could undo a writer's commit.
+        let version = table["VersionId"].as_str();
+        let version = version.ok_or_else(|| Error::Denied(format!("{name} has no version id")))?;
+        let kept = TABLE_INPUT.iter().filter_map(|field| Some((*field, table.get(field)?.clone())));
+        let mut changed: Value = kept.collect();
+        changed["Parameters"] = json!(parameters);
+        Ok(json!({
+            "DatabaseName": database(name)?,
+            "TableInput": changed,
+            "VersionId": version,
+            "SkipArchive": self.skips_archive,
+        }))
+    }
+
     /// Makes a change, and returns false if Glue refuses it with the `expected` exception.
     async fn change(&self, action: &str, input: Value, expected: &str) -> Result<bool> {
         match self.call(action, input).await {
@@ -211,24 +227,24 @@ impl Pointers for Glue {
         Ok(metastore::pointer(&parameters(&self.table(name).await?)))
     }
 
-    async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
+    /// Writes the table's entry back as it is.
+    async fn rehearse(&self, name: &TableName) -> Result<()> {
         let table = self.table(name).await?;
-        let Some(parameters) = metastore::swapped(parameters(&table), old, new) else {
+        if table.is_null() {
+            return Err(Error::NoSuchTable(name.clone()));
+        }
+        let update = self.update(name, &table, &parameters(&table))?;
+        self.change("UpdateTable", update, MODIFIED).await.map(drop)
+    }
+
+    async fn swap(&self, swap: &mut Swap, _: &mut Option<i64>) -> Result<bool> {
+        let table = self.table(&swap.name).await?;
+        let Some(parameters) = metastore::swapped(parameters(&table), swap) else {
             return Ok(false);
         };
-        // Without a version the update would be unconditional, and could undo a writer's commit.
-        let version = table["VersionId"].as_str();
-        let version = version.ok_or_else(|| Error::Denied(format!("{name} has no version id")))?;
-        let kept = TABLE_INPUT.iter().filter_map(|field| Some((*field, table.get(field)?.clone())));
-        let mut changed: Value = kept.collect();
-        changed["Parameters"] = json!(parameters);
-        let input = json!({
-            "DatabaseName": database(name)?,
-            "TableInput": changed,
-            "VersionId": version,
-            "SkipArchive": self.skips_archive,
-        });
-        self.change("UpdateTable", input, MODIFIED).await
+        let update = self.update(&swap.name, &table, &parameters)?;
+        swap.is_sent = true;
+        self.change("UpdateTable", update, MODIFIED).await
     }
 
     async fn insert(&self, name: &TableName, folder: &str, metadata_file: &str) -> Result<bool> {

@@ -15,13 +15,9 @@ use crate::metadata::{Refs, parse};
 use crate::storage::is_encryption;
 use crate::{Error, Properties, Result, Storage, TableName};
 
-const DEFAULT_LOG_LENGTH: usize = 100;
-
 /// A metadata file that is stored, but that the catalog does not point at yet.
 pub(super) struct Staged {
     pub loaded: Loaded,
-    /// The earlier files that the table wants deleted once this one is committed.
-    pub obsolete: Vec<String>,
     /// The table's properties before this commit.
     pub properties: Properties,
 }
@@ -39,23 +35,23 @@ pub(super) async fn stage(
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),
         Err(cause) => Err(cause.to_string()),
     };
-    let (json, dropped) = next.map_err(Error::Conflict)?;
-    // The table's writers choose its location, its `write.metadata.path` and its log. So we write
-    // and delete only beside the file that the catalog names.
+    let json = next.map_err(Error::Conflict)?;
+    // The table's writers choose its location and its `write.metadata.path`. So we write only beside
+    // the file that the catalog names.
     let (folder, name) = base.location.rsplit_once('/').unwrap_or((".", &base.location));
     let number = name.split('-').next().and_then(|digits| digits.parse::<u32>().ok());
     let number = number.map_or(0, |number| number.saturating_add(1));
-    let deletes = property_is(&metadata, "write.metadata.delete-after-commit.enabled", "true");
-    let is_obsolete = |file: &String| {
-        let is_beside =
-            |(its, name): (&str, &str)| its == folder && name.contains(".metadata.json");
-        deletes && file.rsplit_once('/').is_some_and(is_beside)
-    };
     Ok(Staged {
         loaded: store(&base.storage, &metadata, folder, number, json).await?,
-        obsolete: dropped.into_iter().map(|old| old.metadata_file).filter(is_obsolete).collect(),
         properties: metadata.properties().clone().into_iter().collect(),
     })
+}
+
+/// Whether the table that is now `loaded` is known to have pointed at `file`.
+pub(super) fn has_had(loaded: &Loaded, file: &str) -> bool {
+    let log = serde_json::from_slice(&loaded.json).and_then(|it| field(&it, "metadata-log"));
+    let log: Vec<MetadataLog> = log.unwrap_or_default();
+    loaded.location == file || log.iter().any(|entry| entry.metadata_file == file)
 }
 
 /// Stores the first state of a table that we create, where its properties say.
@@ -115,12 +111,9 @@ async fn store(
     Ok(Loaded { location, json, storage: storage.clone(), etag: None })
 }
 
-fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
+pub(super) fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
     table.properties().get(name).is_some_and(|found| found.eq_ignore_ascii_case(value))
 }
-
-/// The next file's contents, and the entries that fell off its metadata log.
-type Next = (Vec<u8>, Vec<MetadataLog>);
 
 /// Applies updates of properties and tags to the JSON itself, so that all that other engines wrote
 /// stays as it was, known to the `iceberg` crate or not. None if there are other updates.
@@ -128,7 +121,7 @@ fn annotated(
     base: &Loaded,
     metadata: &TableMetadata,
     updates: &[TableUpdate],
-) -> serde_json::Result<Option<Next>> {
+) -> serde_json::Result<Option<Vec<u8>>> {
     let mut document: BTreeMap<String, Box<RawValue>> = serde_json::from_slice(&base.json)?;
     let mut properties: Map<String, Value> = field(&document, "properties")?;
     let mut refs: Map<String, Value> = field(&document, "refs")?;
@@ -157,18 +150,16 @@ fn annotated(
         let main = serde_json::json!({"snapshot-id": head, "type": "branch"});
         refs.entry(MAIN_BRANCH).or_insert(main);
     }
-    let mut log = metadata.metadata_log().to_vec();
-    let timestamp_ms = metadata.last_updated_ms();
-    log.push(MetadataLog { metadata_file: base.location.clone(), timestamp_ms });
-    let length = metadata.properties().get("write.metadata.previous-versions-max");
-    let length = length.and_then(|length| length.parse().ok()).unwrap_or(DEFAULT_LOG_LENGTH);
-    let dropped = log.drain(..log.len().saturating_sub(length.max(1))).collect();
+    // The log is not cut, so that the writers' next commit still finds the files that it may delete.
+    let mut log: Vec<Box<RawValue>> = field(&document, "metadata-log")?;
+    let timestamp_ms: i64 = field(&document, "last-updated-ms")?;
+    log.push(to_raw_value(&MetadataLog { metadata_file: base.location.clone(), timestamp_ms })?);
     document.insert("properties".into(), to_raw_value(&properties)?);
     document.insert("refs".into(), to_raw_value(&refs)?);
     document.insert("metadata-log".into(), to_raw_value(&log)?);
     // Engines refuse a table whose times run backwards by a minute, so our clock stays out of it.
     document.insert("last-updated-ms".into(), to_raw_value(&timestamp_ms.saturating_add(1))?);
-    Ok(Some((serde_json::to_vec(&document)?, dropped)))
+    serde_json::to_vec(&document).map(Some)
 }
 
 fn field<T: DeserializeOwned + Default>(
@@ -179,10 +170,10 @@ fn field<T: DeserializeOwned + Default>(
     serde_json::from_str::<Option<T>>(json).map(Option::unwrap_or_default)
 }
 
-fn rebuilt(base: &Loaded, updates: &[TableUpdate]) -> iceberg::Result<Next> {
+fn rebuilt(base: &Loaded, updates: &[TableUpdate]) -> iceberg::Result<Vec<u8>> {
     // Not `parse`, whose format version must never be written.
     let metadata: TableMetadata = serde_json::from_slice(&base.json)?;
     let builder = metadata.into_builder(Some(base.location.clone()));
     let built = updates.iter().try_fold(builder, |b, update| update.clone().apply(b))?.build()?;
-    Ok((serde_json::to_vec(&built.metadata)?, built.expired_metadata_logs))
+    Ok(serde_json::to_vec(&built.metadata)?)
 }

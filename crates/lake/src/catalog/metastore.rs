@@ -2,6 +2,7 @@
 //! whose parameters mark those of Iceberg.
 
 use super::Listed;
+use super::pointer::Swap;
 use crate::{Error, Properties, Result, TableName};
 
 const KIND: &str = "table_type";
@@ -34,10 +35,10 @@ pub(super) fn first_parameters(metadata_file: &str) -> Properties {
     parameters.into_iter().map(|(key, value)| (key.to_owned(), value.to_owned())).collect()
 }
 
-/// The parameters that point at `new`, provided that these point at `old`.
-pub(super) fn swapped(mut parameters: Properties, old: &str, new: &str) -> Option<Properties> {
-    pointer(&parameters).filter(|found| found == old)?;
-    parameters.insert(POINTER.to_owned(), new.to_owned());
-    parameters.insert(PREVIOUS_POINTER.to_owned(), old.to_owned());
+/// The parameters after `swap`, provided that these point at its old file.
+pub(super) fn swapped(mut parameters: Properties, swap: &Swap) -> Option<Properties> {
+    pointer(&parameters).filter(|found| *found == swap.old)?;
+    parameters.insert(POINTER.to_owned(), swap.new.clone());
+    parameters.insert(PREVIOUS_POINTER.to_owned(), swap.old.clone());
     Some(parameters)
 }

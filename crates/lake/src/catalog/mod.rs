@@ -6,6 +6,7 @@ mod glue;
 mod hive;
 mod listing;
 mod metadata_file;
+mod metadata_log;
 mod metastore;
 mod pointer;
 mod rest;
@@ -23,11 +24,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
+use sqlx::{Postgres, Sqlite};
 use tokio::time::Instant;
 
 pub use self::config::CatalogConfig;
 use self::discovery::{Discovery, Search};
 use self::pointer::PointerCatalog;
+use self::sql::Sql;
 use crate::snapshot::ParsedFiles;
 use crate::storage::{Allowed, TableStorages, indexes_beside};
 use crate::{Error, Result, Storage, Table, TableName};
@@ -99,6 +102,11 @@ pub trait Backend: Send + Sync {
         updates: &[TableUpdate],
     ) -> Result<Loaded>;
 
+    /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
+    async fn checks_commits(&self, _: &TableName) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Creates a table, and its namespace if need be.
     async fn create(&self, name: &TableName, creation: TableCreation) -> Result<Loaded>;
 
@@ -133,6 +141,7 @@ pub struct Catalog {
     discovery: Arc<Discovery>,
     index_location: Option<Arc<str>>,
     fingerprint: Arc<str>,
+    is_command: bool,
     homes_learnt_at: Arc<Mutex<Option<Instant>>>,
     learning_homes: Arc<tokio::sync::Mutex<()>>,
 }
@@ -143,8 +152,9 @@ impl Catalog {
     pub async fn connect(config: &CatalogConfig) -> Result<Self> {
         let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
         let catalog = match scheme {
-            "sqlite" | "postgres" | "postgresql" => {
-                Self::over(PointerCatalog::new(sql::Sql::open(config).await?, config))
+            "sqlite" => Self::over(PointerCatalog::new(Sql::<Sqlite>::open(config).await?, config)),
+            "postgres" | "postgresql" => {
+                Self::over(PointerCatalog::new(Sql::<Postgres>::open(config).await?, config))
             }
             "glue" => Self::over(PointerCatalog::new(glue::Glue::new(config)?, config)),
             "thrift" => Self::over(PointerCatalog::new(hive::Hive::new(config)?, config)),
@@ -154,6 +164,7 @@ impl Catalog {
                 return Err(Error::Config(format!("a catalog's URI starts with {schemes}")));
             }
         };
+        let catalog = Self { is_command: config.is_command, ..catalog };
         catalog.with_fingerprint(&config.fingerprint()).with_locations(config)
     }
 
@@ -167,6 +178,7 @@ impl Catalog {
             discovery: Arc::default(),
             index_location: None,
             fingerprint: Arc::default(),
+            is_command: false,
             homes_learnt_at: Arc::default(),
             learning_homes: Arc::default(),
         }
@@ -224,6 +236,18 @@ impl Catalog {
     /// Whether a commit is lost if any other lands while it is under way.
     pub fn has_races(&self) -> bool {
         self.backend.has_races()
+    }
+
+    /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
+    /// If not, only [commands](CatalogConfig::is_command) commit.
+    pub async fn checks_commits(&self, name: &TableName) -> Result<bool> {
+        limited(self.backend.checks_commits(name), Error::Catalog).await
+    }
+
+    /// Whether our commits to `table` make the catalog's server delete its oldest metadata files,
+    /// which a copy shares with its original.
+    pub fn commits_delete_files(&self, table: &Table) -> bool {
+        !self.has_races() && metadata_log::deletes_files(&table.metadata)
     }
 
     /// For how long our commits have kept the table's writers waiting at a lock since the last call.
@@ -328,8 +352,17 @@ impl Catalog {
     ) -> Result<Table> {
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
         let name = &table.name;
+        let is_write = updates.iter().any(|it| matches!(it, TableUpdate::AddSnapshot { .. }));
+        if self.commits_delete_files(table) && !is_write {
+            metadata_log::check_room(&self.load_exactly(name).await?.metadata, self.is_command)?;
+        }
         let commit = self.backend.commit(name, self.known(name), &requirements, &updates);
-        self.remember(name, limited(commit, Error::CommitUnknown).await?).await
+        // A command that gave up would exit, and so stop renewing a lock that it may hold.
+        let loaded = match self.is_command {
+            true => commit.await,
+            false => limited(commit, Error::CommitUnknown).await,
+        };
+        self.remember(name, loaded?).await
     }
 
     /// Creates a table, and its namespace if need be. The name in `creation` is ignored.

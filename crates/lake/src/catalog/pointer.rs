@@ -1,16 +1,21 @@
 //! Catalogs that only point at each table's metadata file: SQL databases, Glue and Hive. We read and
 //! write those files ourselves, and a commit swaps the pointer.
+//!
+//! A commit deletes only a file that it has written and has never named to the catalog. No reply
+//! proves that a swap did not land, since a gateway may have repeated it or a listener may have
+//! failed after it. Older files are left to the table's writers, since a copy may share them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces, metadata_file};
+use super::metadata_file::{self, Staged};
+use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
 use crate::{Error, Properties, Result, Storage, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
@@ -19,6 +24,19 @@ const COMMIT_TRIES: usize = 8;
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long we may hold a table's row. Writers on SQLite fail after 5 s.
 pub(super) const LONGEST_TURN: Duration = Duration::from_secs(4);
+/// A lock that cannot be given up is tried again at this pace, for as long as the process runs.
+const UNLOCK_PAUSE: Duration = Duration::from_millis(500);
+/// How long a commit waits for that, since a command may exit straight after it.
+const UNLOCK_PATIENCE: Duration = Duration::from_secs(15);
+
+/// A change of a table's pointer from one metadata file to another.
+pub(super) struct Swap {
+    pub name: TableName,
+    pub old: String,
+    pub new: String,
+    /// It is set before any request that could make the change.
+    pub is_sent: bool,
+}
 
 /// A lock on a table's pointer that ends with this value. Writers wait for it at their own swap.
 #[async_trait]
@@ -27,7 +45,7 @@ pub(super) trait Turn: Send {
     fn metadata_file(&self) -> Option<String>;
 
     /// As [`Pointers::swap`].
-    async fn swap(self: Box<Self>, old: &str, new: &str) -> Result<bool>;
+    async fn swap(self: Box<Self>, swap: &mut Swap) -> Result<bool>;
 }
 
 /// Where a catalog keeps the locations of its tables' metadata files.
@@ -38,6 +56,15 @@ pub(super) trait Pointers: Send + Sync + 'static {
 
     /// The table's metadata file, unless there is no such Iceberg table.
     async fn get(&self, name: &TableName) -> Result<Option<String>>;
+
+    /// Fails with [`Error::Denied`] if a swap would, and changes nothing. A swap that is denied
+    /// leaves its file behind, so a table gets none until this has passed.
+    async fn rehearse(&self, name: &TableName) -> Result<()>;
+
+    /// As [`Backend::checks_commits`].
+    async fn checks_commits(&self, _: &TableName) -> Result<bool> {
+        Ok(true)
+    }
 
     /// Where writers take turns by a lock, waits for the table's and puts its id in `lock`. If one
     /// is there already, makes sure that it is still ours. The table's properties may waive the lock.
@@ -55,8 +82,9 @@ pub(super) trait Pointers: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Points the table at `new` if it points at `old`, atomically, and says whether it did.
-    async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool>;
+    /// Points the table at the new file if it points at the old one, atomically, and says whether the
+    /// catalog reports that it did. It empties `lock` if that must not be given up.
+    async fn swap(&self, swap: &mut Swap, lock: &mut Option<i64>) -> Result<bool>;
 
     /// Adds a table whose files lie in `folder`, and its namespace if need be. Returns false if the
     /// table exists.
@@ -76,34 +104,67 @@ pub(super) struct PointerCatalog<P> {
     warehouse: Option<String>,
     storage: Storage,
     writers_waits: Arc<Mutex<HashMap<TableName, Duration>>>,
+    /// The tables that have passed a [rehearsal](Pointers::rehearse) since their last denial.
+    rehearsed: Arc<Mutex<HashSet<TableName>>>,
 }
 
 /// A commit that is under way.
-struct Commit<'a> {
-    name: &'a TableName,
+struct Commit {
+    name: TableName,
     known: Option<Loaded>,
     requirements: Vec<TableRequirement>,
     updates: Vec<TableUpdate>,
     lock: Option<i64>,
-    /// The metadata files to delete once no writer waits for us.
-    unused: Vec<String>,
+    /// The file of the last swap, if the catalog was sent that and said that it had lost a race.
+    refused: Option<String>,
+    /// The files that the catalog was never told of, to delete once no writer waits for us.
+    unsent: Vec<String>,
 }
 
 impl<P: Pointers> PointerCatalog<P> {
     pub fn new(pointers: P, config: &CatalogConfig) -> Self {
         let (storage, warehouse) = (config.storage(), config.warehouse.clone());
-        Self { pointers: Arc::new(pointers), warehouse, storage, writers_waits: Arc::default() }
+        let (writers_waits, rehearsed) = Default::default();
+        Self { pointers: Arc::new(pointers), warehouse, storage, writers_waits, rehearsed }
+    }
+
+    async fn carry_out(self, mut commit: Commit) -> Result<Loaded> {
+        if !self.rehearsed.lock().contains(&commit.name) {
+            self.pointers.rehearse(&commit.name).await?;
+            self.rehearsed.lock().insert(commit.name.clone());
+        }
+        let outcome = self.see_through(&mut commit).await;
+        if let Err(Error::Denied(_)) = outcome {
+            self.rehearsed.lock().remove(&commit.name);
+        }
+        if let Some(lock) = commit.lock {
+            let pointers = self.pointers.clone();
+            let unlocking = tokio::spawn(async move {
+                while pointers.unlock(lock).await.is_err() {
+                    sleep(UNLOCK_PAUSE).await;
+                }
+            });
+            if timeout(UNLOCK_PATIENCE, unlocking).await.is_err() {
+                tracing::warn!(table = %commit.name, lock, "cannot unlock yet, so writers wait");
+            }
+        }
+        for location in &commit.unsent {
+            if let Err(error) = self.storage.delete(location).await {
+                tracing::warn!(%error, "cannot remove an unused metadata file");
+            }
+        }
+        outcome
     }
 
     /// At first a lock is taken only for the swap, if at all, so that writers hardly wait for us.
     /// After a lost race we hold one throughout, and so win the next.
-    async fn see_through(&self, commit: &mut Commit<'_>) -> Result<Loaded> {
+    async fn see_through(&self, commit: &mut Commit) -> Result<Loaded> {
         let (began, mut landed) = (Instant::now(), self.try_once(commit, None).await?);
         for _ in 1..COMMIT_TRIES {
             if landed.is_some() || began.elapsed() > COMMIT_PATIENCE {
                 break;
             }
-            let turn = self.pointers.take_turn(commit.name).await?;
+            let turn = self.pointers.take_turn(&commit.name).await?;
             let (is_locked, since) = (turn.is_some() || commit.lock.is_some(), Instant::now());
             let outcome = self.try_once(commit, turn).await;
             if is_locked {
@@ -118,37 +179,65 @@ impl<P: Pointers> PointerCatalog<P> {
     /// None if another commit got in between.
     async fn try_once(
         &self,
-        commit: &mut Commit<'_>,
+        commit: &mut Commit,
         turn: Option<Box<dyn Turn>>,
     ) -> Result<Option<Loaded>> {
-        let Commit { name, known, requirements, updates, lock, unused } = commit;
-        let locked = turn.as_ref().map(|turn| turn.metadata_file());
-        let staging = async {
-            let base = match locked {
-                Some(location) => self.load_from(location, name, known.clone()).await?,
-                None => self.load(name, known.clone()).await?,
-            };
-            Ok((metadata_file::stage(&base, requirements, updates).await?, base))
-        };
-        let limit = if turn.is_some() { LONGEST_TURN } else { Duration::MAX };
+        let is_locked = turn.is_some() || commit.lock.is_some();
+        let staging = self.stage(commit, turn.as_ref().map(|turn| turn.metadata_file()));
+        let limit = if is_locked { LONGEST_TURN } else { Duration::MAX };
         let too_slow = |_| Error::Conflict(format!("the metadata took over {limit:?} to rewrite"));
-        let (staged, base) = timeout(limit, staging).await.map_err(too_slow).flatten()?;
-        let (old, new) = (&base.location, &staged.loaded.location);
-        let swap = async {
-            self.pointers.lock(name, &staged.properties, lock).await?;
+        let (base, staged) = timeout(limit, staging).await.map_err(too_slow).flatten()?;
+        let Some(staged) = staged else { return Ok(Some(base)) };
+        let (name, new) = (commit.name.clone(), staged.loaded.location.clone());
+        let mut swap = Swap { name, old: base.location, new, is_sent: false };
+        let swapping = async {
+            self.pointers.lock(&swap.name, &staged.properties, &mut commit.lock).await?;
             match turn {
-                Some(turn) => turn.swap(old, new).await,
-                None => self.pointers.swap(name, old, new).await,
+                Some(turn) => turn.swap(&mut swap).await,
+                None => self.pointers.swap(&mut swap, &mut commit.lock).await,
             }
         };
-        let swapped = swap.await;
-        match swapped {
-            Ok(true) => unused.extend(staged.obsolete),
-            // The table may point at the new file, now or soon.
-            Err(Error::CommitUnknown(_)) => {}
-            _ => unused.push(new.clone()),
+        let has_landed = match swapping.await {
+            Ok(true) => true,
+            outcome if !swap.is_sent => {
+                commit.unsent.push(swap.new);
+                outcome?
+            }
+            Ok(false) => {
+                commit.refused = Some(swap.new);
+                false
+            }
+            Err(error) => self.confirm(&swap, error).await.map(|()| true)?,
+        };
+        Ok(has_landed.then_some(staged.loaded))
+    }
+
+    /// The table's present state, and the next one unless the commit has landed in it after all.
+    /// `locked` is its pointer, if that is known.
+    async fn stage(
+        &self,
+        commit: &mut Commit,
+        locked: Option<Option<String>>,
+    ) -> Result<(Loaded, Option<Staged>)> {
+        let base = match locked {
+            Some(location) => self.load_from(location, &commit.name, commit.known.clone()).await?,
+            None => self.load(&commit.name, commit.known.clone()).await?,
+        };
+        if commit.refused.take().is_some_and(|file| metadata_file::has_had(&base, &file)) {
+            return Ok((base, None));
         }
-        Ok(swapped?.then_some(staged.loaded))
+        let staged = metadata_file::stage(&base, &commit.requirements, &commit.updates).await?;
+        Ok((base, Some(staged)))
+    }
+
+    /// Succeeds if `swap` has landed although it ended with `error`.
+    async fn confirm(&self, swap: &Swap, error: Error) -> Result<()> {
+        match self.pointers.get(&swap.name).await {
+            Ok(Some(now)) if now == swap.new => Ok(()),
+            Ok(Some(now)) if now == swap.old => Err(error),
+            _ if matches!(error, Error::CommitUnknown(_)) => Err(error),
+            _ => Err(Error::CommitUnknown(error.to_string())),
+        }
     }
 
     async fn load_from(
@@ -163,14 +252,6 @@ impl<P: Pointers> PointerCatalog<P> {
         }
         let json = self.storage.get_json(&location).await?;
         Ok(Loaded { location, json, storage: self.storage.clone(), etag: None })
-    }
-
-    async fn discard(&self, metadata_files: &[String]) {
-        for location in metadata_files {
-            if let Err(error) = self.storage.delete(location).await {
-                tracing::warn!(%error, "cannot remove an unused metadata file");
-            }
-        }
     }
 }
 
@@ -199,30 +280,28 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<Loaded> {
-        let (pointers, storage) = (self.pointers.clone(), self.storage.clone());
-        let catalog =
-            Self { pointers, storage, warehouse: None, writers_waits: self.writers_waits.clone() };
-        let (name, requirements, updates) = (name.clone(), requirements.to_vec(), updates.to_vec());
+        let catalog = Self {
+            pointers: self.pointers.clone(),
+            warehouse: None,
+            storage: self.storage.clone(),
+            writers_waits: self.writers_waits.clone(),
+            rehearsed: self.rehearsed.clone(),
+        };
         // A task of its own runs to the end even if the caller gives up, and so leaves no lock behind.
-        let commit = tokio::spawn(async move {
-            let mut commit = Commit {
-                name: &name,
-                known,
-                requirements,
-                updates,
-                lock: None,
-                unused: Vec::new(),
-            };
-            let outcome = catalog.see_through(&mut commit).await;
-            if let Some(lock) = commit.lock
-                && let Err(error) = catalog.pointers.unlock(lock).await
-            {
-                tracing::warn!(table = %name, %error, "cannot unlock, so writers wait until the lock lapses");
-            }
-            catalog.discard(&commit.unused).await;
-            outcome
-        });
+        let commit = tokio::spawn(catalog.carry_out(Commit {
+            name: name.clone(),
+            known,
+            requirements: requirements.to_vec(),
+            updates: updates.to_vec(),
+            lock: None,
+            refused: None,
+            unsent: Vec::new(),
+        }));
         commit.await.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))
+    }
+
+    async fn checks_commits(&self, name: &TableName) -> Result<bool> {
+        self.pointers.checks_commits(name).await
     }
 
     async fn create(&self, name: &TableName, mut creation: TableCreation) -> Result<Loaded> {
@@ -233,7 +312,6 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         let folder = creation.location.clone().unwrap_or_default();
         let loaded = metadata_file::first(&self.storage, name, creation).await?;
         if !self.pointers.insert(name, &folder, &loaded.location).await? {
-            self.discard(&[loaded.location]).await;
             return Err(Error::TableExists(name.clone()));
         }
         Ok(loaded)

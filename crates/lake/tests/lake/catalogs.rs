@@ -110,7 +110,7 @@ async fn outside_catalogs_conform() {
     let (nested, flat) = ("inner.clips", "inner_clips");
     for (kind, inner) in [("POSTGRES", nested), ("REST", nested), ("GLUE", flat), ("HIVE", flat)] {
         let Ok(uri) = std::env::var(format!("LAKEPIN_TEST_{kind}")) else { continue };
-        let config = CatalogConfig { create: true, ..CatalogConfig::new(uri) };
+        let config = CatalogConfig { create: true, is_command: true, ..CatalogConfig::new(uri) };
         conforms(&Catalog::connect(&config).await.unwrap(), inner).await;
     }
 }
@@ -128,6 +128,34 @@ async fn a_table_whose_own_name_holds_a_dot_is_found_as_it_is_written() {
     assert_eq!(catalog.load(&absent).await.unwrap_err(), Error::NoSuchTable(absent));
 }
 
+#[tokio::test]
+async fn a_name_is_never_taken_for_sql() {
+    let folder = tempfile::tempdir().unwrap();
+    let namespace = vec![format!("n{}", fastrand::u64(..))];
+    let named = |name: &str| TableName { namespace: namespace.clone(), name: name.to_owned() };
+    for catalog in sql_catalogs(&folder).await {
+        for name in ["plain", "it's", r"back\", r"\' OR ''='", "$1 ? --;", "é"].map(named) {
+            assert_eq!(catalog.load(&name).await.unwrap_err(), Error::NoSuchTable(name.clone()));
+            let location = format!("{}/it's", folder.path().display());
+            let table = catalog.create_table(&name, creation(location)).await.unwrap();
+            catalog.commit(&table, Vec::new(), vec![set("a", "b")]).await.unwrap();
+            assert!(catalog.list_tables().await.unwrap().contains(&name));
+        }
+        for name in ["plain\0", "' OR 1 = 1 --"].map(named) {
+            assert_eq!(catalog.load(&name).await.unwrap_err(), Error::NoSuchTable(name.clone()));
+        }
+    }
+}
+
+async fn sql_catalogs(folder: &tempfile::TempDir) -> Vec<Catalog> {
+    let mut catalogs = vec![sqlite(folder).await];
+    if let Ok(uri) = std::env::var("LAKEPIN_TEST_POSTGRES") {
+        let config = CatalogConfig { create: true, ..CatalogConfig::new(uri) };
+        catalogs.push(Catalog::connect(&config).await.unwrap());
+    }
+    catalogs
+}
+
 async fn table_in(catalog: &Catalog, folder: &tempfile::TempDir, name: &str) -> Table {
     let location = format!("{}/{name}", folder.path().display());
     catalog.create_table(&format!("db.{name}").parse().unwrap(), creation(location)).await.unwrap()
@@ -136,12 +164,7 @@ async fn table_in(catalog: &Catalog, folder: &tempfile::TempDir, name: &str) -> 
 #[tokio::test]
 async fn on_a_sql_catalog_a_commit_that_lost_a_race_wins_the_next() {
     let folder = tempfile::tempdir().unwrap();
-    let mut catalogs = vec![sqlite(&folder).await];
-    if let Ok(uri) = std::env::var("LAKEPIN_TEST_POSTGRES") {
-        let config = CatalogConfig { create: true, ..CatalogConfig::new(uri) };
-        catalogs.push(Catalog::connect(&config).await.unwrap());
-    }
-    for catalog in catalogs {
+    for catalog in sql_catalogs(&folder).await {
         let table = table_in(&catalog, &folder, &format!("t{}", fastrand::u64(..))).await;
         // More than the pool has connections, and than a commit has tries.
         let commit = |n| catalog.commit(&table, Vec::new(), vec![set(&format!("key-{n}"), "")]);
@@ -198,7 +221,9 @@ async fn our_commits_keep_unknown_fields_and_follow_the_tables_settings() {
         table.metadata_location.contains("/00006-")
             && table.metadata_location.ends_with(".gz.metadata.json")
     );
-    assert_eq!(std::fs::read_dir(folder.path().join("t/metadata")).unwrap().count(), 3);
+    // The writers' next commit finds all of them in the log, and deletes those that it wants to.
+    assert_eq!(table.metadata.metadata_log().len(), 6);
+    assert_eq!(std::fs::read_dir(folder.path().join("t/metadata")).unwrap().count(), 7);
 }
 
 #[tokio::test]

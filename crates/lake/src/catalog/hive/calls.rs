@@ -11,6 +11,7 @@ use crate::catalog::metastore::{self, POINTER};
 use crate::{Error, Properties, Result};
 
 const TABLE_NAME: i16 = 1;
+const TABLE_PARTITION_KEYS: i16 = 8;
 const TABLE_PARAMETERS: i16 = 9;
 const TABLES_PER_REQUEST: usize = 100;
 
@@ -22,6 +23,8 @@ const LOCK_WITHOUT_TRANSACTION: Value = Value::I32(6);
 const LOCK_ACQUIRED: Value = Value::I32(1);
 const LOCK_WAITING: Value = Value::I32(2);
 
+/// The exception of `alter_table` for a change that Hive does not allow.
+const INVALID_OPERATION: i16 = 1;
 /// How the metastore words a refusal of `expected_parameter_value`, and a lack of rights.
 const MODIFIED: &str = "The table has been modified";
 const DENIALS: [&str; 3] = ["Permission denied", "AccessControlException", "not authorized"];
@@ -38,12 +41,15 @@ pub fn unanswered(cause: thrift::Error) -> String {
     }
 }
 
-fn refused(message: String) -> Error {
-    let is_denial = DENIALS.iter().any(|words| message.contains(words));
-    if is_denial { Error::Denied(message) } else { Error::Catalog(message) }
+fn is_denial(message: &str) -> bool {
+    DENIALS.iter().any(|words| message.contains(words))
 }
 
-fn parameters(table: &Value) -> Properties {
+fn refused(message: String) -> Error {
+    if is_denial(&message) { Error::Denied(message) } else { Error::Catalog(message) }
+}
+
+pub fn parameters(table: &Value) -> Properties {
     table.field(TABLE_PARAMETERS).map(Value::properties).unwrap_or_default()
 }
 
@@ -110,7 +116,7 @@ impl Connection {
         Ok(listed)
     }
 
-    fn table(&mut self, database: &str, name: &str) -> Result<Option<Value>> {
+    pub fn table(&mut self, database: &str, name: &str) -> Result<Option<Value>> {
         const NO_SUCH_OBJECT: i16 = 2;
         let request = Value::fields([(1, database.into()), (2, name.into()), (3, capabilities())]);
         let found = self.ask("get_table_req", vec![request], NO_SUCH_OBJECT)?;
@@ -121,38 +127,60 @@ impl Connection {
         Ok(self.table(database, name)?.and_then(|table| metastore::pointer(&parameters(&table))))
     }
 
-    /// Atomic under the table's lock, and without it on a metastore that checks expected parameters.
-    pub fn swap(&mut self, database: &str, name: &str, old: &str, new: &str) -> Result<bool> {
-        let Some(table) = self.table(database, name)? else { return Ok(false) };
-        let Some(parameters) = metastore::swapped(parameters(&table), old, new) else {
-            return Ok(false);
-        };
+    /// Replaces a table's entry. A metastore that has HIVE-26882 does so only if the table points at
+    /// `expected`, and any other ignores that.
+    fn alter(&mut self, at: (&str, &str), table: Value, expected: &str) -> thrift::Result<Reply> {
         let context = [
             ("DO_NOT_UPDATE_STATS", "true"),
             ("expected_parameter_key", POINTER),
-            ("expected_parameter_value", old),
+            ("expected_parameter_value", expected),
         ];
         let context = Properties::from(context.map(|(key, value)| (key.into(), value.into())));
-        let arguments = vec![
-            database.into(),
-            name.into(),
-            table.with_field(TABLE_PARAMETERS, parameters.into()),
-            Value::fields([(1, context.into())]),
-        ];
-        match self.call("alter_table_with_environment_context", arguments) {
-            Ok(Reply::Result(_)) => Ok(true),
-            // The metastore repeats a change after a fault of its database, and the repeat then
-            // finds our own pointer.
-            Ok(Reply::Exception(_, message)) if message.contains(MODIFIED) => {
-                let unknown = |error: Error| Error::CommitUnknown(error.to_string());
-                Ok(self.pointer(database, name).map_err(unknown)?.as_deref() == Some(new))
+        let arguments = vec![at.0.into(), at.1.into(), table, Value::fields([(1, context.into())])];
+        self.call("alter_table_with_environment_context", arguments)
+    }
+
+    /// Whether this metastore refuses a stale swap. No version number tells, so it is sent a change
+    /// with two faults: a wrong expected pointer, and a new partition key, which every version of
+    /// Hive refuses. Only one that checks the pointer names that fault, since it comes first.
+    pub fn try_a_stale_swap(&mut self, database: &str, name: &str) -> Result<bool> {
+        let absent = || Error::Catalog(format!("{database}.{name} is gone"));
+        let table = self.table(database, name)?;
+        let table = table.filter(|it| metastore::pointer(&parameters(it)).is_some());
+        let table = table.ok_or_else(absent)?;
+        let keys = table.field(TABLE_PARTITION_KEYS).into_iter().flat_map(Value::items).cloned();
+        let new_key = Value::fields([(1, "lakepin_trial".into()), (2, "string".into())]);
+        let keys = Value::list(TType::Struct, keys.chain([new_key]));
+        let faulty = table.clone().with_field(TABLE_PARTITION_KEYS, keys);
+        let silent = |cause| Error::Catalog(unanswered(cause));
+        let checks = match self.alter((database, name), faulty, "no such file").map_err(silent)? {
+            Reply::Exception(_, message) if message.contains(MODIFIED) => true,
+            Reply::Exception(INVALID_OPERATION, message) if !is_denial(&message) => false,
+            Reply::Exception(_, message) => return Err(refused(message)),
+            // It only imitates Hive, and checks nothing.
+            Reply::Result(_) => {
+                let pointer = metastore::pointer(&parameters(&table)).unwrap_or_default();
+                self.alter((database, name), table, &pointer).map_err(silent)?;
+                false
             }
-            Ok(Reply::Exception(_, message)) => Err(match refused(message) {
-                Error::Catalog(message) => Error::CommitUnknown(message),
-                denied => denied,
-            }),
-            Err(cause) => Err(Error::CommitUnknown(unanswered(cause))),
-        }
+        };
+        Ok(*self.checks_swaps.insert(checks))
+    }
+
+    /// Gives a `table` that pointed at `old` these `parameters`, and says whether the metastore reports
+    /// that it did. The outer error is for a call that got no reply, and may still be under way.
+    pub fn swap(
+        &mut self,
+        at: (&str, &str),
+        (table, parameters): (Value, Properties),
+        old: &str,
+    ) -> thrift::Result<Result<bool>> {
+        Ok(match self.alter(at, table.with_field(TABLE_PARAMETERS, parameters.into()), old)? {
+            Reply::Result(_) => Ok(true),
+            Reply::Exception(_, message) if message.contains(MODIFIED) => Ok(false),
+            Reply::Exception(_, message) if is_denial(&message) => Err(Error::Denied(message)),
+            Reply::Exception(_, message) => Err(Error::CommitUnknown(message)),
+        })
     }
 
     /// Asks for the lock that Iceberg's writers take for a commit. Returns the id to unlock with,

@@ -1,78 +1,43 @@
 //! The Hive metastore, over Thrift.
+//!
+//! A metastore without HIVE-26882 applies a swap however stale it is. The table's lock cannot make up
+//! for that, since it lapses during a pause, and renames and drops take none. So only a command
+//! commits there, as an engine would, and it keeps the lock until it knows the outcome.
 
 mod calls;
+mod pool;
 mod thrift;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
+use self::pool::Pool;
 use self::thrift::Connection;
-use super::metastore::database;
-use super::pointer::Pointers;
+use super::metastore::{self, database};
+use super::pointer::{Pointers, Swap};
 use super::{CatalogConfig, Listed, Namespaces};
 use crate::storage::settings::flag;
 use crate::{Error, Properties, Result, TableName};
 
 const DEFAULT_PORT: u16 = 9083;
-const MAX_IDLE_CONNECTIONS: usize = 4;
 /// A setting of the catalog, and a property of a table that goes before it.
 const TAKES_LOCKS: &str = "engine.hive.lock-enabled";
-/// The pauses before each search for a lock whose request got no reply, and may still be under way.
-const LOCK_SEARCH_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
+/// How long a command waits for the reply to a swap that only its lock protects.
+const REPLY_LIMIT: Duration = Duration::from_secs(300);
+/// How often it renews the lock meanwhile, and looks whether the swap has landed.
+const WATCH_PAUSE: Duration = Duration::from_secs(5);
+/// How long it goes on looking once no reply can come.
+const WATCH_LIMIT: Duration = Duration::from_secs(21);
+const UNCHECKED: &str =
+    "the metastore lacks HIVE-26882, so a late commit could undo a writer's: upgrade it";
 
 pub(super) struct Hive {
     pool: Arc<Pool>,
     takes_locks: bool,
-}
-
-struct Pool {
-    /// Each is `host:port`.
-    servers: Vec<String>,
-    idle: Mutex<Vec<Connection>>,
-}
-
-impl Pool {
-    fn connect(&self) -> Result<Connection> {
-        Connection::open(&self.servers).map_err(|cause| Error::Catalog(calls::unanswered(cause)))
-    }
-
-    /// Makes calls that do no harm twice, on an idle connection. If that fails, as after a restart
-    /// of the metastore, a new one takes its place.
-    fn repeatable<T>(&self, calls: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
-        let on = |mut connection| {
-            let result = calls(&mut connection)?;
-            let mut idle = self.idle.lock();
-            if idle.len() < MAX_IDLE_CONNECTIONS {
-                idle.push(connection);
-            }
-            Ok(result)
-        };
-        let idle = self.idle.lock().pop();
-        match idle.map(on) {
-            None | Some(Err(Error::Catalog(_))) => on(self.connect()?),
-            Some(outcome) => outcome,
-        }
-    }
-
-    /// Asks for a table's lock. If the reply is lost, the lock is looked for, since it would hold up
-    /// the table's writers for minutes.
-    fn request_lock(&self, database: &str, name: &str) -> Result<i64> {
-        let agent = format!("lakepin-{}", uuid::Uuid::new_v4());
-        self.connect()?.request_lock(database, name, &agent).or_else(|error| {
-            let search = |pause_s| {
-                std::thread::sleep(Duration::from_secs(pause_s));
-                self.repeatable(|hive| hive.find_lock(database, name, &agent)).ok()?
-            };
-            let may_exist = error.is_transient();
-            may_exist
-                .then(|| LOCK_SEARCH_PAUSES_S.into_iter().find_map(search))
-                .flatten()
-                .ok_or(error)
-        })
-    }
+    is_command: bool,
 }
 
 impl Hive {
@@ -89,7 +54,8 @@ impl Hive {
             return Err(Error::Config("a metastore that needs Kerberos is not supported".into()));
         }
         Ok(Self {
-            pool: Arc::new(Pool { servers, idle: Mutex::default() }),
+            pool: Arc::new(Pool::new(servers)),
+            is_command: config.is_command,
             takes_locks: flag(&settings, TAKES_LOCKS).unwrap_or(true),
         })
     }
@@ -101,6 +67,18 @@ impl Hive {
         let pool = self.pool.clone();
         let done = tokio::task::spawn_blocking(move || work(&pool)).await;
         done.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))
+    }
+
+    /// Keeps `lock` from lapsing, and returns once `swap` has landed.
+    async fn watch(&self, swap: &Swap, lock: i64) {
+        loop {
+            sleep(WATCH_PAUSE).await;
+            self.blocking(move |pool| pool.repeatable(|hive| hive.await_lock(lock))).await.ok();
+            if self.get(&swap.name).await.is_ok_and(|now| now.as_ref() == Some(&swap.new)) {
+                return;
+            }
+            tracing::warn!(table = %swap.name, "waiting for the metastore, and holding the table's lock");
+        }
     }
 
     async fn databases(&self) -> Result<Vec<String>> {
@@ -121,6 +99,21 @@ impl Pointers for Hive {
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
         let Ok((database, name)) = parts(name) else { return Ok(None) };
         self.blocking(move |pool| pool.repeatable(|hive| hive.pointer(&database, &name))).await
+    }
+
+    async fn rehearse(&self, name: &TableName) -> Result<()> {
+        let is_safe = self.is_command || self.checks_commits(name).await?;
+        is_safe.then_some(()).ok_or_else(|| Error::Denied(UNCHECKED.into()))
+    }
+
+    async fn checks_commits(&self, name: &TableName) -> Result<bool> {
+        let (database, name) = parts(name)?;
+        // Where it is known to check, the trial still shows whether we may change this table.
+        let ask = move |hive: &mut Connection| match hive.checks_swaps {
+            Some(false) => Ok(false),
+            _ => hive.try_a_stale_swap(&database, &name),
+        };
+        self.blocking(move |pool| pool.repeatable(ask)).await
     }
 
     async fn lock(
@@ -145,9 +138,54 @@ impl Pointers for Hive {
         self.blocking(move |pool| pool.repeatable(|hive| hive.unlock(lock))).await
     }
 
-    async fn swap(&self, name: &TableName, old: &str, new: &str) -> Result<bool> {
-        let ((database, name), old, new) = (parts(name)?, old.to_owned(), new.to_owned());
-        self.blocking(move |pool| pool.connect()?.swap(&database, &name, &old, &new)).await
+    async fn swap(&self, swap: &mut Swap, lock: &mut Option<i64>) -> Result<bool> {
+        let (at, held) = (Arc::new(parts(&swap.name)?), *lock);
+        let place = at.clone();
+        let read = move |hive: &mut Connection| {
+            let (database, name) = &*place;
+            let checks =
+                hive.checks_swaps.map_or_else(|| hive.try_a_stale_swap(database, name), Ok)?;
+            let table = hive.table(database, name)?;
+            // Last of all, since the lock may have lapsed during a pause.
+            held.map_or(Ok(()), |lock| hive.await_lock(lock))?;
+            Ok((checks, table))
+        };
+        let ((checks, table), mut borrowed) = self.blocking(move |pool| pool.prepare(read)).await?;
+        let only_protection = match held {
+            _ if checks => None,
+            Some(lock) if self.is_command => Some(lock),
+            _ => return Err(Error::Denied(UNCHECKED.into())),
+        };
+        let changed = |table| {
+            metastore::swapped(calls::parameters(&table), swap).map(|changed| (table, changed))
+        };
+        let Some(entry) = table.and_then(changed) else { return Ok(false) };
+        swap.is_sent = true;
+        let old = swap.old.clone();
+        let sending = self.blocking(move |pool| {
+            let connection = &mut borrowed.connection;
+            let limited = if checks { Ok(()) } else { connection.wait_for(REPLY_LIMIT) };
+            let reply = limited.and_then(|()| connection.swap((&at.0, &at.1), entry, &old));
+            let reply = reply.map_err(|cause| Error::CommitUnknown(calls::unanswered(cause)))?;
+            if checks {
+                pool.give_back(borrowed);
+            }
+            Ok(reply)
+        });
+        let Some(id) = only_protection else { return sending.await? };
+        let mut watching = std::pin::pin!(self.watch(swap, id));
+        let silence = tokio::select! {
+            () = &mut watching => return Ok(true),
+            reply = sending => match reply {
+                Ok(outcome) => return outcome,
+                Err(silence) => silence,
+            },
+        };
+        timeout(WATCH_LIMIT, watching).await.map(|()| true).map_err(|_| {
+            *lock = None;
+            tracing::warn!(table = %swap.name, lock = id, "the commit may still land, so writers wait until its lock lapses");
+            silence
+        })
     }
 
     async fn insert(&self, name: &TableName, folder: &str, metadata_file: &str) -> Result<bool> {

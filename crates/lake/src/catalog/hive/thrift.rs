@@ -177,13 +177,16 @@ pub enum Reply {
 pub struct Connection {
     input: TBinaryInputProtocol<BufReader<TcpStream>>,
     output: TBinaryOutputProtocol<BufWriter<TcpStream>>,
+    socket: TcpStream,
+    /// Whether the metastore at its other end refuses a stale swap, once that has been tried.
+    pub checks_swaps: Option<bool>,
 }
 
 impl Connection {
-    /// Connects to the first of `servers`, each `host:port`, that answers.
-    pub fn open(servers: &[String]) -> Result<Self> {
+    /// Connects to `server`, which is `host:port`.
+    pub fn open(server: &str) -> Result<Self> {
         let mut socket = Err(io::Error::other("its name has no address"));
-        for address in servers.iter().flat_map(|server| server.to_socket_addrs()).flatten() {
+        for address in server.to_socket_addrs().into_iter().flatten() {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_LIMIT));
         }
         let socket = socket?;
@@ -192,8 +195,15 @@ impl Connection {
         socket.set_write_timeout(Some(SILENCE_LIMIT))?;
         Ok(Self {
             input: TBinaryInputProtocol::new(BufReader::new(socket.try_clone()?), true),
-            output: TBinaryOutputProtocol::new(BufWriter::new(socket), true),
+            output: TBinaryOutputProtocol::new(BufWriter::new(socket.try_clone()?), true),
+            socket,
+            checks_swaps: None,
         })
+    }
+
+    /// From now on, waits this long for a reply.
+    pub fn wait_for(&self, limit: Duration) -> Result<()> {
+        Ok(self.socket.set_read_timeout(Some(limit))?)
     }
 
     /// After an error, the connection is of no more use.

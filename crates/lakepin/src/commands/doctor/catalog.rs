@@ -11,6 +11,7 @@ use super::{Check, Finding};
 const SLOW_LOAD: Duration = Duration::from_secs(1);
 /// Every commit writes, and every watcher parses, the list of all snapshots.
 const MANY_SNAPSHOTS: usize = 2_000;
+pub const UNPROTECTED: &str = "so expiry can delete files that queries are reading";
 pub const EXPIRY_REMEDY: &str = "let expiry spare the snapshots of the last five minutes";
 
 pub fn check(table: &Table, index: Option<&Index>, load_time: Duration) -> Vec<Finding> {
@@ -52,13 +53,12 @@ fn tags(index: &Index) -> Option<Finding> {
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
     let stale: Vec<_> = tags.iter().filter(|tag| tag.is_stale()).map(|tag| &*tag.name).collect();
     let has_no_age = |tag: &Tag| tag.expires_at_ms.is_none();
-    let unprotected = "so expiry can delete files that queries are reading";
     Some(if !index.is_recorded() {
-        let finding = format!("the catalog took no commit from `index create`, {unprotected}");
+        let finding = format!("the catalog took no commit from `index create`, {UNPROTECTED}");
         check.warning(finding, EXPIRY_REMEDY)
     } else if !tags.iter().any(|tag| tag.is_guard) {
         check.warning(
-            format!("the lakepin-head tag is gone, {unprotected}"),
+            format!("the lakepin-head tag is gone, {UNPROTECTED}"),
             format!(
                 "an indexer sets it with its next commit. If it stays away, the catalog takes no \
                  tags or a job removes those named lakepin-*: {EXPIRY_REMEDY}"
@@ -67,7 +67,8 @@ fn tags(index: &Index) -> Option<Finding> {
     } else if !stale.is_empty() {
         check.fault(
             format!("past their maximum age, and holding expiry back: {}", stale.join(", ")),
-            "start `lakepin indexer`, which removes them, or run `lakepin index drop`",
+            "start `lakepin indexer`, which removes them, or run `lakepin index drop`. If indexers \
+             cannot commit to this catalog, remove them with an engine",
         )
     } else if tags.iter().any(has_no_age) {
         check.warning(

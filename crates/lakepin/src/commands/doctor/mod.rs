@@ -11,7 +11,6 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use futures::future::OptionFuture;
 use lakepin_lake::TableName;
 use lakepin_version::{Index, Standing};
 
@@ -86,13 +85,13 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let state = index.as_ref().map(|index| &index.state);
     let of_catalog = catalog::check(&table, index.as_ref(), reload_time);
 
+    let is_copy = original.is_some();
     let latency = store::latency(&table).await;
     let (index, orphans, listing, commits, writes, files, row_fetch) = tokio::join!(
         index::check(&table, state, original),
         index::orphans(&catalog, &table),
         rights::listing(&catalog, &table),
-        // An index shows by itself what the catalog takes.
-        OptionFuture::from(state.is_none().then(|| rights::commits(&catalog, &table))),
+        rights::commits(&catalog, &table, state.is_some(), is_copy),
         store::writes(&catalog, &table, state),
         files::check(&table),
         files::row_fetch(&table, state),

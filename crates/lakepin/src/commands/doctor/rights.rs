@@ -8,7 +8,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Table, is_ignored_in_tables};
 use lakepin_version::may_tag;
 
-use super::catalog::EXPIRY_REMEDY;
+use super::catalog::{EXPIRY_REMEDY, UNPROTECTED};
 use super::{Check, Finding};
 
 const PROBE_PROPERTY: &str = "lakepin-doctor";
@@ -45,8 +45,32 @@ pub fn ignored_properties(table: &Table) -> Option<Finding> {
     })
 }
 
+/// What the catalog does with our commits. An index shows by itself which of them it takes.
+pub async fn commits(
+    catalog: &Catalog,
+    table: &Table,
+    is_indexed: bool,
+    is_copy: bool,
+) -> Option<Finding> {
+    let check = Check("commits");
+    match catalog.checks_commits(&table.name).await {
+        Ok(false) => Some(check.warning(
+            format!("the metastore lacks HIVE-26882, so indexers set no tags, {UNPROTECTED}"),
+            format!("upgrade it, for example to Hive 2.3.10 or 4, or {EXPIRY_REMEDY}"),
+        )),
+        _ if is_indexed => None,
+        Err(error) => Some(refusal(error)),
+        _ if is_copy => Some(check.ok("not tried, since the table is a copy")),
+        // It may be a copy all the same, whose original needs those files.
+        _ if catalog.commits_delete_files(table) => {
+            Some(check.ok("not tried, since each makes the catalog delete an old metadata file"))
+        }
+        Ok(true) => Some(trial(catalog, table).await),
+    }
+}
+
 /// Sets a property and a tag as `index create` would, and removes them again.
-pub async fn commits(catalog: &Catalog, table: &Table) -> Finding {
+async fn trial(catalog: &Catalog, table: &Table) -> Finding {
     let check = Check("commits");
     let tag = format!("{PROBE_PROPERTY}-{}", ObjectId::random());
     let tagging = tag_update(table, &tag).filter(|_| may_tag(table));
@@ -54,22 +78,28 @@ pub async fn commits(catalog: &Catalog, table: &Table) -> Finding {
     if tagging.is_some() && matches!(outcome, Err(Error::Denied(_))) {
         outcome = probe(catalog, table, &tag, None).await;
     }
-    let unprotected = "so expiry can delete files that queries are reading";
     match outcome {
         Ok(true) => check.ok("the catalog takes our properties and tags"),
         Ok(false) if tagging.is_none() => check.ok("the catalog takes our properties"),
         Ok(false) => check.warning(
-            format!("the catalog takes our properties but no tags, {unprotected}"),
+            format!("the catalog takes our properties but no tags, {UNPROTECTED}"),
             format!("an index works without tags: {EXPIRY_REMEDY}. `lakepin keep` needs them"),
         ),
-        Err(Error::Denied(cause)) => check.warning(
-            format!("the catalog takes no commit from us ({cause}), {unprotected}"),
+        Err(error) => refusal(error),
+    }
+}
+
+fn refusal(error: Error) -> Finding {
+    let check = Check("commits");
+    match error {
+        Error::Denied(cause) => check.warning(
+            format!("the catalog takes no commit from us ({cause}), {UNPROTECTED}"),
             format!(
                 "allow commits of properties and tags. An index also works without: {EXPIRY_REMEDY}, \
                  and give every process the same --index-location or none"
             ),
         ),
-        Err(error) => check.fault(format!("a trial commit failed: {error}"), "run this again"),
+        error => check.fault(format!("a trial commit failed: {error}"), "run this again"),
     }
 }
 

@@ -1,0 +1,119 @@
+//! What differs between SQLite and PostgreSQL.
+//!
+//! Every statement is sent as one text with its values in it. With parameters, `sqlx` would parse a
+//! statement in one transaction and bind it in the next. A pooler such as PgBouncer may then bind our
+//! values to another client's statement, which may be a `DELETE`.
+
+use std::str::FromStr;
+
+use async_trait::async_trait;
+use sqlx::postgres::PgConnectOptions;
+use sqlx::sqlite::SqliteConnectOptions;
+use sqlx::{AssertSqlSafe, ColumnIndex, Connection, Database, Decode, Postgres, Sqlite, Type};
+use tracing::subscriber::{NoSubscriber, with_default};
+
+use crate::catalog::pointer::LONGEST_TURN;
+use crate::catalog::{CatalogConfig, Listed};
+use crate::{Error, Result, TableName};
+
+/// A row that a statement returns, by the columns that we read.
+pub struct Row {
+    pub catalog: Option<String>,
+    /// None if the row is a view's.
+    pub table: Option<Listed>,
+}
+
+type Options<D> = <<D as Database>::Connection as Connection>::Options;
+
+#[async_trait]
+pub trait Dialect: Database {
+    /// Reads the URI, which is spelled as SQLAlchemy does.
+    fn options(config: &CatalogConfig) -> Result<Options<Self>>;
+
+    /// The constant whose value is `text`.
+    fn literal(text: &str) -> String;
+
+    /// Begins the transaction in which a table's row is locked.
+    fn begin() -> String;
+
+    async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>>;
+}
+
+#[async_trait]
+impl Dialect for Postgres {
+    fn options(config: &CatalogConfig) -> Result<PgConnectOptions> {
+        let rest = config.uri.split_once("://").map_or("", |(_, rest)| rest);
+        let parse = || PgConnectOptions::from_str(&format!("postgres://{rest}"));
+        // The parser logs each parameter that it ignores with its value, such as `sslpassword`.
+        let options = with_default(NoSubscriber::default(), parse).map_err(bad_uri)?;
+        // PgBouncer refuses a client that sets this.
+        Ok(options.extra_float_digits(None))
+    }
+
+    /// With `E`, backslashes mean the same whatever `standard_conforming_strings` says.
+    fn literal(text: &str) -> String {
+        format!("E'{}'", text.replace('\\', r"\\").replace('\'', "''"))
+    }
+
+    /// The server frees the row even if this process is paused or cut off.
+    fn begin() -> String {
+        let limit_ms = LONGEST_TURN.as_millis();
+        format!("BEGIN; SET LOCAL idle_in_transaction_session_timeout = {limit_ms}")
+    }
+
+    async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>> {
+        let rows = sqlx::raw_sql(AssertSqlSafe(statement)).fetch_all(connection).await?;
+        Ok(rows.iter().map(read).collect())
+    }
+}
+
+#[async_trait]
+impl Dialect for Sqlite {
+    fn options(config: &CatalogConfig) -> Result<SqliteConnectOptions> {
+        let rest = config.uri.split_once("://").map(|(_, rest)| rest);
+        let Some(path) = rest.and_then(|rest| rest.strip_prefix('/')) else {
+            let forms = "sqlite:///relative/path or sqlite:////absolute";
+            return Err(Error::Config(format!("write {forms}")));
+        };
+        let path = std::path::absolute(path.split('?').next().unwrap_or(path)).map_err(bad_uri)?;
+        if !config.create && !path.is_file() {
+            return Err(Error::Config(format!(
+                "there is no SQLite catalog at {} (an absolute path takes four slashes: sqlite:////…)",
+                path.display()
+            )));
+        }
+        Ok(SqliteConnectOptions::new().filename(path).create_if_missing(config.create))
+    }
+
+    fn literal(text: &str) -> String {
+        format!("'{}'", text.replace('\'', "''"))
+    }
+
+    fn begin() -> String {
+        "BEGIN".to_owned()
+    }
+
+    async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>> {
+        let rows = sqlx::raw_sql(AssertSqlSafe(statement)).fetch_all(connection).await?;
+        Ok(rows.iter().map(read).collect())
+    }
+}
+
+fn read<R: sqlx::Row>(row: &R) -> Row
+where
+    for<'a> &'a str: ColumnIndex<R>,
+    for<'a> String: Decode<'a, R::Database> + Type<R::Database>,
+{
+    let text = |column| row.try_get::<Option<String>, _>(column).ok().flatten();
+    let is_table = text("iceberg_type").is_none_or(|kind| kind == "TABLE");
+    let name = text("table_namespace").zip(text("table_name")).filter(|_| is_table);
+    let table = name.map(|(namespace, name)| Listed {
+        name: TableName { namespace: namespace.split('.').map(str::to_owned).collect(), name },
+        location: text("metadata_location"),
+    });
+    Row { catalog: text("catalog_name"), table }
+}
+
+fn bad_uri(cause: impl std::fmt::Display) -> Error {
+    Error::Config(format!("bad catalog URI: {cause}"))
+}

@@ -1,0 +1,228 @@
+//! The SQL catalog of PyIceberg and of Java's `JdbcCatalog`, on SQLite or PostgreSQL.
+
+mod dialects;
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use sqlx::pool::PoolOptions;
+use sqlx::{AssertSqlSafe, Pool, Transaction};
+
+use self::dialects::{Dialect, Row};
+use super::pointer::{Pointers, Swap, Turn};
+use super::{CatalogConfig, Listed};
+use crate::{Error, Result, TableName};
+
+/// Longer than the 5 s for which SQLite waits for another process's lock.
+const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
+/// How long a start may wait for what is only a hint.
+const HINT_LIMIT: Duration = Duration::from_secs(1);
+/// Most nodes need a connection only to open a table, and must leave room for the writers.
+const IDLE_LIMIT: Duration = Duration::from_secs(5);
+const MAX_CONNECTIONS: u32 = 4;
+/// PostgreSQL's codes for a missing privilege and a read-only session, and SQLite's for a file and
+/// a folder that cannot be written.
+const DENIALS: [&str; 4] = ["42501", "25006", "8", "1544"];
+
+const CREATE_TABLES: [&str; 2] = [
+    "CREATE TABLE IF NOT EXISTS iceberg_tables (
+        catalog_name VARCHAR(255) NOT NULL, table_namespace VARCHAR(255) NOT NULL,
+        table_name VARCHAR(255) NOT NULL, metadata_location VARCHAR(1000),
+        previous_metadata_location VARCHAR(1000), iceberg_type VARCHAR(5),
+        PRIMARY KEY (catalog_name, table_namespace, table_name))",
+    "CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (
+        catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
+        property_key VARCHAR(255) NOT NULL, property_value VARCHAR(1000) NOT NULL,
+        PRIMARY KEY (catalog_name, namespace, property_key))",
+];
+// `*`, because only the later of the two schemas has `iceberg_type`.
+const SELECT: &str = "SELECT * FROM iceberg_tables";
+const SELECT_NAMES: &str = "SELECT DISTINCT catalog_name FROM iceberg_tables ORDER BY 1";
+/// It changes nothing, and holds its rows until its transaction ends.
+const TOUCH: &str = "UPDATE iceberg_tables SET metadata_location = metadata_location";
+
+pub(super) struct Sql<D: Dialect> {
+    pool: Pool<D>,
+    name: String,
+}
+
+impl<D: Dialect> Sql<D> {
+    pub async fn open(config: &CatalogConfig) -> Result<Self> {
+        let pool = PoolOptions::new()
+            .max_connections(MAX_CONNECTIONS)
+            .idle_timeout(IDLE_LIMIT)
+            .acquire_timeout(STATEMENT_LIMIT)
+            .connect_lazy_with(D::options(config)?);
+        let catalog = Self {
+            pool,
+            name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
+        };
+        for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
+            catalog.change(statement.to_owned()).await?;
+        }
+        if !config.create {
+            catalog.warn_of_other_names().await;
+        }
+        Ok(catalog)
+    }
+
+    /// Under a name that no writer uses, the catalog looks empty. A failure is left to the next call.
+    async fn warn_of_other_names(&self) {
+        let select = self.run(SELECT_NAMES.to_owned(), Error::Catalog);
+        let Ok(Ok(rows)) = tokio::time::timeout(HINT_LIMIT, select).await else { return };
+        let names: Vec<String> = rows.into_iter().filter_map(|row| row.catalog).collect();
+        if !names.is_empty() && !names.contains(&self.name) {
+            let name = &self.name;
+            tracing::warn!(
+                "catalog {name:?} has no tables: set --catalog-name to one of {names:?}"
+            );
+        }
+    }
+
+    /// The values of a table's primary key. No row can have a NUL, which would end the statement.
+    fn key(&self, table: &TableName) -> Result<[String; 3]> {
+        let key = [&self.name, &table.namespace.join("."), &table.name];
+        if key.iter().any(|part| part.contains('\0')) {
+            return Err(Error::NoSuchTable(table.clone()));
+        }
+        Ok(key.map(|part| D::literal(part)))
+    }
+
+    /// The clause that picks a table's row.
+    fn row_of(&self, table: &TableName) -> Result<String> {
+        let [catalog, namespace, name] = self.key(table)?;
+        Ok(format!(
+            "WHERE catalog_name = {catalog} AND table_namespace = {namespace} AND table_name = {name}"
+        ))
+    }
+
+    /// Runs a statement, and says whether it returned a row.
+    async fn change(&self, statement: String) -> Result<bool> {
+        Ok(!self.run(statement, Error::CommitUnknown).await?.is_empty())
+    }
+
+    async fn run(&self, statement: String, failed: fn(String) -> Error) -> Result<Vec<Row>> {
+        let mut connection = self.pool.acquire().await.map_err(|cause| blame(cause, failed))?;
+        let running = D::run(&mut connection, statement);
+        let Ok(rows) = tokio::time::timeout(STATEMENT_LIMIT, running).await else {
+            // Back in the pool, it would hold its place for as long as the server stays silent.
+            drop(connection.detach());
+            return Err(silence(failed));
+        };
+        rows.map_err(|cause| blame(cause, failed))
+    }
+}
+
+#[async_trait]
+impl<D: Dialect> Pointers for Sql<D> {
+    async fn list(&self) -> Result<Vec<Listed>> {
+        let select = format!("{SELECT} WHERE catalog_name = {}", D::literal(&self.name));
+        let rows = self.run(select, Error::Catalog).await?;
+        Ok(rows.into_iter().filter_map(|row| row.table).collect())
+    }
+
+    async fn get(&self, name: &TableName) -> Result<Option<String>> {
+        let select = format!("{SELECT} {}", self.row_of(name)?);
+        Ok(pointer_in(self.run(select, Error::Catalog).await?))
+    }
+
+    async fn rehearse(&self, _: &TableName) -> Result<()> {
+        self.run(format!("{TOUCH} WHERE 1 = 0"), Error::Catalog).await.map(drop)
+    }
+
+    async fn take_turn(&self, name: &TableName) -> Result<Option<Box<dyn Turn>>> {
+        let row = self.row_of(name)?;
+        let lock = async {
+            let mut transaction = self.pool.begin_with(AssertSqlSafe(D::begin())).await?;
+            let rows = D::run(&mut transaction, format!("{TOUCH} {row} RETURNING *")).await?;
+            Ok(LockedRow { transaction, location: pointer_in(rows), row })
+        };
+        Ok(Some(Box::new(in_time(lock, Error::Catalog).await?)))
+    }
+
+    async fn swap(&self, swap: &mut Swap, _: &mut Option<i64>) -> Result<bool> {
+        // This shows nearly every lost race while the new file may still be deleted.
+        if self.get(&swap.name).await?.as_ref() != Some(&swap.old) {
+            return Ok(false);
+        }
+        swap.is_sent = true;
+        self.change(update::<D>(&self.row_of(&swap.name)?, swap)).await
+    }
+
+    async fn insert(&self, name: &TableName, _: &str, metadata_file: &str) -> Result<bool> {
+        let ([catalog, namespace, name], file) = (self.key(name)?, D::literal(metadata_file));
+        self.change(format!(
+            "INSERT INTO iceberg_namespace_properties
+            (catalog_name, namespace, property_key, property_value)
+            VALUES ({catalog}, {namespace}, 'exists', 'true') ON CONFLICT DO NOTHING"
+        ))
+        .await?;
+        self.change(format!(
+            "INSERT INTO iceberg_tables (catalog_name, table_namespace, table_name, metadata_location)
+            VALUES ({catalog}, {namespace}, {name}, {file}) ON CONFLICT DO NOTHING RETURNING *"
+        ))
+        .await
+    }
+
+    async fn remove(&self, name: &TableName) -> Result<bool> {
+        self.change(format!("DELETE FROM iceberg_tables {} RETURNING *", self.row_of(name)?)).await
+    }
+}
+
+struct LockedRow<D: Dialect> {
+    transaction: Transaction<'static, D>,
+    location: Option<String>,
+    /// The clause that picks it.
+    row: String,
+}
+
+#[async_trait]
+impl<D: Dialect> Turn for LockedRow<D> {
+    fn metadata_file(&self) -> Option<String> {
+        self.location.clone()
+    }
+
+    async fn swap(self: Box<Self>, swap: &mut Swap) -> Result<bool> {
+        let Self { mut transaction, row, .. } = *self;
+        let updating = D::run(&mut transaction, update::<D>(&row, swap));
+        let changed = in_time(updating, Error::Catalog).await?;
+        // Until now, the transaction could only have been rolled back.
+        swap.is_sent = true;
+        in_time(transaction.commit(), Error::CommitUnknown).await?;
+        Ok(!changed.is_empty())
+    }
+}
+
+/// The statement that makes `swap` in the `row`, and returns that if it did.
+fn update<D: Dialect>(row: &str, swap: &Swap) -> String {
+    let (old, new) = (D::literal(&swap.old), D::literal(&swap.new));
+    format!(
+        "UPDATE iceberg_tables SET metadata_location = {new}, previous_metadata_location = {old}
+        {row} AND metadata_location = {old} RETURNING *"
+    )
+}
+
+fn pointer_in(rows: Vec<Row>) -> Option<String> {
+    rows.into_iter().find_map(|row| row.table?.location)
+}
+
+async fn in_time<T>(
+    statement: impl Future<Output = sqlx::Result<T>>,
+    failed: fn(String) -> Error,
+) -> Result<T> {
+    let outcome = tokio::time::timeout(STATEMENT_LIMIT, statement).await;
+    outcome.map_err(|_| silence(failed))?.map_err(|cause| blame(cause, failed))
+}
+
+fn silence(failed: fn(String) -> Error) -> Error {
+    failed(format!("the database did not answer within {STATEMENT_LIMIT:?}"))
+}
+
+fn blame(cause: sqlx::Error, failed: fn(String) -> Error) -> Error {
+    let code = cause.as_database_error().and_then(|cause| cause.code());
+    match &cause {
+        sqlx::Error::PoolTimedOut => silence(failed),
+        _ if code.is_some_and(|code| DENIALS.contains(&&*code)) => Error::Denied(cause.to_string()),
+        _ => failed(cause.to_string()),
+    }
+}

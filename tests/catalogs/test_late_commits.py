@@ -1,0 +1,94 @@
+"""On real Hive metastores, no delay of a commit of ours undoes a writer's."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from threading import Event
+
+import pytest
+from harness import FRAME_INDEX, Service, eventually, frames
+from harness.clouds import hive, hive_lake
+from harness.relay import Relay
+from hive_metastore.ttypes import ShowLocksRequest
+
+
+class Gate:
+    """Holds up each swap of a pointer until it is opened."""
+
+    def __init__(self):
+        self.is_reached, self.is_open = Event(), Event()
+
+    def __call__(self, piece):
+        if b"alter_table_with" in piece and b"lakepin_trial" not in piece:
+            self.is_reached.set()
+            self.is_open.wait(120)
+
+
+@contextmanager
+def relayed(folder, uri, database):
+    with hive_lake(folder, uri) as lake, (relay := Relay(uri)).serving() as relayed_uri:
+        lake.catalog.create_namespace(database, {"location": f"file://{folder}/tables"})
+        lake.environment["LAKEPIN_CATALOG"] = relayed_uri
+        yield lake, relay
+
+
+@pytest.fixture(scope="module")
+def old_hive():
+    with hive("2.3.9") as uri:
+        yield uri
+
+
+def rows_in(table):
+    return len(table.refresh().scan(selected_fields=("frame_id",)).to_arrow())
+
+
+def test_indexers_make_no_commit_where_a_stale_one_would_land(tmp_path, old_hive):
+    with relayed(tmp_path, old_hive, "served") as (lake, _):
+        table = lake.create_table("served.frames", frames(0, 300))
+        lake.lakepin("index", "create", "served.frames", *FRAME_INDEX)
+        table.refresh().overwrite(frames(300, 100))
+        written, files = table.metadata_location, set(tmp_path.rglob("*.metadata.json"))
+        service = Service(lake, nodes=1)
+        service.catch_up(table)
+        assert table.refresh().metadata_location == written
+        assert set(tmp_path.rglob("*.metadata.json")) == files
+        with lake.catalog._client as client:
+            assert not client.get_table("served", "frames").partitionKeys
+        assert "HIVE-26882" in lake.lakepin("doctor", "served.frames").stdout
+
+
+def test_a_command_keeps_its_lock_while_its_commit_may_land(tmp_path, old_hive):
+    with relayed(tmp_path, old_hive, "late") as (lake, relay), ThreadPoolExecutor() as pool:
+        table = lake.create_table("late.frames", frames(0, 300))
+        relay.before = gate = Gate()
+        command = pool.submit(lake.lakepin, "index", "create", "late.frames", *FRAME_INDEX)
+        assert gate.is_reached.wait(120)
+        writing = pool.submit(table.append, frames(300, 100))
+        # It is longer than lakepin waits for any other reply.
+        with pytest.raises(TimeoutError):
+            writing.result(timeout=16)
+        gate.is_open.set()
+        writing.result()
+        command.result()
+        assert rows_in(table) == 400 and "lakepin.index" in table.properties
+        with lake.catalog._client as client:
+            assert not client.show_locks(ShowLocksRequest()).locks
+
+
+def test_a_late_commit_spares_the_table_that_has_taken_the_name(tmp_path):
+    with hive("2.3.10") as uri, relayed(tmp_path, uri, "robots") as (lake, relay):
+        table = lake.create_table("robots.frames", frames(0, 300))
+        lake.create_table("robots.next", frames(0, 700))
+        service = Service(lake, nodes=1)
+        service.index(table, *FRAME_INDEX)
+        eventually(lambda: '"current":{' in table.refresh().properties["lakepin.head"])
+        relay.before = gate = Gate()
+        table.append(frames(300, 100))
+        assert gate.is_reached.wait(120)
+        lake.catalog.rename_table("robots.frames", "robots.last")
+        lake.catalog.rename_table("robots.next", "robots.frames")
+        has_ended = Event()
+        relay.before = lambda piece: b"unlock" in piece and has_ended.set()
+        gate.is_open.set()
+        assert has_ended.wait(120)
+        assert rows_in(lake.catalog.load_table("robots.frames")) == 700
+        assert rows_in(lake.catalog.load_table("robots.last")) == 400

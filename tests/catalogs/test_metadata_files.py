@@ -1,0 +1,94 @@
+"""Nothing that lakepin does removes a metadata file that a table needs."""
+
+from contextlib import nullcontext
+
+import pytest
+from harness import FRAME_INDEX, frames
+from harness.clouds import glue_lake, moto
+from harness.job import behind_rest
+from hive_metastore.ttypes import MetaException
+from pyiceberg.table import StaticTable
+
+NAME = "robots.frames"
+
+
+def tidy(kept):
+    return {
+        "write.metadata.delete-after-commit.enabled": "true",
+        "write.metadata.previous-versions-max": str(kept),
+    }
+
+
+def files_of(table):
+    return [table.metadata_location, *(it.metadata_file for it in table.metadata.metadata_log)]
+
+
+def missing_from(table):
+    return [file for file in files_of(table) if not table.io.new_input(file).exists()]
+
+
+def stored_files(lake):
+    return {path.name for path in lake.objects.rglob("*.metadata.json")}
+
+
+@pytest.mark.parametrize("words", ["not authorized to publish", "The table has been modified", "?"])
+@pytest.mark.parametrize("is_overtaken", [False, True], ids=["last", "overtaken"])
+def test_a_hive_commit_that_lands_and_then_fails_keeps_its_file(
+    own_lake, metastore, words, is_overtaken
+):
+    lake = own_lake
+    metastore.add(table := lake.create_table(NAME, frames(0, 10)))
+
+    def fail():
+        metastore.after_swap = lambda: None
+        if is_overtaken:
+            writers = lake.catalog.register_table("robots.writers", metastore.pointer("frames"))
+            writers.append(frames(10, 10))
+            metastore.tables["frames"].parameters["metadata_location"] = writers.metadata_location
+        raise MetaException(words)
+
+    metastore.after_swap = fail
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    table = StaticTable.from_metadata(metastore.pointer("frames"), table.io.properties)
+    assert not missing_from(table) and "lakepin.index" in table.properties
+    assert len(table.scan().to_arrow()) == (20 if is_overtaken else 10)
+
+
+def test_a_glue_commit_that_a_gateway_repeats_keeps_its_file(tmp_path):
+    with moto() as endpoint, glue_lake(tmp_path, endpoint) as lake:
+        table = lake.create_table(NAME, frames(0, 10))
+        lake.environment["AWS_ACCESS_KEY_ID"] = "twice"
+        lake.lakepin("index", "create", NAME, *FRAME_INDEX, check=False)
+        assert not missing_from(table.refresh()) and "lakepin.index" in table.properties
+
+
+def test_a_commit_that_is_denied_leaves_no_file(tmp_path):
+    with moto() as endpoint, glue_lake(tmp_path, endpoint) as lake:
+        lake.create_table(NAME, frames(0, 10))
+        lake.environment["AWS_ACCESS_KEY_ID"] = "reader"
+        before = stored_files(lake)
+        lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+        assert stored_files(lake) == before
+
+
+@pytest.mark.parametrize("kept", [1, 3])
+@pytest.mark.parametrize("is_rest", [False, True], ids=["sql", "rest"])
+def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
+    """The original has no index, so nothing shows that the other is a copy, as in a cloned catalog."""
+    lake, name = own_lake, "robots.copy"
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy(kept))
+    lake.catalog.register_table(name, table.metadata_location)
+    with behind_rest(lake) if is_rest else nullcontext():
+        lake.lakepin("doctor", name)
+        assert not missing_from(table)
+        for command in [("create", name, *FRAME_INDEX), ("drop", name)] * 2:
+            lake.lakepin("index", *command, check=False)
+    assert table.io.new_input(table.metadata_location).exists()
+
+
+def test_a_writer_deletes_our_files_with_its_own(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    table.refresh().append(frames(10, 10))
+    assert stored_files(own_lake) == {file.rpartition("/")[2] for file in files_of(table)}
+    assert len(stored_files(own_lake)) == 2
