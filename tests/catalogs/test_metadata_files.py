@@ -74,7 +74,7 @@ def test_a_commit_that_is_denied_leaves_no_file(tmp_path):
 @pytest.mark.parametrize("kept", [1, 3])
 @pytest.mark.parametrize("is_rest", [False, True], ids=["sql", "rest"])
 def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
-    """The original has no index, so nothing shows that the other is a copy, as in a cloned catalog."""
+    """The original has no index, so as in a cloned catalog, nothing shows which is the copy."""
     lake, name = own_lake, "robots.copy"
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(kept))
     lake.catalog.register_table(name, table.metadata_location)

@@ -75,7 +75,7 @@ def postgres():
 
 @contextmanager
 def pgbouncer(uri):
-    """The URI of the database at `uri` through PgBouncer, with one connection for all transactions."""
+    """The database at `uri` through PgBouncer, with one connection for all transactions."""
     command, port = [program("pgbouncer", "/usr/sbin")], free_ports()
     server = uri.rpartition(":")[2].partition("/")[0]
     with tempfile.TemporaryDirectory() as folder, Processes(folder, {}) as processes:
