@@ -81,7 +81,9 @@ def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
     with behind_rest(lake) if is_rest else nullcontext():
         lake.lakepin("doctor", name)
         assert not missing_from(table)
-        for command in [("create", name, *FRAME_INDEX), ("drop", name)] * 2:
+        lake.lakepin("index", "create", name, *FRAME_INDEX)
+        assert lake.catalog.load_table(name).metadata_location != table.metadata_location
+        for command in [("drop", name), ("create", name, *FRAME_INDEX)] * 2:
             lake.lakepin("index", *command, check=False)
     assert table.io.new_input(table.metadata_location).exists()
 

@@ -107,7 +107,7 @@ class RestCatalog:
             commit = CommitTableRequest.model_validate_json(body)
             after = self.catalog.commit_table(table, commit.requirements, commit.updates)
             # As Java's servers do, if the table's properties ask for it.
-            self.catalog._delete_old_metadata_files(table.io, table.metadata, after.metadata)
+            self.catalog._delete_old_metadata(table.io, table.metadata, after.metadata)
             return described(after)
         grants = [{"prefix": table.location(), "config": self.vended}] if self.vended else []
         return described(table) | {"storage-credentials": grants, "config": self.config}
