@@ -47,9 +47,9 @@ def data_file(table, rows, location=None, **options):
     return _write(table, table.schema(), rows, DataFileContent.DATA, location, None, options)
 
 
-def position_deletes(table, location, positions):
-    rows = pa.table({"file_path": [location] * len(positions), "pos": sorted(positions)})
-    return _write(table, POSITION_DELETES, rows, DataFileContent.POSITION_DELETES, None, None, {})
+def position_deletes(table, file, positions, at=None):
+    rows = pa.table({"file_path": [file] * len(positions), "pos": sorted(positions)})
+    return _write(table, POSITION_DELETES, rows, DataFileContent.POSITION_DELETES, at, None, {})
 
 
 def equality_deletes(table, **columns):

@@ -1,4 +1,4 @@
-"""Stored runs and directories of cells are searched as they are, and an indexer carries them on.
+"""Stored runs and directories of cells are searched as they are, and an indexer builds them again.
 
 The archive is written with the release's own binary:
 
@@ -13,6 +13,7 @@ from statistics import mean
 
 import pyarrow as pa
 import pytest
+from changes.checks import index_status
 from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
 from harness.archives import TABLE, restore, save
 
@@ -66,6 +67,7 @@ def test_stored_directories_serve_and_are_carried_on(tmp_path, archive):
         lake.lakepin("verify", TABLE)
 
         service.start_indexer(0)
+        eventually(lambda: not index_status(lake, table)["rebuilding"])
         table.append(rows(range(SEGMENTS, SEGMENTS + 12)))
         wait_until_covered(service, table)
         check_directories(service, table, is_current=True)

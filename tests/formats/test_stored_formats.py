@@ -1,4 +1,4 @@
-"""An index in each stored format opens whole, serves, and is carried on without a rebuild.
+"""An index in each stored format opens whole, serves, and is built again by the indexers.
 
 Each archive here holds a bucket with a small table and its index. A release that changes the format
 adds one, and never replaces the others:
@@ -11,7 +11,8 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import FRAME_INDEX, Lake, Oracle, Service, frames
+from changes.checks import index_status
+from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
 from harness.archives import TABLE, restore, save
 from harness.queries import check_queries
 
@@ -30,11 +31,12 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
         Oracle.of(table, first).check(request, service.search(table, **request))
         lake.lakepin("verify", TABLE)
 
-        segments = service.status(table)["segments"]
         service.start_indexer(0)
         table.append(frames(5000, 100))
         check_queries(service, table, seed=2, total=50)
-        assert service.status(table)["segments"] == segments + 1
+        eventually(lambda: not index_status(lake, table)["rebuilding"])
+        check_queries(service, table, seed=3, total=50)
+        lake.lakepin("verify", TABLE)
 
         def count(query):
             return service.search(table, text={"query": query}, count=True)["count"]

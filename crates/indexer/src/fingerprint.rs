@@ -1,7 +1,10 @@
 //! A 128-bit hash of each row's indexed values, by which a row is known again after it has moved.
 //!
-//! A row's fingerprint is the sum of one hash a column, seeded with the field id, and a null adds
-//! nothing. So it survives renames, type promotion and the addition of a column that is null.
+//! A row's fingerprint is the sum of one hash a column, and a null adds nothing. So it survives
+//! renames, type promotion and the addition of a column that is null.
+//!
+//! A value's hash is hashed again with its field id. The id must not be a seed: XXH3 only XORs a
+//! seed into a short input, so like values in neighbouring columns would get equal hashes.
 
 use std::ops::Range;
 
@@ -13,7 +16,7 @@ use arrow::datatypes::{
 use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::{Block, ObjectRef, ObjectWriter, Reads, all};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Error, Result};
 
@@ -29,9 +32,10 @@ const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 pub fn of_rows(fields: &[i32], columns: &[ArrayRef], rows: usize) -> Result<Vec<Fingerprint>> {
     let mut sums = vec![0; rows];
     for (field, column) in fields.iter().zip(columns) {
-        let hash = hasher(column, *field as u64)?;
+        let hash = hasher(column)?;
         for (row, sum) in sums.iter_mut().enumerate().filter(|(row, _)| column.is_valid(*row)) {
-            *sum = hash(row).wrapping_add(*sum);
+            let in_field = [hash(row), *field as u128].map(u128::to_le_bytes);
+            *sum = xxh3_128(in_field.as_flattened()).wrapping_add(*sum);
         }
     }
     Ok(sums)
@@ -81,87 +85,82 @@ pub fn read(
 /// Hashes the value in a row that is not null.
 type Hasher<'a> = Box<dyn Fn(usize) -> u128 + 'a>;
 
-fn hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
-    fn bytes<'a>(seed: u64, value: impl Fn(usize) -> &'a [u8] + 'a) -> Hasher<'a> {
-        Box::new(move |row| xxh3_128_with_seed(value(row), seed))
+fn hasher(array: &dyn Array) -> Result<Hasher<'_>> {
+    fn bytes<'a>(value: impl Fn(usize) -> &'a [u8] + 'a) -> Hasher<'a> {
+        Box::new(move |row| xxh3_128(value(row)))
     }
     fn widened<'a, T: ArrowPrimitiveType>(
         array: &'a dyn Array,
-        seed: u64,
         widen: fn(T::Native) -> i128,
     ) -> Hasher<'a> {
         let array = array.as_primitive::<T>();
-        Box::new(move |row| xxh3_128_with_seed(&widen(array.value(row)).to_le_bytes(), seed))
+        Box::new(move |row| xxh3_128(&widen(array.value(row)).to_le_bytes()))
     }
     Ok(match array.data_type() {
-        DataType::Boolean => {
-            Box::new(move |row| xxh3_128_with_seed(&[array.as_boolean().value(row).into()], seed))
-        }
-        DataType::Int32 => widened::<Int32Type>(array, seed, i128::from),
-        DataType::Int64 => widened::<Int64Type>(array, seed, i128::from),
-        DataType::Decimal128(..) => widened::<Decimal128Type>(array, seed, |unscaled| unscaled),
-        DataType::Float32 => widened::<Float32Type>(array, seed, |x| f64::from(x).to_bits().into()),
-        DataType::Float64 => widened::<Float64Type>(array, seed, |x| x.to_bits().into()),
+        DataType::Boolean => Box::new(move |row| xxh3_128(&[array.as_boolean().value(row).into()])),
+        DataType::Int32 => widened::<Int32Type>(array, i128::from),
+        DataType::Int64 => widened::<Int64Type>(array, i128::from),
+        DataType::Decimal128(..) => widened::<Decimal128Type>(array, |unscaled| unscaled),
+        DataType::Float32 => widened::<Float32Type>(array, |x| f64::from(x).to_bits().into()),
+        DataType::Float64 => widened::<Float64Type>(array, |x| x.to_bits().into()),
         DataType::Time64(TimeUnit::Microsecond) => {
-            widened::<Time64MicrosecondType>(array, seed, i128::from)
+            widened::<Time64MicrosecondType>(array, i128::from)
         }
-        DataType::Date32 => {
-            widened::<Date32Type>(array, seed, |days| i128::from(days) * NANOS_PER_DAY)
-        }
+        DataType::Date32 => widened::<Date32Type>(array, |days| i128::from(days) * NANOS_PER_DAY),
         DataType::Timestamp(TimeUnit::Microsecond, _) => {
-            widened::<TimestampMicrosecondType>(array, seed, |micros| i128::from(micros) * 1000)
+            widened::<TimestampMicrosecondType>(array, |micros| i128::from(micros) * 1000)
         }
         DataType::Timestamp(TimeUnit::Nanosecond, _) => {
-            widened::<TimestampNanosecondType>(array, seed, i128::from)
+            widened::<TimestampNanosecondType>(array, i128::from)
         }
-        DataType::Utf8 => bytes(seed, |row| array.as_string::<i32>().value(row).as_bytes()),
-        DataType::LargeBinary => bytes(seed, |row| array.as_binary::<i64>().value(row)),
-        DataType::FixedSizeBinary(_) => bytes(seed, |row| array.as_fixed_size_binary().value(row)),
-        DataType::List(_) => list_hasher(array, seed)?,
-        DataType::Map(..) => map_hasher(array, seed)?,
+        DataType::Utf8 => bytes(|row| array.as_string::<i32>().value(row).as_bytes()),
+        DataType::LargeBinary => bytes(|row| array.as_binary::<i64>().value(row)),
+        DataType::FixedSizeBinary(_) => bytes(|row| array.as_fixed_size_binary().value(row)),
+        DataType::List(_) => list_hasher(array)?,
+        DataType::Map(..) => map_hasher(array)?,
         other => return Err(Error::Refused(format!("a column of type {other} cannot be indexed"))),
     })
 }
 
-fn list_hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
+fn list_hasher(array: &dyn Array) -> Result<Hasher<'_>> {
     let list = array.as_list::<i32>();
     let elements = list.values();
-    let hash_element = hasher(elements, seed)?;
+    let hash_element = hasher(elements)?;
     Ok(Box::new(move |row| {
         let span = list.offsets()[row] as usize..list.offsets()[row + 1] as usize;
-        hash_floats(elements, span.clone(), !seed).unwrap_or_else(|| {
+        hash_floats(elements, span.clone()).unwrap_or_else(|| {
             let hashes = span.map(|at| if elements.is_valid(at) { hash_element(at) } else { 0 });
             let hashes: Vec<[u8; 16]> = hashes.map(u128::to_le_bytes).collect();
-            xxh3_128_with_seed(hashes.as_flattened(), seed)
+            xxh3_128(hashes.as_flattened())
         })
     }))
 }
 
-fn map_hasher(array: &dyn Array, seed: u64) -> Result<Hasher<'_>> {
+fn map_hasher(array: &dyn Array) -> Result<Hasher<'_>> {
     let map = array.as_map();
-    let (hash_key, hash_value) = (hasher(map.keys(), seed)?, hasher(map.values(), seed)?);
+    let (hash_key, hash_value) = (hasher(map.keys())?, hasher(map.values())?);
     Ok(Box::new(move |row| {
         let entries =
             (map.offsets()[row] as usize..map.offsets()[row + 1] as usize).flat_map(|at| {
                 [hash_key(at), if map.values().is_valid(at) { hash_value(at) } else { 0 }]
             });
         let hashes: Vec<[u8; 16]> = entries.map(u128::to_le_bytes).collect();
-        xxh3_128_with_seed(hashes.as_flattened(), seed)
+        xxh3_128(hashes.as_flattened())
     }))
 }
 
 /// Hashes a vector in one pass, if its values are all present and all fit 32 bits.
-fn hash_floats(elements: &dyn Array, span: Range<usize>, seed: u64) -> Option<u128> {
+fn hash_floats(elements: &dyn Array, span: Range<usize>) -> Option<u128> {
     if elements.null_count() > 0 && span.clone().any(|at| elements.is_null(at)) {
         return None;
     }
     if let Some(floats) = elements.as_primitive_opt::<Float32Type>() {
-        return Some(xxh3_128_with_seed(bytemuck::cast_slice(&floats.values()[span]), seed));
+        return Some(xxh3_128(bytemuck::cast_slice(&floats.values()[span])));
     }
     let doubles = &elements.as_primitive_opt::<Float64Type>()?.values()[span];
     let narrow = |x: &f64| (f64::from(*x as f32).to_bits() == x.to_bits()).then_some(*x as f32);
     let floats: Vec<f32> = doubles.iter().map(narrow).collect::<Option<_>>()?;
-    Some(xxh3_128_with_seed(bytemuck::cast_slice(&floats), seed))
+    Some(xxh3_128(bytemuck::cast_slice(&floats)))
 }
 
 #[cfg(test)]
@@ -225,6 +224,26 @@ mod tests {
     #[test]
     fn a_row_hashes_alike_in_any_batch() {
         assert_eq!(of_column(vectors())[1..3], of_column(vectors().slice(1, 2)));
+    }
+
+    #[test]
+    fn like_values_in_neighbouring_columns_never_collide() {
+        for len in 1..=20 {
+            let spell = |(first, last): (char, char)| match len {
+                1 => first.to_string(),
+                9.. => format!("{:-<8}{first}{last:->1$}", "", len - 9),
+                _ => format!("{first}{last:->0$}", len - 1),
+            };
+            let values = ('0'..'8').cartesian_product('0'..'8').map(spell).unique().map(Some);
+            let values = values.chain([None]).collect_vec();
+            let (a, b): (Vec<_>, Vec<_>) =
+                values.iter().cloned().cartesian_product(values.iter().cloned()).unzip();
+            let columns = [a, b].map(|column| Arc::new(StringArray::from(column)) as ArrayRef);
+            for field in 1..5 {
+                let found = of_rows(&[field, field + 1], &columns, columns[0].len()).unwrap();
+                assert!(found.iter().all_unique(), "{len} bytes in field {field}");
+            }
+        }
     }
 
     #[test]

@@ -197,7 +197,7 @@ impl Site {
     /// definition.
     pub fn is_behind(&self) -> bool {
         let Index { table, state, .. } = self.follower.latest();
-        !state.is_caught_up(&table) || state.pending.is_some()
+        !state.is_caught_up(&table) || state.upcoming().is_some()
     }
 
     /// The latest listing, once there is one.

@@ -226,7 +226,8 @@ impl Check<'_> {
             if runs.get(&segment.id()).is_some_and(|(run, at)| !run.agrees_with(*at, &segment)) {
                 self.problem(format!("the directory misstates segment {}", segment.id()));
             }
-            let has_other_columns = segment.fields().any(|field| !fields.contains(&field));
+            let has_other_columns =
+                !entry.is_format_4 || segment.fields().any(|field| !fields.contains(&field));
             let rows = layout.spans.iter().flat_map(|span| span.rows());
             let fingerprints = fingerprint::read(&reads, entry.fingerprints, rows)?;
             let places = layout.spans.iter().flat_map(|span| span.places());

@@ -79,7 +79,7 @@ fn roots_and_file_lists() {
         rows: 9,
         live: 8,
         text_bytes: 700,
-        is_format_2: true,
+        is_format_4: true,
     };
     let root = Root {
         definition: object.id,
@@ -105,6 +105,7 @@ fn roots_and_file_lists() {
         }],
         cells: Vec::new(),
         coming_cells: Vec::new(),
+        is_trusted: true,
         key_runs: vec![vec![object; 2]],
     };
     fuzz_header(&root, Root::open);
@@ -116,6 +117,7 @@ fn roots_and_file_lists() {
         page_map: object,
         facts: Default::default(),
         partition: 7,
+        added_by: Some(1),
     };
     fuzz_header(&vec![file; 3], FileList::open);
 }

@@ -11,7 +11,7 @@ use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Root};
 
 /// An index as a user asks for it, with column names as they were typed.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -150,6 +150,18 @@ impl Definition {
         renewed
     }
 
+    /// The definition that versions are built with, which has [`renewed`] words.
+    pub fn renewed(&self) -> Self {
+        let mut definition = self.clone();
+        definition.columns.texts.iter_mut().for_each(|column| *column = renewed(*column));
+        definition
+    }
+
+    /// The definition that `root` was built with, as far as the root tells. Format 1 kept no others.
+    pub fn as_in(&self, root: &Root) -> Self {
+        Self { id: root.definition, columns: root.columns.clone(), ..self.clone() }
+    }
+
     /// Whether `snapshot` gets a version: it was the head when the index was created, or came later.
     pub fn covers(&self, snapshot: &Snapshot) -> bool {
         self.since.precedes(snapshot) || self.since.head == Some(snapshot.snapshot_id())
@@ -167,6 +179,12 @@ impl Definition {
             max_segment_rows: self.max_segment_rows,
         }
     }
+}
+
+/// `column` with the same choice of words, but without the flaws that earlier formats had in them.
+pub fn renewed(mut column: TextColumn) -> TextColumn {
+    column.analyzer.words = if column.analyzer.is_plain() { Words::Plain } else { Words::Folded };
+    column
 }
 
 /// The folder that holds the indexes of several tables, the one in `folder` among them.

@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, Schema, SchemaRef};
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, only_in_format_1, since_format_2};
+use lakepin_blocks::{
+    ObjectId, ObjectRef, ObjectWriter, Reads, format_being_read, only_in_format_1, since_format_2,
+    since_format_4,
+};
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{FileFacts, Signature};
 use lakepin_segment::Columns;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{CellDirectory, Definition, Entry, Error, Result, Strays};
+use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, Result, Strays};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -67,6 +70,10 @@ pub struct Root {
     /// `coming` merges are.
     #[serde(deserialize_with = "lakepin_blocks::since_format_3")]
     pub coming_cells: Vec<CellDirectory>,
+    /// False if it holds any work of formats 1 to 3, whose indexers could map or index a row wrongly.
+    /// Such a version serves only until it has been built again from the table.
+    #[serde(deserialize_with = "since_format_4")]
+    pub is_trusted: bool,
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -118,9 +125,14 @@ pub struct SegmentEntry {
     /// An estimate of the memory that building its text parts took, which a merge will take again.
     #[serde(deserialize_with = "since_format_2")]
     pub text_bytes: u64,
-    /// False if it was built in format 1, whose vector parts find outlying rows less surely.
-    #[serde(deserialize_with = "since_format_2")]
-    pub is_format_2: bool,
+    /// False if it was built in an earlier format, whose fingerprints match no others.
+    #[serde(deserialize_with = "false_before_format_4")]
+    pub is_format_4: bool,
+}
+
+/// Formats 2 and 3 have a flag of another meaning in its place.
+fn false_before_format_4<'a, D: Deserializer<'a>>(from: D) -> std::result::Result<bool, D::Error> {
+    Ok(since_format_2::<bool, D>(from)? && format_being_read() >= 4)
 }
 
 /// A run of the directory, which tells which of its segments a query may need.
@@ -163,6 +175,9 @@ pub struct FileEntry {
     /// A hash of its partition.
     #[serde(deserialize_with = "since_format_2")]
     pub partition: u64,
+    /// The snapshot that added it.
+    #[serde(deserialize_with = "since_format_4")]
+    pub added_by: Option<i64>,
 }
 
 /// In format 1, the number of the file's delete files and a hash of them follow its facts.
@@ -177,16 +192,16 @@ fn facts_without_deletes<'a, D: Deserializer<'a>>(
 impl FileEntry {
     /// The entry of a `file` of which so many rows are indexed.
     pub fn new(file: &LiveFile, page_map: ObjectRef, indexed_rows: u64) -> Self {
-        let LiveFile { size, rows, partition, .. } = *file;
+        let LiveFile { size, rows, partition, added_by, .. } = *file;
         let (location, facts) = (file.location.clone(), file.facts.clone());
-        Self { location, size, rows, indexed_rows, page_map, facts, partition }
+        Self { location, size, rows, indexed_rows, page_map, facts, partition, added_by }
     }
 
     /// The file as its manifest lists it.
     pub fn listed(&self) -> LiveFile {
-        let Self { size, rows, partition, .. } = *self;
+        let Self { size, rows, partition, added_by, .. } = *self;
         let (location, facts) = (self.location.clone(), self.facts.clone());
-        LiveFile { location, size, rows, facts, partition, deletes: Vec::new() }
+        LiveFile { location, size, rows, facts, partition, added_by, deletes: Vec::new() }
     }
 }
 
@@ -227,6 +242,7 @@ impl Root {
             runs: Vec::new(),
             cells: Vec::new(),
             coming_cells: Vec::new(),
+            is_trusted: true,
         })
     }
 
@@ -281,7 +297,9 @@ impl Root {
     /// The entry for this root, once it is stored as `root`.
     pub fn entry(&self, root: ObjectRef) -> Entry {
         let (snapshot_id, schema_id) = (self.snapshot_id(), self.schema.schema_id());
-        Entry { snapshot_id, schema_id, definition: self.definition, root }
+        let columns = Some(ColumnsDigest::of(&self.schema, self.name_mapping.as_ref()));
+        let Self { definition, is_trusted, .. } = *self;
+        Entry { snapshot_id, schema_id, definition, root, columns, is_trusted }
     }
 }
 
@@ -301,7 +319,7 @@ impl SegmentEntry {
             rows: _,
             live: _,
             text_bytes: _,
-            is_format_2: _,
+            is_format_4: _,
         } = *self;
         [segment, row_map, fingerprints].into_iter().chain(mask)
     }

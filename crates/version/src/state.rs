@@ -2,15 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lakepin_blocks::{ObjectId, ObjectRef};
+use iceberg::spec::{NameMapping, Schema};
+use lakepin_blocks::{ObjectId, ObjectRef, since_format_4};
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::definition::Retired;
 use crate::handover::Handover;
 use crate::lag::{Seen, SetAside};
 use crate::lineage::Link;
 use crate::owner::Owner;
+use crate::properties::json;
 use crate::served::Served;
 use crate::{Definition, kept};
 
@@ -25,6 +28,29 @@ pub struct Entry {
     pub definition: ObjectId,
     /// Its root.
     pub root: ObjectRef,
+    /// Of that schema and the name mapping. Formats 1 to 3 did not say.
+    #[serde(default, deserialize_with = "since_format_4")]
+    pub columns: Option<ColumnsDigest>,
+    /// As in [`crate::Root::is_trusted`].
+    #[serde(default, deserialize_with = "since_format_4")]
+    pub is_trusted: bool,
+}
+
+/// Tells one way to read a table's columns from another. A schema's id does not: it says nothing of
+/// the name mapping, and is given out again once expiry or a restore has removed the schema.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ColumnsDigest(u64);
+
+impl ColumnsDigest {
+    /// The digest of a schema's fields and a name mapping.
+    pub fn of(schema: &Schema, mapping: Option<&NameMapping>) -> Self {
+        Self(xxh3_64(json(&(schema.as_struct(), mapping)).as_bytes()))
+    }
+
+    /// That of `table` as it is now, unless its name mapping does not parse.
+    pub fn current(table: &Table) -> Option<Self> {
+        Some(Self::of(table.metadata.current_schema(), table.name_mapping().ok()?.as_ref()))
+    }
 }
 
 /// Why the indexer makes no progress.
@@ -123,10 +149,23 @@ impl IndexState {
         }
     }
 
-    /// Whether the current version is that of `table`'s head and current schema.
+    /// Whether the current version is that of `table`'s head, current schema and name mapping.
     pub fn is_caught_up(&self, table: &Table) -> bool {
         let head = (table.metadata.current_snapshot_id(), table.metadata.current_schema_id());
-        self.current.is_some_and(|current| (current.snapshot_id, current.schema_id) == head)
+        self.current.is_some_and(|current| {
+            (current.snapshot_id, current.schema_id) == head
+                && current.columns.is_none_or(|it| Some(it) == ColumnsDigest::current(table))
+        })
+    }
+
+    /// Whether the current version is one that [must be built again](crate::Root::is_trusted).
+    pub fn needs_rebuild(&self) -> bool {
+        self.current.is_some_and(|current| !current.is_trusted)
+    }
+
+    /// The definition that is built in the background, to take over from the current version.
+    pub fn upcoming(&self) -> Option<&Definition> {
+        self.pending.as_ref().or(self.needs_rebuild().then_some(&self.definition))
     }
 
     /// Whether `id` is that of the served or the pending definition.

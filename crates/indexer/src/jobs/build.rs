@@ -189,7 +189,7 @@ impl Draft {
             rows: places.len() as u32,
             live: places.len() as u32,
             text_bytes,
-            is_format_2: true,
+            is_format_4: true,
         });
         Ok(())
     }

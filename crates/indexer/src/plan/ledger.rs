@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectRef, ObjectWriter, to_bytes};
+use lakepin_blocks::{ObjectRef, ObjectWriter};
 use lakepin_lake::Item;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -26,7 +26,7 @@ impl Record {
     /// Equal for two records of which the later replaces the earlier.
     fn key(&self) -> u128 {
         match self {
-            Self::Listed(Item::Manifest(manifest, _)) => xxh3_128(&to_bytes(manifest)),
+            Self::Listed(Item::Manifest(manifest, _)) => manifest.digest(),
             Self::Listed(Item::Delete(delete)) => delete.digest(),
             Self::Deaths(location, _) => xxh3_128(location.as_bytes()),
         }

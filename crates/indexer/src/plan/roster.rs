@@ -129,7 +129,7 @@ pub(super) mod tests {
             rows,
             live: rows,
             text_bytes: 0,
-            is_format_2: true,
+            is_format_4: true,
         }
     }
 

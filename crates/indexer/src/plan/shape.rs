@@ -7,15 +7,15 @@ use lakepin_blocks::to_bytes;
 use lakepin_lake::Table;
 use lakepin_pages::{Projection, Signature};
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS};
-use lakepin_version::{Definition, Root, as_json};
+use lakepin_version::{Definition, Root, as_json, renewed};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key_run::KeyKind;
 use crate::{Error, Result, fingerprint};
 
 /// A definition as it applies to one schema.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Shape {
     /// The schema that rows are read with.
     #[serde(with = "as_json")]
@@ -39,9 +39,33 @@ impl Shape {
         Ok(Arc::new(Self {
             schema: Arc::new(plain.map_err(|error| Error::Refused(error.to_string()))?),
             name_mapping: table.name_mapping()?,
-            columns: definition.columns_in(&table.metadata, schema),
+            columns: definition.renewed().columns_in(&table.metadata, schema),
             max_segment_rows: definition.max_segment_rows.unwrap_or(MAX_SEGMENT_ROWS),
         }))
+    }
+
+    /// This shape with the words of `root`, where an earlier release chose those. All segments of a
+    /// version have the same words.
+    pub fn continuing(&self, root: &Root) -> Arc<Self> {
+        let mut shape = self.clone();
+        for column in &mut shape.columns.texts {
+            let mut held = root.columns.texts.iter().copied();
+            *column = held.find(|old| renewed(*old) == *column).unwrap_or(*column);
+        }
+        Arc::new(shape)
+    }
+
+    /// This shape with those of the `earlier` columns that have been dropped.
+    pub fn with_dropped(&self, table: &Table, earlier: &Columns) -> Result<Arc<Self>> {
+        let dropped = earlier.only(|field| self.schema.field_by_id(field.abs()).is_none());
+        let mut shape = self.clone();
+        if !dropped.fields().is_empty() {
+            shape.schema = Arc::new(table.with_dropped_columns(&self.schema)?);
+            shape.columns.vectors.extend(dropped.vectors);
+            shape.columns.texts.extend(dropped.texts);
+            shape.columns.filters.extend(dropped.filters);
+        }
+        Ok(Arc::new(shape))
     }
 
     /// The kind of the keys that have these ascending `fields`, and the shape that reads them.
@@ -54,20 +78,21 @@ impl Shape {
             columns: Columns { filters: fields.clone(), ..Columns::default() },
             max_segment_rows: self.max_segment_rows,
         };
-        let mut defaults = 0u64;
+        let mut defaults = 0u128;
         for &field in &fields {
             for value in Signature::of(&shape.schema, field).iter().flat_map(Signature::defaults) {
                 let hash = fingerprint::of_rows(&[field], std::slice::from_ref(value), 1)?[0];
-                defaults = defaults.wrapping_add(hash as u64);
+                defaults = defaults.wrapping_add(hash);
             }
         }
-        let reading = xxh3_64_with_seed(&to_bytes(&Mapping(&self.name_mapping)), defaults);
+        // Runs of formats 2 and 3 hold other hashes. Their readings were taken from other bytes.
+        let reading = xxh3_64(&to_bytes(&(Mapping(&self.name_mapping), defaults)));
         Ok((KeyKind { fields, reading }, Arc::new(shape)))
     }
 
     /// Whether `table` is still read this way.
     pub fn is_current(&self, table: &Table) -> bool {
-        table.metadata.current_schema_id() == self.schema.schema_id()
+        is_same_schema(table.metadata.current_schema(), &self.schema)
             && table.name_mapping().is_ok_and(|mapping| mapping == self.name_mapping)
     }
 
@@ -89,4 +114,9 @@ impl Shape {
             && new.filters.iter().all(|field| old.filters.contains(field) || is_null(*field))
             && root.segments.iter().all(|entry| entry.rows <= self.max_segment_rows)
     }
+}
+
+/// An id alone does not tell: it is given out again once expiry or a restore has removed its schema.
+pub fn is_same_schema(one: &Schema, other: &Schema) -> bool {
+    (one.schema_id(), one.as_struct().fields()) == (other.schema_id(), other.as_struct().fields())
 }

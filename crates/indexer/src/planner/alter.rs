@@ -1,4 +1,5 @@
 //! Builds an altered definition in the background, while the old one is served and kept fresh.
+//! An index that an earlier release built is built again in the same way.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,7 +14,6 @@ use super::base::{Base, Target};
 use super::serve::Handover;
 use super::{Backoff, Planner};
 use crate::machine::Urgency;
-use crate::plan::shape::Shape;
 use crate::{Error, Result};
 
 /// The new definition takes over once catching up with the head took no longer than this, which is
@@ -21,9 +21,9 @@ use crate::{Error, Result};
 const HANDOVER_LAG: Duration = Duration::from_secs(5);
 
 impl Planner {
-    /// Builds each pending definition, and hands it to the pipeline.
+    /// Builds each upcoming definition, and hands it to the pipeline.
     pub(super) async fn alter(self: &Arc<Self>, handovers: mpsc::Sender<Handover>) -> Infallible {
-        let pending = || self.site.state().pending;
+        let pending = || self.site.state().upcoming().cloned();
         let mut tables = self.site.table.subscribe();
         loop {
             tables.wait_for(|_| pending().is_some()).await.ok();
@@ -51,7 +51,7 @@ impl Planner {
                     ended.await.ok();
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "cannot build the altered definition");
+                    tracing::warn!(%error, "cannot build the index anew");
                     // An error of the served definition matters more, and there is room for one.
                     if matches!(error, Error::Refused(_) | Error::Bug(_))
                         && self.site.state().error.is_none()
@@ -68,10 +68,8 @@ impl Planner {
         let mut built = None;
         loop {
             let (table, started) = (self.site.table(), Instant::now());
-            let shape = Shape::new(&table, definition, table.metadata.current_schema())?;
-            let base = self.base_for_head(&table, definition, &shape, built).await?;
-            let snapshot = table.metadata.current_snapshot();
-            let target = Target::new(&table, definition, shape, snapshot).await?;
+            let target = Target::head(&table, definition).await?;
+            let base = self.base_for_head(&target, built, Urgency::Background).await?;
             let base = self.derive(base, &target, Urgency::Background).await?;
             if started.elapsed() <= HANDOVER_LAG {
                 return Ok(base);

@@ -1,4 +1,5 @@
-//! Gives versions to the snapshots that the pipeline skipped, or whose versions are damaged.
+//! Gives versions to the snapshots that the pipeline skipped, or whose versions are damaged
+//! or not trusted.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -9,7 +10,7 @@ use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Entry, Index, Root, Versions};
+use lakepin_version::{Definition, Entry, Index, IndexState, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -69,10 +70,10 @@ impl Planner {
         self.note_narrowed(&table, &state.definition, &versions, checked).await?;
         let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
             let spoiled = self.spoiled_roots.lock();
-            versions
-                .retained(&table)
-                .into_iter()
-                .partition(|entry| spoiled.contains(&entry.root.id))
+            // Older versions are built again after the head's, whose segments they then share.
+            let is_due = |entry: &Entry| current.is_trusted && !entry.is_trusted;
+            let retained = versions.retained(&table).into_iter();
+            retained.partition(|entry| spoiled.contains(&entry.root.id) || is_due(entry))
         };
         let missing = versions.missing(&table, &state.definition).into_iter().map(|id| (id, None));
         let spoiled = spoiled.into_iter().filter(|entry| *entry != current);
@@ -97,14 +98,14 @@ impl Planner {
             let next = asked.or(wanted.len().checked_sub(1).filter(|_| !is_awaited));
             let Some((snapshot, replaced)) = next.map(|at| wanted.remove(at)) else { break };
             is_awaited |= asked.is_some();
-            let definition = state.definition_for(snapshot, replaced);
+            let wanted = (snapshot, replaced);
             let later = whole.partition_point(|entry| {
                 let other = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
                 other.is_none_or(|other| age_order(other) < age_order(snapshot))
             });
             let later = whole.get(later).copied().unwrap_or(current);
             let neighbours = (last.clone(), later, &versions);
-            match self.backfill_one(&table, definition, snapshot, neighbours).await {
+            match self.backfill_one(&table, &state, wanted, neighbours).await {
                 Ok(mut base) => {
                     tracing::debug!(snapshot = snapshot.snapshot_id(), "built a skipped snapshot");
                     built.push(base.version.seal(std::mem::take(&mut base.batches)));
@@ -161,14 +162,27 @@ impl Planner {
     async fn backfill_one(
         self: &Arc<Self>,
         table: &Table,
-        definition: &Definition,
-        snapshot: &SnapshotRef,
+        state: &IndexState,
+        (snapshot, replaced): (&SnapshotRef, Option<Entry>),
         (at_hand, later, versions): (Option<Base>, Entry, &Versions),
     ) -> Result<Base> {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
-        let shape =
-            Shape::new(table, definition, schema.unwrap_or(table.metadata.current_schema()))?;
-        let target = Target::new(table, definition, shape, Some(snapshot)).await?;
+        let old = match replaced {
+            Some(entry) => self.read::<Root>(entry.root).await?,
+            None => None,
+        };
+        let mut definition = state.definition_for(snapshot, replaced).clone();
+        if let Some(old) = old.as_ref().filter(|old| old.definition != definition.id) {
+            definition = definition.as_in(old);
+        }
+        let mut shape =
+            Shape::new(table, &definition, schema.unwrap_or(table.metadata.current_schema()))?;
+        // A repair leaves the values of imported files as the version has served them.
+        if let Some(old) = old {
+            Arc::make_mut(&mut shape).name_mapping = old.name_mapping;
+        }
+        let mut target = Target::new(table, &definition, shape, Some(snapshot)).await?;
+        target.takes_untrusted = state.needs_rebuild();
         let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
         self.derive(base, &target, Urgency::Background).await
     }

@@ -39,6 +39,7 @@ pub struct Base {
 }
 
 /// What a version is wanted for.
+#[derive(Clone)]
 pub struct Target<'a> {
     /// The table.
     pub table: &'a Table,
@@ -48,6 +49,8 @@ pub struct Target<'a> {
     pub shape: Arc<Shape>,
     /// The snapshot.
     pub snapshot: Option<&'a SnapshotRef>,
+    /// Whether it may go on from a version that is [not trusted](Root::is_trusted).
+    pub takes_untrusted: bool,
     manifests: Vec<Manifest>,
 }
 
@@ -64,8 +67,20 @@ impl<'a> Target<'a> {
             definition,
             shape,
             snapshot,
+            takes_untrusted: false,
             manifests: manifests(table, snapshot).await?,
         })
+    }
+
+    /// The version of the head of `table`, under its current schema.
+    pub async fn head(table: &'a Table, definition: &'a Definition) -> Result<Self> {
+        let shape = Shape::new(table, definition, table.metadata.current_schema())?;
+        Self::new(table, definition, shape, table.metadata.current_snapshot()).await
+    }
+
+    /// How rows are read and indexed in a version that goes on from `base`.
+    pub fn shape_after(&self, base: &PlannedVersion) -> Arc<Shape> {
+        if base.root.is_trusted { self.shape.clone() } else { self.shape.continuing(&base.root) }
     }
 
     async fn transition_from(&self, base: &PlannedVersion) -> Result<Transition> {
@@ -90,8 +105,12 @@ impl Planner {
         later: Option<Entry>,
         versions: &Versions,
     ) -> Result<Base> {
+        let is_allowed = |is_trusted: bool| is_trusted || target.takes_untrusted;
+        let at_hand = at_hand.filter(|base| is_allowed(base.version.root.is_trusted));
+        let later = later.filter(|entry| is_allowed(entry.is_trusted));
         let ancestors: Vec<Entry> = lineage(&target.table.metadata, target.snapshot)
             .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
+            .filter(|entry| is_allowed(entry.is_trusted))
             .collect();
         let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());
         let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
@@ -119,7 +138,7 @@ impl Planner {
     /// The rows that must be read to get from `base` to `target`, unless that is of no use.
     async fn priced(&self, target: &Target<'_>, base: Option<Base>) -> Result<Option<(u64, Base)>> {
         let Some(base) = base else { return Ok(None) };
-        if !self.can_reuse(&target.shape, &base.version).await? {
+        if !self.can_reuse(&target.shape_after(&base.version), &base.version).await? {
             return Ok(None);
         }
         Ok(Some((target.transition_from(&base.version).await?.diff.rows_to_read(), base)))
@@ -136,11 +155,12 @@ impl Planner {
         let transition = target.transition_from(&version).await?;
         let root =
             Root::new(target.table, target.definition, target.snapshot.map(|s| s.snapshot_id()))?;
-        let tasks = self.tasks(&target.shape, urgency, &root, &version.contents);
+        let shape = target.shape_after(&version);
+        let tasks = self.tasks(&shape, urgency, &root, &version.contents);
         let tasks = tasks.for_transition(&transition).await?;
         let prepared = transition.prepare(&version.keys, &version.contents, &tasks).await?;
         let contents = prepared.apply(&version.contents, &tasks).await?;
-        version.advance(root, &target.shape, contents);
+        version.advance(root, &shape, contents);
         batches.push(tasks.batch);
         Ok(Base { version, batches })
     }

@@ -49,7 +49,9 @@ impl Merger {
         let sizing = new_tasks();
         let most_rows = sizing.largest_task_rows().min(sizing.shape.max_segment_rows.into());
         let is_free = |entry: &&SegmentEntry| !self.chores.busy().contains(&entry.segment.id);
-        let free = contents.segments.iter().filter(is_free).collect_vec();
+        // A merge could not follow the rows of an earlier format, which are being built again anyway.
+        let free = contents.segments.iter().filter(is_free).filter(|entry| entry.is_format_4);
+        let free = free.collect_vec();
         let dimensions = sizing.dimensions.estimate(&sizing.shape.columns);
         let memory_bytes = sizing.planner.site.machine.task_memory_bytes();
         let size = |entry: &&SegmentEntry| Size::of(entry, most_rows, dimensions, memory_bytes);
@@ -63,13 +65,6 @@ impl Merger {
             let sizes = alike.iter().map(|index| size(&free[*index])).collect_vec();
             let merges = sizes::merges(&sizes, most_rows).into_iter();
             groups.extend(merges.map(|group| group.into_iter().map(|at| alike[at]).collect_vec()));
-        }
-        // Segments of format 1 are rewritten one at a time.
-        let is_old =
-            |entry: &SegmentEntry| !entry.is_format_2 && !sizing.shape.columns.vectors.is_empty();
-        let mut busy = contents.segments.iter().filter(|entry| !is_free(entry));
-        if groups.is_empty() && !busy.any(is_old) {
-            groups.extend(free.iter().position(|entry| is_old(entry)).map(|index| vec![index]));
         }
         for group in groups.into_iter().take(MOST_MERGES.saturating_sub(self.chores.count())) {
             let inputs = group.into_iter().map(|index| *free[index]).collect_vec();

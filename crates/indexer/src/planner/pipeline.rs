@@ -3,6 +3,10 @@
 //! One half turns each new snapshot into a transition and starts to prepare it at once. The other
 //! applies the transitions in order, fits finished merges in between, and hands each version to the
 //! publisher.
+//!
+//! One commit may bring several snapshots, as a transaction or a fast-forward does, and the table
+//! was never in the states between them. So only a snapshot that the planner has itself read as
+//! the head may become the current version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +29,7 @@ use super::coverer::Coverer;
 use super::keys::{Head, KeyMerger, Keys};
 use super::merger::Merger;
 use super::registrar::Registrar;
-use super::staged::sources;
+use super::staged::Pick;
 use super::tasks::Tasks;
 use super::transition::{Prepared, Transition};
 use super::version::{PlannedVersion, Sealed};
@@ -74,6 +78,7 @@ struct Queued {
     tasks: Tasks,
     prepared: AbortOnDropHandle<Result<Prepared>>,
     removes_files: bool,
+    was_head: bool,
     _room: Option<OwnedSemaphorePermit>,
 }
 
@@ -126,6 +131,8 @@ impl Pipeline {
                     .and_then(|base| since(&table.metadata, Some(base)))
                     .filter(|new| !new.is_empty()),
             };
+            let head = table.metadata.current_snapshot().filter(|_| new.is_none());
+            let picks = new.iter().flatten().chain(head).filter_map(Pick::of).collect_vec();
             let new_ids = new.iter().flatten().map(|snapshot| snapshot.snapshot_id()).collect_vec();
             // Each transition may be served with the current schema, so the table must have been in
             // that state. Snapshots from before a schema change get their versions later.
@@ -133,22 +140,27 @@ impl Pipeline {
                 snapshot.schema_id() == Some(table.metadata.current_schema_id())
                     || Some(snapshot.snapshot_id()) == table.metadata.current_snapshot_id()
             };
-            let snapshots = match new.filter(|new| new.len() <= MOST_TRANSITIONS_AT_ONCE) {
+            let snapshots: Vec<_> = match new.filter(|new| new.len() <= MOST_TRANSITIONS_AT_ONCE) {
                 Some(new) => new.into_iter().filter(was_so).map(Some).collect(),
                 None => vec![table.metadata.current_snapshot().cloned()],
             };
             let is_following = tip.is_some();
+            // Only a new pipeline indexes the columns that were dropped since a head was written.
+            let is_older = |one: &SnapshotRef| {
+                one.schema_id().is_some_and(|id| id != table.metadata.current_schema_id())
+            };
+            if is_following && snapshots.iter().flatten().any(is_older) {
+                return Ok(End::AfterQueue);
+            }
             for (snapshot, manifests) in list_all(&table, snapshots, &inventory).await? {
                 let snapshot_id = snapshot.as_ref().map(|snapshot| snapshot.snapshot_id());
                 let mut transition = Transition::between(&inventory, &table, &manifests).await?;
-                if let Some(snapshot) = snapshot
-                    && transition.diff.rows_to_read() > FRESH_TASK_ROWS
-                {
+                if transition.diff.rows_to_read() > FRESH_TASK_ROWS {
                     // A new pipeline starts from the version that was built on a branch.
                     if is_following && !self.planner.versions_of(&new_ids).await?.is_empty() {
                         return Ok(End::AfterQueue);
                     }
-                    transition.sources = sources(&table, &snapshot);
+                    transition.picks = picks.clone();
                 }
                 let needed =
                     if transition.diff.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
@@ -170,7 +182,9 @@ impl Pipeline {
                     (keys.clone(), latest.borrow().clone(), tasks.clone());
                 let prepare = async move { transition.prepare(&keys, &recent, &own_tasks).await };
                 let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
-                queue.unbounded_send(Queued { root, tasks, prepared, removes_files, _room }).ok();
+                let was_head = is_head;
+                let next = Queued { root, tasks, prepared, removes_files, was_head, _room };
+                queue.unbounded_send(next).ok();
             }
             tables.changed().await.ok();
         }
@@ -188,7 +202,7 @@ impl Pipeline {
         let (mut merger, mut key_merger) = (Merger::default(), KeyMerger::default());
         let (keys, mut coverer) = (version.keys.clone(), Coverer::default());
         let (mut registrar, mut roster) = (Registrar::default(), Arc::<Roster>::default());
-        let mut next_round = None;
+        let (mut next_round, mut was_head) = (None, false);
         let tasks = |version: &PlannedVersion, urgency| {
             self.planner.tasks(&self.shape, urgency, &version.root, &version.contents)
         };
@@ -198,6 +212,7 @@ impl Pipeline {
                     let Some((prepared, next)) = next else { return Ok(()) };
                     let contents = prepared??.apply(&version.contents, &next.tasks).await?;
                     version.advance(next.root, &self.shape, contents);
+                    was_head = next.was_head;
                     let sequence_number = version.root.snapshot.map(|one| one.sequence_number);
                     tracing::debug!(sequence_number, "applied");
                     batches.push(next.tasks.batch);
@@ -237,7 +252,8 @@ impl Pipeline {
                 }
             }
             if !batches.is_empty() {
-                self.output.send(version.seal(std::mem::take(&mut batches))).ok();
+                let sealed = version.seal(std::mem::take(&mut batches));
+                self.output.send(Sealed { was_head, ..sealed }).ok();
                 latest.send_replace(version.contents.clone());
                 self.planner.note_sealed(&version.contents);
             }

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::Planner;
 use super::version::Sealed;
-use crate::Result;
+use crate::{Error, Result};
 
 /// Versions of earlier snapshots. They ride on the next publication, so that they take none of its
 /// turns.
@@ -35,25 +35,31 @@ impl Planner {
         let mut waiting = Vec::new();
         loop {
             let mut rider = None;
-            if waiting.is_empty() {
+            // The versions on the way to a head wait for it, and take none of its turns.
+            while rider.is_none() && !waiting.iter().any(|one: &Sealed| one.was_head) {
                 tokio::select! {
                     next = fresh.recv() => match next {
                         Some(next) => waiting.push(next),
-                        None => return Ok(()),
+                        None if waiting.is_empty() => return Ok(()),
+                        None => break,
                     },
                     Some(next) = older.recv() => rider = Some(next),
+                    () = self.superseded(replaces) => {
+                        return Err(Error::Outdated("another planner has published".into()));
+                    }
                 }
             }
             // Waiting here, and not in the publication, lets later versions join it.
             self.publisher.await_turn().await;
             let mut versions = self.take_servable(&mut waiting, &mut fresh).await;
             let mut rider = rider.or_else(|| older.try_recv().ok());
-            let current = versions.last().map(|last| last.root.clone());
+            let current = versions.iter().rfind(|one| one.was_head).map(|one| one.root.clone());
+            let has_older = rider.is_some() || versions.iter().any(|one| !one.was_head);
             let current = current.filter(|root| Some(root) != served.as_ref());
             versions.splice(..0, rider.iter_mut().flat_map(|older| older.versions.drain(..)));
             let batches: Vec<_> = versions.iter().flat_map(|one| one.batches.clone()).collect();
 
-            if current.is_some() || rider.is_some() {
+            if current.is_some() || has_older {
                 let after = self.commit(versions, current.as_ref(), replaces).await?;
                 if current.is_some() {
                     replaces = after.current.map(|entry| entry.root);
@@ -67,7 +73,15 @@ impl Planner {
         }
     }
 
-    /// The versions up to the newest whose tags are set. It waits until there is one.
+    /// Returns once the current version is no longer the one that this planner `knows`.
+    async fn superseded(&self, knows: Option<ObjectRef>) {
+        let mut changes = self.site.table.subscribe();
+        while self.site.state().current.map(|entry| entry.root) == knows {
+            changes.changed().await.ok();
+        }
+    }
+
+    /// The versions up to the newest head whose tags are set. If any is a head, it waits for that.
     async fn take_servable(
         &self,
         waiting: &mut Vec<Sealed>,
@@ -76,8 +90,9 @@ impl Planner {
         loop {
             let is_last_call = fresh.is_closed();
             waiting.extend(std::iter::from_fn(|| fresh.try_recv().ok()));
-            let servable = waiting.iter().rposition(|one| self.publisher.may_serve(&one.root));
-            match (servable, waiting.last()) {
+            let is_servable = |one: &Sealed| one.was_head && self.publisher.may_serve(&one.root);
+            match (waiting.iter().rposition(is_servable), waiting.iter().rfind(|one| one.was_head))
+            {
                 (Some(newest), _) => return waiting.drain(..=newest).collect(),
                 (None, Some(last)) if !is_last_call => {
                     self.publisher.ask_for_tags(&last.root).await

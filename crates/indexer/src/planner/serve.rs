@@ -20,7 +20,7 @@ use crate::{Error, Result};
 /// and the planner steps down.
 const MOST_FAILURES: u32 = 4;
 
-/// An altered definition that is built up to a recent snapshot, and is to be served from now on.
+/// A definition that is built anew up to a recent snapshot, and is to be served from now on.
 pub struct Handover {
     /// The definition.
     pub definition: Definition,
@@ -97,9 +97,11 @@ impl Planner {
         let is_replaced = |_: &Table| !self.site.state().is_defined(id);
         let (output, sealed) = mpsc::unbounded_channel();
         let build = async {
-            let shape = Shape::new(&table, &definition, table.metadata.current_schema())?;
-            let base = self.base_for_head(&table, &definition, &shape, at_hand).await?;
-            Pipeline { planner: self.clone(), definition, shape, resumes, output }.run(base).await
+            let mut target = Target::head(&table, &definition).await?;
+            target.takes_untrusted = state.needs_rebuild() && at_hand.is_none();
+            let base = self.base_for_head(&target, at_hand, Urgency::Fresh).await?;
+            let (planner, shape) = (self.clone(), target.shape_after(&base.version));
+            Pipeline { planner, definition, shape, resumes, output }.run(base).await
         };
         // What was built before an error is still published.
         let build = async { Ok(build.await) };
@@ -109,21 +111,17 @@ impl Planner {
         }
     }
 
-    /// The best start for a version of the table's head.
+    /// The best start for a version of the table's `head`.
     pub(super) async fn base_for_head(
         self: &Arc<Self>,
-        table: &Table,
-        definition: &Definition,
-        shape: &Arc<Shape>,
+        head: &Target<'_>,
         at_hand: Option<Base>,
+        urgency: Urgency,
     ) -> Result<Base> {
+        let Target { table, definition, snapshot, .. } = *head;
         let mut state = self.site.state();
-        let snapshot = table.metadata.current_snapshot();
-        let versions = Versions::load_what_is_left(&mut state, &self.site.store);
-        let target = Target::new(table, definition, shape.clone(), snapshot);
-        let (versions, target) = tokio::join!(versions, target);
-        let (versions, mut target) = (versions?, target?);
-        let base = self.choose_base(&target, at_hand, state.current, &versions).await?;
+        let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
+        let base = self.choose_base(head, at_hand, state.current, &versions).await?;
 
         // If a column was dropped after the head was written, `exact` still needs it for the head.
         let Some(written_with) =
@@ -131,24 +129,15 @@ impl Planner {
         else {
             return Ok(base);
         };
-        target.shape = Shape::new(table, definition, written_with)?;
-        let is_dropped = |field: i32| shape.schema.field_by_id(field.abs()).is_none();
-        let root = &base.version.root;
-        if target.shape.columns.fields().into_iter().any(is_dropped)
-            && root.snapshot_id() != table.metadata.current_snapshot_id()
-            && root.snapshot.is_some()
-            && self.can_reuse(&target.shape, &base.version).await?
+        let as_written = Shape::new(table, definition, written_with)?;
+        let mut wide = head.clone();
+        wide.shape = head.shape.with_dropped(table, &as_written.columns)?;
+        if wide.shape.columns != head.shape.columns
+            && base.version.root.snapshot_id() != table.metadata.current_snapshot_id()
+            && (base.version.root.snapshot.is_none()
+                || self.can_reuse(&wide.shape_after(&base.version), &base.version).await?)
         {
-            let last_column_id = root.last_column_id;
-            let mut derived = self.derive(base.clone(), &target, Urgency::Fresh).await?;
-            // The head's files lack any later column, unless a name mapping finds it in them.
-            if shape.name_mapping.is_none() {
-                derived.version.root.last_column_id =
-                    last_column_id.max(written_with.highest_field_id());
-            }
-            if self.can_reuse(shape, &derived.version).await? {
-                return Ok(derived);
-            }
+            return self.derive(base, &wide, urgency).await;
         }
         Ok(base)
     }

@@ -1,16 +1,17 @@
 //! Takes up work that was done before a commit reached `main`.
 //!
 //! A snapshot on another branch gets its version in the background, like any that `main` skipped.
-//! When `main` is moved to it, the planner goes on from that version. When its files are committed
-//! to `main` anew, as by a cherry-pick, the segments that hold them are borrowed from there.
+//! When `main` is moved to it, the planner goes on from that version. When it is cherry-picked,
+//! the segments that hold its files are borrowed from there. No other commit borrows, since a file
+//! that merely has the name of a staged one may have been written anew.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
+use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
-use lakepin_lake::{LiveFile, Table};
+use lakepin_lake::LiveFile;
 use lakepin_version::{Entry, SegmentEntry, Versions};
 
 use super::Planner;
@@ -35,31 +36,42 @@ impl Planner {
     }
 }
 
-/// The snapshots on which the files that `snapshot` adds may have been staged.
-pub fn sources(table: &Table, snapshot: &SnapshotRef) -> Vec<i64> {
-    let picked = snapshot.summary().additional_properties.get(SOURCE_SNAPSHOT);
-    let branches = table.refs.iter().filter(|(name, one)| one.is_branch() && *name != MAIN_BRANCH);
-    let heads = branches.map(|(_, branch)| branch.snapshot_id);
-    picked.and_then(|id| id.parse().ok()).into_iter().chain(heads).unique().collect()
+/// A snapshot that was cherry-picked from another.
+#[derive(Clone, Copy)]
+pub struct Pick {
+    source: i64,
+    copy: i64,
+}
+
+impl Pick {
+    /// What the summary of `snapshot` says, if it is such a one.
+    pub fn of(snapshot: &SnapshotRef) -> Option<Self> {
+        let source = snapshot.summary().additional_properties.get(SOURCE_SNAPSHOT)?.parse().ok()?;
+        Some(Self { source, copy: snapshot.snapshot_id() })
+    }
 }
 
 impl Tasks {
-    /// What the versions of the `sources` have built of `files`, which have no deletes. The
+    /// What the versions of the sources of `picks` have built of `files`, which have no deletes. The
     /// segments that `main` already `has` are of no use.
     pub async fn borrow(
         &self,
-        sources: &[i64],
+        picks: &[Pick],
         files: &[&LiveFile],
         has: &Contents,
     ) -> Result<Vec<Built>> {
-        let mut wanted: HashMap<_, _> = files.iter().map(|file| (&*file.location, *file)).collect();
         let mut borrowed = Vec::new();
-        for entry in self.planner.versions_of(sources).await? {
-            let Some(staged) = self.planner.load(entry.root).await? else { continue };
-            if self.planner.can_reuse(&self.shape, &staged.version).await? {
-                let built = self.borrow_from(&staged.version.contents, &wanted, has).await?;
-                built.pieces.iter().for_each(|(location, ..)| _ = wanted.remove(&**location));
-                borrowed.push(built);
+        for &Pick { source, copy } in picks {
+            let picked = files.iter().filter(|file| file.added_by == Some(copy));
+            let wanted: HashMap<_, _> = picked.map(|file| (&*file.location, *file)).collect();
+            if !wanted.is_empty()
+                && let Some(entry) = self.planner.versions_of(&[source]).await?.pop()
+                && entry.is_trusted
+                && let Some(staged) = self.planner.load(entry.root).await?
+                && self.planner.can_reuse(&self.shape, &staged.version).await?
+            {
+                let staged = (source, &*staged.version.contents);
+                borrowed.push(self.borrow_from(staged, &wanted, has).await?);
             }
         }
         borrowed.retain(|built| !built.pieces.is_empty());
@@ -69,7 +81,7 @@ impl Tasks {
     /// The segments of `staged` that hold only `wanted` files, and between them all rows of those.
     async fn borrow_from(
         &self,
-        staged: &Contents,
+        (source, staged): (i64, &Contents),
         wanted: &HashMap<&str, &LiveFile>,
         has: &Contents,
     ) -> Result<Built> {
@@ -77,7 +89,9 @@ impl Tasks {
         let is_whole = |file: &&LiveFile| {
             let entry = staged.files().get(&file.location);
             entry.is_some_and(|one| {
-                one.listed().has_rows_of(file) && !damaged.contains(&one.page_map.id)
+                let mut as_staged = LiveFile { added_by: Some(source), ..LiveFile::clone(file) };
+                as_staged.facts.sequence_number = one.facts.sequence_number;
+                one.listed().has_rows_of(&as_staged) && !damaged.contains(&one.page_map.id)
             }) && staged.live_rows_of(&file.location) == file.rows
         };
         let mut files: HashSet<&str> =

@@ -13,6 +13,7 @@ use lakepin_version::{FileEntry, SegmentEntry, Strays};
 use roaring::RoaringTreemap;
 
 use super::keys::{Keys, Positions};
+use super::staged::Pick;
 use super::tasks::Tasks;
 use crate::jobs::{Built, Piece, Remap, Surveyed};
 use crate::plan::contents::Contents;
@@ -30,8 +31,8 @@ pub struct Transition {
     pub target: Inventory,
     /// Whether it starts from nothing.
     pub is_first: bool,
-    /// The snapshots whose versions may have the added files' rows.
-    pub sources: Vec<i64>,
+    /// The cherry-picks that it may span, whose sources' versions have the rows that they add.
+    pub picks: Vec<Pick>,
 }
 
 /// A transition whose new files have been read.
@@ -48,7 +49,7 @@ impl Transition {
     /// The transition from `base` to the snapshot of `table` that has these `manifests`.
     pub async fn between(base: &Inventory, table: &Table, manifests: &[Manifest]) -> Result<Self> {
         let (diff, target) = base.diff(table, manifests).await?;
-        Ok(Self { diff, target, is_first: base.files().len() == 0, sources: Vec::new() })
+        Ok(Self { diff, target, is_first: base.files().len() == 0, picks: Vec::new() })
     }
 
     /// Reads the new data files and delete files. The `recent` version need not be the one that the
@@ -93,7 +94,7 @@ impl Transition {
         let is_whole =
             |file: &&LiveFile| file.deletes.is_empty() && !dead.contains_key(&file.location);
         let whole = added.iter().filter(is_whole).collect_vec();
-        let mut built = tasks.borrow(&self.sources, &whole, recent).await?;
+        let mut built = tasks.borrow(&self.picks, &whole, recent).await?;
         let borrowed: HashSet<_> =
             built.iter().flat_map(|one| &one.pieces).map(|one| &one.0).collect();
         let piece = |file: &LiveFile| Piece::whole(file.clone()).without(dead.get(&file.location));

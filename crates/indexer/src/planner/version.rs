@@ -14,7 +14,7 @@ use super::keys::Keys;
 use crate::Result;
 use crate::plan::contents::Contents;
 use crate::plan::roster::Roster;
-use crate::plan::shape::Shape;
+use crate::plan::shape::{Shape, is_same_schema};
 use crate::work::Batch;
 
 /// A version, published or not.
@@ -32,6 +32,8 @@ pub struct PlannedVersion {
 pub struct Sealed {
     /// Its root.
     pub root: Root,
+    /// Whether the planner has read its snapshot as the head, so that it may be served as such.
+    pub was_head: bool,
     /// The work that it, and no earlier version, is made of.
     pub batches: Vec<Arc<Batch>>,
     /// Ends when its new file lists and its ledger are stored.
@@ -48,15 +50,22 @@ impl PlannedVersion {
     /// Becomes the version of the snapshot that `root` was begun for.
     pub fn advance(&mut self, mut root: Root, shape: &Shape, contents: Contents) {
         root.columns = shape.columns.clone();
-        if root.schema.schema_id() != shape.schema.schema_id() {
+        if !is_same_schema(&root.schema, &shape.schema) {
             root.schema = shape.schema.clone();
         }
+        root.name_mapping.clone_from(&shape.name_mapping);
+        root.is_trusted = self.root.is_trusted;
+        // A restore lowers the table's count, but the segments still hold the fields that it lost.
+        if !self.contents.segments.is_empty() {
+            root.last_column_id = root.last_column_id.max(self.root.last_column_id);
+        }
         // A column that was dropped after the snapshot still serves `exact`, if all segments have
-        // it as the snapshot reads it.
+        // it as the snapshot reads it. Rows of another snapshot were matched without that column.
         let ids =
             |contents: &Contents| contents.segments.iter().map(|s| s.segment.id).collect_vec();
         let old_segments: HashSet<_> = ids(&self.contents).into_iter().collect();
         if ids(&contents).iter().all(|id| old_segments.contains(id))
+            && root.snapshot == self.root.snapshot
             && root.name_mapping == self.root.name_mapping
         {
             let as_written = self.root.columns_in(&root.snapshot_schema);
@@ -98,6 +107,6 @@ impl PlannedVersion {
         root.index_bytes =
             objects.map(ObjectRef::size).sum::<u64>() + files.totals().page_map_bytes;
         root.ledger = contents.ledger().chunks().iter().map(|chunk| chunk.object).collect();
-        Sealed { root, batches, stored }
+        Sealed { root, was_head: false, batches, stored }
     }
 }

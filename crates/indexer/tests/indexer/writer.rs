@@ -51,6 +51,7 @@ pub struct File {
     pub content: Content,
     pub listed: DataFile,
     sequence_number: i64,
+    added_by: i64,
 }
 
 /// The files of one snapshot.
@@ -133,22 +134,28 @@ impl Writer {
         state.0.retain(kept);
         for content in added {
             let listed = write_file(&table, &format!("{id:020}-{}", state.0.len()), &content).await;
-            state.0.push(File { content, listed, sequence_number });
+            state.0.push(File { content, listed, sequence_number, added_by: id });
         }
-        self.commit_state(&table, id, state).await
+        self.commit_state(&table, id, state, None).await
     }
 
     /// Commits the files that a snapshot added once more, to the head.
     pub async fn cherry_pick(&mut self, picked: i64) -> i64 {
         let table = self.table().await;
         let (sequence_number, mut state) = (table.metadata.next_sequence_number(), self.state());
-        let added =
-            self.states[&picked].0.iter().filter(|file| file.sequence_number == picked >> 32);
-        state.0.extend(added.map(|file| File { sequence_number, ..file.clone() }));
-        self.commit_state(&table, sequence_number << 32, state).await
+        let added = self.states[&picked].0.iter().filter(|file| file.added_by == picked);
+        let id = sequence_number << 32;
+        state.0.extend(added.map(|file| File { sequence_number, added_by: id, ..file.clone() }));
+        self.commit_state(&table, id, state, Some(picked)).await
     }
 
-    async fn commit_state(&mut self, table: &Table, id: i64, state: State) -> i64 {
+    async fn commit_state(
+        &mut self,
+        table: &Table,
+        id: i64,
+        state: State,
+        picked: Option<i64>,
+    ) -> i64 {
         let sequence_number = id >> 32;
         let list_location = format!("{}/metadata/snap-{id}.avro", table.metadata.location());
         let output = table.storage.file_io().new_output(&list_location).unwrap();
@@ -157,8 +164,9 @@ impl Writer {
         list.add_manifests(write_manifests(table, id, &state).await.into_iter()).unwrap();
         list.close().await.unwrap();
         // Every snapshot claims to be an append, since the indexer must not believe any of them.
-        let summary =
-            Summary { operation: Operation::Append, additional_properties: HashMap::new() };
+        let source = picked.map(|id| ("source-snapshot-id".to_owned(), id.to_string()));
+        let additional_properties = HashMap::from_iter(source);
+        let summary = Summary { operation: Operation::Append, additional_properties };
         let snapshot = Snapshot::builder()
             .with_snapshot_id(id)
             .with_parent_snapshot_id(self.head)
@@ -304,7 +312,9 @@ async fn write_manifests(table: &Table, snapshot_id: i64, state: &State) -> Vec<
         for file in
             state.0.iter().filter(|file| matches!(file.content, Content::Data(_)) == is_data)
         {
-            writer.add_file(file.listed.clone(), file.sequence_number).unwrap();
+            let File { sequence_number, added_by, .. } = *file;
+            let (listed, file_number) = (file.listed.clone(), Some(sequence_number));
+            writer.add_existing_file(listed, added_by, sequence_number, file_number).unwrap();
         }
         manifests.push(writer.write_manifest_file().await.unwrap());
     }

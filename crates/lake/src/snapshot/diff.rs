@@ -42,7 +42,7 @@ impl Diff {
         distrusted: &imbl::HashSet<Arc<str>>,
         knew_deletes: bool,
     ) -> Result<Self> {
-        // A file that is listed again, as after a cherry-pick, keeps its rows but not its age.
+        // A file keeps its rows when only its first row id or its partition is stated anew.
         let keeps_rows = |file: &LiveFile| {
             gone.files.get(&file.location).is_some_and(|old| old.has_rows_of(file))
                 && !distrusted.contains(&file.location)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::row::{RowConverter, SortField};
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{NestedField, NestedFieldRef, Schema, StructType, Type};
+use iceberg::spec::{ListType, MapType, NestedField, NestedFieldRef, Schema, StructType, Type};
 use lakepin_pages::{FileFacts, Projection, Scan, ScanOptions};
 use roaring::RoaringTreemap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -77,26 +77,61 @@ impl Table {
     pub fn with_dropped_columns(&self, schema: &Schema) -> Result<Schema> {
         let mut schemas: Vec<_> = self.metadata.schemas_iter().collect();
         schemas.sort_by_key(|schema| std::cmp::Reverse(schema.schema_id()));
+        let mut ids = schema.field_id_to_fields().keys().copied().collect();
         let own = schema.as_struct().fields().to_vec();
-        let fields = schemas.iter().fold(own, |all, older| united(all, older.as_struct()));
+        let fields = schemas.iter().fold(own, |all, old| united(all, old.as_struct(), &mut ids));
         let schema = Schema::builder().with_fields(fields).build();
         schema.map_err(|cause| Error::unreadable(&self.metadata_location, cause))
     }
 }
 
-fn united(mut fields: Vec<NestedFieldRef>, older: &StructType) -> Vec<NestedFieldRef> {
+/// `fields` with those of `older` whose ids are not among the `ids` in use. A replaced table can have
+/// an id in another place, as when a struct's field has become a column.
+fn united(
+    mut fields: Vec<NestedFieldRef>,
+    older: &StructType,
+    ids: &mut HashSet<i32>,
+) -> Vec<NestedFieldRef> {
     for old in older.fields() {
-        let Some(field) = fields.iter_mut().find(|field| field.id == old.id) else {
+        if let Some(field) = fields.iter_mut().find(|field| field.id == old.id) {
+            unite(field, old, ids);
+        } else if let Some(unused) = unused_part(old, ids) {
             let name = format!("{} (dropped field {})", old.name, old.id);
-            fields.push(NestedField { name, required: false, ..NestedField::clone(old) }.into());
-            continue;
-        };
-        if let (Type::Struct(inner), Type::Struct(old)) = (&*field.field_type, &*old.field_type) {
-            let inner = StructType::new(united(inner.fields().to_vec(), old));
-            *Arc::make_mut(field).field_type = Type::Struct(inner);
+            fields.push(NestedField { name, required: false, ..unused }.into());
         }
     }
     fields
+}
+
+fn unite(field: &mut NestedFieldRef, old: &NestedField, ids: &mut HashSet<i32>) {
+    match (&mut *Arc::make_mut(field).field_type, &*old.field_type) {
+        (Type::Struct(own), Type::Struct(old)) => {
+            *own = StructType::new(united(own.fields().to_vec(), old, ids));
+        }
+        (Type::List(own), Type::List(old)) => {
+            unite(&mut own.element_field, &old.element_field, ids);
+        }
+        (Type::Map(own), Type::Map(old)) => unite(&mut own.value_field, &old.value_field, ids),
+        _ => {}
+    }
+}
+
+/// `field` without whatever has one of the `ids`, to which its own are added.
+fn unused_part(field: &NestedField, ids: &mut HashSet<i32>) -> Option<NestedField> {
+    if !ids.insert(field.id) {
+        return None;
+    }
+    let mut part = |inner: &NestedFieldRef| unused_part(inner, ids).map(Arc::new);
+    let field_type = match &*field.field_type {
+        Type::Struct(inner) => {
+            let fields: Vec<_> = inner.fields().iter().filter_map(part).collect();
+            (!fields.is_empty()).then(|| Type::Struct(StructType::new(fields)))?
+        }
+        Type::List(list) => Type::List(ListType::new(part(&list.element_field)?)),
+        Type::Map(map) => Type::Map(MapType::new(part(&map.key_field)?, part(&map.value_field)?)),
+        primitive => primitive.clone(),
+    };
+    Some(NestedField { field_type: field_type.into(), ..field.clone() })
 }
 
 /// Arrow's row format gives equal bytes to equal values, and null equals null in it.

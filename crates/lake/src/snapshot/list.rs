@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::avro::{Parsed, Record, parse, records};
+use super::stored_digest;
 use crate::metadata::manifests_without_list;
 use crate::{Error, Result, Table};
 
@@ -18,6 +19,16 @@ pub struct Manifest {
     pub(super) sequence_number: i64,
     pub(super) first_row_id: Option<i64>,
     pub(super) live_files: Option<u64>,
+    #[serde(deserialize_with = "lakepin_blocks::since_format_4")]
+    pub(super) added_by: Option<i64>,
+}
+
+impl Manifest {
+    /// Tells it from every other manifest.
+    pub fn digest(&self) -> u128 {
+        let Self { location, spec_id, sequence_number, first_row_id, live_files, added_by } = self;
+        stored_digest(&(location, spec_id, sequence_number, first_row_id, live_files), *added_by)
+    }
 }
 
 impl Table {
@@ -55,5 +66,6 @@ fn listed(record: &apache_avro::types::Value) -> Parsed<Manifest> {
         sequence_number: record.integer("sequence_number").unwrap_or(0),
         first_row_id: record.integer("first_row_id"),
         live_files: count("added").zip(count("existing")).map(|(added, existing)| added + existing),
+        added_by: record.integer("added_snapshot_id"),
     })
 }

@@ -119,6 +119,7 @@ impl EntryReader<'_> {
         let sequence_number = (entry.integer("sequence_number"))
             .or(inherits.then_some(self.listed.sequence_number))
             .ok_or("that has no sequence number to inherit")?;
+        let added_by = entry.integer("snapshot_id").or(self.listed.added_by);
         let partition = file.record("partition").ok_or(MALFORMED)?;
         let (location, size) = (location.into(), file.size("file_size_in_bytes").ok_or(MALFORMED)?);
         let bounds = self.bounds.read(file);
@@ -129,7 +130,7 @@ impl EntryReader<'_> {
             let constants = constants(self.spec, partition);
             let facts = FileFacts { constants, first_row_id, sequence_number };
             let (partition, deletes) = (partition_hash, Vec::new());
-            let file = LiveFile { location, size, rows, facts, partition, deletes };
+            let file = LiveFile { location, size, rows, facts, partition, added_by, deletes };
             to.digest = to.digest.wrapping_add(file.digest());
             to.files.push((Arc::new(file), bounds));
             return Ok(());
@@ -144,7 +145,7 @@ impl EntryReader<'_> {
             (None, _) => (Scope::Partition(partition_hash), &[FILE_PATH][..]),
         };
         let bounds = bounds.of_fields(fields);
-        let file = Arc::new(DeleteFile { sequence_number, location, kind, size });
+        let file = Arc::new(DeleteFile { sequence_number, location, kind, size, added_by });
         let delete = Delete { file, scope, bounds };
         to.digest = to.digest.wrapping_add(delete.digest());
         to.deletes.push(Arc::new(delete));

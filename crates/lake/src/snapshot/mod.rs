@@ -46,6 +46,8 @@ pub struct LiveFile {
     pub facts: FileFacts,
     /// A hash of its partition's spec and values.
     pub partition: u64,
+    /// The snapshot that added it, which tells it from an earlier file of its name.
+    pub added_by: Option<i64>,
     /// The delete files that may remove rows from it, in the order of [`DeleteFile`].
     pub deletes: Vec<Arc<DeleteFile>>,
 }
@@ -53,15 +55,25 @@ pub struct LiveFile {
 impl LiveFile {
     /// A hash of all that its manifest says of it. Its deletes do not count.
     pub fn digest(&self) -> u128 {
-        let Self { location, size, rows, facts, partition, deletes: _ } = self;
-        xxhash_rust::xxh3::xxh3_128(&to_bytes(&(location, size, rows, facts, partition)))
+        let Self { location, size, rows, facts, partition, added_by, deletes: _ } = self;
+        stored_digest(&(location, size, rows, facts, partition), *added_by)
     }
 
-    /// Whether it is taken to hold the same rows as `other`, which has the same location.
-    pub fn has_rows_of(&self, other: &Self) -> bool {
-        (self.size, self.rows) == (other.size, other.rows)
-            && self.facts.constants == other.facts.constants
+    /// Whether `later`, which has the same location, is the same file with the same rows. One that
+    /// another commit added may have been written anew. Formats 1 to 3 did not record that commit.
+    pub fn has_rows_of(&self, later: &Self) -> bool {
+        (self.size, self.rows) == (later.size, later.rows)
+            && self.facts.constants == later.facts.constants
+            && self.facts.sequence_number == later.facts.sequence_number
+            && (self.added_by.is_none() || self.added_by == later.added_by)
     }
+}
+
+/// Without `added_by`, it is the digest that formats 2 and 3 stored.
+fn stored_digest(facts: &impl Serialize, added_by: Option<i64>) -> u128 {
+    let mut bytes = to_bytes(facts);
+    bytes.extend(added_by.into_iter().flat_map(i64::to_le_bytes));
+    xxhash_rust::xxh3::xxh3_128(&bytes)
 }
 
 /// A file of deletes. They sort by sequence number first, so later commits add to the end.
@@ -75,6 +87,9 @@ pub struct DeleteFile {
     pub kind: DeleteKind,
     /// Its length in bytes.
     pub size: u64,
+    /// The snapshot that added it, which tells it from an earlier file of its name.
+    #[serde(deserialize_with = "lakepin_blocks::since_format_4")]
+    pub added_by: Option<i64>,
 }
 
 /// How a delete file names rows.
@@ -134,7 +149,8 @@ fn listed_twice(location: &str) -> Error {
     ))
 }
 
-/// Manifests and delete files as they were parsed. They never change, so none goes stale.
+/// Manifests and delete files as they were parsed. A name may be used again, so each is known by
+/// the commit that added it too.
 #[derive(Default)]
 pub(crate) struct ParsedFiles(OnceLock<Cache<u128, Weighed>>);
 

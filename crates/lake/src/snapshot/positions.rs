@@ -61,7 +61,7 @@ impl Table {
     }
 
     async fn positions_in(&self, delete: &DeleteFile) -> Result<Arc<ByFile>> {
-        self.parsed.get(&delete.location, Box::pin(self.read_positions(delete))).await
+        self.parsed.get(delete, Box::pin(self.read_positions(delete))).await
     }
 
     async fn read_positions(&self, delete: &DeleteFile) -> Result<(ByFile, usize)> {

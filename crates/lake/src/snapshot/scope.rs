@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use lakepin_blocks::to_bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Bounds, DeleteFile, DeleteKind, LiveFile};
+use super::{Bounds, DeleteFile, DeleteKind, LiveFile, stored_digest};
 use crate::{Error, Result};
 
 /// A delete file, with what its manifest says of the data that it can reach.
@@ -41,7 +39,8 @@ impl Scope {
 impl Delete {
     /// Tells it from every other delete file.
     pub fn digest(&self) -> u128 {
-        xxh3_128(&to_bytes(&(&self.file, &self.scope)))
+        let DeleteFile { sequence_number, location, kind, size, added_by } = &*self.file;
+        stored_digest(&(sequence_number, location, kind, size, &self.scope), *added_by)
     }
 
     /// The fields of its keys, if it deletes by equality.

@@ -2,16 +2,18 @@
 
 use std::collections::VecDeque;
 
+use lakepin_version::ColumnsDigest;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::observation::FRESH_FOR;
 
-/// What a table's head was. A schema change moves it as a commit does.
+/// What a table's head was. A change of the schema or the name mapping moves it as a commit does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     pub snapshot_id: Option<i64>,
     pub schema_id: i32,
+    pub columns: Option<ColumnsDigest>,
 }
 
 /// The head that an index version is of.
@@ -66,7 +68,7 @@ mod tests {
     use super::*;
 
     fn head(snapshot_id: i64, schema_id: i32) -> Head {
-        Head { snapshot_id: Some(snapshot_id), schema_id }
+        Head { snapshot_id: Some(snapshot_id), schema_id, columns: None }
     }
 
     fn seen(head: Head, last_sequence_number: i64) -> Sighting {

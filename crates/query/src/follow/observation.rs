@@ -117,7 +117,7 @@ mod tests {
         read_at: Instant,
         seen_as_head_at: Option<Instant>,
     ) -> Observation {
-        let head = Head { snapshot_id: Some(sequence_number), schema_id: 0 };
+        let head = Head { snapshot_id: Some(sequence_number), schema_id: 0, columns: None };
         let facts = Facts {
             identity: ObjectId::random(),
             generation: 1,

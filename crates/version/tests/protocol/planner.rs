@@ -97,6 +97,7 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         page_map,
         facts: FileFacts::default(),
         partition: 0,
+        added_by: None,
     };
     let entry = SegmentEntry {
         segment,
@@ -106,7 +107,7 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         rows: 1,
         live: 1,
         text_bytes: 0,
-        is_format_2: true,
+        is_format_4: true,
     };
     Ok((entry, store.keep(FileList::write(&[file])).await?))
 }

@@ -7,7 +7,7 @@ use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_version::{IndexState, IndexStore, Root};
 
 use super::{Check, Finding};
-use crate::commands::index::progress;
+use crate::commands::index::{REBUILDING, progress};
 use crate::commands::shell_word;
 use crate::commands::vectorless::Vectorless;
 
@@ -92,6 +92,7 @@ fn indexer(table: &Table, state: &IndexState, is_at_work: bool) -> Finding {
     match lag {
         _ if lag > REFUSED_LAG => check.fault(behind + ", so queries are refused", remedy),
         _ if lag > SLOW_LAG => check.warning(behind, remedy),
+        _ if state.needs_rebuild() => check.warning(REBUILDING, remedy),
         Duration::ZERO => check.ok("the table's head is indexed"),
         _ => check.ok(behind),
     }

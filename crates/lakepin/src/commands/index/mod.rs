@@ -15,7 +15,7 @@ use crate::cli::variable_for;
 use crate::exit::usage;
 use crate::settings::Settings;
 use columns::{ColumnFlags, EditFlags};
-pub use status::progress;
+pub use status::{REBUILDING, progress};
 
 const UNRECORDED: &str = "the catalog takes no commit from lakepin, so the table does not record the \
     index: give every process the same --index-location, if any, and let expiry spare the snapshots \

@@ -14,6 +14,9 @@ use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
 use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
+/// What to say of an index that [`lakepin_version::IndexState::needs_rebuild`].
+pub const REBUILDING: &str = "an earlier release built the index, so rows may be wrong until the indexers have built it again";
+
 #[derive(serde::Serialize)]
 struct Status {
     name: String,
@@ -22,6 +25,8 @@ struct Status {
     index: IndexStatus,
     /// What replaces `index` once it is built.
     pending: Option<IndexStatus>,
+    /// Whether an earlier release built the served version, which is therefore built again.
+    rebuilding: bool,
     location: String,
     table_snapshot: Option<SnapshotId>,
     indexed_snapshot: Option<SnapshotId>,
@@ -81,7 +86,7 @@ impl Status {
         };
         let head = table.metadata.current_snapshot_id();
         let is_current = state.is_caught_up(table);
-        let is_settled = is_current && state.pending.is_none();
+        let is_settled = is_current && state.upcoming().is_none();
         let (warnings, without_vector) = match &root {
             Some(root) => {
                 // A damaged segment is for `error` to tell of.
@@ -101,6 +106,7 @@ impl Status {
                 Some(_) => "behind",
             },
             index: columns(&state.definition, table, root.as_ref()),
+            rebuilding: state.needs_rebuild(),
             pending: state.pending.map(|pending| columns(&pending, table, root.as_ref())),
             location: state.definition.location,
             table_snapshot: head.map(SnapshotId),
@@ -126,6 +132,7 @@ impl Status {
             ("state", Some(self.state.to_owned())),
             ("error", self.error.clone()),
             ("warning", (!self.warnings.is_empty()).then(|| self.warnings.join("; "))),
+            ("upgrade", self.rebuilding.then(|| REBUILDING.to_owned())),
             ("index", Some(describe(&self.index))),
             ("becoming", self.pending.as_ref().map(describe)),
             (

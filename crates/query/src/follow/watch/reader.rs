@@ -6,7 +6,7 @@ use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
-use lakepin_version::{Follower, Index, IndexStore, Progress};
+use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
 use tokio::time::{Instant, sleep_until};
 
 use crate::api::{ErrorCode, SnapshotName, TagStatus};
@@ -119,13 +119,18 @@ impl Reader {
         let head = Head {
             snapshot_id: metadata.current_snapshot_id(),
             schema_id: metadata.current_schema_id(),
+            columns: ColumnsDigest::current(&table),
         };
         let last_sequence_number = metadata.last_sequence_number();
         self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
         let indexed = state.current.map(|entry| {
             let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
             Indexed {
-                head: Head { snapshot_id: entry.snapshot_id, schema_id: entry.schema_id },
+                head: Head {
+                    snapshot_id: entry.snapshot_id,
+                    schema_id: entry.schema_id,
+                    columns: entry.columns.or(head.columns),
+                },
                 sequence_number: snapshot.map(|snapshot| snapshot.sequence_number()),
             }
         });

@@ -1,0 +1,150 @@
+"""Rows, files and schemas that look like earlier ones, and must not be given their index."""
+
+import json
+import sqlite3
+from contextlib import closing
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from changes import writer
+from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome, path_of
+from changes.stages import where
+from harness import eventually
+from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
+from pyiceberg.types import StringType
+
+MAPPING = "schema.name-mapping.default"
+
+
+def labelled(labels):
+    return pa.table({"frame_id": range(len(labels)), "label": pa.array(labels, pa.string())})
+
+
+def restore(lake, table, metadata_location):
+    with closing(sqlite3.connect(lake.folder / "catalog.db", timeout=60)) as catalog, catalog:
+        catalog.execute(
+            "UPDATE iceberg_tables SET metadata_location = ? WHERE table_name = ?",
+            (metadata_location, table.name()[-1]),
+        )
+    table.refresh()
+
+
+def write_plain(lake, table, rows):
+    """Writes the same file each time, without field ids."""
+    location = f"{table.location()}/day-1.parquet"
+    pq.write_table(rows, path_of(lake, location), compression="none")
+    return location
+
+
+def test_a_delete_spares_a_key_that_is_spelled_alike(lake, service, name):
+    rows = trips()
+    table = lake.create_table(name, rows)
+    service.index(table, *TRIP_INDEX)
+    keys = rows[:20].select(["from_bin", "to_bin"]).to_pydict()
+    writer.commit(table, [writer.equality_deletes(table, **keys)])
+    check(service, table, [EVERY_ROW])
+
+
+def test_a_rewrite_does_not_swap_rows_that_are_spelled_alike(lake, service, name):
+    table = lake.create_table(name, trips())
+    service.index(table, *TRIP_INDEX)
+    writer.commit(table, writer.files_of(table, sorted_anew(trips())), writer.locations(table))
+    check(service, table, BY_BIN)
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_a_file_that_is_imported_again_is_read_again(own_lake, own_service, name, format_version):
+    service = own_service(nodes=1)
+    properties = {"format-version": format_version}
+    table = own_lake.create_table(name, labelled(["v6"])[:0], properties=properties)
+    table.add_files([write_plain(own_lake, table, labelled(["v6", "v7", "v6"]))])
+    service.index(table, "--filter=label")
+    service.indexers[0].kill()
+    table.refresh().delete()
+    table.add_files([write_plain(own_lake, table, labelled(["v6", "v7", "v7"]))])
+    service.start_indexer(0)
+    check(service, table, [where("label = 'v7'")])
+
+
+def test_a_rejected_branch_lends_nothing_to_a_file_of_the_same_name(lake, service, name):
+    table = lake.create_table(name, labelled(["first"]))
+    service.index(table, "--filter=label")
+    table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "audit").commit()
+    large = 260_000
+    table.add_files([write_plain(lake, table, labelled(["v6"] * large))], branch="audit")
+    eventually(lambda: outcome(service, table, snapshot={"ref": "audit"}, limit=0) == "ok")
+    table.refresh().add_files([write_plain(lake, table, labelled(["v7"] * large))])
+    service.catch_up(table)
+    assert service.search(table, filter="label = 'v7'", count=True)["count"] == large
+
+
+def test_a_delete_file_that_is_written_again_is_read_again(lake, service, name):
+    table = lake.create_table(name, labelled(["a"] * 9))
+    service.index(table, "--filter=label")
+    whole, (file,) = table.current_snapshot().snapshot_id, writer.locations(table)
+    location = f"{table.location()}/data/deletes.parquet"
+    for positions in [1, 2], [5, 6]:
+        writer.commit(table, [writer.position_deletes(table, file, positions, location)])
+        check(service, table, [EVERY_ROW])
+        table.manage_snapshots().rollback_to_snapshot(whole).commit()
+        service.catch_up(table)
+
+
+def test_a_schema_that_takes_the_id_of_a_lost_one_is_served(own_lake, own_service, name):
+    service = own_service(nodes=1)
+    table = own_lake.create_table(name, labelled(["a"]))
+    service.index(table, "--filter=frame_id")
+    backup = table.refresh().metadata_location
+    table.update_schema().rename_column("label", "lost").commit()
+    service.catch_up(table)
+    service.indexers[0].kill()
+    restore(own_lake, table, backup)
+    table.update_schema().rename_column("label", "verdict").commit()
+    assert index_status(own_lake, table)["state"] == "behind"
+    service.start_indexer(0)
+    eventually(lambda: "verdict" in service.search(table)["hits"][0]["row"])
+
+
+def test_a_column_that_takes_the_id_of_a_lost_one_lacks_its_default(lake, service, name):
+    table = lake.create_table(name, labelled(["a", "b"]))
+    service.index(table, "--filter=frame_id,label")
+    table.update_schema().delete_column("label").commit()
+    backup = table.refresh().metadata_location
+    table.update_schema().add_column("label", StringType(), default_value="lab").commit()
+    check(service, table, [where("label = 'lab'")])
+    restore(lake, table, backup)
+    service.catch_up(table)
+    table.refresh().update_schema().add_column("label", StringType()).commit()
+    check(service, table, [where("label = 'lab'"), where("label IS NULL")])
+
+
+def test_a_roll_forward_serves_its_own_values_of_a_dropped_column(lake, service, name):
+    table = lake.create_table(name, labelled([None] * 4))
+    service.index(table, "--filter=frame_id,label")
+    unlabelled, rows = table.current_snapshot().snapshot_id, labelled(["good", "bad"] * 2)
+    filled = writer.commit(table, [writer.data_file(table, rows)], writer.locations(table))
+    for change in (
+        lambda: table.manage_snapshots().set_current_snapshot(unlabelled),
+        lambda: table.update_schema().delete_column("label"),
+        lambda: table.manage_snapshots().set_current_snapshot(filled),
+    ):
+        service.catch_up(table)
+        change().commit()
+    service.catch_up(table)
+    check_exact(service, table, filled, [where("label = 'good'"), where("label IS NULL")])
+
+
+def test_a_changed_name_mapping_counts_as_a_commit(own_lake, own_service, name):
+    service, rows = own_service(nodes=1), labelled(["good"]).append_column("guess", [["bad"]])
+    table = own_lake.create_table(name, rows[:0])
+    table.add_files([write_plain(own_lake, table, rows)])
+    service.index(table, "--filter=label")
+    service.indexers[0].kill()
+    _, label, guess = mapping = json.loads(table.refresh().properties[MAPPING])
+    label["names"], guess["names"] = guess["names"], label["names"]
+    table.transaction().set_properties({MAPPING: json.dumps(mapping)}).commit_transaction()
+    assert index_status(own_lake, table)["state"] == "behind"
+    eventually(lambda: service.status(table)["lag_ms"], timeout=20)
+    service.start_indexer(0)
+    eventually(lambda: service.search(table, filter="label = 'bad'")["hits"])

@@ -1,0 +1,98 @@
+"""An index that an earlier release built wrongly is repaired while it serves, kept snapshots too.
+
+Each archive is written with that release's binary as `TEST_BINARY`:
+
+    PYTHONPATH=tests python tests/formats/test_wrong_indexes.py tests/formats/wrong/format-N.tar.gz
+"""
+
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from changes import writer
+from changes.checks import EVERY_ROW, check, check_exact, ids, index_status, path_of
+from changes.scan import live_rows
+from harness import Lake, Service, eventually
+from harness.archives import TABLE, restore, save
+from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
+
+# Format 1 finds no long word by its start, and format 2 no word after an invisible character.
+NOTES = "\u26a0\ufe0fjam trace" + "0a" * 40
+REQUESTS = [EVERY_ROW, *BY_BIN, *({"text": {"query": query}} for query in ("jam", "trace*"))]
+BY_LOST_COLUMN = {"filter": "to_bin = 'A-01-1'", "limit": 100}
+ARCHIVES = sorted(Path(__file__).parent.glob("wrong/*.tar.gz"))
+
+
+def becomes_right(checking, *arguments, **options):
+    def passes():
+        with suppress(AssertionError):
+            return checking(*arguments, **options)
+
+    eventually(passes, timeout=30)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_wrong_index_is_repaired_with_its_kept_snapshots(tmp_path, archive):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, archive)
+        service = Service(lake, nodes=1, indexers=0)
+        with pytest.raises(AssertionError):
+            check(service, table, REQUESTS)
+
+        service.start_indexer(0)
+        becomes_right(check, service, table, REQUESTS)
+        for name, requests in ("rewritten", [*REQUESTS, BY_LOST_COLUMN]), ("deleted", REQUESTS):
+            kept = table.snapshot_by_name(name).snapshot_id
+            becomes_right(check_exact, service, table, kept, requests, ref=name)
+        eventually(lambda: not index_status(lake, table)["rebuilding"])
+        lake.lakepin("verify", TABLE)
+
+
+def test_commits_are_served_while_the_index_is_built_again(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES[-1])
+        rows = live_rows(table)
+        # The rebuild cannot end without this file, and no commit needs it.
+        needed = path_of(lake, f"{table.location()}/last.parquet")
+        hidden = needed.rename(tmp_path / "hidden")
+        service = Service(lake, nodes=1)
+        for commit in range(1, 10):
+            writer.append(table, trips(f"commit{commit}")[:2])
+            service.catch_up(table)
+        assert ids(service.search(table, text={"query": "commit9"})) == [0, 1]
+        assert "an earlier release built" in lake.lakepin("doctor", TABLE).stdout
+        assert index_status(lake, table)["rebuilding"]
+
+        hidden.rename(needed)
+        eventually(lambda: not index_status(lake, table)["rebuilding"])
+        eventually(lambda: service.search(table, count=True, limit=0)["count"] == len(rows) + 18)
+        lake.lakepin("verify", TABLE)
+
+
+def write_archive(path):
+    with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:
+        service, rows = Service(lake, nodes=1), trips(NOTES)
+        table = lake.create_table(TABLE, rows)
+        service.index(table, *TRIP_INDEX)
+        writer.commit(table, writer.files_of(table, sorted_anew(rows)), writer.locations(table))
+        service.catch_up(table)
+        lake.lakepin("keep", TABLE, "rewritten")
+        keys = rows[:20].select(["from_bin", "to_bin"]).to_pydict()
+        writer.commit(table, [writer.equality_deletes(table, **keys)])
+        service.catch_up(table)
+        lake.lakepin("keep", TABLE, "deleted")
+        # Release 0.1.0 takes the whole new definition.
+        can_remove = "--remove" in lake.lakepin("index", "alter", "--help").stdout
+        flags = ["--remove=to_bin"] if can_remove else ["--text=notes", "--filter=from_bin"]
+        lake.lakepin("index", "alter", TABLE, *flags, "--wait")
+        last = rows[-1:].set_column(2, "frame_id", [[len(rows)]])
+        writer.commit(table, [writer.data_file(table, last, f"{table.location()}/last.parquet")])
+        service.catch_up(table)
+        service.close()
+        save(lake, table, path)
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1])
