@@ -118,6 +118,17 @@ def test_an_empty_variable_is_an_unset_one(lake, service, table):
     assert len(subprocess.check_output(command, env=lake.environment | empty).splitlines()) == 5
 
 
+def test_a_stray_value_turns_no_flag_on(lake, table):
+    def keep(value):
+        command = [LAKEPIN, "keep", TABLE, "paper"]
+        environment = lake.environment | {"LAKEPIN_RELEASE": value}
+        return subprocess.run(command, env=environment, capture_output=True).returncode
+
+    assert [keep(value) for value in ("no", "0.3.0", '"false"')] == [0, 2, 2]
+    assert "paper" in table.refresh().refs()
+    assert keep("True") == 0 and "paper" not in table.refresh().refs()
+
+
 def test_a_wrong_catalog_name_is_told_the_right_one(lake, table):
     done = lake.lakepin("doctor", TABLE, "--catalog-name=shop", check=False)
     assert done.returncode == 3 and '--catalog-name to one of ["default"]' in done.stderr

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use anyhow::Context;
-use clap::builder::FalseyValueParser;
+use clap::builder::BoolishValueParser;
 use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
 
 use crate::commands::Command;
@@ -68,7 +68,7 @@ fn with_variable(mut arg: Arg) -> Arg {
         arg = arg.env(None);
     }
     if matches!(arg.get_action(), ArgAction::SetTrue) {
-        arg = arg.value_parser(FalseyValueParser::new());
+        arg = arg.value_parser(BoolishValueParser::new());
     }
     arg.hide_env_values(true)
 }
