@@ -1,12 +1,16 @@
 """Either client repeats an export's rows, or refuses and names what has changed."""
 
+import json
 import time
 
+import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import eventually, frames
+from harness import Service, eventually, frames, vectors
 
 import lakepin
+from lakepin.export import Digest
 
 ROWS = 12_000
 # It ends in the middle of the table, and moves on by a frame every 33 ms.
@@ -161,3 +165,68 @@ def test_an_export_reaches_a_file_that_the_caller_holds_open(shell, tmp_path):
         shell(*flags, capture_output=False, stdout=log)
         log.seek(0)
         assert len(log.readlines()) == 4
+
+
+def test_a_fused_export_is_repeated_whatever_its_pages(handle, shell, repeats, tmp_path):
+    path, query = tmp_path / "fused.parquet", {"like": "frame_id = 7", "text": "cup"}
+    query |= {"rank": "fusion", "exact": True, "filter": "frame_id < 1500"}
+    handle.export(path, **query, page_rows=200, limit=1000)
+    repeats(path)
+    flags = ["--like=frame_id = 7", "--text=cup", "--rank=fusion", "--filter=frame_id < 1500"]
+    shell(*flags, "--exact", "--all", "--limit=300", "-o", path)
+    repeats(path)
+
+    # Earlier releases recorded no window.
+    rows = pq.read_table(path)
+    recorded = json.loads(rows.schema.metadata[b"query"])
+    del recorded["reading"]["window"]
+    metadata = rows.schema.metadata | {b"query": json.dumps(recorded)}
+    pq.write_table(rows.replace_schema_metadata(metadata), path)
+    repeats(path, "are not the export's")
+
+
+def test_other_positions_with_the_same_sum_are_other_rows():
+    def digest(*positions):
+        found = Digest(has_scores=False)
+        found.add(pa.table({"_file": ["a"] * len(positions), "_position": positions}))
+        return found
+
+    assert digest(0, 3) == digest(3, 0)
+    assert all(digest(n, n + 3) != digest(n + 1, n + 2) for n in range(100))
+
+
+def test_a_page_within_a_distance_is_repeated(lake, service, tmp_path):
+    rng = np.random.default_rng(1)
+    values = rng.normal(size=(300, 32)).repeat(200, 0) + rng.normal(size=(60_000, 32)) * 0.7
+    rows = pa.table({"frame_id": range(60_000), "embedding": vectors(values.astype(np.float32))})
+    service.index(lake.create_table("robots.near", rows), "--vector=embedding", "--filter=frame_id")
+    search, path = ["search", "robots.near", f"--url={service.urls[0]}"], tmp_path / "near.parquet"
+    for frame in range(0, 60_000, 3000):
+        query = [f"--like=frame_id = {frame}", "--max-distance=0.9", "--limit=1000"]
+        lake.lakepin(*search, *query, "-o", path)
+        lake.lakepin(*search, f"--repeat={path}", "--format=jsonl")
+
+
+def test_an_export_of_no_snapshot_is_not_repeated_on_later_rows(lake, service, tmp_path):
+    table = lake.create_table("robots.empty", frames(0, 1)[:0])
+    service.index(table, "--filter=frame_id")
+    search, path = ["search", "robots.empty", f"--url={service.urls[0]}"], tmp_path / "none.parquet"
+    lake.lakepin(*search, "--all", "-o", path)
+    lake.lakepin(*search, f"--repeat={path}")
+    table.append(frames(0, 5))
+    service.catch_up(table)
+    assert "are not the export's" in lake.lakepin(*search, f"--repeat={path}", check=False).stderr
+
+
+def test_wide_rows_are_repeated_in_smaller_pages(lake, service, tmp_path):
+    rows = pa.table({"frame_id": range(10_000), "picture": [b"x" * 30_000] * 10_000})
+    table = lake.create_table("robots.wide", rows)
+    with Service(lake, nodes=1, indexers=0, memory="2GiB") as roomy:
+        roomy.index(table, "--filter=frame_id")
+        search, path = (
+            ["search", "robots.wide", f"--url={roomy.urls[0]}"],
+            tmp_path / "wide.parquet",
+        )
+        lake.lakepin(*search, "--select=*", "--all", "--limit=1000", "-o", path)
+        lake.lakepin(*search, f"--repeat={path}", "-o", path)
+    assert pq.read_metadata(path).num_rows == 10_000

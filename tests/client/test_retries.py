@@ -46,13 +46,21 @@ def counts(urls, searches, **options):
         (429, b'{"error": {"code": "overloaded", "message": "busy"}}'),
         (502, b"<h1>Bad Gateway</h1>"),
         (200, b"cut short", 1000),
+        (200, b""),
     ],
-    ids=["overloaded", "proxy", "cut short"],
+    ids=["overloaded", "proxy", "cut short", "cut in the headers"],
 )
 def test_a_temporary_failure_moves_on_to_another_node(service, table, reply):
     with failing_node(*reply) as (url, requests):
         assert counts([url, service.urls[0]], 4) == {2000}
     assert requests
+
+
+@pytest.mark.parametrize("status", [429, 502, 503, 504])
+def test_the_shell_retries_a_load_balancers_refusal(lake, service, table, status):
+    with failing_node(status, b"<h1>Try later</h1>") as (url, _):
+        lake.lakepin("search", "robots.frames", f"--url={url},{service.urls[0]}")
+        assert lake.lakepin("search", "robots.frames", f"--url={url}", check=False).returncode == 5
 
 
 def test_a_lasting_error_is_not_retried():

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 from harness import FRAME_INDEX, Service, frames
+from pyiceberg.table.update import RemoveSnapshotRefUpdate
 
 import lakepin
 
@@ -93,3 +94,42 @@ def test_as_of_takes_a_time_or_its_text(service, table):
     assert rows(handle, at_least=table) == 200
     for time in (then, then.replace(tzinfo=None), then.isoformat()):
         assert rows(handle, as_of=time) == 100
+
+
+@pytest.mark.parametrize("count", [0, 7])
+def test_it_follows_an_older_table_that_takes_the_name(lake, service, count):
+    other = lake.create_table(f"robots.rebuilt_{count}", frames(0, 7)[:count])
+    table = lake.create_table(f"robots.swapped_{count}", frames(0, 100))
+    for each in (other, table):
+        service.index(each, *FRAME_INDEX)
+    handle = handle_on(service.urls, table, timeout_s=20)
+    assert rows(handle) == 100
+    lake.catalog.rename_table(handle.name, f"robots.backup_{count}")
+    table = lake.catalog.rename_table(other.name(), handle.name)
+    service.catch_up(table)
+    assert rows(handle) == count
+
+
+def test_it_goes_on_once_its_snapshot_is_no_ancestor_that_can_be_traced(service, table):
+    handle = handle_on(service.urls, table)
+    assert rows(handle) == 100
+    # This is how engines commit `CREATE OR REPLACE TABLE`.
+    table.catalog.commit_table(table, (), (RemoveSnapshotRefUpdate(ref_name="main"),))
+    table.refresh().append(frames(0, 7))
+    assert table.current_snapshot().parent_snapshot_id is None
+    service.catch_up(table)
+    assert rows(handle) == 7
+
+
+def test_format_1_is_not_ordered_by_its_writers_clocks(lake, service):
+    table = lake.create_table("robots.first", frames(0, 100), properties={"format-version": "1"})
+    service.index(table, *FRAME_INDEX)
+    handle = handle_on(service.urls, table, timeout_s=20)
+    assert rows(handle) == 100
+    with table.refresh().transaction() as transaction:
+        transaction.append(frames(100, 7))
+        added, *others = transaction._updates
+        earlier = {"timestamp_ms": table.current_snapshot().timestamp_ms - 20_000}
+        slow = added.model_copy(update={"snapshot": added.snapshot.model_copy(update=earlier)})
+        transaction._updates = (slow, *others)
+    assert rows(handle, at_least=table) == rows(handle) == 107

@@ -1,15 +1,15 @@
 """Many queries on one snapshot."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import pyarrow as pa
 from tqdm.auto import tqdm
 
-from .errors import Error, TemporaryError, error_in
+from .errors import BadRequest, Error, TemporaryError, error_in
 from .nodes import Attempt, Nodes
-from .query import encode
+from .query import Query, encode, request_for
 from .result import Result
 from .snapshots import Snapshot
 
@@ -33,9 +33,15 @@ class Batch:
         return [index for index, it in self.results.items() if it.next_cursor or it.truncated]
 
     def to_arrow(self) -> pa.Table:
-        """The hits of all queries. `_query` holds the place of each hit's query."""
+        """The hits of all queries. `_query` holds the place of each hit's query.
+
+        It gets more underscores if the table has a column of that name.
+        """
+        name = "_query"
+        while any(name in result.to_arrow().column_names for result in self.results.values()):
+            name = f"_{name}"
         tables = [
-            result.to_arrow().append_column("_query", pa.repeat(index, len(result)))
+            result.to_arrow().append_column(name, pa.repeat(index, len(result)))
             for index, result in self.results.items()
         ]
         hits = pa.concat_tables(tables or [pa.table({})], promote_options="default")
@@ -56,18 +62,38 @@ class Sender:
     """Sends the queries that still lack an answer, until none does."""
 
     def __init__(
-        self, path: str, requests: Sequence[dict[str, Any]], shared: dict[str, Any], skip: bool
+        self,
+        path: str,
+        choice: dict[str, Any] | None,
+        skips_errors: bool,
+        complete: Callable[[int, Result], Result],
     ) -> None:
-        self._path, self._shared, self._skips_errors = path, shared, skip
-        self._pending = dict(enumerate(map(encode, requests)))
+        """`complete` makes a query's result of its first page."""
+        self._path, self._skips_errors, self._complete = path, skips_errors, complete
+        self._shared: dict[str, Any] = {"snapshot": choice}
+        self._pending: dict[int, str] = {}
+        # The last error of each pending query that has had one.
+        self._setbacks: dict[int, Error] = {}
         self._batch = Batch()
 
-    def run(self, nodes: Nodes, shows_progress: bool | None) -> Batch:
+    def run(self, queries: Sequence[Query], nodes: Nodes, shows_progress: bool | None) -> Batch:
+        for index, query in enumerate(queries):
+            try:
+                self._pending[index] = encode(request_for(query))
+            except BadRequest as error:
+                self._fail(index, error)
         hidden = None if shows_progress is None else not shows_progress
         with tqdm(total=len(self._pending), unit="query", disable=hidden) as bar:
-            while self._pending:
-                nodes.retrying(lambda attempt: self._send(attempt, bar))
+            try:
+                while self._pending:
+                    nodes.retrying(lambda attempt: self._send(attempt, bar), tries_all=True)
+            except TemporaryError as error:
+                if not (self._skips_errors and self._batch.results):
+                    raise
+                for index in self._pending:
+                    self._fail(index, self._setbacks.get(index, error))
         self._batch.results = dict(sorted(self._batch.results.items()))
+        self._batch.errors = dict(sorted(self._batch.errors.items()))
         return self._batch
 
     def _send(self, attempt: Attempt, bar: Any) -> None:
@@ -80,11 +106,16 @@ class Sender:
         try:
             for answer in attempt.node.stream(self._path, body.encode()):
                 index = indexes[int(answer.schema.metadata[b"index"])]
-                if error := self._settle(index, answer, attempt.node.url):
-                    failure = error
-                else:
-                    del self._pending[index]
-                    bar.update()
+                try:
+                    self._keep(index, self._complete(index, _result_in(answer, attempt.node.url)))
+                    self._shared["resume"] = json.loads(answer.schema.metadata[b"resume"])
+                except TemporaryError as error:
+                    self._setbacks[index], failure = error, _of_query(index, error)
+                    continue
+                except Error as error:
+                    self._fail(index, error)
+                del self._pending[index]
+                bar.update()
         except TemporaryError as error:
             failure = error
         if len(self._pending) == unsettled:
@@ -99,23 +130,22 @@ class Sender:
             size += len(request)
         return indexes
 
-    def _settle(self, index: int, answer: pa.Table, url: str) -> TemporaryError | None:
-        """Keeps a query's answer or its error, unless that is worth a retry."""
-        if refusal := answer.schema.metadata.get(b"error"):
-            error = error_in(url, 500, json.dumps({"error": json.loads(refusal)}).encode())
-            error = type(error)(f"query {index}: {error}")
-            if isinstance(error, TemporaryError):
-                return error
-            if not self._skips_errors:
-                raise error
-            self._batch.errors[index] = error
-            return None
-        result = Result(answer)
+    def _keep(self, index: int, result: Result) -> None:
         if self._batch.results and result.snapshot != self._batch.snapshot:
-            raise Error("the table's schema changed during the batch: run it again")
+            raise Error("it was read with another snapshot or schema than the queries before it")
         self._batch.snapshot, self._batch.results[index] = result.snapshot, result
-        if result.snapshot:
-            self._shared["snapshot"] = {"exact": str(result.snapshot.snapshot_id)}
-        if result.now:
-            self._shared.setdefault("now", result.now)
-        return None
+
+    def _fail(self, index: int, error: Error) -> None:
+        if not self._skips_errors:
+            raise _of_query(index, error) from None
+        self._batch.errors[index] = _of_query(index, error)
+
+
+def _result_in(answer: pa.Table, url: str) -> Result:
+    if refusal := answer.schema.metadata.get(b"error"):
+        raise error_in(url, 500, json.dumps({"error": json.loads(refusal)}).encode())
+    return Result(answer)
+
+
+def _of_query(index: int, error: Error) -> Error:
+    return type(error)(f"query {index}: {error}")

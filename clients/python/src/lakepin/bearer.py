@@ -9,7 +9,7 @@ class Token:
 
     def __init__(self, source: str | Callable[[], str] | None) -> None:
         self._fetch = source if callable(source) else None
-        self._value = None if callable(source) else source
+        self._value = None if callable(source) else source and source.strip()
         self._lock = threading.Lock()
 
     def current(self) -> str | None:

@@ -10,16 +10,27 @@ import pyarrow as pa
 from . import export, snapshots
 from .batch import Batch, Sender
 from .bearer import Token
-from .errors import BadRequest, Error, IndexBehind, NotFound, SnapshotAbandoned, Truncated
+from .errors import (
+    BadRequest,
+    Error,
+    IndexBehind,
+    NotFound,
+    SnapshotAbandoned,
+    SnapshotExpired,
+    Truncated,
+)
 from .examples import Queries, queries_in
 from .export import Export, FilePath
 from .nodes import Attempt, Node, Nodes
-from .query import SNAPSHOT_NAMES, Query, request_for
+from .query import SNAPSHOT_NAMES, Query, request_for, within
 from .result import Result
+from .snapshots import Snapshot
 
 DEFAULT_URL = "http://127.0.0.1:7470"
 MAX_PAGE_ROWS = 10_000
 EXPORT_DEADLINE_MS = 20_000
+# Asks only which snapshot answers.
+PROBE: dict[str, Any] = {"limit": 0, "select": []}
 
 
 class Client:
@@ -120,7 +131,7 @@ class Table:
         query, snapshot = recorded.query, recorded.snapshot
         if snapshot:
             query = {"reading": {"schema_id": snapshot.schema_id}, **query}
-        digest = export.Digest.of_file(source)
+        digest = export.Digest.of_file(source, has_scores=query.get("rank") == "fusion")
 
         def write(query: Query) -> Export:
             pages = self._export_pages(query, page_rows)
@@ -152,24 +163,26 @@ class Table:
         `queries` may be a matrix with a vector a row, a table of keys with an example a row, or the
         path of a `.npy` or `.csv` file that holds one.
 
-        Otherwise each is a dictionary of `search`'s arguments, which go before the `shared` ones.
-        Only those may name the snapshot.
+        Otherwise each is a dictionary of `search`'s arguments, which go before the `shared` ones,
+        except that both filters hold. Only the shared ones may name the snapshot.
         A query that fails raises its error, unless `skip_errors` is set. By
         default a terminal or a notebook shows the `progress`. With `all_pages`, each result holds
         all its query's hits, and `limit` is the size of the first page.
         """
-        common = request_for(shared)
-        choice = common.get("snapshot")
+        choice, newest = request_for(shared).get("snapshot"), None
         if not choice or "at_least" in choice:
-            newest = self.search(limit=0, select=[], at_least=shared.get("at_least")).snapshot
-            choice = newest and {"at_least": str(newest.snapshot_id)}
+            newest = self.search(limit=0, select=[], at_least=shared.get("at_least"))
+            choice = _at_least(newest.snapshot).get("snapshot")
         unnamed: Any = {name: part for name, part in shared.items() if name not in SNAPSHOT_NAMES}
-        whole: list[Query] = [unnamed | query for query in queries_in(queries)]
-        requests = [request_for(query) for query in whole]
-        sender = Sender(f"{self._path}/batch", requests, {"snapshot": choice}, skip_errors)
-        batch = sender.run(self._nodes, progress)
-        for index in batch.unfinished if all_pages else []:
-            batch.results[index] = self._completed(whole[index], batch.results[index])
+        whole = [within(unnamed, query) for query in queries_in(queries)]
+
+        def complete(index: int, first: Result) -> Result:
+            return self._completed(whole[index], first) if all_pages else first
+
+        sender = Sender(f"{self._path}/batch", choice, skip_errors, complete)
+        batch = sender.run(whole, self._nodes, progress)
+        if newest is not None:
+            self._seen.add(batch.snapshot, newest.index_id, after=newest.snapshot)
         return batch
 
     def _completed(self, query: Query, first: Result) -> Result:
@@ -214,35 +227,44 @@ class Table:
             return self._not_going_back(attempt, request)
         # A request holds one lower bound. The caller's is most often the later one.
         seen, result = self._seen.newest(), self._post(attempt, request)
-        if seen and result.snapshot and result.snapshot.is_older_than(seen):
-            self._not_going_back(attempt, {"limit": 0, "select": []})
-            result = self._post(attempt, request)
-            seen = self._seen.newest()
-            if seen and result.snapshot and result.snapshot.is_older_than(seen):
-                raise IndexBehind(f"{attempt.node.url} is behind snapshot {seen.snapshot_id}")
-        self._seen.add(result.snapshot)
+        if _may_be_older(result, seen):
+            seen = self._not_going_back(attempt, PROBE).snapshot
+            if _may_be_older(result, seen):
+                # Look for a snapshot that is known to meet both bounds.
+                later = self._post(attempt, PROBE | {"snapshot": choice})
+                if _may_be_older(later, seen):
+                    raise IndexBehind(f"{attempt.node.url} may be behind an earlier answer")
+                result = self._post(attempt, request | _at_least(later.snapshot))
+        self._seen.add(result.snapshot, result.index_id, after=seen)
         return result
 
     def _not_going_back(self, attempt: Attempt, request: dict[str, Any]) -> Result:
+        """The caller asked for no bound, so one that can never be met is dropped."""
         while True:
             seen = self._seen.newest()
-            bound = {"snapshot": {"at_least": str(seen.snapshot_id)}} if seen else {}
             try:
-                result = self._post(attempt, request | bound)
-            except SnapshotAbandoned:
+                result = self._post(attempt, request | _at_least(seen))
+            except (SnapshotAbandoned, SnapshotExpired):
                 if not seen:
                     raise
                 self._seen.discard(seen)
             except IndexBehind:
-                # A table that was dropped and made again never comes to the snapshots of the old.
-                served = seen and snapshots.parse(attempt.get(self._path)["snapshot"])
-                if not (seen and served and served.committed_at > seen.committed_at):
+                if not (seen and self._has_left(seen, attempt.get(self._path))):
                     raise
                 self._seen.clear()
-                self._seen.add(served)
             else:
-                self._seen.add(result.snapshot)
+                self._seen.add(result.snapshot, result.index_id, after=seen)
                 return result
+
+    def _has_left(self, seen: Snapshot, status: dict[str, Any]) -> bool:
+        """Whether a node that has not come to `seen` never will.
+
+        Another table has taken the name, or the catalog was restored and the table has gone on.
+        """
+        served = snapshots.parse(status["snapshot"])
+        has_gone_on = served is not None and served.committed_at > seen.committed_at
+        is_another = status.get("index_id") != self._seen.index_id
+        return status["lag_ms"] == 0 and (is_another or has_gone_on)
 
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         answer = attempt.post(f"{self._path}/search", request)
@@ -250,3 +272,11 @@ class Table:
             return Result(pa.ipc.open_stream(answer).read_all())
         except (pa.ArrowException, OSError) as cause:
             raise Error(f"{attempt.node.url} did not answer with Arrow: {cause}") from cause
+
+
+def _at_least(snapshot: Snapshot | None) -> dict[str, Any]:
+    return {"snapshot": {"at_least": str(snapshot.snapshot_id)}} if snapshot else {}
+
+
+def _may_be_older(result: Result, seen: Snapshot | None) -> bool:
+    return bool(seen and result.snapshot and not result.snapshot.surely_follows(seen))

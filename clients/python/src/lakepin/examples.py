@@ -1,5 +1,8 @@
 """Examples and queries from the forms in which people hold them."""
 
+import codecs
+import csv
+import io
 import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -61,20 +64,41 @@ def _read(path: Path) -> Any:
 
 def _read_csv(path: Path) -> pa.Table:
     """Cells stay text, which takes the type of the column that it is compared with."""
-    import csv
-
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        first = next((line for line in file if line.strip()), "")
-        file.seek(0)
-        delimiter = next((mark for mark in first if mark in DELIMITERS), ",")
-        rows = [[cell.strip() for cell in row] for row in csv.reader(file, delimiter=delimiter)]
-    header, *body = [row for row in rows if any(row)] or [[]]
+    try:
+        lines = [row for row in _cells_in(path.read_bytes()) if not _is_blank(row)]
+    except (UnicodeDecodeError, csv.Error) as cause:
+        raise BadRequest(f"{path} is not UTF-8 text whose quotes are closed: {cause}") from cause
+    rows = [[cell.strip() for cell in row] for row in lines]
+    # A row of empty cells between others is a missing key, and keeps its place.
+    filled = [place for place, row in enumerate(rows) if any(row)]
+    header, *body = rows[filled[0] : filled[-1] + 1] if filled else [[]]
     if any(name.lstrip("-").isdigit() for name in header):
         raise BadRequest(f"the first row of {path} must name its columns")
     if wide := next((row for row in body if any(row[len(header) :])), None):
         raise BadRequest(f"a row of {path} has more cells than the first: {wide}")
     named = [zip(header, row + [""] * len(header), strict=False) for row in body]
     return pa.Table.from_pylist([{name: it or None for name, it in row if name} for row in named])
+
+
+def _cells_in(content: bytes) -> list[list[str]]:
+    is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    lines = io.StringIO(
+        content.decode("utf-16" if is_wide else "utf-8-sig"), newline=""
+    ).readlines()
+    first = next((line for line in lines if line.strip()), "")
+    delimiter = next((mark for mark in first if mark in DELIMITERS), ",")
+    rows = list(csv.reader(lines, delimiter=delimiter))
+    # A cell spans lines. One whose quote is left open would take all further rows.
+    return (
+        list(csv.reader(lines, delimiter=delimiter, strict=True))
+        if len(rows) < len(lines)
+        else rows
+    )
+
+
+def _is_blank(row: list[str]) -> bool:
+    """Whether its line has no cells. pandas writes a single empty one as `""`."""
+    return not row or (len(row) == 1 and row[0].isspace())
 
 
 def _equality(column: str, value: Any) -> str:

@@ -52,24 +52,27 @@ class Export:
 class Digest:
     """Stands for a set of a snapshot's rows."""
 
+    has_scores: bool
+    """A fused score can change while the rows stay. Any other follows from its row."""
     rows: int = 0
     total: int = 0
 
     @classmethod
-    def of_file(cls, path: FilePath) -> "Digest":
+    def of_file(cls, path: FilePath, has_scores: bool) -> "Digest":
         import pyarrow.parquet
 
-        digest = cls()
+        digest = cls(has_scores)
         with pyarrow.parquet.ParquetFile(path) as file:
-            for hits in file.iter_batches(columns=file.schema_arrow.names[-2:]):
+            for hits in file.iter_batches(columns=file.schema_arrow.names[-3:]):
                 digest.add(hits)
         return digest
 
     def add(self, hits: pa.Table | pa.RecordBatch) -> None:
-        """The last two columns of `hits` are their files and positions."""
+        """The last three columns of `hits` are their scores, files and positions."""
         self.rows += len(hits)
-        addresses = zip(*(column.to_pylist() for column in hits.columns[-2:]), strict=True)
-        self.total += sum(map(hash, addresses))
+        columns = [column.to_pylist() for column in hits.columns[-3 if self.has_scores else -2 :]]
+        # The hash of a text is well mixed. That of a number is the number, so sums would collide.
+        self.total += sum(hash(repr(hit)) for hit in zip(*columns, strict=True))
 
 
 def write(
@@ -87,7 +90,7 @@ def write(
     schema = schema.with_metadata(metadata)
     destination = Path(path).resolve()
     unfinished, rows = Path(f"{destination}.{uuid4().hex}.tmp"), 0
-    written = Digest()
+    written = Digest(expected is not None and expected.has_scores)
     try:
         with (
             pyarrow.parquet.ParquetWriter(unfinished, schema, compression="zstd") as writer,

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import os
 import random
+import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -12,7 +14,7 @@ import pyarrow as pa
 import urllib3
 
 from .bearer import Token
-from .errors import TemporaryError, Unreachable, error_in
+from .errors import Error, TemporaryError, Unreachable, error_in
 from .query import encode
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
@@ -33,12 +35,15 @@ class Node:
     """One query node, or a load balancer before several."""
 
     def __init__(self, url: str, token: Token, ca_file: str | None) -> None:
-        self.url = (url if "://" in url else f"http://{url}").rstrip("/")
+        scheme = "https" if ca_file else "http"
+        self.url = (url if "://" in url else f"{scheme}://{url}").rstrip("/")
         self.avoid_until = 0.0
         address = urllib3.util.parse_url(self.url)
         self._prefix = address.path or ""
         self._token = token
         tls = {"ca_certs": ca_file} if address.scheme == "https" else {}
+        if tls and ca_file and not os.path.isfile(ca_file):
+            raise Error(f"`ca_file` names no file: {ca_file}")
         self.pool = urllib3.connection_from_url(
             self.url, maxsize=KEPT_CONNECTIONS, retries=False, **tls
         )
@@ -46,19 +51,25 @@ class Node:
     def call(self, path: str, body: bytes | None, wait_s: float) -> bytes:
         """Posts `body`, or gets `path` if there is none."""
         try:
-            return self._open(path, body, wait_s, preload_content=True).data
+            if answer := self._open(path, body, wait_s, preload_content=True).data:
+                return answer
+            raise urllib3.exceptions.ProtocolError("the reply ended within its headers")
         except urllib3.exceptions.HTTPError as cause:
             self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
             raise Unreachable(f"{self.url}: {cause}") from cause
 
     def stream(self, path: str, body: bytes) -> Iterator[pa.Table]:
-        """Posts a batch, and gives each query's Arrow stream as it comes."""
+        """Posts a batch, and gives each query's Arrow stream as it comes.
+
+        Its metadata also holds the batch's `resume`.
+        """
         try:
             with self._open(path, body, LONGEST_DEADLINE_S, preload_content=False) as reply:
+                resume = {"resume": json.dumps(reply.headers.get("Lakepin-Resume"))}
                 while (
                     b"done" not in (answer := pa.ipc.open_stream(reply).read_all()).schema.metadata
                 ):
-                    yield answer
+                    yield answer.replace_schema_metadata(answer.schema.metadata | resume)
         except (urllib3.exceptions.HTTPError, pa.ArrowException, OSError) as cause:
             self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
             raise Unreachable(f"{self.url}: {cause}") from cause
@@ -78,7 +89,16 @@ class Node:
                 preload_content=preload_content,
             )
 
-        reply = send(token := self._token.current())
+        try:
+            reply = send(token := self._token.current())
+        except urllib3.exceptions.SSLError as error:
+            if isinstance(error.args[0], ssl.SSLCertVerificationError):
+                raise Error(f"{self.url} has a certificate that is not trusted: {error}") from error
+            if body is not None:
+                # A node that refuses the token closes before the body is sent, and TLS then hides
+                # its reply. A request for the table's status gets that reply, and renews the token.
+                self._open(path.rpartition("/")[0], None, 0, preload_content=True)
+            raise
         if reply.status == 401 and (renewed := self._token.renewed(token)) != token:
             reply.drain_conn()
             reply = send(renewed)
@@ -115,13 +135,18 @@ class Nodes:
         self._nodes, self._timeout_s = list(nodes), timeout_s
         self._turns = itertools.count(random.randrange(len(nodes)))
 
-    def retrying(self, call: Callable[[Attempt], T], first: Node | None = None) -> T:
-        """Tries each node from `first` on, pauses, and goes round again until the time is up."""
+    def retrying(
+        self, call: Callable[[Attempt], T], first: Node | None = None, *, tries_all: bool = False
+    ) -> T:
+        """Tries each node from `first` on, pauses, and goes round again until the time is up.
+
+        With `tries_all`, the first round is finished even if one silent node takes all the time.
+        """
         ends_at, pause_s = time.monotonic() + self._timeout_s, FIRST_PAUSE_S
         failure: TemporaryError | None = None
         while True:
             for node in self._in_turn(first):
-                if failure and time.monotonic() >= ends_at:
+                if failure and not tries_all and time.monotonic() >= ends_at:
                     raise failure
                 try:
                     return call(Attempt(node, ends_at))
@@ -131,7 +156,7 @@ class Nodes:
                 except TemporaryError as error:
                     failure = error
             time.sleep(max(0, min(random.uniform(0.5, 1) * pause_s, ends_at - time.monotonic())))
-            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            pause_s, tries_all = min(2 * pause_s, LONGEST_PAUSE_S), False
 
     def close(self) -> None:
         for node in self._nodes:

@@ -117,6 +117,15 @@ def request_for(query: Query) -> dict[str, Any]:
     return request
 
 
+def within(shared: Query, own: Query) -> Query:
+    """A batch's query. Its `own` arguments go before the `shared` ones, but both filters hold."""
+    query: Any = {**shared, **{name: value for name, value in own.items() if value is not None}}
+    if shared.get("filter") and own.get("filter"):
+        # A line break ends any comment.
+        query["filter"] = f"({shared['filter']}\n) AND ({own['filter']}\n)"
+    return cast(Query, query)
+
+
 def query_for(request: dict[str, Any]) -> Query:
     """The arguments that make `request`."""
     nested = {field for field, _ in _PARTS.values()}

@@ -18,6 +18,10 @@ class Snapshot:
     schema_id: int
     committed_at: datetime
 
+    def surely_follows(self, other: "Snapshot") -> bool:
+        """Whether it is `other` or a later one, if both are on `main`. Clocks prove nothing."""
+        return self.snapshot_id == other.snapshot_id or self.sequence_number > other.sequence_number
+
     def is_older_than(self, other: "Snapshot") -> bool:
         # In format version 1, every sequence number is 0.
         mine, theirs = ((s.sequence_number, s.committed_at) for s in (self, other))
@@ -64,18 +68,22 @@ class Seen:
     def __init__(self) -> None:
         self._oldest_first: deque[Snapshot] = deque(maxlen=REMEMBERED_SNAPSHOTS)
         self._lock = Lock()
+        self.index_id: str | None = None
+        """That of the newest."""
 
     def newest(self) -> Snapshot | None:
         with self._lock:
             return self._oldest_first[-1] if self._oldest_first else None
 
-    def add(self, snapshot: Snapshot | None) -> None:
+    def add(self, snapshot: Snapshot | None, index_id: str | None, after: Snapshot | None) -> None:
+        """Remembers an answer, which is known to be no older than the snapshot `after`."""
         with self._lock:
             known = self._oldest_first
             if snapshot is None or (known and known[-1].snapshot_id == snapshot.snapshot_id):
                 return
-            if not known or not snapshot.is_older_than(known[-1]):
+            if not known or known[-1] == after or not snapshot.is_older_than(known[-1]):
                 known.append(snapshot)
+                self.index_id = index_id
 
     def discard(self, snapshot: Snapshot) -> None:
         with self._lock:

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 pub use access::{Access, OidcSettings};
 pub use error::ErrorBody;
 pub use server::Server;
-pub use tables::ARROW_STREAM;
+pub use tables::{ARROW_STREAM, RESUME_HEADER};
 
 /// What the routes of a query node need.
 pub struct App {

@@ -24,6 +24,8 @@ use super::{App, ErrorBody, request};
 
 pub const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const JSON_LINES: &str = "application/x-ndjson";
+/// Holds what a batch has fixed.
+pub const RESUME_HEADER: &str = "lakepin-resume";
 const QUERY_ID_HEADER: &str = "x-request-id";
 const MAX_QUERY_ID_BYTES: usize = 128;
 
@@ -108,6 +110,7 @@ pub(super) async fn search(
     responses(
         (status = 200, description = "A line for each query in any order, and then a last one. \
             If `Accept` asks for Arrow, each line is an Arrow stream instead",
+            headers(("Lakepin-Resume" = String, description = "The `resume` of a request that goes on with this batch")),
             content((BatchLine = "application/x-ndjson"), ("application/vnd.apache.arrow.stream"))),
         (status = "default", description = "An error. 429, 503 and 504 are worth a retry", body = ErrorBody),
     ),
@@ -129,7 +132,7 @@ pub(super) async fn batch(
         let arrival = Arrival { record: record.clone(), at };
         Ok::<_, QueryError>((app.node.batch(&table, request, arrival, encoding).await?, memory))
     };
-    let (lines, memory) = begin.await.inspect_err(|error| record.fail(error))?;
+    let ((lines, resume), memory) = begin.await.inspect_err(|error| record.fail(error))?;
     let (content_type, ending) = match encoding {
         Encoding::Json => (JSON_LINES, Some(Bytes::from_static(b"\n"))),
         Encoding::Arrow => (ARROW_STREAM, None),
@@ -142,7 +145,11 @@ pub(super) async fn batch(
         entry.finish();
         stream::empty()
     };
-    let headers = [(header::CONTENT_TYPE.as_str(), content_type), (QUERY_ID_HEADER, &id)];
+    let headers = [
+        (header::CONTENT_TYPE.as_str(), content_type),
+        (QUERY_ID_HEADER, &id),
+        (RESUME_HEADER, &resume),
+    ];
     Ok((headers, Body::from_stream(chunks.chain(end.flatten_stream()))).into_response())
 }
 

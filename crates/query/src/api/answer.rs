@@ -35,6 +35,9 @@ pub struct AnswerBody {
     pub index: Option<usize>,
     /// The snapshot that everything in this answer reflects. Null for a table that has none.
     pub snapshot: Option<SnapshotName>,
+    /// Differs after every `index create`, so it tells when another table has taken the name.
+    #[serde(default)]
+    pub index_id: String,
     /// Best first.
     pub hits: Vec<Hit>,
     /// What `allow_partial` left out.

@@ -31,6 +31,10 @@ pub struct BatchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub now: Option<DateTime<Utc>>,
+    /// The header `Lakepin-Resume` of an earlier response. The queries then run as part of that
+    /// batch, whatever `snapshot` and `now` say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resume: Option<String>,
 }
 
 /// A line of the response to a batch. Queries are answered in any order.

@@ -16,6 +16,9 @@ pub struct Reading {
     /// The text columns that were searched.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub text: Vec<SearchedColumn>,
+    /// Under fusion, how many ranks of each ranking were summed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window: Option<usize>,
 }
 
 /// A column that was searched.

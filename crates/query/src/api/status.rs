@@ -24,6 +24,8 @@ pub struct TableStatus {
     pub key: Vec<String>,
     /// What the served version indexes.
     pub index: IndexStatus,
+    /// As in the served version's answers.
+    pub index_id: Option<String>,
     /// The served snapshot.
     pub snapshot: Option<SnapshotName>,
     /// The table's newest snapshots, newest first.

@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use super::cursor::Progress;
 use super::plan::{Plan, Ranking, bad};
 use super::query::{Query, is_short};
+use super::resume::Resume;
 use super::shared::{Examples, Shared};
 use super::within::with_remedy;
 use super::{Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, names_one_snapshot};
@@ -67,29 +68,39 @@ struct Batch {
 
 impl Node {
     /// Pins a snapshot of the table named `namespace.table`, and gives each [`BatchLine`] as it comes.
+    /// The text beside them is the `resume` of a request that goes on with this batch.
     pub async fn batch(
         self: &Arc<Self>,
         table: &str,
-        BatchRequest { queries, snapshot, now }: BatchRequest,
+        BatchRequest { queries, snapshot, now, resume }: BatchRequest,
         Arrival { record, at }: Arrival,
         encoding: Encoding,
-    ) -> std::result::Result<impl Stream<Item = Bytes> + use<>, QueryError> {
+    ) -> std::result::Result<(impl Stream<Item = Bytes> + use<>, String), QueryError> {
         let done = queries.len();
         record.describe(Asks::Batch(done));
         let deadline = at + Duration::from_millis(DEFAULT_DEADLINE_MS);
-        let as_written = names_one_snapshot(&snapshot);
+        let resume = resume.as_deref().map(Resume::decode).transpose()?;
+        let is_named = resume.is_some() || names_one_snapshot(&snapshot);
         let late = |_| ErrorCode::DeadlineExceeded.because("the table was not found in time");
         let table = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
-        let version = self.pin(&table, snapshot.as_ref(), deadline).await;
-        let version = version.and_then(|version| version.check_confines().map(|()| version));
-        let version = version.map_err(|failure| failure.for_client(as_written))?;
-        let (node, now) = (self.clone(), now.unwrap_or_else(Utc::now));
+        let pinned = async {
+            let (version, as_written) = match &resume {
+                Some(resume) => resume.pin(self, &table, deadline).await?,
+                None => (self.pin(&table, snapshot.as_ref(), deadline).await?, is_named),
+            };
+            version.check_confines().map(|()| (version, as_written))
+        };
+        let (version, as_written) = pinned.await.map_err(|failure| failure.for_client(is_named))?;
+        let resume = resume.unwrap_or_else(|| {
+            Resume::new(&version, snapshot, as_written, now.unwrap_or_else(Utc::now))
+        });
+        let (node, now) = (self.clone(), resume.now);
         let turns = RwLock::default();
         let batch = Arc::new(Batch { node, version, as_written, now, record, encoding, turns });
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)
             .flat_map(move |queries| batch.clone().answer_all(queries).flatten_stream());
-        Ok(lines.chain(stream::iter([encoding.line(&BatchLine::Done { done })])))
+        Ok((lines.chain(stream::iter([encoding.line(&BatchLine::Done { done })])), resume.encode()))
     }
 }
 

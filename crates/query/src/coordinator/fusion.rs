@@ -28,10 +28,16 @@ struct Entry {
 }
 
 impl Query<'_> {
+    /// The first page's size fixes it, for later pages and for repeats.
+    pub fn fusion_window(&self) -> usize {
+        let earlier = self.progress.window.or_else(|| self.request.reading.as_ref()?.window);
+        earlier.unwrap_or(self.plan.limit).clamp(LEAST_WINDOW, limits::HITS)
+    }
+
     pub async fn fused_page(&self, aim: &Aim) -> Result<Page> {
         let returned = self.progress.hits.min(limits::HITS);
         let limit = self.plan.limit.min(limits::HITS - returned);
-        let window = self.progress.window.unwrap_or(limit).clamp(LEAST_WINDOW, limits::HITS);
+        let window = self.fusion_window();
         let depth = window.max(returned + limit + 1);
         let distinct_by = self.plan.distinct_by;
 

@@ -20,6 +20,7 @@ mod plan;
 mod query;
 mod reading;
 mod recall;
+mod resume;
 mod rounds;
 mod rows;
 mod scatter;

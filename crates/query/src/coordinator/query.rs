@@ -134,6 +134,7 @@ impl<'a> Query<'a> {
             _ => tokio::try_join!(self.page(aim.as_ref()), self.count_and_facets(aim.as_ref()))?,
         };
         memory.extend(counted.memory);
+        let window = matches!(self.plan.ranking, Ranking::Fusion(_)).then(|| self.fusion_window());
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
             let (root, snapshot) = (version.name.root, lakepin_blocks::to_bytes(&request.snapshot));
@@ -145,13 +146,14 @@ impl<'a> Query<'a> {
         let body = AnswerBody {
             index: None,
             snapshot: version.snapshot_name(as_written),
+            index_id: version.index_id(),
             hits,
             skipped: skipped.unique_by(|it| (it.segment.clone(), it.file.clone())).collect(),
             count: counted.rows,
             groups: counted.groups,
             facets: counted.facets,
             now: self.plan.now,
-            reading: Some(self.reading),
+            reading: Some(Reading { window, ..self.reading }),
             truncated: matches!(rest, Rest::Truncated),
             next_cursor: if let Rest::Next(progress) = rest {
                 Some(cursor(progress))

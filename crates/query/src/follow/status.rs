@@ -58,6 +58,7 @@ impl Table {
             index: root
                 .map(|it| IndexStatus::new(&it.columns, &it.schema, root))
                 .unwrap_or_default(),
+            index_id: version.map(|version| version.index_id()),
             snapshot: version.and_then(|version| version.snapshot_name(false)),
             snapshots: facts.snapshots.clone(),
             tags: facts.tags.clone(),

@@ -102,6 +102,11 @@ impl Version {
         Err(ErrorCode::Forbidden.because(cause).into())
     }
 
+    /// The name of the index's folder, which stays from `index create` to `index drop`.
+    pub fn index_id(&self) -> String {
+        self.objects.store().location().rsplit('/').next().unwrap_or_default().to_owned()
+    }
+
     /// The snapshot's own schema, or the table's current one.
     pub fn schema(&self, as_written: bool) -> &Schema {
         if as_written { &self.root.snapshot_schema } else { &self.root.schema }

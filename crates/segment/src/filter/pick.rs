@@ -23,7 +23,8 @@ impl Pick {
         indexed: &[i32],
         now: &Now,
     ) -> Result<Self, FilterError> {
-        match Predicate::parse_at(sql, schema, indexed, now) {
+        let condition = sql::condition(sql, schema, indexed, now, sql::Purpose::Picking);
+        match condition.and_then(Predicate::within_limit) {
             Ok(filter) => Ok(Self::Filter(filter)),
             Err(refusal) => sql::address(sql, schema).map(Self::Row).ok_or(refusal),
         }

@@ -32,7 +32,11 @@ impl Predicate {
         indexed: &[i32],
         now: &Now,
     ) -> Result<Self, FilterError> {
-        let predicate = Self(sql::condition(sql, schema, indexed, now)?);
+        Self::within_limit(sql::condition(sql, schema, indexed, now, sql::Purpose::Matching)?)
+    }
+
+    pub(super) fn within_limit(condition: Condition) -> Result<Self, FilterError> {
+        let predicate = Self(condition);
         let tests = predicate.0.tests();
         if tests > MAX_TESTS {
             return Err(FilterError(format!(

@@ -8,8 +8,7 @@ use arrow::ipc::reader::StreamReader;
 use bytes::{Buf, Bytes};
 use indicatif::ProgressBar;
 use lakepin_query::api::{
-    AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotChoice,
-    SnapshotName,
+    AnswerBody, BatchRequest, ErrorCode, Priority, QueryError, SearchRequest, SnapshotName,
 };
 use lakepin_query::limits::BATCH_QUERIES;
 use serde::Deserialize;
@@ -21,7 +20,7 @@ use super::output::{Output, from_metadata};
 use super::summary::{self, MORE_REMAIN};
 use super::{Client, EXPORT_DEADLINE_MS, EXPORT_PAGE_HITS};
 use crate::exit;
-use crate::http::ARROW_STREAM;
+use crate::http::{ARROW_STREAM, RESUME_HEADER};
 
 /// What one request holds, which is within a node's limit.
 const REQUEST_BYTES: usize = 32 << 20;
@@ -53,7 +52,7 @@ pub async fn run(
         }
     };
     progress.set_length(pending.len() as u64);
-    let request = BatchRequest { queries: Vec::new(), snapshot, now: None };
+    let request = BatchRequest { queries: Vec::new(), snapshot, now: None, resume: None };
     let mut batch =
         Batch { queries, pending, request, all, output, progress, outcome: Outcome::default() };
 
@@ -64,8 +63,12 @@ pub async fn run(
         if batch.pending.len() < unsettled {
             failures = 0;
         }
-        if let Err(error) = sent {
-            client.prepare_retry(error, &mut failures).await?;
+        let Err(error) = sent else { continue };
+        match client.prepare_retry(error, &mut failures).await {
+            Err(error) if exit::is_worth_a_retry(&error) && batch.progress.position() > 0 => {
+                batch.give_up(&error);
+            }
+            retried => retried?,
         }
     }
     batch.finish()
@@ -115,6 +118,8 @@ impl Batch {
         (lines, self.request.queries) = sent.map(|(line, query)| (*line, query.clone())).unzip();
         let media_type = self.output.media_type();
         let response = client.post("batch", &self.request, media_type).await?;
+        let resume = response.headers().get(RESUME_HEADER).and_then(|it| it.to_str().ok());
+        let mut resume = resume.map(str::to_owned);
         let mut parts = BufReader::new(Body { response, chunk: Bytes::new() });
         let mut outcome = Ok(());
         loop {
@@ -126,13 +131,26 @@ impl Batch {
             let line = *lines.get(index).context("the answer is not lakepin's")?;
             match error.map(|error| anyhow!(error)) {
                 Some(error) if exit::is_worth_a_retry(&error) => {
+                    self.outcome.faults.insert(line, error.to_string());
                     outcome = Err(error.context(format!("line {}", line + 1)));
                     continue;
                 }
                 Some(error) => _ = self.outcome.faults.insert(line, error.to_string()),
-                None => self.write(line, body, client).await?,
+                None => {
+                    self.outcome.faults.remove(&line);
+                    self.request.resume = resume.take().or(self.request.resume.take());
+                    self.write(line, body, client).await?;
+                }
             }
             self.pending.remove(&line);
+            self.progress.inc(1);
+        }
+    }
+
+    /// Lists the pending queries as failed, each with its own last error if it had one.
+    fn give_up(&mut self, error: &anyhow::Error) {
+        for line in std::mem::take(&mut self.pending).into_keys() {
+            self.outcome.faults.entry(line).or_insert_with(|| format!("{error:#}"));
             self.progress.inc(1);
         }
     }
@@ -159,12 +177,9 @@ impl Batch {
             self.outcome.unfinished.insert(line);
         }
         self.outcome.notes.insert(line, summary::describe_in_batch(hits, &answer)?);
-        let AnswerBody { snapshot, now, skipped, .. } = answer;
+        let AnswerBody { snapshot, skipped, .. } = answer;
         let is_same = self.outcome.snapshot.is_none() || self.outcome.snapshot == snapshot;
-        ensure!(is_same, "the table's schema changed during the batch: run it again");
-        self.request.snapshot =
-            snapshot.as_ref().map(|snapshot| SnapshotChoice::Exact(snapshot.id));
-        self.request.now = self.request.now.or(now);
+        ensure!(is_same, "the batch's queries were read with different snapshots or schemas");
         self.outcome.snapshot = snapshot;
         self.outcome.hits += hits;
         let partial = skipped.first().map(|skipped| format!("it is partial: {}", skipped.reason));

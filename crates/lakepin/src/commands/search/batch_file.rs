@@ -15,6 +15,7 @@ use crate::exit;
 type Queries = BTreeMap<usize, SearchRequest>;
 
 const DELIMITERS: [u8; 3] = *b",;\t";
+const LONGEST_TITLE_LINES: usize = 5;
 
 /// The queries in `file`, each with the `flags` applied. With `keys`, it is a CSV file whatever its name.
 pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Result<Queries> {
@@ -33,7 +34,16 @@ pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Re
         if is_csv { from_csv(&text, keys) } else { from_lines(&text) }
     };
     let queries = read().context(exit::usage(format!("cannot read {}", file.display())))?;
-    queries.into_iter().map(|(place, query)| Ok((place, flags.applied_to(query)?))).collect()
+    queries.into_iter().map(|(place, query)| Ok((place, with_flags(query, flags)?))).collect()
+}
+
+/// A query's own filter holds beside the shared one. A line break ends any comment in either.
+fn with_flags(mut query: SearchRequest, flags: &Query) -> anyhow::Result<SearchRequest> {
+    let own = query.filter.take();
+    let mut query = flags.applied_to(query)?;
+    let filters = query.filter.take().into_iter().chain(own);
+    query.filter = filters.reduce(|shared, own| format!("({shared}\n) AND ({own}\n)"));
+    Ok(query)
 }
 
 fn starts_with_query(text: &str) -> bool {
@@ -109,11 +119,7 @@ fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
 /// `keys` is left out.
 fn rows_of(text: &str, keys: &[String]) -> anyhow::Result<Vec<(usize, csv::StringRecord)>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let names_keys = |line: &str| {
-        let cells = line.split(DELIMITERS.map(char::from)).map(|it| it.trim().trim_matches('"'));
-        keys.iter().all(|key| cells.clone().any(|cell| cell.eq_ignore_ascii_case(key)))
-    };
-    let title_lines = text.lines().position(names_keys).unwrap_or(0);
+    let title_lines = title_lines(&text, keys)?;
     let text = text.lines().skip(title_lines).join("\n");
     let first = text.trim_start().lines().next().unwrap_or_default();
     let delimiter = first.bytes().find(|byte| DELIMITERS.contains(byte)).unwrap_or(b',');
@@ -125,11 +131,48 @@ fn rows_of(text: &str, keys: &[String]) -> anyhow::Result<Vec<(usize, csv::Strin
         let start = row.position().context("a row has no place")?;
         // A row's position lies before the blank lines that were passed over.
         let blank = text[start.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
+        let line = title_lines + start.line() as usize - 1 + blank;
+        let is_closed = |cell: &str| {
+            let after = text[start.byte() as usize..].split_once(&cell.replace('"', "\"\""));
+            after.is_some_and(|(_, after)| after.trim_start().starts_with('"'))
+        };
+        // The reader would take all further rows for the rest of such a cell.
+        ensure!(
+            row.iter().filter(|cell| cell.contains('\n')).all(is_closed),
+            "line {} opens a quote, and does not close it at the end of a cell",
+            line + 1
+        );
         if row.iter().any(|cell| !cell.is_empty()) {
-            rows.push((title_lines + start.line() as usize - 1 + blank, row));
+            rows.push((line, row));
         }
     }
     Ok(rows)
+}
+
+/// The lines above the one that names the `keys`. They must not be what could as well be rows.
+fn title_lines(text: &str, keys: &[String]) -> anyhow::Result<usize> {
+    fn cells(line: &str) -> impl Iterator<Item = &str> {
+        line.split(DELIMITERS.map(char::from)).map(|it| it.trim().trim_matches('"'))
+    }
+    let places_of_keys = |line| -> Option<Vec<usize>> {
+        keys.iter().map(|key| cells(line).position(|it| it.eq_ignore_ascii_case(key))).collect()
+    };
+    let mut lines = text.lines().enumerate();
+    let Some((header, places)) = lines.find_map(|(at, line)| Some((at, places_of_keys(line)?)))
+    else {
+        return Ok(0);
+    };
+    let is_id = |cell: &str| cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(' ');
+    let is_row =
+        |line: &&str| places.iter().all(|&place| cells(line).nth(place).is_some_and(is_id));
+    let is_filled = |line: &&str| cells(line).any(|cell| !cell.is_empty());
+    let title = text.lines().take(header).filter(is_filled).collect_vec();
+    ensure!(
+        title.len() <= LONGEST_TITLE_LINES && !title.iter().any(is_row),
+        "line {} names the columns, but rows stand above it: move it to the top, or remove it",
+        header + 1
+    );
+    Ok(header)
 }
 
 /// Quoted text takes the type of the column, so `007` is a number only where the column is one.
@@ -166,6 +209,7 @@ mod tests {
             ("id\tnote\n7\ta, b\n", &["id"], 1),
             ("sep=;\nFailures, May\n\nnote;id\na;7\n", &["id"], 4),
             ("7\n", &["id"], 0),
+            ("id,note\n7,\"a \"\"b\"\"\nc \"\n", &["id"], 1),
         ] {
             assert_eq!(filters(text, keys).unwrap(), [(line, r#""id" = '7'"#.into())], "{text}");
         }
@@ -175,6 +219,10 @@ mod tests {
             ("7\n8\n", &[][..], "--batch-key"),
             ("a,b\n7,8\n", &["id"], "only: a, b"),
             ("id\n1,234\n", &[], "line 2 has more cells"),
+            ("7\nid\n8\n", &["id"], "line 2 names the columns"),
+            ("a\nb\nc\nd\ne\nf\nid\n", &["id"], "line 7 names the columns"),
+            ("id\tnote\n7\t\"a\n8\tb\n", &["id"], "line 2 opens a quote"),
+            ("id\tnote\n7\t\"a\n8\t\"b\n9\tc\n", &["id"], "line 2 opens a quote"),
         ] {
             assert!(filters(text, keys).unwrap_err().to_string().contains(cause), "{text}");
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lakepin_lake::TableName;
-use lakepin_query::api::{AnswerBody, SearchRequest};
+use lakepin_query::api::{AnswerBody, ErrorCode, SearchRequest};
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url, header};
 use serde::Serialize;
 
@@ -162,7 +162,13 @@ impl Client {
                 let code = <&str>::from(error.code);
                 Err(anyhow::Error::new(error).context(code))
             }
-            Err(_) => bail!("{} answered {status}", self.urls[0].origin().ascii_serialization()),
+            Err(_) => {
+                let cause =
+                    format!("{} answered {status}", self.urls[0].origin().ascii_serialization());
+                // These come from a load balancer whose nodes are busy or away.
+                ensure!(matches!(status.as_u16(), 429 | 502..=504), cause);
+                Err(ErrorCode::NodeUnavailable.because(cause).into())
+            }
         }
     }
 }

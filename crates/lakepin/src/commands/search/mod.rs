@@ -16,9 +16,12 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use lakepin_lake::TableName;
-use lakepin_query::api::{AnswerBody, Priority, Reading, SearchRequest, SnapshotChoice};
+use lakepin_query::api::{
+    AnswerBody, ErrorCode, Priority, QueryError, Reading, SearchRequest, SnapshotChoice,
+};
 use lakepin_query::limits::DEFAULT_HITS;
 use tokio::task::spawn_blocking;
 
@@ -111,6 +114,9 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     output.record(SearchRequest { limit, ..request.clone() });
     if extent != Extent::Page {
         request.limit.get_or_insert(EXPORT_PAGE_HITS);
+    }
+    // Only a bulk query within a distance is sure to find what its repeat will.
+    if extent != Extent::Page || (output.is_repeatable() && request.has_max_distance()) {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
         request.priority.get_or_insert(Priority::Bulk);
     }
@@ -180,6 +186,31 @@ pub async fn print_table(request: SearchRequest, client: Client) -> anyhow::Resu
     write_answer(request, client, Output::create(None, None)?, Extent::Page, None).await
 }
 
+/// No flag sets the size of a repeat's pages, so they shrink until they fit.
+async fn page(
+    request: &mut SearchRequest,
+    client: &mut Client,
+    media_type: &str,
+    is_repeat: bool,
+) -> anyhow::Result<Bytes> {
+    loop {
+        match client.search(request, media_type).await {
+            Err(error)
+                if is_repeat
+                    && request.limit > Some(1)
+                    && has_code(&error, ErrorCode::TooLarge) =>
+            {
+                request.limit = request.limit.map(|hits| hits.div_ceil(4));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
+    error.downcast_ref::<QueryError>().is_some_and(|it| it.code == code)
+}
+
 async fn write_answer(
     mut request: SearchRequest,
     mut client: Client,
@@ -187,6 +218,7 @@ async fn write_answer(
     extent: Extent,
     recorded: Option<repeat::Recorded>,
 ) -> anyhow::Result<()> {
+    let is_repeat = recorded.is_some();
     let progress = if extent != Extent::Page && !output.is_terminal() {
         super::spinner("{spinner} {human_pos} rows in {elapsed}")
     } else {
@@ -195,12 +227,12 @@ async fn write_answer(
 
     let mut whole = AnswerBody::default();
     let mut hit_count = 0;
-    let mut first = client.search(&request, output.media_type()).await;
+    let mut first = page(&mut request, &mut client, output.media_type(), is_repeat).await;
     // The ref of a repeat may have moved while the first page was on its way.
-    if let Some(recorded) = recorded
-        && repeat::leave_moved_ref(&mut request, recorded.snapshot, &mut client).await?
+    if let Some(snapshot) = recorded.and_then(|it| it.snapshot)
+        && repeat::leave_moved_ref(&mut request, snapshot, &mut client).await?
     {
-        first = client.search(&request, output.media_type()).await;
+        first = page(&mut request, &mut client, output.media_type(), is_repeat).await;
     }
     let mut upcoming = Some(first?);
     while let Some(body) = upcoming.take() {
@@ -218,15 +250,15 @@ async fn write_answer(
         let writing =
             spawn_blocking(move || output.write_page(body, None).map(|page| (page, output)));
         let fetched = match request.cursor {
-            Some(_) => Some(client.search(&request, media_type).await),
+            Some(_) => Some(page(&mut request, &mut client, media_type, is_repeat).await),
             None => None,
         };
-        let ((hits, page), written) = writing.await??;
+        let ((hits, answer), written) = writing.await??;
         (output, upcoming) = (written, fetched.transpose()?);
-        ensure!(!(left > 0 && page.truncated), exit::usage(CUT_OFF));
+        ensure!(!(left > 0 && answer.truncated), exit::usage(CUT_OFF));
         hit_count += hits;
         progress.set_position(hit_count);
-        whole = summary::followed_by(whole, page);
+        whole = summary::followed_by(whole, answer);
     }
     output.finish()?;
     progress.finish_and_clear();

@@ -32,6 +32,8 @@ use crate::http::ARROW_STREAM;
 const FOREIGN_ANSWER: &str = "the answer is not lakepin's";
 const OTHER_COLUMNS: &str =
     "the queries select different columns, which one file of this format cannot hold";
+/// It gets more underscores where a table has a column of that name.
+const QUERY_COLUMN: &str = "_query";
 const MAX_CELL_CHARS: usize = 200;
 /// Bounds the memory that an export takes.
 const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
@@ -99,6 +101,11 @@ impl Output {
         self.draft.is_none() && io::stdout().is_terminal()
     }
 
+    /// Whether it records its query, for a repeat.
+    pub fn is_repeatable(&self) -> bool {
+        self.format == Format::Parquet
+    }
+
     /// What to ask the node for.
     pub fn media_type(&self) -> &'static str {
         let needs_types = matches!(self.format, Format::Csv | Format::Parquet);
@@ -125,7 +132,7 @@ impl Output {
 
     /// Makes it fail unless it gets these `rows`.
     pub fn expect_rows(&mut self, rows: Option<Digest>) {
-        self.repeat = rows.map(|rows| (rows, Digest::default()));
+        self.repeat = rows.map(|rows| (rows, Digest::new(rows.has_scores)));
     }
 
     /// Writes an answer's hits, with the number of their `query` in a batch. Returns how many there
@@ -155,7 +162,7 @@ impl Output {
         let answer = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
         let mut answer = AnswerBody { index: query, ..answer };
         if let Some((_, written)) = &mut self.repeat {
-            answer.hits.iter().for_each(|hit| written.add(&hit.file, hit.position));
+            answer.hits.iter().for_each(|hit| written.add(&hit.file, hit.position, hit.score));
         }
         match self.format {
             Format::Table => {
@@ -203,6 +210,11 @@ impl Output {
         if let Some((expected, written)) = self.repeat {
             expected.check(written)?;
         }
+        if self.format == Format::Parquet && self.parquet.is_none() {
+            // No query of a batch was answered.
+            let schema = Schema::new(vec![Field::new(QUERY_COLUMN, DataType::Int64, true)]);
+            self.write_parquet(&RecordBatch::new_empty(schema.into()), &AnswerBody::default())?;
+        }
         if let Some(writer) = self.parquet {
             self.sink.write_all(&writer.into_inner()?)?;
         }
@@ -217,7 +229,11 @@ fn read_arrow(body: &[u8], query: Option<usize>) -> anyhow::Result<(RecordBatch,
     let (schema, mut columns, rows) = hits.into_parts();
     let mut fields = schema.fields().to_vec();
     if let Some(query) = query {
-        fields.push(Field::new("_query", DataType::Int64, true).into());
+        let mut name = QUERY_COLUMN.to_owned();
+        while schema.field_with_name(&name).is_ok() {
+            name.insert(0, '_');
+        }
+        fields.push(Field::new(name, DataType::Int64, true).into());
         columns.push(Arc::new(Int64Array::from_value(query as i64, rows)));
     }
     let hits = RecordBatch::try_new(Schema::new(fields).into(), columns)?;

@@ -14,7 +14,8 @@ use super::function::Now;
 use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::long_lists::LongLists;
-use super::operand::{Operand, Subject, is_condition};
+use super::number::is_plain_integer;
+use super::operand::{EqualRanges, Operand, Subject, is_condition};
 use super::{MAX_DEPTH, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::{KeyRange, KeyRanges};
@@ -32,9 +33,39 @@ pub(super) struct Binder<'a> {
     /// How many patterns it has compiled.
     pub patterns: Cell<usize>,
     pub lists: LongLists,
+    pub purpose: Purpose,
+}
+
+/// What a filter is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::filter) enum Purpose {
+    Matching,
+    /// It names one row, so an id that would be rounded to another is refused.
+    Picking,
 }
 
 impl Binder<'_> {
+    fn equal_ranges(
+        &self,
+        operand: &Operand,
+        literals: &[Literal],
+    ) -> Result<(Subject, EqualRanges), FilterError> {
+        let ranges = operand.equal_ranges(literals)?;
+        if self.purpose == Purpose::Picking && operand.kind() == Some(Kind::Exact { scale: 0 }) {
+            for literal in literals {
+                if let Literal::Quoted(text) = literal
+                    && !is_plain_integer(text)
+                {
+                    return Err(FilterError(format!(
+                        "'{}' is not an exact id; write all its digits, with no separator or exponent",
+                        excerpt(text)
+                    )));
+                }
+            }
+        }
+        Ok(ranges)
+    }
+
     /// The condition under which `expr` has the value `outcome`.
     pub fn when(&self, expr: &Expr, outcome: bool, depth: usize) -> Bound {
         if depth > MAX_DEPTH {
@@ -132,7 +163,7 @@ impl Binder<'_> {
             )));
         }
         let value = Literal::Typed(Kind::Boolean, Key::Number(outcome.into()));
-        let (subject, ranges) = subject.equal_ranges(&[value])?;
+        let (subject, ranges) = self.equal_ranges(&subject, &[value])?;
         Ok(subject.within(KeyRanges::new(ranges.into_iter().flatten().map(closed))))
     }
 
@@ -141,7 +172,7 @@ impl Binder<'_> {
             Operand::Literal(literal) => (self.scalar(right)?, comparison.flipped(), literal),
             Operand::Column(_) => (self.scalar(left)?, comparison, self.literal(right)?),
         };
-        let (subject, mut equal) = subject.equal_ranges(&[literal])?;
+        let (subject, mut equal) = self.equal_ranges(&subject, &[literal])?;
         Ok(subject.within(comparison.keys(equal.pop().flatten(), outcome)))
     }
 
@@ -152,7 +183,7 @@ impl Binder<'_> {
             comparisons.into_iter().zip([low, high]).map(test).try_collect()?
         } else {
             let bounds = [self.literal(low)?, self.literal(high)?];
-            let (subject, equal) = self.scalar(expr)?.equal_ranges(&bounds)?;
+            let (subject, equal) = self.equal_ranges(&self.scalar(expr)?, &bounds)?;
             let test = |(comparison, equal): (Comparison, _)| comparison.keys(equal, outcome);
             comparisons
                 .into_iter()
@@ -179,7 +210,7 @@ impl Binder<'_> {
     }
 
     pub fn among(&self, subject: &Operand, literals: &[Literal], outcome: bool) -> Bound {
-        let (subject, equal) = subject.equal_ranges(literals)?;
+        let (subject, equal) = self.equal_ranges(subject, literals)?;
         let keys = KeyRanges::new(equal.into_iter().flatten().map(closed));
         Ok(match subject {
             _ if outcome => subject.within(keys),

@@ -138,7 +138,14 @@ mod tests {
                     format!("id IN ({}) AND id NOT IN ({})", list(&values), list(&values[400..]));
                 format!(
                     "{:?}",
-                    condition(&sql, &schema, &[1], &Now::new(Default::default())).unwrap()
+                    condition(
+                        &sql,
+                        &schema,
+                        &[1],
+                        &Now::new(Default::default()),
+                        crate::filter::sql::Purpose::Matching
+                    )
+                    .unwrap()
                 )
             };
             assert_eq!(bound("", ""), bound("(", ")"));

@@ -13,8 +13,6 @@ mod number;
 mod operand;
 mod temporal;
 
-use std::cell::Cell;
-
 use iceberg::spec::{Schema, Type};
 use sqlparser::ast::Expr;
 use sqlparser::dialect::DuckDbDialect;
@@ -26,6 +24,7 @@ use super::predicate::Condition;
 use super::{Expression, FilterError, excerpt};
 pub(super) use address::address;
 use bind::Binder;
+pub(super) use bind::Purpose;
 pub use function::Now;
 use long_lists::LongLists;
 
@@ -49,9 +48,10 @@ pub(super) fn condition(
     schema: &Schema,
     indexed: &[i32],
     now: &Now,
+    purpose: Purpose,
 ) -> Result<Condition, FilterError> {
-    let binder =
-        Binder { schema, indexed, now, patterns: Cell::new(0), lists: LongLists::default() };
+    let (patterns, lists) = Default::default();
+    let binder = Binder { schema, indexed, now, patterns, lists, purpose };
     parsed(sql, |expr, lists| Binder { lists, ..binder }.when(expr, true, 0))
 }
 
@@ -64,8 +64,8 @@ impl Expression {
         indexed: &[i32],
         now: &Now,
     ) -> Result<(Self, Type), FilterError> {
-        let binder =
-            Binder { schema, indexed, now, patterns: Cell::new(0), lists: LongLists::default() };
+        let (patterns, lists) = Default::default();
+        let binder = Binder { schema, indexed, now, patterns, lists, purpose: Purpose::Matching };
         match super::resolve_column(sql, schema) {
             Ok(field) => binder.column_of(field)?.counted(),
             Err(unknown) if !sql.contains(['(', '[', ':', '%']) => Err(unknown),

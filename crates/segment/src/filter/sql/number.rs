@@ -42,6 +42,18 @@ impl Exact {
     }
 }
 
+/// Whether `text` can stand for only one integer. pandas writes `7.0`, which is exact as far as a
+/// double is. A spreadsheet's `81.000` may mean thousands, and its `1.2E+11` has lost digits.
+pub(super) fn is_plain_integer(text: &str) -> bool {
+    match text.trim_ascii().split_once('.') {
+        None => text.trim_ascii().parse::<i128>().is_ok(),
+        Some((whole, "0" | "00")) => {
+            whole.parse::<i64>().is_ok_and(|it| it.unsigned_abs() < 1 << f64::MANTISSA_DIGITS)
+        }
+        Some(_) => false,
+    }
+}
+
 /// The digits at `scale` of the number in `text`, with halves rounded away from zero.
 pub(super) fn rounded_digits(text: &str, scale: u32) -> Option<i128> {
     let sign = if text.starts_with('-') { -1 } else { 1 };

@@ -45,7 +45,7 @@ impl Subject {
 
 /// For each literal that is not null, the subject's keys that equal it. An empty range still tells
 /// the lesser keys from the greater.
-type EqualRanges = Vec<Option<Range<Key>>>;
+pub(super) type EqualRanges = Vec<Option<Range<Key>>>;
 
 impl Operand {
     /// Its type. Null and quoted literals have none until they are compared.

@@ -1,0 +1,94 @@
+//! What a batch has fixed, so that the queries which are sent later mean the same.
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use chrono::{DateTime, Utc};
+use lakepin_blocks::{ObjectId, to_bytes};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::plan::bad;
+use super::reading::is_as_written;
+use crate::api::{ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId};
+use crate::failure::{Failure, Result};
+use crate::follow::Table;
+use crate::mount::Version;
+use crate::node::Node;
+
+/// It needs no signature, since it asks for nothing that a request could not.
+#[derive(Serialize, Deserialize)]
+pub struct Resume {
+    snapshot_id: Option<i64>,
+    /// A kept name also keeps its index's definition, which the snapshot's id does not.
+    tag: Option<String>,
+    reading: Reading,
+    searched: ObjectId,
+    pub now: DateTime<Utc>,
+}
+
+impl Resume {
+    pub fn new(
+        version: &Version,
+        choice: Option<SnapshotChoice>,
+        as_written: bool,
+        now: DateTime<Utc>,
+    ) -> Self {
+        let tag = match choice {
+            Some(SnapshotChoice::Ref(name)) => Some(name),
+            _ => None,
+        };
+        let reading = Reading::of_schema(version.schema(as_written).schema_id());
+        Self { snapshot_id: version.snapshot_id(), tag, reading, searched: searched(version), now }
+    }
+
+    pub fn encode(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(self).expect("it has no maps"))
+    }
+
+    pub fn decode(text: &str) -> std::result::Result<Self, QueryError> {
+        let json = BASE64_URL_SAFE_NO_PAD.decode(text.trim()).unwrap_or_default();
+        serde_json::from_slice(&json)
+            .map_err(|_| bad("resume", "send a response's header `Lakepin-Resume` unchanged"))
+    }
+
+    /// The batch's version, and whether it is read with the snapshot's own schema.
+    pub async fn pin(
+        &self,
+        node: &Node,
+        table: &Arc<Table>,
+        deadline: Instant,
+    ) -> Result<(Arc<Version>, bool)> {
+        let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
+        let is_alike = |version: &Version| {
+            (version.snapshot_id(), searched(version)) == (self.snapshot_id, self.searched)
+        };
+        let by_name = match self.tag.clone().map(SnapshotChoice::Ref) {
+            Some(name) => match node.pin(table, Some(&name), deadline).await {
+                Err(Failure::Query(error)) if error.code == ErrorCode::NotFound => None,
+                version => Some(version?).filter(|version| is_alike(version)),
+            },
+            None => None,
+        };
+        let version = match by_name {
+            Some(version) => version,
+            None => node.pin(table, exact.as_ref(), deadline).await?,
+        };
+        if version.snapshot_id() != self.snapshot_id {
+            return Err(bad("resume", "the table got its first snapshot during the batch").into());
+        }
+        if !is_alike(&version) {
+            let cause = "the index was altered during the batch: run it again, or on a kept name";
+            return Err(bad("resume", cause).into());
+        }
+        let reader = SearchRequest { reading: Some(self.reading.clone()), ..Default::default() };
+        let as_written = is_as_written(&reader, &version, true)?;
+        Ok((version, as_written))
+    }
+}
+
+/// Stands for the vector and text columns, with their order, metrics and words.
+fn searched(version: &Version) -> ObjectId {
+    ObjectId::derived(to_bytes(&(&version.root.columns.vectors, &version.root.columns.texts)))
+}
