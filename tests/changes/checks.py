@@ -89,6 +89,16 @@ def index_folder(lake, table):
     return path_of(lake, index_status(lake, table)["location"])
 
 
+def index_files(folder):
+    """The files below `folder`, but for the tombstones and empty markers that a drop leaves."""
+
+    def is_left_by_a_drop(path):
+        text = path.read_bytes()
+        return path.suffix == ".json" and (not text or "dropped" in json.loads(text))
+
+    return [path for path in folder.rglob("*") if path.is_file() and not is_left_by_a_drop(path)]
+
+
 def index_objects(folder):
     """The size of each index file, by its path."""
     sizes = {}

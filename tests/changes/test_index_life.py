@@ -12,6 +12,7 @@ from changes.checks import (
     check,
     check_exact,
     frame_queries,
+    index_files,
     index_folder,
     index_objects,
     index_status,
@@ -58,7 +59,7 @@ def test_dropping_an_index_leaves_the_table_as_it_was(lake, service, name):
         writer.append(table, frames(first, 30))
     lake.lakepin("index", "drop", name)
     eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
-    eventually(lambda: not any(path.is_file() for path in folder.parent.rglob("*")))
+    eventually(lambda: not index_files(folder.parent))
     assert (table.refresh().properties, list(table.refs())) == (properties, ["main"])
     service.index(table, "--filter=model")
     check(service, table, [EVERY_ROW, {"filter": "model = 'v6'"}])
@@ -119,9 +120,9 @@ def test_the_index_of_a_purged_table_is_named_and_removed_and_no_other(own_servi
     assert finding["finding"].endswith(": robots.purged")
     listing = lake.lakepin("index", "orphans").stdout
     assert len(listing.splitlines()) == 3 and "robots.purged" in listing and left() == set(folders)
-    lake.lakepin(*finding["remedy"].split()[1:])
+    lake.lakepin(*finding["remedy"].split()[1:], "--watch-seconds=0")
     assert left() == set(folders) - {"robots.purged"}
-    lake.lakepin("index", "orphans", "--delete", "--force")
+    lake.lakepin("index", "orphans", "--delete", "--force", "--watch-seconds=0")
     assert left() == {"robots.renamed", "robots.stays"}
 
 
@@ -159,7 +160,7 @@ def test_a_query_that_outlives_a_drop_reports_no_damage(own_service):
         lake.store("faults", [])
         assert query.result() != "ok"
     time.sleep(3)
-    assert [path for path in folder.parent.rglob("*") if path.is_file()] == []
+    assert index_files(folder.parent) == []
 
 
 def test_a_renamed_table_keeps_its_index_when_an_old_copy_takes_its_name(lake, service, name):

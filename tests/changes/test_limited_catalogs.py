@@ -8,7 +8,7 @@ from threading import Event
 
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, index_folder, outcome, pins
+from changes.checks import EVERY_ROW, check, check_exact, index_files, index_folder, outcome, pins
 from changes.slow import held_query
 from harness import FRAME_INDEX, Oracle, eventually, frames
 from harness.rest import STATUS_OF, RestCatalog
@@ -58,7 +58,7 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         folder = index_folder(lake, table)
         lake.lakepin("index", "drop", name)
         eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
-        eventually(lambda: not any(path.is_file() for path in folder.parents[1].rglob("*")))
+        eventually(lambda: not index_files(folder.parents[1]))
 
 
 def test_versions_are_served_while_our_commits_lose_and_recorded_after(own_lake, own_service):

@@ -27,10 +27,21 @@ def restore_at_own_address(lake, archive):
     table = restore(lake, archive)
     for path in lake.objects.rglob("state.json"):
         stored = json.loads(path.read_text())
-        if owner := stored["state"].get("owner"):
+        if owner := stored.get("state", {}).get("owner"):
             owner["catalog"] = state["owner"]["catalog"]
             path.write_text(json.dumps(stored))
     return table
+
+
+def end_the_handover(service, path):
+    """Formats 1 and 2 name no catalog, so clean-up would spare their objects for 30 days."""
+    service.indexers[0].terminate()
+    service.indexers[0].wait()
+    stored = json.loads(path.read_text())
+    if handover := stored["state"]["handover"]:
+        handover["at_ms"] = 0
+        path.write_text(json.dumps(stored))
+    service.start_indexer(0)
 
 
 @pytest.mark.parametrize(
@@ -57,6 +68,7 @@ def test_kept_snapshots_outlive_an_upgrade(tmp_path, archive):
         service.start_indexer(0)
         lake.lakepin("index", "alter", TABLE, "--remove=model", "--stem=notes", "--wait")
         (objects,) = lake.objects.rglob("objects")
+        end_the_handover(service, objects.parent / "state.json")
         (orphan := objects / ("ab" * 16)).write_bytes(b"gone once clean-up has run")
         eventually(lambda: not orphan.exists())
         check_names()

@@ -47,10 +47,14 @@ impl fmt::Debug for ObjectId {
 }
 
 impl FromStr for ObjectId {
-    type Err = std::num::ParseIntError;
+    type Err = &'static str;
 
+    /// Takes only what `Display` writes, so that no other file's name passes for an object's.
     fn from_str(hex: &str) -> std::result::Result<Self, Self::Err> {
-        u128::from_str_radix(hex, 16).map(|id| Self(id.to_be_bytes()))
+        let is_ours =
+            hex.len() == 32 && hex.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+        let id = u128::from_str_radix(hex, 16).ok().filter(|_| is_ours);
+        id.map(|id| Self(id.to_be_bytes())).ok_or("an id has 32 hexadecimal digits")
     }
 }
 

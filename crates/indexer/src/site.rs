@@ -8,13 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
-use lakepin_version::{Error as VersionError, Follower, Index, IndexState, IndexStore, Timing};
+use lakepin_version::{
+    Error as VersionError, Follower, Index, IndexState, IndexStore, Timing, finish_drop,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::Machine;
-use crate::work::{Folder, Listing};
+use crate::work::{Folder, Lease, Listing};
 use crate::{Error, Result};
 
 /// How often the planner reads the catalog. It is the first part of every commit's delay.
@@ -27,6 +29,9 @@ const IDLE_PLANNER_POLL_PAUSE: Duration = Duration::from_secs(1);
 const IDLE_WORKER_POLL_PAUSE: Duration = Duration::from_secs(5);
 /// An indexer that has not reached the catalog for this long leaves the planning to others.
 const CATALOG_SILENCE: Duration = Duration::from_secs(8);
+/// How long an indexer keeps away from an index that is in use elsewhere. It leaves the indexers there
+/// the time for a restart.
+const IN_USE_PAUSE: Duration = Duration::from_secs(15);
 /// The pauses before each removal of a dropped index's folder.
 const SWEEP_PAUSES_S: [u64; 9] = [0, 1, 2, 4, 8, 15, 30, 60, 120];
 
@@ -71,7 +76,12 @@ impl Site {
     ) -> Result<Option<Arc<Self>>> {
         let open = async {
             let follower = Follower::open(catalog, name).await?;
-            follower.claim().await.map(|()| follower)
+            let claimed = follower.claim().await;
+            if let Err(error @ VersionError::InUse(_)) = &claimed {
+                tracing::warn!(%error, "cannot work on the index yet");
+                sleep(IN_USE_PAUSE).await;
+            }
+            claimed.map(|()| follower)
         };
         let follower = match open.await.map_err(unless_gone) {
             Err(Error::Outdated(_)) => return Ok(None),
@@ -162,30 +172,18 @@ impl Site {
         }
     }
 
-    /// Removes what was written after `index drop`. A write that was given up may still land, so
-    /// this goes on for longer than one can take. The files of a table that was renamed or dropped
-    /// as a whole are left, whatever later takes its name.
+    /// Leaves an index that is gone from the table. If it was dropped, removes what was written since.
+    /// A write that was given up may still land, so this goes on for longer than one can take.
     pub async fn remove_late_files(&self) {
+        if let Err(error) = Lease(self).release().await {
+            tracing::debug!(%error, "cannot hand the lease over");
+        }
         for pause_s in SWEEP_PAUSES_S {
             sleep(Duration::from_secs(pause_s)).await;
-            let swept = match self.catalog.load(&self.table().name).await {
-                Err(LakeError::NoSuchTable(_)) => return,
-                Err(error) => Err(error.into()),
-                Ok(table) => self.sweep(table).await,
-            };
-            if let Err(error) = swept {
+            if let Err(error) = finish_drop(&self.catalog, &self.table().name, &self.store).await {
                 tracing::warn!(%error, "cannot remove the files of a dropped index");
             }
         }
-    }
-
-    async fn sweep(&self, table: Table) -> Result<()> {
-        if table.metadata.uuid() == self.table().metadata.uuid()
-            && Index::was_dropped(&self.catalog, table, &self.store).await?
-        {
-            self.store.delete_all().await?;
-        }
-        Ok(())
     }
 
     /// Whether this indexer would notice a commit.

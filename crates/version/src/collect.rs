@@ -3,6 +3,9 @@
 //! It takes two rounds. The first *condemns* them: the state names a stored list of them, and from
 //! then on no version that holds one can be published. The second, a hold later, deletes them. The
 //! state's conditional write makes this safe. The hold only lets running queries finish.
+//!
+//! A restore of the catalog can make a condemned object needed again. It is then not deleted, but it
+//! stays on the list, since a collector that was paused may still delete it.
 
 use std::collections::HashSet;
 
@@ -70,28 +73,36 @@ impl Collector {
             return Ok(None);
         }
         let base = follower.refresh().await?;
-        if base.state.condemned != self.sentence.map(|(list, _)| list) {
+        if base.state.condemned != self.sentence.map(|(list, _)| list) || !base.shows_expiry() {
             return Ok(None);
         }
-        let doomed = read_list(&base.store, base.state.condemned).await?;
-        base.store.delete(&doomed).await?;
         // Most of the reading happens here, while the publisher is free.
         let state = self.count(&base).await?;
+        let (reprieved, doomed) = self.review(&base).await?;
+        base.store.delete(&doomed).await?;
         let (mut lost, mut strays) = (self.census.lost.clone(), Vec::new());
         if Instant::now() >= self.list_at {
             strays = self.list(&base.store).await?;
             let listed: HashSet<_> = strays.iter().collect();
-            let needed = self.census.objects().chain(state.log.iter().map(|chunk| chunk.id));
+            let needed = self.census.objects().chain(state.chunks().map(|chunk| chunk.id));
             lost.extend(needed.filter(|object| !listed.contains(object)));
             base.store.log_chunks.lock().retain(|chunk, _| !lost.contains(chunk));
             let still_there = |object: &ObjectId| listed.contains(object);
             self.strays.retain(still_there);
         }
-        let condemned = self.condemn(&base, keep).await?;
+        let condemned = self.condemn(&base, keep, &reprieved).await?;
         strays.retain(|object| !self.census.needs(object));
         (self.strays, self.round_at) = (strays, Some(Instant::now()));
         let lost = lost.into_iter().unique().filter(|object| self.census.needs(object)).collect();
         Ok(Some(Collected { deleted: doomed.len(), condemned, lost }))
+    }
+
+    /// Splits the condemned objects into those that a version has needed since the last round, and the
+    /// others.
+    async fn review(&self, index: &Index) -> Result<(Vec<ObjectId>, Vec<ObjectId>)> {
+        let released: HashSet<_> = self.census.released.iter().collect();
+        let condemned = read_list(&index.store, index.state.condemned).await?.into_iter();
+        Ok(condemned.partition(|object| self.census.needs(object) || released.contains(object)))
     }
 
     async fn list(&mut self, store: &IndexStore) -> Result<Vec<ObjectId>> {
@@ -111,7 +122,8 @@ impl Collector {
     async fn count(&mut self, index: &Index) -> Result<IndexState> {
         let mut state = index.state.clone();
         let log = Versions::load_what_is_left(&mut state, &index.store).await?;
-        let entries = log.retained(&index.table).into_iter().chain(state.current);
+        let spared = log.spared(&mut state, &index.table);
+        let entries = log.retained(&index.table).into_iter().chain(state.current).chain(spared);
         self.census.count(&index.store, &entries.map(|entry| entry.root).collect_vec()).await?;
         Ok(state)
     }
@@ -127,9 +139,14 @@ impl Collector {
         Ok(is_whole && !lost.contains(&current.root.id))
     }
 
-    /// Replaces the list of `served`, whose objects are all deleted, with the strays and released
-    /// objects that are not needed. Returns their number.
-    async fn condemn(&mut self, served: &Index, keep: &HashSet<ObjectId>) -> Result<usize> {
+    /// Replaces the list of `served`, whose objects are all deleted but for the `reprieved`, with
+    /// those, and the strays and released objects that are not needed. Returns their number.
+    async fn condemn(
+        &mut self,
+        served: &Index,
+        keep: &HashSet<ObjectId>,
+        reprieved: &[ObjectId],
+    ) -> Result<usize> {
         let publisher = self.publisher.clone();
         let turn = publisher.fence.lock().await;
         let mut lists = Vec::from_iter(served.state.condemned);
@@ -137,13 +154,13 @@ impl Collector {
             let base = publisher.follower.latest();
             let mut next = self.count(&base).await?;
             let mut named = next.spare(&base.store).await?;
-            named.extend(next.log.iter().chain(&next.condemned).map(|it| it.id));
+            named.extend(next.chunks().chain(next.condemned).map(|it| it.id));
             let is_unused = |object: &&ObjectId| {
                 !(self.census.needs(object) || keep.contains(object) || named.contains(object))
             };
             let candidates = self.strays.iter().chain(&self.census.released);
-            let doomed = candidates.filter(is_unused).unique().collect_vec();
-            let is_our_turn = next.condemned == served.state.condemned;
+            let doomed = candidates.filter(is_unused).chain(reprieved).unique().collect_vec();
+            let is_our_turn = next.condemned == served.state.condemned && base.shows_expiry();
             let has_news = !doomed.is_empty() || next.condemned.is_some() || next != base.state;
             if !(is_our_turn && has_news && self.knows_current(&base).await?) {
                 break (next.condemned, 0);

@@ -24,6 +24,13 @@ pub enum Error {
     /// The table already has another index.
     #[error("table {0} already has another index: alter or drop it")]
     AlreadyIndexed(TableName),
+    /// The planner of an earlier release or of another catalog tends the index.
+    #[error(
+        "indexers of an earlier release, or at another catalog address, have worked on the index of \
+         {0} in the last 45 s. Stop or upgrade them first. If this catalog is a clone of theirs, \
+         `index drop` and `index create` give it an index of its own"
+    )]
+    InUse(TableName),
     /// What was to be published rests on a state that has passed. Load the table and plan again.
     #[error("the version is outdated: {0}")]
     Outdated(&'static str),

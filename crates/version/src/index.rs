@@ -6,22 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Storage, Table, TableName};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use crate::definition::is_folder_of;
+use crate::dropping::{has_given_up, reminders};
+use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::owner::{Owner, original};
+use crate::state_file::{Contents, file_in, marker_of};
 use crate::tags::wall_clock_ms;
-use crate::{Error, IndexState, IndexStore, Result, properties};
-
-/// The format of the state file and of the record. A release stops at one that is later than its own.
-pub(crate) const STATE_FORMAT: u32 = 4;
-/// A catalog that shows an older table than the state rests on is a replica that lags. Once it has
-/// done so for this long with no one writing the state, it was restored from a backup instead.
-const LONGEST_CATALOG_LAG: Duration = Duration::from_secs(30);
+use crate::{Error, IndexState, IndexStore, Result, Versions, properties};
 
 /// A state of an index, and a state of its table that was read no earlier.
 #[derive(Debug, Clone)]
@@ -33,6 +28,10 @@ pub struct Index {
     /// The index's objects.
     pub store: IndexStore,
     file: StateFile,
+    /// The catalog's fingerprint.
+    address: Arc<str>,
+    /// A later state of the table that this process has seen, and when the catalog went back from it.
+    receded: Option<(Table, Instant)>,
 }
 
 /// How a table stands to the index that it names, or that its marker holds.
@@ -59,10 +58,19 @@ struct StateFile {
     known_since: Instant,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Stored<S> {
-    format: u32,
-    state: S,
+impl StateFile {
+    async fn read(table: &Table, location: String, is_marker: bool) -> Result<(Contents, Self)> {
+        let (contents, revision) =
+            match Contents::read(&table.storage_for(&location), &location).await {
+                // A replica may be unable to reach its original's index. The record then tells whose
+                // that is, and no marker of ours can lie where we may not read.
+                Err(Error::Lake(error)) if !error.is_transient() => Default::default(),
+                read => read?,
+            };
+        let (location, is_whole) = (location.into(), contents.state.is_some());
+        let known_since = Instant::now();
+        Ok((contents, Self { location, is_marker, revision, is_whole, foreign: None, known_since }))
+    }
 }
 
 impl Index {
@@ -79,11 +87,33 @@ impl Index {
 
     /// Whether the catalog has shown an older table than the one that the state was written for.
     pub(crate) fn has_older_table(&self) -> bool {
-        self.table.metadata.last_sequence_number() < self.state.table_sequence_number
+        self.state.is_ahead_of(&self.table)
     }
 
-    fn may_lag(&self) -> bool {
-        self.has_older_table() && self.file.known_since.elapsed() < LONGEST_CATALOG_LAG
+    /// Whether the catalog has lately gone back to an older table, so that nothing may be written.
+    pub(crate) fn may_lag(&self) -> bool {
+        let is_ours =
+            |it: &&IndexState| it.owner.as_ref().is_some_and(|it| it.catalog == *self.address);
+        let state = self.of_another_catalog().filter(is_ours).unwrap_or(&self.state);
+        let is_recent = |since: &Instant| since.elapsed() < LONGEST_CATALOG_LAG;
+        self.receded.as_ref().is_some_and(|(_, since)| is_recent(since))
+            || (state.is_ahead_of(&self.table) && is_recent(&self.file.known_since))
+    }
+
+    /// Whether a snapshot that has a version, and is not in the table, has really expired.
+    pub(crate) fn shows_expiry(&self) -> bool {
+        !self.may_lag() && self.state.is_continued_by(&self.table)
+    }
+
+    /// Notes whether the catalog goes back by showing `table`.
+    fn note_order(&mut self, table: &Table) {
+        let is_over = |(later, since): &mut (Table, Instant)| {
+            !precedes(table, later) || since.elapsed() >= LONGEST_CATALOG_LAG
+        };
+        self.receded.take_if(is_over);
+        if self.receded.is_none() && precedes(table, &self.table) {
+            self.receded = Some((self.table.clone(), Instant::now()));
+        }
     }
 
     pub(crate) fn has_whole_file(&self) -> bool {
@@ -97,7 +127,7 @@ impl Index {
 
     /// Takes, of the `stored` state and those that it keeps, the one that is for our table.
     fn choose_state(&mut self, stored: IndexState) {
-        (self.state, self.file.foreign) = match stored.kept_for(&self.table) {
+        (self.state, self.file.foreign) = match stored.kept_for(&self.address, &self.table) {
             Some(kept) => (kept, Some(Arc::new(stored))),
             None => (stored, None),
         };
@@ -106,56 +136,58 @@ impl Index {
     /// Whether `table` has an index of its own. The state that comes with it may be newer than `table`.
     pub async fn find(catalog: &Catalog, table: Table) -> Result<Standing> {
         let recorded = properties::recorded(&table)?;
-        let location = recorded.as_ref().map(|state| file_in(&state.definition.location));
-        let Some(location) = location.or_else(|| marker_of(catalog, &table)) else {
-            return Ok(Standing::Unindexed);
-        };
-        let found = table.storage_for(&location).get_if_changed(&location, None).await;
-        let (stored, revision) = match found {
-            Ok(Found::Changed(bytes, revision)) => (parse(&location, &bytes)?, Some(revision)),
-            Err(error) if error.is_transient() => return Err(error.into()),
-            // A replica may be unable to reach its original's index. The record then tells whose
-            // that is, and no marker of ours can lie where we may not read.
-            _ => (None, None),
-        };
-        let stored = stored.filter(|IndexState { definition, .. }| match &recorded {
-            Some(recorded) => definition.location == recorded.definition.location,
-            None => is_folder_of(&table, &definition.location),
-        });
-        let file = StateFile {
-            location: location.into(),
-            is_marker: recorded.is_none(),
-            revision,
-            is_whole: stored.is_some(),
-            foreign: None,
-            known_since: Instant::now(),
-        };
-        let Some(state) = stored.or(recorded) else { return Ok(Standing::Unindexed) };
+        let mut was_dropped = reminders(&table).next().is_some();
+        if let Some(recorded) = recorded {
+            let folder = recorded.definition.location.clone();
+            let (contents, mut file) = StateFile::read(&table, file_in(&folder), false).await?;
+            if !contents.has_dropped(&folder) && !has_given_up(&table, &folder) {
+                // An older file that was put back counts as lost.
+                let stored = contents.state_of(&folder);
+                let stored = stored.filter(|stored| stored.generation >= recorded.generation);
+                file.is_whole = stored.is_some();
+                return Self::judge(catalog, table, stored.unwrap_or(recorded), file).await;
+            }
+            was_dropped = true;
+        }
+        let Some(marker) = marker_of(catalog, &table) else { return Ok(Standing::Unindexed) };
+        let (Contents { state, folders, .. }, file) = StateFile::read(&table, marker, true).await?;
+        if let Some(state) = state.filter(|it| is_folder_of(&table, &it.definition.location)) {
+            return Self::judge(catalog, table, state, file).await;
+        }
+        // What a drop has left in the table may have come late, and replaced the next index's record.
+        let may_be_its =
+            |folder: &&String| is_folder_of(&table, folder) && !has_given_up(&table, folder);
+        for folder in folders.iter().rev().filter(|_| was_dropped).filter(may_be_its) {
+            let (contents, file) = StateFile::read(&table, file_in(folder), false).await?;
+            let is_its = |state: &IndexState| {
+                state.owner.as_ref().is_some_and(|owner| owner.is(&table))
+                    && state.knows(catalog.fingerprint())
+            };
+            if let Some(state) = contents.state_of(folder).filter(is_its) {
+                return Self::judge(catalog, table, state, file).await;
+            }
+        }
+        if was_dropped || !folders.is_empty() {
+            catalog.pass_over(&table);
+        }
+        Ok(Standing::Unindexed)
+    }
+
+    async fn judge(
+        catalog: &Catalog,
+        table: Table,
+        state: IndexState,
+        file: StateFile,
+    ) -> Result<Standing> {
         if let Some(original) = original(catalog, &table, &state).await? {
             catalog.pass_over(&table);
             return Ok(Standing::CopyOf(original));
         }
-        let store = IndexStore::new(&table, &state.definition);
-        let mut index = Self { table, state: state.clone(), store, file };
+        let (store, address) =
+            (IndexStore::new(&table, &state.definition), catalog.fingerprint().into());
+        let mut index = Self { table, state: state.clone(), store, file, address, receded: None };
         index.choose_state(state);
         Ok(Standing::Owns(Box::new(index)))
-    }
-
-    /// Whether the index in `store` was dropped from `table`, so that its files are of use to no one.
-    pub async fn was_dropped(catalog: &Catalog, table: Table, store: &IndexStore) -> Result<bool> {
-        let file = file_in(store.location());
-        if let Found::Changed(bytes, _) = store.storage().get_if_changed(&file, None).await?
-            && let Some(state) = parse(&file, &bytes)?
-            && (state.owner.as_ref().is_some_and(|owner| !owner.is(&table))
-                || !state.is_only_of(catalog.fingerprint()))
-        {
-            return Ok(false);
-        }
-        Ok(match Self::find(catalog, table).await? {
-            Standing::Unindexed => true,
-            Standing::CopyOf(_) => false,
-            Standing::Owns(index) => index.store.location() != store.location(),
-        })
     }
 
     fn storage(&self) -> Storage {
@@ -201,29 +233,41 @@ impl Follower {
         self.latest.borrow().clone()
     }
 
-    /// Whether the state of `index` names its table as that is now.
+    /// Whether the state of `index` names its table as that is now, and rests on its history.
     pub(crate) fn is_named_in(&self, index: &Index) -> bool {
         index.state.owner == Some(Owner::of(&self.catalog, &index.table))
+            && (index.may_lag() || index.state.is_continued_by(&index.table))
     }
 
     /// Makes the index that of this catalog, or takes it back from a clone. An indexer calls it before
     /// it works and now and then after, and it makes no request unless there is a doubt to settle.
+    ///
+    /// Fails with [`Error::InUse`] while a planner with as good a claim tends the index.
     pub async fn claim(&self) -> Result<()> {
         let address = self.catalog.fingerprint();
         loop {
             let base = self.latest();
             let mut next = base.state.clone();
-            next.settle(address);
+            next.settle(address, &base.table);
             let is_settled = base.file.foreign.is_none() && next == base.state;
             if is_settled && next.knows(address) {
                 return Ok(());
             } else if base.may_lag() {
-                tokio::time::sleep(LONGEST_CATALOG_LAG / 30).await;
-                self.refresh().await?;
-            } else if self.replace(&base, next).await? {
+                self.outwait_lag().await?;
+            } else if self.write(&base, next, true).await? {
                 return Ok(());
             }
         }
+    }
+
+    /// Waits while the catalog may lag, but not for longer than it can.
+    pub(crate) async fn outwait_lag(&self) -> Result<()> {
+        let began = Instant::now();
+        while self.latest.borrow().may_lag() && began.elapsed() <= LONGEST_CATALOG_LAG {
+            tokio::time::sleep(LONGEST_CATALOG_LAG / 30).await;
+            self.refresh().await?;
+        }
+        Ok(())
     }
 
     async fn check_owner(&self, table: &Table, state: &IndexState) -> Result<()> {
@@ -251,13 +295,32 @@ impl Follower {
         self.catalog.keep_homes_fresh(properties::DEFINITION);
         let table = self.catalog.load(&known.table.name).await?;
         if table.metadata_location == known.table.metadata_location {
+            self.latest.send_if_modified(|index| {
+                index.note_order(&table);
+                false
+            });
             return Ok(false);
         }
         let location = known.store.location();
         let recorded = properties::recorded(&table)?;
         let recorded = recorded.filter(|state| state.definition.location == location);
-        if !is_folder_of(&table, location) || (known.is_recorded() && recorded.is_none()) {
+        let is_named = recorded.is_some() && !has_given_up(&table, location);
+        if !is_folder_of(&table, location) {
             return Err(known.dropped());
+        } else if known.is_recorded() && !is_named {
+            let found = Index::find(&self.catalog, table.clone()).await?;
+            if !matches!(found, Standing::Owns(it) if it.store.location() == location) {
+                // A replica of the catalog may show the table from before it had the index.
+                self.latest.send_if_modified(|index| {
+                    if index.receded.as_ref().is_none_or(|(later, _)| precedes(later, &index.table))
+                    {
+                        index.note_order(&table);
+                    }
+                    false
+                });
+                let may_lag = precedes(&table, &known.table) && self.latest.borrow().may_lag();
+                return if may_lag { Ok(false) } else { Err(known.dropped()) };
+            }
         }
         if table.metadata.location() != known.table.metadata.location() {
             self.check_owner(&table, &known.state).await?;
@@ -267,6 +330,7 @@ impl Follower {
             if let Some(state) = recorded.filter(|state| !index.file.is_whole && is_news(state)) {
                 (index.state, index.file.foreign) = (state, None);
             }
+            index.note_order(&table);
             index.table = table;
             if let Some(stored) = index.file.foreign.take() {
                 index.choose_state(Arc::unwrap_or_clone(stored));
@@ -294,14 +358,15 @@ impl Follower {
     async fn read_state_after(&self, known: &Index) -> Result<bool> {
         let StateFile { location, revision: before, is_marker, .. } = &known.file;
         let found = known.storage().get_if_changed(location, before.as_ref()).await;
-        let (state, revision) = match found.map_err(passing)? {
+        let (contents, revision) = match found.map_err(passing)? {
             Found::Unchanged => return Ok(false),
             Found::Nothing if before.is_none() => return Ok(false),
-            Found::Nothing => (None, None),
-            Found::Changed(bytes, revision) => (parse(location, &bytes)?, Some(revision)),
+            Found::Nothing => Default::default(),
+            Found::Changed(bytes, revision) => (Contents::parse(location, &bytes)?, Some(revision)),
         };
-        let state = state.filter(|state| state.definition.location == known.store.location());
-        if *is_marker && state.is_none() {
+        let is_dropped = contents.has_dropped(known.store.location());
+        let state = contents.state_of(known.store.location());
+        if is_dropped || (*is_marker && state.is_none()) {
             return Err(known.dropped());
         }
         // An older file that was put back may name objects that are gone, so it counts as lost.
@@ -319,27 +384,39 @@ impl Follower {
 
     /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
     /// this very write, and that [`Self::latest`] is newer now.
-    pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
+    pub(crate) async fn replace(&self, base: &Index, next: IndexState) -> Result<bool> {
+        self.write(base, next, false).await
+    }
+
+    async fn write(&self, base: &Index, mut next: IndexState, is_claim: bool) -> Result<bool> {
         if base.may_lag() {
             let cause = "it shows an older table than the index has seen";
             return Err(LakeError::Catalog(cause.into()).into());
         }
-        if !base.admits(self.catalog.fingerprint()) {
-            let cause =
-                "has passed to another catalog: `index drop` and `index create` give it its own";
-            return Err(Error::Invalid(format!("the index of {} {cause}", base.table.name)));
+        if let Err(error) = base.hand_over(&self.catalog, &mut next, is_claim).await {
+            // Another process at our address may have been quicker.
+            let now = self.refresh().await?;
+            let is_overtaken = now.file.revision != base.file.revision
+                || (matches!(error, Error::Lake(LakeError::Conflict(_)))
+                    && now.table.metadata_location != base.table.metadata_location);
+            return if is_overtaken { Ok(false) } else { Err(error) };
         }
-        base.hand_over(&self.catalog, &mut next).await?;
-        if next.kept_for(&self.latest().table).is_some() {
+        if !base.state.is_continued_by(&base.table) {
+            Versions::set_aside(base, &mut next).await?;
+        }
+        if next.kept_for(&base.address, &self.latest().table).is_some() {
             // It was marked just now.
             self.refresh_table().await?;
         }
-        next.table_sequence_number = base.table.metadata.last_sequence_number();
+        next.rest_on(&base.table);
         next.owner = Some(Owner::of(&self.catalog, &base.table));
         next.replaced = base.state.generation;
-        next.generation = (next.replaced + 1).max(wall_clock_ms().unsigned_abs());
+        // If our clock is behind, that of the table's writers may not be.
+        let now_ms = wall_clock_ms().max(base.table.metadata.last_updated_ms());
+        next.generation = (next.replaced + 1).max(now_ms.unsigned_abs());
         let StateFile { location, revision: before, .. } = &base.file;
-        let cause = match base.storage().replace(location, encode(&next), before.as_ref()).await {
+        let bytes = Contents::of(next.clone()).encode();
+        let cause = match base.storage().replace(location, bytes, before.as_ref()).await {
             Ok(Some(revision)) => {
                 self.take(before.as_ref(), Some(next), Some(revision));
                 return Ok(true);
@@ -379,29 +456,6 @@ impl Follower {
             }
             is_newer
         });
-    }
-}
-
-/// Where the state of the index in `folder` lies, if the table's metadata names that folder.
-pub(crate) fn file_in(folder: &str) -> String {
-    format!("{folder}/state.json")
-}
-
-pub(crate) fn marker_of(catalog: &Catalog, table: &Table) -> Option<String> {
-    catalog.marker_of(table.metadata.uuid(), table.metadata.location())
-}
-
-pub(crate) fn encode(state: &IndexState) -> Bytes {
-    properties::json(&Stored { format: STATE_FORMAT, state }).into()
-}
-
-/// None if the file is empty or damaged.
-pub(crate) fn parse(location: &str, bytes: &[u8]) -> Result<Option<IndexState>> {
-    match serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(bytes) {
-        Ok(Stored { format, .. }) if format > STATE_FORMAT => {
-            Err(Error::Invalid(format!("{location} has format {format}: upgrade lakepin")))
-        }
-        _ => Ok(serde_json::from_slice(bytes).ok().map(|it: Stored<IndexState>| it.state)),
     }
 }
 

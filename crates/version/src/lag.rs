@@ -1,7 +1,23 @@
 //! Tells a table that has moved on from one that lags, was restored, or belongs to a clone.
+//!
+//! A snapshot has expired only if it is missing from a table that descends from one that had it. So
+//! the state names the table for which it was written. When the index goes on with a table that does
+//! not descend from that, the versions of the missing snapshots are *set aside*, and clean-up spares
+//! them in case the catalog shows them again.
+
+use std::time::Duration;
 
 use lakepin_blocks::ObjectRef;
+use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
+
+use crate::IndexState;
+
+/// A catalog that shows an older table is a replica that lags. Once it has done so for this long
+/// with no one writing the state, it was restored from a backup instead.
+pub(crate) const LONGEST_CATALOG_LAG: Duration = Duration::from_secs(30);
+/// How long files are spared for a catalog that may come back.
+pub(crate) const LAPSE_MS: i64 = 30 * 24 * 3_600_000;
 
 /// One state of a table, as far as its place in the table's history goes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,4 +35,58 @@ pub(crate) struct SetAside {
     pub at_ms: i64,
     /// A chunk like those of the log.
     pub chunk: ObjectRef,
+}
+
+impl Seen {
+    pub fn of(table: &Table) -> Self {
+        let (file, updated_ms) = (&table.metadata_location, table.metadata.last_updated_ms());
+        Self { file: file.to_string(), updated_ms }
+    }
+
+    /// Whether `table` is this state, or logs it as an earlier one. Some catalogs spell a file in two
+    /// ways, so its time also counts.
+    fn is_known_to(&self, table: &Table) -> bool {
+        let log = table.metadata.metadata_log().iter();
+        let mut states = (log.map(|entry| (&*entry.metadata_file, entry.timestamp_ms)))
+            .chain([(&*table.metadata_location, table.metadata.last_updated_ms())]);
+        states.any(|(file, updated_ms)| file == self.file || updated_ms == self.updated_ms)
+    }
+
+    /// Whether `table` lacks this state, although it remembers an earlier time.
+    fn is_passed_by(&self, table: &Table) -> bool {
+        let mut log = table.metadata.metadata_log().iter();
+        !self.is_known_to(table) && log.any(|entry| entry.timestamp_ms < self.updated_ms)
+    }
+}
+
+/// Writers' clocks differ, so a time counts only where sequence numbers and the log do not tell.
+fn is_older(table: &Table, sequence_number: i64, seen: Option<&Seen>) -> bool {
+    let is_earlier = |seen: &Seen| {
+        table.metadata.last_updated_ms() < seen.updated_ms && !seen.is_known_to(table)
+    };
+    let found = table.metadata.last_sequence_number();
+    found < sequence_number || (found == sequence_number && seen.is_some_and(is_earlier))
+}
+
+/// Whether `table` is an earlier state than `other`.
+pub(crate) fn precedes(table: &Table, other: &Table) -> bool {
+    is_older(table, other.metadata.last_sequence_number(), Some(&Seen::of(other)))
+}
+
+impl IndexState {
+    /// Whether it was written for a later state of the table than `table`.
+    pub(crate) fn is_ahead_of(&self, table: &Table) -> bool {
+        is_older(table, self.table_sequence_number, self.seen.as_ref())
+    }
+
+    /// Whether `table` has had every commit of the table for which it was written, as far as shows.
+    pub(crate) fn is_continued_by(&self, table: &Table) -> bool {
+        !self.is_ahead_of(table) && !self.seen.as_ref().is_some_and(|it| it.is_passed_by(table))
+    }
+
+    /// Notes that it is written for `table`.
+    pub(crate) fn rest_on(&mut self, table: &Table) {
+        self.table_sequence_number = table.metadata.last_sequence_number();
+        self.seen = Some(Seen::of(table));
+    }
 }

@@ -3,17 +3,20 @@
 //! The log is a few stored chunks. A new chunk swallows those before it that are not much larger, so
 //! there are logarithmically many, and a publication seldom writes more than what it adds.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectRef, ObjectWriter};
 use lakepin_lake::Table;
 
+use crate::collect::read_list;
 use crate::error::unless_lost;
+use crate::lag::{LAPSE_MS, SetAside};
 use crate::lineage::{Link, new_links};
 use crate::store::in_parallel;
-use crate::{Definition, Entry, IndexState, IndexStore, Result};
+use crate::tags::wall_clock_ms;
+use crate::{Definition, Entry, Index, IndexState, IndexStore, Result};
 
 const MAX_RECENT_ENTRIES: usize = 8;
 const MAX_RECENT_LINKS: usize = 32;
@@ -51,23 +54,31 @@ pub struct Versions {
     chunks: Vec<Arc<Chunk>>,
     /// The versions that only tags keep.
     bound: Vec<Entry>,
+    /// The versions that are [set aside](crate::lag).
+    aside: Option<Arc<Chunk>>,
 }
 
 impl Versions {
     /// Reads the log, in one wave. `store` remembers it.
     pub async fn load(state: &IndexState, store: &IndexStore) -> Result<Self> {
-        let chunks =
-            in_parallel(state.log.iter().map(|&chunk| read(store, chunk)).collect()).await?;
+        let chunks = in_parallel(state.chunks().map(|chunk| read(store, chunk)).collect()).await?;
         Ok(Self::of(state, store, chunks))
     }
 
     /// Reads the log, and takes the chunks that are lost out of `state`. The snapshots whose versions
     /// they held then lack one, until the indexer builds it again.
     pub async fn load_what_is_left(state: &mut IndexState, store: &IndexStore) -> Result<Self> {
-        let attempt = |&chunk: &ObjectRef| async move { unless_lost(read(store, chunk).await) };
-        let chunks = in_parallel(state.log.iter().map(attempt).collect()).await?;
+        // One answer that a file is missing may be a gateway's.
+        let attempt = |chunk: ObjectRef| async move {
+            match unless_lost(read(store, chunk).await)? {
+                None => unless_lost(read(store, chunk).await),
+                found => Ok(found),
+            }
+        };
+        let chunks = in_parallel(state.chunks().map(attempt).collect()).await?;
         let mut is_left = chunks.iter().map(Option::is_some);
         state.log.retain(|_| is_left.next() == Some(true));
+        state.set_aside.take_if(|_| is_left.next() == Some(false));
         Ok(Self::of(state, store, chunks.into_iter().flatten().collect()))
     }
 
@@ -77,15 +88,62 @@ impl Versions {
         Self {
             chunks: vec![Chunk::new(recent)],
             bound: state.bound.values().copied().unique().collect(),
+            aside: None,
         }
     }
 
     fn of(state: &IndexState, store: &IndexStore, mut chunks: Vec<Arc<Chunk>>) -> Self {
-        let ids = state.log.iter().map(|chunk| chunk.id);
+        let ids = state.chunks().map(|chunk| chunk.id);
         *store.log_chunks.lock() = ids.zip(chunks.iter().cloned()).collect();
-        let recent = Self::recent(state);
+        let (aside, recent) = (chunks.pop_if(|_| state.set_aside.is_some()), Self::recent(state));
         chunks.extend(recent.chunks);
-        Self { chunks, ..recent }
+        Self { chunks, aside, ..recent }
+    }
+
+    /// Sets aside in `next` the versions of `base` whose snapshots its table lacks, unless clean-up has
+    /// taken them.
+    pub(crate) async fn set_aside(base: &Index, next: &mut IndexState) -> Result<()> {
+        let Index { table, state, store, .. } = base;
+        let log = Self::load_what_is_left(&mut state.clone(), store).await?;
+        let condemned = HashSet::<_>::from_iter(read_list(store, state.condemned).await?);
+        let ids = log.all_chunks().flat_map(|chunk| chunk.entries.keys().copied()).unique();
+        let gone = ids.filter(|&id| table.metadata.snapshot_by_id(id).is_none());
+        let gone =
+            gone.filter_map(|id| log.entry(id)).filter(|it| !condemned.contains(&it.root.id));
+        let if_stored = async |it: Entry| Ok(store.exists(it.root.id).await?.then_some(it));
+        let stored = in_parallel(gone.map(if_stored).collect()).await?;
+        let mut entries = stored.into_iter().flatten().collect_vec();
+        if !entries.is_empty() {
+            entries.extend(log.returned(table));
+            let stored: Stored = (entries, Vec::new());
+            let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
+            next.set_aside = Some(SetAside { at_ms: wall_clock_ms(), chunk });
+        }
+        Ok(())
+    }
+
+    /// The versions in use that were set aside, and whose snapshots are back in `table`.
+    fn returned(&self, table: &Table) -> impl Iterator<Item = Entry> {
+        let entries = self.aside.iter().flat_map(|chunk| &chunk.entries);
+        let is_back = |&(&id, &entry): &(&i64, &Entry)| {
+            table.metadata.snapshot_by_id(id).is_some() && self.entry(id) == Some(entry)
+        };
+        entries.filter(is_back).map(|(_, &entry)| entry)
+    }
+
+    /// The versions that clean-up spares although `table` may lack their snapshots. Once their time
+    /// is over, there are none, and `state` keeps only those whose snapshots have come back.
+    pub(crate) fn spared(&self, state: &mut IndexState, table: &Table) -> Vec<Entry> {
+        if state.set_aside.take_if(|it| wall_clock_ms() - it.at_ms > LAPSE_MS).is_some() {
+            state.recent.extend(self.returned(table).filter_map(|it| Some((it.snapshot_id?, it))));
+        }
+        let aside = self.aside.iter().filter(|_| state.set_aside.is_some());
+        aside.flat_map(|chunk| chunk.entries.values().chain(&self.bound)).copied().collect()
+    }
+
+    /// Newest first.
+    fn all_chunks(&self) -> impl Iterator<Item = &Arc<Chunk>> {
+        self.chunks.iter().rev().chain(&self.aside)
     }
 
     /// Adds the ancestry that `table` shows and the log lacks, to this value and to `state`.
@@ -97,7 +155,7 @@ impl Versions {
 
     /// The version of a snapshot. Its files are kept only while the table retains the snapshot.
     pub fn entry(&self, snapshot_id: i64) -> Option<Entry> {
-        self.chunks.iter().rev().find_map(|chunk| chunk.entries.get(&snapshot_id)).copied()
+        self.all_chunks().find_map(|chunk| chunk.entries.get(&snapshot_id)).copied()
     }
 
     pub(crate) fn holds(&self, entry: &Entry) -> bool {
@@ -157,6 +215,13 @@ impl Versions {
         state.log.push(chunk);
         state.recent.extend(state.current.and_then(|entry| Some((entry.snapshot_id?, entry))));
         Ok(())
+    }
+}
+
+impl IndexState {
+    /// Those of the log, and then the one that is set aside.
+    pub(crate) fn chunks(&self) -> impl Iterator<Item = ObjectRef> {
+        self.log.iter().copied().chain(self.set_aside.map(|aside| aside.chunk))
     }
 }
 

@@ -1,16 +1,21 @@
 //! Indexes whose table has left the catalog. Nothing else would ever remove their files.
+//!
+//! No folder can say that its table is gone, and a catalog may say so wrongly. So an index is removed
+//! only if two complete looks at the catalog agree, and nothing wrote to its folder between them.
 
 use std::collections::HashSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, Found, Storage, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, Revision, Storage, StoredFile, Table, TableName};
 use uuid::Uuid;
 
-use crate::admin::remove_files;
-use crate::index::{file_in, parse};
-use crate::{Index, IndexState, Result, Standing, indexed_tables};
+use crate::dropping::{has_given_up, remove_files};
+use crate::owner::original;
+use crate::state_file::{Contents, file_in, is_same_index};
+use crate::store::is_own_file;
+use crate::{Error, Index, IndexState, IndexStore, Result, Standing, properties};
 
 const PARALLEL_LOOKS: usize = 16;
 
@@ -21,98 +26,217 @@ pub struct Orphan {
     pub folder: String,
     /// The table that it served, if its state says.
     pub table: Option<TableName>,
-    /// Whether that table was in this catalog. If not, another may still use the index.
+    /// The size of its files.
+    pub bytes: u64,
+    /// Whether it was dropped, or served only this catalog, of whose tables none could need it and all
+    /// can be read. If not, it may still be in use.
     pub is_ours: bool,
     uuid: Uuid,
-    storage: Storage,
+    store: IndexStore,
+    source: Source,
+    files: Vec<StoredFile>,
+}
+
+/// What the folder or the marker says of an index.
+#[derive(Debug, Clone, PartialEq)]
+struct Source {
+    /// None if the index is dropped, of format 1, or has lost its state.
+    state: Option<IndexState>,
+    is_dropped: bool,
+    is_marker: bool,
+    /// The file that a tombstone has to replace.
+    file: String,
+    revision: Option<Revision>,
+}
+
+/// The orphans under `parent`, which is a `_lakepin` folder or an `--index-location`. It fails if any
+/// table, which might have one of them, cannot be listed or loaded for now.
+pub async fn orphans(catalog: &Catalog, storage: &Storage, parent: &str) -> Result<Vec<Orphan>> {
+    let mut suspects = Vec::new();
+    let of_tables = stream::iter(storage.folders_in(parent).await?);
+    let found = of_tables.map(|name| suspects_in(catalog, storage, parent, name));
+    let mut found = found.buffered(PARALLEL_LOOKS);
+    while let Some(more) = found.try_next().await? {
+        suspects.extend(more);
+    }
+    unused(catalog, suspects).await
+}
+
+/// Removes those of the `orphans` whose folders stay as they are for `watch`, and which no table has
+/// then. Returns their folders. One that is not [ours](Orphan::is_ours) by then needs `force`.
+pub async fn remove_orphans(
+    catalog: &Catalog,
+    orphans: Vec<Orphan>,
+    watch: Duration,
+    force: bool,
+) -> Result<Vec<String>> {
+    if orphans.iter().any(|orphan| !orphan.source.is_dropped) {
+        tokio::time::sleep(watch).await;
+    }
+    let mut removed = Vec::new();
+    for orphan in unused(catalog, orphans).await? {
+        if (orphan.is_ours || force) && orphan.remove().await? {
+            removed.push(orphan.folder);
+        }
+    }
+    Ok(removed)
 }
 
 impl Orphan {
-    /// The size of its files.
-    pub async fn bytes(&self) -> Result<u64> {
-        Ok(self.storage.list(&self.folder).await?.iter().map(|file| file.size).sum())
+    /// Does nothing, and says so, if a file has changed since it was found.
+    async fn remove(&self) -> Result<bool> {
+        let (storage, Source { file, revision, .. }) = (self.store.storage(), &self.source);
+        let tombstone = Contents::tombstone(&self.folder).encode();
+        if !self.source.is_dropped
+            && (files_of(&self.store).await? != self.files
+                || storage.replace(file, tombstone.clone(), revision.as_ref()).await?.is_none())
+        {
+            return Ok(false);
+        }
+        if self.source.is_marker {
+            storage.put(&file_in(&self.folder), tombstone).await?;
+        }
+        remove_files(&self.store, self.uuid).await
     }
 
-    /// Removes its files, and the marker that held its state.
-    pub async fn remove(&self) -> Result<()> {
-        remove_files(&self.storage, self.uuid, &self.folder).await
+    /// Takes in the `tables` that have its UUID, and says whether one of them has it.
+    async fn is_used_by(&mut self, catalog: &Catalog, tables: &[&Table]) -> Result<bool> {
+        let Source { state, is_marker, .. } = &self.source;
+        self.is_ours = state.as_ref().is_some_and(|it| it.was_left_by(catalog.fingerprint()));
+        for &table in tables {
+            let has_another = match Index::find(catalog, table.clone()).await? {
+                Standing::Owns(index) if is_same_index(index.store.location(), &self.folder) => {
+                    return Ok(true);
+                }
+                standing => matches!(standing, Standing::Owns(_)),
+            };
+            let is_owner = match state {
+                Some(state) => original(catalog, table, state).await?.is_none(),
+                None => {
+                    properties::folder(table).is_some_and(|it| is_same_index(&it, &self.folder))
+                }
+            };
+            // Its processes have another --index-location, or may read what this one may not.
+            if is_owner && (*is_marker || state.is_none()) {
+                return Ok(true);
+            }
+            let is_current = state.as_ref().is_some_and(|state| state.is_continued_by(table));
+            let is_done_with_it = is_current && has_given_up(table, &self.folder);
+            self.is_ours &= is_done_with_it || (has_another && (is_current || !is_owner));
+        }
+        Ok(false)
     }
 }
 
-/// The orphans under `parent`, which is a `_lakepin` folder or an `--index-location`.
-pub async fn orphans(catalog: &Catalog, storage: &Storage, parent: &str) -> Result<Vec<Orphan>> {
-    let of_tables = stream::iter(storage.folders_in(parent).await?);
-    let suspects = of_tables.map(|name| suspects_in(catalog, storage, parent, name));
-    let mut suspects = suspects.buffered(PARALLEL_LOOKS).try_concat().await?;
-    if suspects.is_empty() {
-        return Ok(suspects);
+/// Those of the `suspects` that no table has. Any table may, since it may have been renamed.
+async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>> {
+    let living = suspects.iter().filter(|suspect| !suspect.source.is_dropped);
+    let (tables, has_gaps) =
+        tables_with(catalog, living.map(|suspect| suspect.uuid).collect()).await?;
+    let mut orphans = Vec::new();
+    for mut suspect in suspects {
+        let tables: Vec<_> =
+            tables.iter().filter(|it| it.metadata.uuid() == suspect.uuid).collect();
+        if suspect.source.is_dropped || !suspect.is_used_by(catalog, &tables).await? {
+            suspect.is_ours &= suspect.source.is_dropped || !has_gaps;
+            orphans.push(suspect);
+        }
     }
-    // A table may have been renamed since its state was written.
-    let names = stream::iter(indexed_tables(catalog, Duration::ZERO).await?);
-    let used = names.map(|name| index_of(catalog, name)).buffered(PARALLEL_LOOKS);
-    let used: HashSet<_> = used.try_collect().await?;
-    suspects.retain(|suspect| !used.contains(&id_of(&suspect.folder)));
-    Ok(suspects)
+    Ok(orphans)
 }
 
-/// The indexes in one table's folder under `parent` whose state names no table that has them.
+/// The tables with one of the `uuids`, and whether there are others that we can never read.
+async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Table>, bool)> {
+    if uuids.is_empty() {
+        return Ok(Default::default());
+    }
+    let (names, mut gaps) = catalog.list_with_gaps().await?;
+    let (loads, mut tables) = (stream::iter(&names).map(|name| catalog.load(name)), Vec::new());
+    let mut loads = loads.buffered(PARALLEL_LOOKS);
+    while let Some(loaded) = loads.next().await {
+        match loaded {
+            Ok(table) => tables.extend(uuids.contains(&table.metadata.uuid()).then_some(table)),
+            Err(error) => gaps.push(error),
+        }
+    }
+    // A table that has gone since it was listed may have been renamed.
+    let may_pass =
+        |gap: &&LakeError| gap.is_transient() || matches!(gap, LakeError::NoSuchTable(_));
+    if let Some(gap) = gaps.iter().find(may_pass) {
+        let cause = format!("cannot tell which indexes are in use: {gap}");
+        return Err(LakeError::Catalog(cause).into());
+    }
+    for error in &gaps {
+        tracing::warn!(%error, "a table that cannot be read may use one of the indexes");
+    }
+    Ok((tables, !gaps.is_empty()))
+}
+
+/// The indexes in one table's folder under `parent`, but for those that the table in their state has.
 async fn suspects_in(
     catalog: &Catalog,
     storage: &Storage,
     parent: &str,
     name: String,
 ) -> Result<Vec<Orphan>> {
-    let Some(Ok(uuid)) = name.split_once('-').map(|(_, uuid)| uuid.parse()) else {
+    let uuid = name.split_once('-').and_then(|(_, uuid)| uuid.parse::<Uuid>().ok());
+    let Some(uuid) = uuid.filter(|uuid| name.ends_with(&uuid.to_string())) else {
         return Ok(Vec::new());
     };
     let mut suspects = Vec::new();
-    for id in storage.folders_in(&format!("{parent}/{name}")).await? {
+    let ids = storage.folders_in(&format!("{parent}/{name}")).await?;
+    for id in ids.iter().filter(|id| id.parse::<ObjectId>().is_ok()) {
         let folder = format!("{parent}/{name}/{id}");
-        let Some(id) = id_of(&folder) else { continue };
-        let files = [file_in(&folder), format!("{parent}/{uuid}.json")];
-        let state = state_in(storage, files, id).await?.filter(|state| state.owner.is_some());
-        let address = catalog.fingerprint();
-        let is_ours = state.as_ref().is_some_and(|it| it.knows(address) && it.is_only_of(address));
-        let table = state.and_then(|state| Some(state.owner?.table));
+        let source = Source::of(storage, &folder, format!("{parent}/{uuid}.json")).await?;
+        let table = source.state.as_ref().and_then(|it| Some(it.owner.as_ref()?.table.clone()));
         if let Some(table) = &table
-            && index_of(catalog, table.clone()).await? == Some(id)
+            && has_index(catalog, table, &folder).await?
         {
             continue;
         }
-        suspects.push(Orphan { folder, table, is_ours, uuid, storage: storage.clone() });
+        let store = IndexStore::at(storage.clone(), &folder);
+        let files = files_of(&store).await?;
+        let own = files.iter().filter(|file| is_own_file(&file.name));
+        let is_index = match &source {
+            Source { state: Some(_), .. } => true,
+            Source { is_dropped: true, .. } => own.clone().next().is_some(),
+            _ => files.iter().all(|it| is_own_file(&it.name) || it.name == "state.json"),
+        };
+        if is_index && !files.is_empty() {
+            let (bytes, is_ours) = (own.map(|file| file.size).sum(), source.is_dropped);
+            suspects.push(Orphan { folder, table, bytes, is_ours, uuid, store, source, files });
+        }
     }
     Ok(suspects)
 }
 
-/// The state of the index `id`, if one of the `files` holds it.
-async fn state_in(
-    storage: &Storage,
-    files: [String; 2],
-    id: ObjectId,
-) -> Result<Option<IndexState>> {
-    for file in files {
-        if let Found::Changed(bytes, _) = storage.get_if_changed(&file, None).await?
-            && let Some(state) = parse(&file, &bytes)?
-            && id_of(&state.definition.location) == Some(id)
-        {
-            return Ok(Some(state));
+impl Source {
+    async fn of(storage: &Storage, folder: &str, marker: String) -> Result<Self> {
+        let read = async |file: String, is_marker| {
+            let (contents, revision) = Contents::read(storage, &file).await?;
+            let (is_dropped, state) = (contents.has_dropped(folder), contents.state_of(folder));
+            Ok::<_, Error>(Self { state, is_dropped, is_marker, file, revision })
+        };
+        let says_something = |source: &Self| source.is_dropped || source.state.is_some();
+        let own = read(file_in(folder), false).await?;
+        if says_something(&own) {
+            return Ok(own);
         }
+        Ok(Some(read(marker, true).await?).filter(says_something).unwrap_or(own))
     }
-    Ok(None)
 }
 
-async fn index_of(catalog: &Catalog, name: TableName) -> Result<Option<ObjectId>> {
-    let table = match catalog.load(&name).await {
-        Err(LakeError::NoSuchTable(_)) => return Ok(None),
+async fn files_of(store: &IndexStore) -> Result<Vec<StoredFile>> {
+    let mut files = store.storage().list(store.location()).await?;
+    files.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    Ok(files)
+}
+
+async fn has_index(catalog: &Catalog, name: &TableName, folder: &str) -> Result<bool> {
+    let table = match catalog.load(name).await {
+        Err(LakeError::NoSuchTable(_)) => return Ok(false),
         table => table?,
     };
-    Ok(match Index::find(catalog, table).await? {
-        Standing::Owns(index) => id_of(index.store.location()),
-        _ => None,
-    })
-}
-
-/// What names the index in `folder`, however that is spelled.
-pub(crate) fn id_of(folder: &str) -> Option<ObjectId> {
-    folder.rsplit('/').next()?.parse().ok()
+    let found = Index::find(catalog, table).await?;
+    Ok(matches!(found, Standing::Owns(index) if is_same_index(index.store.location(), folder)))
 }

@@ -31,9 +31,7 @@ impl Owner {
     /// The owner of a state that names none, as an earlier release wrote it. The index's folder has
     /// the name that its table had at first.
     async fn presumed(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<Self> {
-        let parent = state.definition.location.rsplit('/').nth(1).unwrap_or_default();
-        let first_name = parent.split('-').next().unwrap_or_default();
-        let has_it = |name: &TableName| plain(&name.name) == first_name;
+        let has_it = |name: &TableName| is_first_name(name, state);
         if has_it(&table.name) && continues(table, state) {
             return Ok(Self::of(catalog, table));
         }
@@ -62,12 +60,12 @@ pub(crate) async fn original(
     table: &Table,
     state: &IndexState,
 ) -> Result<Option<TableName>> {
-    let kept = state.kept_for(table);
+    let address = catalog.fingerprint();
+    let kept = state.kept_for(address, table);
     let state = kept.as_ref().unwrap_or(state);
     let owner = match &state.owner {
-        Some(owner) if state.disowns(catalog.fingerprint(), table) => {
-            return Ok(Some(owner.table.clone()));
-        }
+        Some(owner) if state.disowns(address, table) => return Ok(Some(owner.table.clone())),
+        None if state.disowns(address, table) => return Ok(Some(table.name.clone())),
         Some(owner) if owner.is(table) => return Ok(None),
         Some(owner) => owner.clone(),
         None => Owner::presumed(catalog, table, state).await?,
@@ -78,11 +76,27 @@ pub(crate) async fn original(
     }
     // The state may have been written since `table` was read.
     let table = &catalog.load(&table.name).await?;
-    let has_moved_here = state.knows(catalog.fingerprint())
+    let has_moved_here = (state.owner.is_none() || state.knows(address))
         && (is_in_place || has_history_in(table, &owner.folder))
-        && continues(table, state)
+        && continues(table, state);
+    let is_heir = (has_moved_here || was_owner(table, &owner, state))
         && (owner.table == table.name || !holds(catalog, &owner.table, table, state).await?);
-    Ok((!has_moved_here).then_some(owner.table))
+    Ok((!is_heir).then_some(owner.table))
+}
+
+/// The index's folder has the name that its table had at first.
+fn is_first_name(name: &TableName, state: &IndexState) -> bool {
+    let parent = state.definition.location.rsplit('/').nth(1).unwrap_or_default();
+    parent.split('-').next() == Some(&plain(&name.name))
+}
+
+/// Whether `table` had the index before `owner` did, as after a restore from before a rename or a
+/// move. The record that a copy has inherited names its original instead.
+fn was_owner(table: &Table, owner: &Owner, state: &IndexState) -> bool {
+    match properties::recorded(table) {
+        Ok(Some(recorded)) => recorded.owner.is_some_and(|earlier| earlier.is(table)),
+        _ => is_first_name(&table.name, state) && owner.has_the_folder_of(table),
+    }
 }
 
 /// A table that was given a new location still names its earlier files. A replica's are rewritten.
@@ -104,7 +118,8 @@ fn continues(table: &Table, state: &IndexState) -> bool {
             || state.current.and_then(|entry| entry.snapshot_id).is_none_or(has_had))
 }
 
-/// Whether the catalog still has, as `name`, a table like `twin` that has the index.
+/// Whether the catalog still has, as `name`, a table like `twin` that has the index. An outdated copy
+/// that has taken the name does not keep it from a `twin` that has had every commit.
 async fn holds(
     catalog: &Catalog,
     name: &TableName,
@@ -117,5 +132,7 @@ async fn holds(
     };
     // Where the catalog takes no commits, neither table names the index.
     let names_it = |table| properties::folder(table).as_ref() == Some(&state.definition.location);
-    Ok(table.metadata.uuid() == twin.metadata.uuid() && (names_it(&table) || !names_it(twin)))
+    Ok(table.metadata.uuid() == twin.metadata.uuid()
+        && (names_it(&table) || !names_it(twin))
+        && (continues(&table, state) || !continues(twin, state)))
 }

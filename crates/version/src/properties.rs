@@ -12,9 +12,9 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::definition::{Retired, is_folder_of};
-use crate::index::STATE_FORMAT;
 use crate::lineage::Link;
 use crate::owner::Owner;
+use crate::state_file::STATE_FORMAT;
 use crate::{Definition, Entry, Error, IndexState, Result};
 
 pub(crate) const PREFIX: &str = "lakepin.";
@@ -137,21 +137,26 @@ pub(crate) fn of(state: &IndexState) -> Properties {
 
 /// The updates that make `table` record `state`. There are none if only the generation differs.
 ///
-/// A commit that no guard protects may land after a drop, so it must not name the index again.
+/// A commit that no guard protects may land after a drop, so it names the index only if `table` has
+/// ceased to. The tombstone keeps even that from bringing it back.
 pub(crate) fn recording(table: &Table, state: &IndexState, is_guarded: bool) -> Vec<TableUpdate> {
     let updates = |generation| {
         let mut wanted = of(&IndexState { generation, ..state.clone() });
-        if let Some(named) = table.metadata.properties().get(DEFINITION).filter(|_| !is_guarded) {
-            wanted.insert(DEFINITION.to_owned(), named.clone());
+        if !is_guarded && folder(table).as_ref() == Some(&state.definition.location) {
+            wanted.insert(DEFINITION.to_owned(), table.metadata.properties()[DEFINITION].clone());
         }
-        let marks = table.metadata.properties().iter().filter(|it| it.0.starts_with(MARK_PREFIX));
-        wanted.extend(marks.map(|(key, value)| (key.clone(), value.clone())));
+        wanted.extend(marks(table));
         replacing(table, wanted)
     };
     match head_in(table, HEAD) {
         Ok(Some(head)) if updates(head.generation).is_empty() => Vec::new(),
         _ => updates(state.generation),
     }
+}
+
+pub(crate) fn marks(table: &Table) -> Properties {
+    let marks = table.metadata.properties().iter().filter(|it| it.0.starts_with(MARK_PREFIX));
+    marks.map(|(key, value)| (key.clone(), value.clone())).collect()
 }
 
 /// The updates that make `wanted` all the properties of the index.

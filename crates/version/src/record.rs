@@ -54,7 +54,7 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<Need> {
         let table = &index.table;
         self.observe(table);
-        if !index.is_recorded() {
+        if !index.is_recorded() || index.may_lag() {
             return None;
         }
         let post = guard_post(table).filter(|_| self.takes_tags(index));

@@ -15,6 +15,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::log::Chunk;
+use crate::state_file::{Contents, file_in};
+use crate::tags::wall_clock_ms;
 use crate::{Definition, Result};
 
 const PARALLEL_READS: usize = 256;
@@ -22,6 +24,8 @@ const PARALLEL_READS: usize = 256;
 /// deleted its first copy. That takes twice the hold. Uploads in parts are never repeated whole.
 const PUT_LIMIT: Duration = Duration::from_secs(120);
 const SMALLEST_UPLOAD_IN_PARTS: usize = Storage::PART_BYTES + 1;
+/// A planner renews its lease at least every 20 s, in every release.
+const LEASE_LIFE_MS: i64 = 45_000;
 
 /// Reads and writes an index's objects. It is cheap to clone, and worth keeping.
 #[derive(Debug, Clone)]
@@ -47,7 +51,7 @@ impl IndexStore {
         &self.storage
     }
 
-    /// The index's folder. Clean-up looks only in its `objects`, and a drop removes all of it.
+    /// The index's folder. Clean-up looks only in its `objects`, and a drop leaves only a tombstone.
     pub fn location(&self) -> &str {
         &self.location
     }
@@ -133,24 +137,40 @@ impl IndexStore {
         Ok(self.storage.delete_in(&format!("{}/objects", self.location), names).await?)
     }
 
-    /// Removes the whole folder. Only for an index that was dropped: its indexers call this too,
-    /// to remove what they wrote after the drop.
-    pub async fn delete_all(&self) -> Result<()> {
-        self.storage.delete_folder(&self.location).await?;
-        self.delete_empty_parents();
-        Ok(())
+    /// Whether a planner has renewed its lease lately. A wrong clock makes a newcomer to the index wait
+    /// for longer, or take it while it keeps the other's state.
+    pub(crate) async fn is_tended(&self) -> Result<bool> {
+        let files = self.storage.list(&self.work_location()).await?;
+        let lease = files.iter().find(|file| file.name == "planner");
+        Ok(lease.is_some_and(|lease| wall_clock_ms() - lease.modified_ms < LEASE_LIFE_MS))
     }
 
-    pub(crate) fn delete_empty_parents(&self) {
-        let mut folder = &*self.location;
-        while let Some((parent, _)) = folder.rsplit_once('/') {
-            let is_ours = folder == &*self.location || parent.ends_with("/_lakepin");
-            if !is_ours {
-                break;
-            }
-            self.storage.delete_empty_folder(parent);
-            folder = parent;
+    /// Removes the index's files if the folder has its tombstone, and says whether it has.
+    pub(crate) async fn remove_if_dropped(&self) -> Result<bool> {
+        let (contents, _) = Contents::read(&self.storage, &file_in(&self.location)).await?;
+        if !contents.has_dropped(&self.location) {
+            return Ok(false);
         }
+        let names = self.storage.list(&self.location).await?.into_iter().map(|file| file.name);
+        self.storage.delete_in(&self.location, names.filter(|name| is_own_file(name))).await?;
+        self.storage.delete_empty_folder(&format!("{}/objects", self.location));
+        self.storage.delete_empty_folder(&self.work_location());
+        Ok(true)
+    }
+}
+
+/// Whether lakepin writes files with this `name` below an index's folder, the state file aside.
+pub(crate) fn is_own_file(name: &str) -> bool {
+    let is_id = |id: &str| id.parse::<ObjectId>().is_ok();
+    let (folder, file) = name.split_once('/').unwrap_or(("", name));
+    match (folder, &file.split('.').collect::<Vec<_>>()[..]) {
+        ("objects", [id]) => is_id(id),
+        ("work", ["planner" | "pulse" | "progress"]) => true,
+        ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
+        ("work", [snapshot_id, "wanted"]) => snapshot_id.parse::<i64>().is_ok(),
+        // What a local write leaves if it is cut short.
+        ("" | "objects" | "work", ["", staged]) => staged.len() == 9 && staged.starts_with("tmp"),
+        _ => false,
     }
 }
 

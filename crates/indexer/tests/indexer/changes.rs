@@ -175,5 +175,6 @@ async fn a_table_or_an_index_may_be_dropped_and_made_again() {
     lakepin_version::drop_index(&lake.catalog, &writer.name).await.unwrap();
     lakepin_version::create(&lake.catalog, &writer.name, &spec()).await.unwrap();
     assert_eq!(live_rows(&writer.checked_head().await), [10]);
-    assert_eq!(store.storage().list(store.location()).await.unwrap(), []);
+    let left = store.storage().list(store.location()).await.unwrap();
+    assert_eq!(left.iter().map(|file| &*file.name).collect::<Vec<_>>(), ["state.json"]);
 }

@@ -1,6 +1,12 @@
 //! The settings of a catalog, which are also its flags.
 
+use crate::aws::Aws;
 use crate::{Properties, Readers, Storage};
+
+/// The parameters of a PostgreSQL URI, and the variables, that choose a database or a schema.
+const POSTGRES_CHOICES: [&str; 6] = ["host", "hostaddr", "port", "dbname", "user", "options"];
+const POSTGRES_VARIABLES: [&str; 6] =
+    ["PGHOST", "PGHOSTADDR", "PGPORT", "PGDATABASE", "PGUSER", "PGOPTIONS"];
 
 /// How to reach a catalog.
 #[derive(Clone, Default, clap::Args)]
@@ -83,16 +89,48 @@ impl CatalogConfig {
         Self { uri: uri.into(), ..Self::default() }
     }
 
-    /// A hash of what says where the catalog is, without what says who we are to it.
+    /// Two hashes: of the server's address, and of all else that chooses a catalog there.
     pub(super) fn fingerprint(&self) -> String {
-        let address = self.uri.split_once("://").map_or(&*self.uri, |(_, rest)| rest);
-        let address = address.split('?').next().unwrap_or_default();
-        let address = address.rsplit('@').next().unwrap_or_default().trim_end_matches('/');
+        let rest = self.uri.split_once("://").map_or(&*self.uri, |(_, rest)| rest);
+        let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
+        let (login, address) = rest.rsplit_once('@').unwrap_or(("", rest));
         // Only a REST catalog is chosen by the warehouse.
         let warehouse = self.warehouse.as_deref().filter(|_| self.uri.starts_with("http"));
         let name = if self.name.is_empty() { "default" } else { &self.name };
-        let parts = [address, name, warehouse.unwrap_or_default()].join("\n");
-        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(parts.as_bytes()))
+        let server = [address.trim_end_matches('/'), name, warehouse.unwrap_or_default()];
+        let hash = |parts: String| xxhash_rust::xxh3::xxh3_64(parts.as_bytes());
+        let choices = self.choices(login, rest, query);
+        format!("{:016x}-{:016x}", hash(server.join("\n")), hash(choices.join("\n")))
+    }
+
+    /// What makes one address lead to different catalogs. It holds no secret.
+    fn choices(&self, login: &str, path: &str, query: &str) -> Vec<String> {
+        let properties = self.properties();
+        let choices: Vec<Option<String>> = match self.uri.split([':', '+']).next() {
+            Some("sqlite") => {
+                let file = std::path::absolute(path.strip_prefix('/').unwrap_or(path)).ok();
+                vec![file.map(|file| file.to_string_lossy().into_owned())]
+            }
+            Some("postgres" | "postgresql") => {
+                // The user chooses the default database and schema.
+                let user = login.split(':').next().unwrap_or_default();
+                let is_choice = |pair: &&str| {
+                    POSTGRES_CHOICES.iter().any(|key| pair.split(['=', '[']).next() == Some(key))
+                };
+                let given = [user].into_iter().chain(query.split('&').filter(is_choice));
+                let variables = POSTGRES_VARIABLES.map(|name| std::env::var(name).ok());
+                given.map(|it| Some(it.to_owned())).chain(variables).collect()
+            }
+            Some("glue") => {
+                let aws = Aws::new(&properties, "glue").ok();
+                let region = aws.as_ref().map(|aws| aws.region().to_owned());
+                let endpoint = aws.and_then(|aws| aws.endpoint("Glue"));
+                let endpoint = properties.get("glue.endpoint").cloned().or(endpoint);
+                vec![region, endpoint, properties.get("glue.id").cloned()]
+            }
+            _ => vec![properties.get("prefix").cloned()],
+        };
+        choices.into_iter().map(Option::unwrap_or_default).collect()
     }
 
     /// Reaches files that are no table's, with the operator's own settings and credentials.
@@ -103,6 +141,12 @@ impl CatalogConfig {
     pub(super) fn properties(&self) -> Properties {
         self.properties.iter().cloned().collect()
     }
+}
+
+/// Whether a `stored` [fingerprint](super::Catalog::fingerprint) is that of the catalog at `address`.
+/// Format 3 stored only the first of its hashes.
+pub fn is_same_address(stored: &str, address: &str) -> bool {
+    stored == address || address.split_once('-').is_some_and(|(server, _)| server == stored)
 }
 
 fn key_and_value(setting: &str) -> std::result::Result<(String, String), &'static str> {

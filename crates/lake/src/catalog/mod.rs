@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use sqlx::{Postgres, Sqlite};
 use tokio::time::Instant;
 
-pub use self::config::CatalogConfig;
+pub use self::config::{CatalogConfig, is_same_address};
 use self::discovery::{Discovery, Search};
 use self::pointer::PointerCatalog;
 use self::sql::Sql;
@@ -266,6 +266,15 @@ impl Catalog {
         let mut names: Vec<_> = listed.into_iter().map(|table| table.name).collect();
         names.sort();
         Ok(names)
+    }
+
+    /// The tables in no order, and why each namespace that is left out could not be listed.
+    pub async fn list_with_gaps(&self) -> Result<(Vec<TableName>, Vec<Error>)> {
+        let (listed, gaps) = match self.backend.namespaces() {
+            Some(namespaces) => listing::with_gaps(namespaces).await?,
+            None => (self.backend.list().await?, Vec::new()),
+        };
+        Ok((listed.into_iter().map(|table| table.name).collect(), gaps))
     }
 
     /// The tables that have `property` or a [marker](Self::marker_of), sorted by name. It is meant to

@@ -20,6 +20,8 @@ pub use status::{REBUILDING, progress};
 const UNRECORDED: &str = "the catalog takes no commit from lakepin, so the table does not record the \
     index: give every process the same --index-location, if any, and let expiry spare the snapshots \
     of the last five minutes";
+const STAYS: &str = "stays, since a catalog at another address or a later state of this one may use \
+    it. If none does, `lakepin index orphans --delete --force` removes it";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -108,8 +110,9 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
             if !force {
                 refuse_to_strand_kept_snapshots(&catalog, &table).await?;
             }
-            lakepin_version::drop_index(&catalog, &table).await?;
+            let staying = lakepin_version::drop_index(&catalog, &table).await?;
             announce(format_args!("dropped the index of {table}"));
+            staying.iter().for_each(|folder| announce(format_args!("{folder} {STAYS}")));
             Ok(())
         }
     }

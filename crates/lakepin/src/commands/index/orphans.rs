@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io::{Write, stdout};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use lakepin_lake::{Catalog, Storage};
+use lakepin_version::{Orphan, remove_orphans};
 
 use crate::commands::{announce, plain_table};
 use crate::exit;
@@ -21,9 +23,12 @@ pub struct Args {
     /// Remove those whose table was in this catalog
     #[arg(long)]
     delete: bool,
-    /// Also remove those that another catalog may use
+    /// Also remove those that another catalog or a copy of the table may use
     #[arg(long, requires = "delete")]
     force: bool,
+    /// For how long a folder must stay unchanged. A live index's lease is renewed every 20 s
+    #[arg(long, default_value_t = 45, hide = true)]
+    watch_seconds: u64,
 }
 
 pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::Result<()> {
@@ -36,22 +41,34 @@ pub async fn run(args: Args, catalog: &Catalog, settings: &Settings) -> anyhow::
     }
     let hint = "name a folder, such as s3://lake/robots/_lakepin";
     anyhow::ensure!(!folders.is_empty(), exit::usage(format!("the catalog has no table: {hint}")));
+    let mut orphans = Vec::new();
+    for (folder, storage) in &folders {
+        orphans.extend(lakepin_version::orphans(catalog, storage, folder).await?);
+    }
+    let is_chosen = |orphan: &&Orphan| args.delete && (orphan.is_ours || args.force);
+    let chosen: Vec<_> = orphans.iter().filter(is_chosen).cloned().collect();
+    if !chosen.is_empty() {
+        announce(format_args!(
+            "watching for up to {} s whether they are in use",
+            args.watch_seconds
+        ));
+    }
+    let watch = Duration::from_secs(args.watch_seconds);
+    let removed = remove_orphans(catalog, chosen, watch, args.force).await?;
     let mut listing = plain_table();
     listing.set_header(["folder", "table", "size", "state"]);
-    for (folder, storage) in &folders {
-        for orphan in lakepin_version::orphans(catalog, storage, folder).await? {
-            let size = ByteSize(orphan.bytes().await?).to_string();
-            let state = if args.delete && (orphan.is_ours || args.force) {
-                orphan.remove().await?;
-                "removed"
-            } else if orphan.is_ours {
-                "unused: --delete removes it"
-            } else {
-                "another catalog may use it: --delete --force removes it"
-            };
-            let table = orphan.table.map(|name| name.to_string()).unwrap_or_default();
-            listing.add_row([&*orphan.folder, &table, &size, state]);
-        }
+    for orphan in &orphans {
+        let state = if removed.contains(&orphan.folder) {
+            "removed"
+        } else if is_chosen(&orphan) {
+            "in use, so it stays"
+        } else if orphan.is_ours {
+            "unused: --delete removes it"
+        } else {
+            "another catalog or table may use it: --delete --force removes it"
+        };
+        let table = orphan.table.as_ref().map(ToString::to_string).unwrap_or_default();
+        listing.add_row([&*orphan.folder, &table, &ByteSize(orphan.bytes).to_string(), state]);
     }
     if listing.is_empty() {
         announce(format_args!("every index in {} folders has its table", folders.len()));

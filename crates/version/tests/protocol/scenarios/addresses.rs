@@ -10,6 +10,16 @@ impl Scene {
         scene
     }
 
+    /// What a running indexer does, and this stand-in does not.
+    async fn renew_lease(&self) {
+        let store = self.load().2;
+        store
+            .storage()
+            .put(&format!("{}/planner", store.work_location()), "".into())
+            .await
+            .unwrap();
+    }
+
     /// Leaves no version that there was before in use, and cleans up.
     async fn replace_everything(&mut self) {
         for _ in 0..12 {
@@ -80,8 +90,9 @@ async fn a_drop_in_a_clone_that_was_never_used_leaves_the_files() {
     let (clone, stored) = (Scene::at(&real.world.with_cloned_catalog(), "clone"), real.stored());
     let store = clone.load().2;
     drop_index(&clone.planner.catalog, &name()).await.unwrap();
-    let table = clone.planner.catalog.load(&name()).await.unwrap();
-    assert!(!Index::was_dropped(&clone.planner.catalog, table, &store).await.unwrap());
+    for catalog in [&clone.planner.catalog, &real.planner.catalog] {
+        finish_drop(catalog, &name(), &store).await.unwrap();
+    }
     assert_eq!(real.stored(), stored);
 }
 
@@ -114,7 +125,9 @@ async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clo
     let current = restored.load().1.current.unwrap();
 
     drop_index(&lost.planner.catalog, &name()).await.unwrap();
-    Scene::at(&stale, "stale").planner.follower.claim().await.unwrap_err();
+    restored.renew_lease().await;
+    let refusal = Scene::at(&stale, "stale").planner.follower.claim().await;
+    assert_eq!(refusal, Err(Error::InUse(name())));
     let mut clone = Scene::claiming(&backup.with_cloned_catalog(), "clone").await;
     clone.replace_everything().await;
     assert_eq!(restored.load().1.current, Some(current));

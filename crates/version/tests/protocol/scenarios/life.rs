@@ -42,7 +42,7 @@ async fn earlier_releases_can_read_neither_the_record_nor_the_state() {
     let (table, _, store) = scene.load();
     serde_json::from_str::<EarlierHead>(&table.metadata.properties()["lakepin.head"]).unwrap_err();
     let file = store.storage().get(&format!("{}/state.json", store.location())).await.unwrap();
-    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 3);
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["format"], 4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,7 +99,7 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
         process.strike(step, Fault::Loss);
         if drop_index(&process.catalog, &name()).await.is_err() {
             let finished = drop_index(&scene.planner.catalog, &name()).await;
-            assert!(matches!(finished, Ok(()) | Err(Error::NotIndexed(_))));
+            assert!(matches!(finished, Ok(_) | Err(Error::NotIndexed(_))));
         }
         assert_eq!(scene.stored(), 0);
         let late = Publication { current: Some(&root), replaces, older: &[] };

@@ -18,6 +18,7 @@ use lakepin_version::Resolution::{
 };
 use lakepin_version::Wanted::{AsOf, AtLeast, Exact, Ref};
 use lakepin_version::*;
+use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -130,8 +131,13 @@ impl Scene {
         tags(&self.load().0).iter().map(|tag| tag.snapshot_id).collect()
     }
 
+    /// How many files there are, without tombstones and empty markers.
     fn stored(&self) -> usize {
-        self.world.written.lock().len()
+        let is_remnant = |path: &&_| {
+            let bytes = now(async { self.world.bucket.get(path).await?.bytes().await }).unwrap();
+            bytes.is_empty() || bytes.starts_with(br#"{"format":4,"dropped":"#)
+        };
+        self.world.written.lock().iter().filter(|path| !is_remnant(path)).count()
     }
 
     fn commits(&self) -> usize {

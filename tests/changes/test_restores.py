@@ -1,0 +1,111 @@
+"""A catalog that lags or is restored, and tables that swap names, cost no index its files."""
+
+import pytest
+from changes import writer
+from changes.catalogs import NAME, are_all_there, await_record, copy_catalog, indexed, stop
+from changes.checks import check, index_files, index_folder, index_objects, index_status, outcome
+from harness import FRAME_INDEX, eventually, frames
+
+
+def await_a_look(lake):
+    """Waits until the indexer has had the time to act on what the catalog shows now."""
+    lake.store("reset")
+    reads = {"client": "^indexer$", "key": "state.json$"}
+    eventually(lambda: lake.store_stats(**reads)["requests"] >= 6, timeout=30)
+
+
+def swap_names(lake, new_name, successor):
+    """Two renames that no one sees apart."""
+    rename = "UPDATE iceberg_tables SET table_name = '{}' WHERE table_name = '{}'"
+    with lake.catalog.engine.begin() as catalog:
+        catalog.exec_driver_sql(rename.format(new_name, "frames"))
+        catalog.exec_driver_sql(rename.format("frames", successor))
+
+
+@pytest.mark.parametrize("has_index", [True, False], ids=["with an index", "without"])
+def test_a_table_keeps_its_index_when_an_old_copy_takes_its_name_at_once(own_service, has_index):
+    service = own_service(nodes=1)
+    lake, (table, objects) = service.lake, indexed(service)
+    copy = lake.catalog.register_table("robots.restored", table.metadata_location)
+    writer.append(table, frames(300, 100))
+    service.catch_up(table)
+    folder = index_folder(lake, table)
+    if has_index:
+        service.index(copy, *FRAME_INDEX)
+    swap_names(lake, "before", "restored")
+    renamed = lake.catalog.load_table("robots.before")
+    writer.append(renamed, frames(400, 100))
+    eventually(lambda: not are_all_there(objects) or outcome(service, renamed) == "ok", timeout=30)
+    check(service, renamed)
+    assert are_all_there(objects) and index_folder(lake, renamed) == folder
+
+
+def test_a_glimpse_of_the_table_from_before_its_index_deletes_nothing(own_service):
+    service = own_service(nodes=1)
+    lake, table = service.lake, service.lake.create_table(NAME, frames(0, 300))
+    copy_catalog(lake, "catalog", "before")
+    service.index(table, *FRAME_INDEX)
+    await_record(lake, table)
+    objects = index_objects(index_folder(lake, table))
+    copy_catalog(lake, "catalog", "newest")
+    copy_catalog(lake, "before", "catalog")
+    await_a_look(lake)
+    assert are_all_there(objects) and outcome(service, table) == "ok"
+    copy_catalog(lake, "newest", "catalog")
+    writer.append(table, frames(300, 100))
+    check(service, table)
+
+
+def test_a_table_of_format_1_is_not_followed_back_at_once(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service, properties={"format-version": "1"})
+    older = table.metadata_location
+    copy_catalog(lake, "catalog", "older")
+    head = writer.append(table, frames(300, 100))
+    service.catch_up(table)
+    copy_catalog(lake, "older", "catalog")
+    await_a_look(lake)
+    assert service.search(table, limit=1)["snapshot"]["id"] == str(head)
+    assert table.refresh().metadata_location == older
+
+
+def test_a_dropped_index_does_not_come_back_for_an_old_copy(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    folder = index_folder(lake, table)
+    copy = lake.catalog.register_table("robots.yesterday", table.metadata_location)
+    lake.lakepin("index", "drop", NAME)
+    assert lake.lakepin("index", "status", "robots.yesterday", check=False).returncode == 3
+    assert outcome(service, copy) == "not_found" and not index_files(folder)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_the_properties_of_a_dropped_index_do_not_replace_its_successor(own_service, is_restarted):
+    """Spark's CREATE OR REPLACE commits the properties that the table had when it began."""
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    dropped, at_first = index_folder(lake, table), dict(table.properties)
+    lake.lakepin("index", "drop", NAME)
+    service.index(table, "--text=notes")
+    await_record(lake, table)
+    successor = index_status(lake, table)["location"]
+    if is_restarted:
+        stop(service.indexers[0])
+    with table.refresh().transaction() as replacing:
+        replacing.remove_properties(*table.properties).set_properties(at_first)
+    assert index_status(lake, table)["location"] == successor
+    if is_restarted:
+        service.start_indexer(0)
+    writer.append(table, frames(300, 100))
+    check(service, table, [{"text": {"query": "cup"}}])
+    eventually(lambda: successor in table.refresh().properties["lakepin.index"])
+    assert not index_files(dropped)
+
+
+def test_an_indexer_finishes_a_drop_that_was_made_through_another_address(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    folder = index_folder(lake, table)
+    (link := lake.folder / "link").symlink_to(lake.folder)
+    lake.lakepin("index", "drop", NAME, f"--catalog=sqlite:///{link}/catalog.db")
+    eventually(lambda: not index_files(folder))
