@@ -1,6 +1,7 @@
 //! The data sets: generated ones, and embeddings from a NumPy file.
 
 use fastrand::Rng;
+use itertools::Itertools;
 use lakepin_sandbox::world::{EPISODE_FRAMES, Vectors, World};
 use lakepin_segment::vector::Metric;
 use rayon::prelude::*;
@@ -143,6 +144,19 @@ impl Data {
         )
     }
 
+    /// Episodes of so many `frames` in a few `scenes`. Each has an offset from its scene, and walks at random.
+    pub fn fleet(rows: usize, dimensions: usize, [frames, scenes]: [usize; 2], queries: usize, seed: u64) -> Self {
+        let episode = |index: usize| {
+            let mut rng = Rng::with_seed(seed << 32 | index as u64);
+            let mut scene = Rng::with_seed(!(seed << 32 | rng.u64(..scenes as u64)));
+            let start = (0..dimensions).map(|_| bell(&mut scene) + 0.45 * bell(&mut rng)).collect();
+            let step = |last: &Vec<f32>| Some(last.iter().map(|it| it + 0.04 * bell(&mut rng)).collect());
+            std::iter::successors(Some(start), step).take(frames).flatten().collect()
+        };
+        let episodes = (0..rows / frames + queries).into_par_iter().map(episode);
+        Self::from_groups(dimensions, episodes.collect(), queries)
+    }
+
     /// Rows with no structure at all.
     pub fn gaussian(rows: usize, dimensions: usize, queries: usize) -> Self {
         let group = |index: usize| {
@@ -186,16 +200,33 @@ impl Data {
     }
 
     pub fn shuffle(&mut self) {
-        let (mut rng, mut came_from) = (Rng::with_seed(1), Vec::from_iter(0..self.rows()));
-        for row in 1..self.rows() {
-            let (other, width) = (rng.usize(..row), self.dimensions);
-            let (before, from) = self.values.split_at_mut(row * width);
-            before[other * width..][..width].swap_with_slice(&mut from[..width]);
-            self.episodes.swap(row, other);
-            came_from.swap(row, other);
-        }
+        let mut order = Vec::from_iter(0..self.rows());
+        Rng::with_seed(1).shuffle(&mut order);
+        self.reorder(&order);
+    }
+
+    /// Has so many `streams` send their rows in turn.
+    pub fn interleave(&mut self, streams: usize) {
+        let each = self.rows().div_ceil(streams);
+        self.reorder(&(0..self.rows()).sorted_by_key(|row| row % each).collect_vec());
+    }
+
+    /// Moves so many rows to the end, as updates of them do, in `clips` of so many rows of an episode.
+    pub fn relabel(&mut self, rows: usize, clip_rows: usize, seed: u64) {
+        let by_episode = (0..self.rows()).sorted_by_key(|row| self.episodes[*row]).collect_vec();
+        let mut clips = by_episode.chunks(clip_rows).collect_vec();
+        Rng::with_seed(seed).shuffle(&mut clips);
+        let mut order = clips.concat();
+        order[..self.rows() - rows].sort_unstable();
+        self.reorder(&order);
+    }
+
+    /// Puts the row `order[place]` at each place.
+    fn reorder(&mut self, order: &[usize]) {
+        self.values = order.iter().flat_map(|row| self.row(*row)).copied().collect();
+        self.episodes = order.iter().map(|row| self.episodes[*row]).collect();
         for event in self.events.iter_mut().flatten() {
-            event.row = came_from.iter().position(|&row| row == event.row).expect("it is there");
+            event.row = order.iter().position(|&row| row == event.row).expect("it is there");
         }
     }
 

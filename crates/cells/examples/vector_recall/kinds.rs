@@ -1,5 +1,7 @@
 //! The kinds of query, and their exact answers.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
@@ -14,6 +16,8 @@ pub enum Source {
     HeldOut,
     /// An indexed row, known by its code and left out of the hits.
     Like,
+    /// An indexed row with noise, whose length is so many hundredths of the row's.
+    Noisy(u8),
     /// Mostly a direction that no row has, like a text prompt's among images.
     Far,
     /// A held-out row, moved across a gap that is the same for all queries, as between modalities.
@@ -69,6 +73,11 @@ pub const KINDS: &[Kind] = {
         kind("like", Like, Rows(1.0)),
         kind("like, rows 1%", Like, Rows(0.01)),
         kind("like, episodes 2%", Like, Episodes(0.02)),
+        kind("like, rows 30%", Like, Rows(0.3)),
+        Kind { groups: Some(u32::MAX), ..kind("like, distinct", Like, Rows(1.0)) },
+        kind("own", Noisy(0), Rows(1.0)),
+        kind("own, noise 0.2", Noisy(20), Rows(1.0)),
+        kind("own, noise 0.4", Noisy(40), Rows(1.0)),
         kind("far", Far, Rows(1.0)),
         kind("far, rows 1%", Far, Rows(0.01)),
         kind("prompt", Prompt, Rows(1.0)),
@@ -115,11 +124,11 @@ impl Case {
     }
 }
 
-/// For each of `kinds`, which have one source, a case for each held-out row.
-pub fn cases(data: &Data, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<Vec<Case>> {
+/// For each of `kinds`, which have one source, a case for each held-out row. Examples are rows of `aimed`.
+pub fn cases(data: &Data, aimed: &Range<usize>, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<Vec<Case>> {
     const QUERIES_A_SCAN: usize = 5;
     let of_queries = |seeds: Vec<usize>| {
-        let queries = seeds.iter().map(|&seed| query_of(data, kinds[0].source, seed)).collect_vec();
+        let queries = seeds.iter().map(|&seed| query_of(data, aimed.clone(), kinds[0].source, seed)).collect_vec();
         let mut scores = vec![Vec::new(); queries.len()];
         for row in 0..data.rows() {
             for (scores, (query, _)) in scores.iter_mut().zip(&queries) {
@@ -144,14 +153,18 @@ pub fn cases(data: &Data, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<
     kinds.iter().map(|_| by_query.iter_mut().filter_map(Iterator::next).collect()).collect()
 }
 
-fn query_of(data: &Data, source: Source, index: usize) -> (Vec<f32>, Option<usize>) {
+fn query_of(data: &Data, aimed: Range<usize>, source: Source, index: usize) -> (Vec<f32>, Option<usize>) {
     let (mut rng, held_out) = (Rng::with_seed(!(index as u64) << 8), &data.held_out[index]);
     let size = (-Metric::Dot.distance(held_out, held_out) as f32 / data.dimensions as f32).sqrt();
     match source {
         Source::HeldOut => (held_out.clone(), None),
         Source::Like => {
-            let row = rng.usize(..data.rows());
+            let row = rng.usize(aimed);
             (data.row(row).to_vec(), Some(row))
+        }
+        Source::Noisy(hundredths) => {
+            let (row, noise) = (data.row(rng.usize(aimed)), size * f32::from(hundredths) / 100.0);
+            (row.iter().map(|value| value + noise * bell(&mut rng)).collect(), None)
         }
         Source::Difference => {
             let row = rng.usize(..data.rows());

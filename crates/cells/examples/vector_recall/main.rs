@@ -30,7 +30,7 @@ use kinds::{Case, KINDS, Kind, Source};
 
 #[derive(Parser)]
 struct Options {
-    /// `reference`, `curved`, `episodes`, `stills`, `gaussian`, `mixture`, or the path of a `.npy` file.
+    /// `reference`, `curved`, `episodes`, `fleet`, `stills`, `gaussian`, `mixture`, or the path of a `.npy` file.
     data: String,
     #[arg(long, default_value_t = 1_000_000)]
     rows: usize,
@@ -42,7 +42,7 @@ struct Options {
     /// Of the episodes.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Ranks cells in a directory of so many stripes, and takes no closer look, as on a huge table.
+    /// Ranks cells in a directory of so many stripes.
     #[arg(long)]
     stripes: Option<u32>,
     /// The noise of stills, beside the length 1 of their scene.
@@ -60,6 +60,21 @@ struct Options {
     metric: Metric,
     #[arg(long)]
     shuffle: bool,
+    /// So many streams send their rows in turn.
+    #[arg(long)]
+    streams: Option<usize>,
+    /// The frames of each episode of a fleet.
+    #[arg(long, default_value_t = 100)]
+    frames: usize,
+    /// The scenes of a fleet.
+    #[arg(long, default_value_t = 2)]
+    scenes: usize,
+    /// Commits of so many relabelled rows become segments of their own, and queries aim at each.
+    #[arg(long, value_delimiter = ',')]
+    commits: Vec<usize>,
+    /// So many consecutive frames are relabelled together.
+    #[arg(long, default_value_t = 1)]
+    clip_rows: usize,
     #[arg(long, default_value_t = 10)]
     limit: usize,
     #[arg(long, default_value_t = 100)]
@@ -270,6 +285,10 @@ fn main() {
             let vectors = if name == "curved" { Vectors::Curved } else { Vectors::Gaussian };
             Data::sandbox(vectors, options.rows, options.dimensions, options.queries)
         }
+        "fleet" => {
+            let shape = [options.frames, options.scenes];
+            Data::fleet(options.rows, options.dimensions, shape, options.queries, options.seed)
+        }
         "stills" => Data::stills(options.rows, options.dimensions, options.noise, options.queries),
         "gaussian" => Data::gaussian(options.rows, options.dimensions, options.queries),
         "mixture" => {
@@ -283,23 +302,33 @@ fn main() {
     if options.shuffle {
         data.shuffle();
     }
+    if let Some(streams) = options.streams {
+        data.interleave(streams);
+    }
+    let relabelled = options.commits.iter().sum();
+    if relabelled > 0 {
+        data.relabel(relabelled, options.clip_rows, options.seed);
+    }
     match options.metric {
         Metric::Cosine => data.normalise(),
         Metric::Dot => data.vary_lengths(),
         Metric::L2 => {}
     }
-    let (rows, count) =
-        (data.rows(), (data.rows() as f64 / options.segment_rows as f64).round().max(1.0) as usize);
-    let range = |index: usize| index * rows / count..(index + 1) * rows / count;
+    let (rows, old) = (data.rows(), data.rows() - relabelled);
+    let count = (old as f64 / options.segment_rows as f64).round().max(1.0) as usize;
+    let mut ends = (0..=count).map(|index| index * old / count).collect_vec();
+    options.commits.iter().for_each(|rows| ends.push(ends[ends.len() - 1] + rows));
+    let range = |index: usize| ends[index]..ends[index + 1];
     // A worker that waited for the build's own pool would start further builds meanwhile.
     let build_aside = |index| {
         let (data, rows, metric) = (&data, range(index), options.metric);
         std::thread::scope(|scope| scope.spawn(move || build(data, rows, metric)).join().unwrap())
     };
-    let segments: Vec<_> = (0..count).into_par_iter().map(build_aside).collect();
+    let segments: Vec<_> = (0..ends.len() - 1).into_par_iter().map(build_aside).collect();
     let a_row = |of: fn(&Built) -> f64| segments.iter().map(of).sum::<f64>() / rows as f64;
     println!(
-        "{rows} rows in {count} segments: {:.2} us and {:.0} bytes a row, {:.0} rows a cell\n",
+        "{rows} rows in {} segments: {:.2} us and {:.0} bytes a row, {:.0} rows a cell\n",
+        segments.len(),
         a_row(|built| built.seconds * 1e6),
         a_row(|built| built.bytes.len() as f64),
         1.0 / a_row(|built| built.part.cells() as f64),
@@ -322,12 +351,21 @@ fn main() {
         (options.event_frames.is_some() || !needs_events)
             && (options.only.is_empty() || options.only.iter().any(|name| name == kind.name))
     };
-    for kinds in KINDS.iter().filter(is_wanted).collect_vec().chunk_by(|a, b| a.source == b.source)
-    {
-        let cases = kinds::cases(&index.data, index.exact_metric(), index.limit, kinds);
+    report_all(&index, KINDS.iter().filter(is_wanted), 0..rows, options.cold);
+    for commit in (count..ends.len() - 1).map(range) {
+        println!("\nat the rows of a commit of {}", commit.len());
+        let is_aimed = |kind: &&Kind| matches!(kind.source, Source::Like | Source::Noisy(_));
+        report_all(&index, KINDS.iter().filter(is_wanted).filter(is_aimed), commit, options.cold);
+    }
+}
+
+/// Examples are rows of `aimed`.
+fn report_all<'a>(index: &Index, kinds: impl Iterator<Item = &'a Kind>, aimed: Range<usize>, cold: bool) {
+    for kinds in kinds.collect_vec().chunk_by(|a, b| a.source == b.source) {
+        let cases = kinds::cases(&index.data, &aimed, index.exact_metric(), index.limit, kinds);
         for (kind, cases) in kinds.iter().zip(cases) {
             let prepared: Vec<_> = cases.into_par_iter().map(|case| index.prepare(case)).collect();
-            report(&index, kind.name, &prepared, options.cold);
+            report(index, kind.name, &prepared, cold);
         }
     }
 }
