@@ -18,6 +18,10 @@ use crate::lanes::Ends;
 /// the magnitudes at this many deviations, and gives the second bit this weight beside the first.
 const SPLIT_DEVIATIONS: f32 = 0.98;
 pub const SECOND_WEIGHT: f32 = 0.54;
+/// A segment has too few cells for an index to need more bits.
+const CELL_BITS: u32 = 24;
+/// The ratio of a cell's radii is coded in so many steps for each doubling.
+const RADIUS_STEPS: f32 = 16.0;
 
 /// What follows the signs of a first layer.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -36,15 +40,37 @@ pub struct Second {
     pub bias: f32,
     /// The number of an entry's segment in the shard.
     pub segment: u32,
-    /// The cell's index in that segment.
-    pub cell: u32,
+    /// The cell's index in that segment, and in the top byte the code of its [`Second::radii`].
+    cell_and_radii: u32,
 }
 
 impl Second {
+    /// The word that names a `cell` whose rows have a `typical` and an `outer` radius.
+    pub fn word(cell: u32, [typical, outer]: [f32; 2]) -> u32 {
+        let steps = (RADIUS_STEPS * (outer / typical).log2()).ceil() as u8;
+        cell | u32::from(steps.saturating_add(1)) << CELL_BITS
+    }
+
+    #[inline(always)]
+    pub fn cell(self) -> u32 {
+        self.cell_and_radii % (1 << CELL_BITS)
+    }
+
+    /// The typical and the outer radius of a cell whose first layer has this `radius`, which is the outer one
+    /// under dot. Format 3 has no code for them, so the other is guessed on the wide side.
+    pub fn radii(self, radius: f32, is_dot: bool) -> [f32; 2] {
+        let ratio = match self.cell_and_radii >> CELL_BITS {
+            0 if is_dot => 1.0,
+            0 => std::f32::consts::SQRT_2,
+            code => ((code - 1) as f32 / RADIUS_STEPS).exp2(),
+        };
+        if is_dot { [radius / ratio, radius] } else { [radius, radius * ratio] }
+    }
+
     #[inline(always)]
     pub fn of_lane(ends: &Ends, lane: usize) -> Self {
         let (factor, bias) = (f32::from_bits(ends[0][lane]), f32::from_bits(ends[1][lane]));
-        Self { factor, bias, segment: ends[2][lane], cell: ends[3][lane] }
+        Self { factor, bias, segment: ends[2][lane], cell_and_radii: ends[3][lane] }
     }
 }
 
@@ -142,6 +168,13 @@ impl<'a> Anchor<'a> {
         Self { point: step, score, ..*self }
     }
 
+    /// Under dot, its distance from the point that lies so far `along` the axis.
+    pub fn length_from(&self, along: f64) -> f32 {
+        let coded = self.axis.map_or(0.0, |axis| dot(axis, &self.point));
+        let aside = dot(&self.point, &self.point) - coded * coded;
+        (aside.max(0.0) + (f64::from(self.score) + along).powi(2)).sqrt() as f32
+    }
+
     /// Appends the first layer of a child at `point`, and returns its squared offset.
     pub fn encode_first(&self, point: &[f32], radius: f32, out: &mut Vec<u8>) -> f32 {
         let offset = self.offset_of(point);
@@ -154,7 +187,12 @@ impl<'a> Anchor<'a> {
     }
 
     /// Appends the second layer of a child at `point`.
-    pub fn encode_second(&self, point: &[f32], [segment, cell]: [u32; 2], out: &mut Vec<u8>) {
+    pub fn encode_second(
+        &self,
+        point: &[f32],
+        [segment, cell_and_radii]: [u32; 2],
+        out: &mut Vec<u8>,
+    ) {
         let offset = self.offset_of(point);
         let (head, signs) = (&offset[..self.head], self.head_signs(&offset));
         let split = SPLIT_DEVIATIONS * (dot(head, head) / head.len() as f64).sqrt() as f32;
@@ -164,7 +202,7 @@ impl<'a> Anchor<'a> {
         let factor = unbiased_factor(&offset, &shape);
         let bias = self.bias(point, &offset, &shape, factor);
         put_signs(&rest, out);
-        out.extend(bytes_of(&Second { factor, bias, segment, cell }));
+        out.extend(bytes_of(&Second { factor, bias, segment, cell_and_radii }));
     }
 
     /// The signs of the head of an `offset`, and then zeros.

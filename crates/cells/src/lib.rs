@@ -32,6 +32,7 @@ mod space;
 mod stripe;
 mod training;
 mod tree;
+mod wide;
 mod writer;
 
 pub use matching::{CellSearch, Matches};

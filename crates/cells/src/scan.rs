@@ -47,7 +47,7 @@ impl<'a> Scan<'a> {
     }
 
     /// The members that have a match.
-    fn members(&self) -> impl Iterator<Item = (&'a Member<'a>, &'a Matches)> + use<'a> {
+    pub fn members(&self) -> impl Iterator<Item = (&'a Member<'a>, &'a Matches)> + use<'a> {
         self.stripe.members.iter().zip(self.matches).filter(|it| it.1.count > 0)
     }
 

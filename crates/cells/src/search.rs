@@ -3,7 +3,7 @@
 //! All groups are ranked. The entries of the best are then scanned in steps, each of which makes the
 //! scanned groups √2 times as many, until the later half of the work has found almost nothing. A query
 //! whose best rows are weak also scans the outliers, which their groups hide. One that is remote from
-//! every group scans all entries.
+//! every group scans all entries. Every query tests the `wide` ones.
 
 use std::cell::OnceCell;
 
@@ -108,6 +108,7 @@ impl Scan<'_> {
 
     fn finish(mut self) -> Listing {
         self.goal.prune(&mut self.sieve);
+        let surrounding = self.surrounding();
         let (tree, matching, Self { ranking, sieve, .. }) =
             (self.stripe.tree, self.matching(), &self);
         let from_centre = f64::from(ranking.probe.squared_length).sqrt() * tree.space.unit;
@@ -119,6 +120,7 @@ impl Scan<'_> {
             is_complete: sieve.found.len() == matching
                 || ranking.has_ended() && sieve.limit == f32::MAX,
             cells: sieve.found.iter().map(|entry| (entry.key, entry.cell, entry.plain)).collect(),
+            surrounding,
             standing: self.standing(),
             origin: ranking.origin,
             unit: tree.space.unit,

@@ -15,6 +15,8 @@ use crate::codes::{self, Layer, Second, code_bytes, end_of};
 use crate::labels::Labels;
 use crate::outliers::Outliers;
 use crate::sets::Stored;
+use crate::tree::Tree;
+use crate::wide::{self, Wide};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -42,6 +44,7 @@ pub struct Shard {
     pub(crate) outliers: Outliers,
     /// The entries of each segment.
     by_segment: OnceLock<Vec<Vec<u32>>>,
+    wide: OnceLock<Vec<Wide>>,
 }
 
 /// A shard never changes, so its name stands for all of it.
@@ -77,8 +80,8 @@ impl Shard {
             ([0].into_iter().chain(ends).collect(), vec![0; entries.div_ceil(64)]);
         Stored::parse(&header.outliers)?.0.add_to(&mut outliers);
         let outliers = Outliers::new(&outliers, &starts, first.rows);
-        let shard =
-            Self { id: object.id, header, starts, layers, outliers, by_segment: OnceLock::new() };
+        let (by_segment, wide) = Default::default();
+        let shard = Self { id: object.id, header, starts, layers, outliers, by_segment, wide };
         let is_named = |entry| (shard.cell_of(entry).0 as usize) < shard.segments().len();
         (0..shard.entries()).all(is_named).then_some(shard).ok_or_else(contradiction)
     }
@@ -96,7 +99,7 @@ impl Shard {
     /// The number of an entry's segment, and its cell there.
     pub fn cell_of(&self, entry: u32) -> (u32, u32) {
         let second: Second = end_of(self.layers()[1].rows.get(entry));
-        (second.segment, second.cell)
+        (second.segment, second.cell())
     }
 
     pub(crate) fn groups(&self) -> Range<u32> {
@@ -105,6 +108,11 @@ impl Shard {
 
     pub(crate) fn layers(&self) -> [Layer<'_>; 2] {
         codes::layers(&self.layers, self.entries())
+    }
+
+    /// Its wide entries, given the `tree` that it was written for.
+    pub(crate) fn wide(&self, tree: &Tree) -> &[Wide] {
+        self.wide.get_or_init(|| wide::entries(tree, self))
     }
 
     pub(crate) fn entries_of_segment(&self, number: usize) -> &[u32] {

@@ -223,10 +223,10 @@ impl Sieve {
                 let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));
                 let plains = each(|it| terms.key(terms.hope(scores[it], radii[it], 0.0)));
                 for it in ones((lanes.at_most(keys, *limit) & first_lanes(count)).into()) {
-                    let Second { segment, cell, .. } = Second::of_lane(ends, it);
-                    let Some(segment) = member.indexes[segment as usize] else { continue };
+                    let second = Second::of_lane(ends, it);
+                    let Some(segment) = member.indexes[second.segment as usize] else { continue };
                     let (key, plain, radius, cell) =
-                        (keys[it], plains[it], radii[it], CellId { segment, cell });
+                        (keys[it], plains[it], radii[it], CellId { segment, cell: second.cell() });
                     found.push(Entry { key, plain, radius, cell });
                 }
             },

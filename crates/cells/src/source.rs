@@ -8,6 +8,7 @@ use lakepin_segment::filter::Key;
 use lakepin_segment::vector::VectorPart;
 use rayon::prelude::*;
 
+use crate::codes::Second;
 use crate::sets::{self, Kind, Name};
 use crate::shard::Shard;
 use crate::tree::Tree;
@@ -94,9 +95,12 @@ impl Source {
                 (tree.space.point(part.rotated_centroid(cell)), [Vec::new(), Vec::new()]);
             let (offset, group) = tree.groups.nearest(&point, tree.habits.usual_offset);
             let anchor = tree.groups.anchor(group, &tree.space);
-            let radius = tree.space.length(part.hoped_radius(cell, tree.space.axis().is_some()));
+            let radii @ [typical, outer] = part.radii(cell);
+            // Under dot, the longest residual can gain the most.
+            let radius =
+                tree.space.length(if tree.space.axis().is_some() { outer } else { typical });
             anchor.encode_first(&point, radius, &mut layers[0]);
-            anchor.encode_second(&point, [0, cell], &mut layers[1]);
+            anchor.encode_second(&point, [0, Second::word(cell, radii)], &mut layers[1]);
             let is_small =
                 (part.cell_rows(cell) as f32) < OUTLYING_ROWS_SHARE * tree.habits.cell_rows;
             (group, layers, is_small || offset > tree.habits.outlying_offset)

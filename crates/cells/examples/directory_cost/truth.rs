@@ -143,7 +143,7 @@ fn compare(seekers: &[Seeker], segment: u32, outline: &Outline) {
     let bytes = (0..cells).map(|cell| part.centroid(cell).0).collect_vec().concat();
     let centroids = Rows { bytes: bytemuck::cast_slice(&bytes), stride: part.centre().len() };
     let unit = dot(&seekers[0].rotated, &seekers[0].rotated).sqrt() as f32;
-    let shapes = (0..cells).map(|it| (part.centroid(it).1, part.hoped_radius(it, false) / unit));
+    let shapes = (0..cells).map(|it| (part.centroid(it).1, part.radii(it)[0] / unit));
     let (shapes, mut products) = (shapes.collect_vec(), vec![0; BLOCK_CELLS as usize]);
     let matching = seekers.iter().map(|it| it.matching_cells(outline)).collect_vec();
     let mut look_at = |block: Range<u32>, seeker: &Seeker, matching: &RowSet| {

@@ -145,12 +145,19 @@ impl Data {
     }
 
     /// Episodes of so many `frames` in a few `scenes`. Each has an offset from its scene, and walks at random.
-    pub fn fleet(rows: usize, dimensions: usize, [frames, scenes]: [usize; 2], queries: usize, seed: u64) -> Self {
+    pub fn fleet(
+        rows: usize,
+        dimensions: usize,
+        [frames, scenes]: [usize; 2],
+        queries: usize,
+        seed: u64,
+    ) -> Self {
         let episode = |index: usize| {
             let mut rng = Rng::with_seed(seed << 32 | index as u64);
             let mut scene = Rng::with_seed(!(seed << 32 | rng.u64(..scenes as u64)));
             let start = (0..dimensions).map(|_| bell(&mut scene) + 0.45 * bell(&mut rng)).collect();
-            let step = |last: &Vec<f32>| Some(last.iter().map(|it| it + 0.04 * bell(&mut rng)).collect());
+            let step =
+                |last: &Vec<f32>| Some(last.iter().map(|it| it + 0.04 * bell(&mut rng)).collect());
             std::iter::successors(Some(start), step).take(frames).flatten().collect()
         };
         let episodes = (0..rows / frames + queries).into_par_iter().map(episode);

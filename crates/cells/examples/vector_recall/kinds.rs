@@ -125,10 +125,19 @@ impl Case {
 }
 
 /// For each of `kinds`, which have one source, a case for each held-out row. Examples are rows of `aimed`.
-pub fn cases(data: &Data, aimed: &Range<usize>, metric: Metric, limit: usize, kinds: &[&Kind]) -> Vec<Vec<Case>> {
+pub fn cases(
+    data: &Data,
+    aimed: &Range<usize>,
+    metric: Metric,
+    limit: usize,
+    kinds: &[&Kind],
+) -> Vec<Vec<Case>> {
     const QUERIES_A_SCAN: usize = 5;
     let of_queries = |seeds: Vec<usize>| {
-        let queries = seeds.iter().map(|&seed| query_of(data, aimed.clone(), kinds[0].source, seed)).collect_vec();
+        let queries = seeds
+            .iter()
+            .map(|&seed| query_of(data, aimed.clone(), kinds[0].source, seed))
+            .collect_vec();
         let mut scores = vec![Vec::new(); queries.len()];
         for row in 0..data.rows() {
             for (scores, (query, _)) in scores.iter_mut().zip(&queries) {
@@ -153,7 +162,12 @@ pub fn cases(data: &Data, aimed: &Range<usize>, metric: Metric, limit: usize, ki
     kinds.iter().map(|_| by_query.iter_mut().filter_map(Iterator::next).collect()).collect()
 }
 
-fn query_of(data: &Data, aimed: Range<usize>, source: Source, index: usize) -> (Vec<f32>, Option<usize>) {
+fn query_of(
+    data: &Data,
+    aimed: Range<usize>,
+    source: Source,
+    index: usize,
+) -> (Vec<f32>, Option<usize>) {
     let (mut rng, held_out) = (Rng::with_seed(!(index as u64) << 8), &data.held_out[index]);
     let size = (-Metric::Dot.distance(held_out, held_out) as f32 / data.dimensions as f32).sqrt();
     match source {

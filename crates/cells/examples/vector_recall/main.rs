@@ -360,7 +360,12 @@ fn main() {
 }
 
 /// Examples are rows of `aimed`.
-fn report_all<'a>(index: &Index, kinds: impl Iterator<Item = &'a Kind>, aimed: Range<usize>, cold: bool) {
+fn report_all<'a>(
+    index: &Index,
+    kinds: impl Iterator<Item = &'a Kind>,
+    aimed: Range<usize>,
+    cold: bool,
+) {
     for kinds in kinds.collect_vec().chunk_by(|a, b| a.source == b.source) {
         let cases = kinds::cases(&index.data, &aimed, index.exact_metric(), index.limit, kinds);
         for (kind, cases) in kinds.iter().zip(cases) {

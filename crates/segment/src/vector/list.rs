@@ -5,6 +5,7 @@ use itertools::Itertools;
 use super::moments::{Spread, Standing};
 use super::ranking::{Effort, Ranked, by_key};
 use super::summary::Listing;
+use super::surrounding::{Surrounding, Unscanned};
 
 /// Each scan also takes so many cells from all over the rest of the ranking. Its first cells may be of
 /// a kind whose keys promise too much or too little, and would then mislead about the others.
@@ -20,6 +21,7 @@ pub(super) struct Ranking {
     /// The others, best first.
     pub rest: Vec<Ranked>,
     pub is_complete: bool,
+    pub surrounding: Unscanned,
     /// How many cells were asked for.
     pub wanted: usize,
     pub by_entries: bool,
@@ -51,11 +53,13 @@ impl Ranking {
 }
 
 /// One ranking of the `wanted` best cells that segments have `ranked`, and of the directory's. It ends
-/// where the first of its sources does. Also tells whether it has all cells that may match.
+/// where the first of its sources does. Also tells whether it has all cells that may match. The
+/// `surrounding` cells are made those of all sources, up to the same end.
 pub(super) fn merged(
     mut ranked: Vec<Ranked>,
     wanted: usize,
     listings: &[Listing],
+    surrounding: &mut Vec<Surrounding>,
 ) -> (Vec<Ranked>, bool) {
     let mut end = f64::INFINITY;
     if ranked.len() >= wanted {
@@ -63,12 +67,13 @@ pub(super) fn merged(
         ranked.truncate(wanted);
     }
     let is_complete = ranked.len() < wanted && listings.iter().all(|listing| listing.is_complete);
-    for Listing { cells, origin, unit, is_complete, .. } in listings {
+    for Listing { cells, surrounding: listed, origin, unit, is_complete, .. } in listings {
         let start = ranked.len();
         let scaled = |key: f32| origin + unit * f64::from(key);
         ranked.extend(
             cells.iter().map(|&(key, cell, plain)| (scaled(key), cell, scaled(plain) as f32)),
         );
+        surrounding.extend(listed.iter().map(|&(key, cell)| (scaled(key), cell)));
         if !is_complete {
             end = end.min(
                 ranked[start..].iter().map(|(key, ..)| *key).fold(f64::NEG_INFINITY, f64::max),
@@ -76,6 +81,7 @@ pub(super) fn merged(
         }
     }
     ranked.retain(|(key, ..)| *key <= end);
+    surrounding.retain(|(key, _)| *key <= end);
     ranked.sort_unstable_by(by_key);
     (ranked, is_complete)
 }

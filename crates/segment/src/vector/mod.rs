@@ -8,7 +8,7 @@
 //! round, each holder of segments gives a `ranking` of their cells, or does a `scan` of some. What
 //! a holder returns never depends on which other segments it has, so neither do the hits. The
 //! directory of cells ranks many segments at once, from their `summary`. `stopping` says when to end,
-//! and a `glance` which rows are worth refining.
+//! once the `surrounding` cells are scanned, and a `glance` which rows are worth refining.
 
 mod builder;
 mod candidate;
@@ -42,6 +42,7 @@ mod simd;
 mod stopping;
 mod streams;
 mod summary;
+mod surrounding;
 #[cfg(test)]
 mod tests;
 mod tours;
@@ -70,3 +71,4 @@ pub use search::Search;
 pub use segments::{Scope, Segments};
 pub use stopping::chance_below;
 pub use summary::Listing;
+pub use surrounding::{kin_key, kin_key_of_direction};

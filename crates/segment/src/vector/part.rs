@@ -13,7 +13,7 @@ use super::clustering::MAX_CELL_ROWS;
 use super::codes::{self, Coarse, coarse_bytes, fine_bytes};
 use super::entries::BLOCK_CELLS;
 use super::floats::{add_bytes, median};
-use super::metric::norm;
+use super::metric::{dot, norm};
 use super::order::Order;
 use super::query::ROUNDING;
 use super::resident::Resident;
@@ -80,6 +80,8 @@ pub(super) struct Sketch {
     pub signs: Vec<u8>,
     /// Each centroid's distance from the centre.
     pub lengths: Vec<f32>,
+    /// Each centroid's distance from zero.
+    pub norms: Vec<f32>,
     /// What a set bit of each stands for.
     pub scales: Vec<f32>,
     pub outer_radii: Vec<f32>,
@@ -143,8 +145,14 @@ impl VectorPart {
         let mut offsets = vec![header.offset; cells.len() + 1];
         let column = || Vec::with_capacity(cells.len());
         let signs = Vec::with_capacity(cells.len() * width / 8);
-        let mut sketch =
-            Sketch { signs, lengths: column(), scales: column(), outer_radii: column() };
+        let mut sketch = Sketch {
+            signs,
+            lengths: column(),
+            norms: column(),
+            scales: column(),
+            outer_radii: column(),
+        };
+        let centre_length = norm(&header.centre);
         let (mut centroid, mut code) = (vec![0.0; width], vec![0; coarse_bytes(width)]);
         for (index, cell) in cells.iter().enumerate() {
             let rows = u32::from(cell.rows);
@@ -154,6 +162,8 @@ impl VectorPart {
 
             centroid.fill(0.0);
             add_bytes(&mut centroid, &header.centroids[index * width..][..width], cell.step);
+            let from_centre = 2.0 * dot(&centroid, &header.centre) + dot(&centroid, &centroid);
+            sketch.norms.push((centre_length.powi(2) + from_centre).max(0.0).sqrt() as f32);
             codes::encode_coarse(&mut centroid, &mut code);
             sketch.signs.extend(&code[..width / 8]);
             sketch.lengths.push(Coarse::of(&code).radius);
@@ -168,7 +178,6 @@ impl VectorPart {
         let typical_length =
             if cells.is_empty() { 0.0 } else { median(sampled.map(length_at).collect()) };
         let typical_length = typical_length.max(1e-35);
-        let centre_length = norm(&header.centre);
         let resident = Resident::default();
         Self { centre_length, typical_length, header, width, partition, offsets, sketch, resident }
     }

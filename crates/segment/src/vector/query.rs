@@ -25,6 +25,7 @@ use super::rounds::{CellId, Request};
 use super::segments::{Scope, Segments};
 use super::shortlist::Cuts;
 use super::simd::prefetch;
+use super::surrounding::{kin_key, kin_key_of_direction};
 use crate::RowSet;
 use crate::rows::Window;
 
@@ -271,6 +272,18 @@ impl<'a> Query<'a> {
     /// A `hope` as a length.
     pub fn key(&self, hope: f64) -> f64 {
         if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
+    }
+
+    /// The kin key of a cell that has this `pivot`, or infinity unless it surrounds the query.
+    pub fn kin_key(&self, target: &Target, cell: u32, pivot: Pivot) -> f64 {
+        let (part, unit) = (target.part, f64::from(target.part.typical_length));
+        let [radius, norm] = [&part.sketch.outer_radii, &part.sketch.norms]
+            .map(|column| (f64::from(column[cell as usize]) / unit) as f32);
+        let key = match self.is_dot {
+            true => kin_key_of_direction((-pivot.base / self.length / unit) as f32, norm, radius),
+            false => kin_key((pivot.base / unit / unit) as f32, radius),
+        };
+        f64::from(key) * unit
     }
 
     /// A cell's pivot in single precision, whose base errs only on the low side.

@@ -2,7 +2,7 @@
 //!
 //! A cell's *key* is the best score that it may be hoped to hold, as a length, so that single
 //! precision holds it for any table. The signs of all centroids give each key a floor. Only the cells
-//! with the lowest floors have their centroids compared, and no key lies below its floor.
+//! with the lowest floors have their centroids compared, and neither a key nor a kin key lies below its floor.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -19,6 +19,7 @@ use super::floats::quantise;
 use super::query::{Query, Target};
 use super::rounds::CellId;
 use super::simd::{Rows, masked_sums, prefetch, vectorised};
+use super::surrounding::{Surrounding, kin_key, kin_key_of_direction};
 
 /// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems.
 const DOUBT_DEVIATIONS: f64 = 1.5;
@@ -141,6 +142,8 @@ pub(super) struct Best {
     /// Those that lie so near the query that their centroids' rounding hides how near, as happens when
     /// one dimension dwarfs the others. They have no key, and must be scanned.
     pub blurred: Vec<CellId>,
+    /// Those that surround the query, and whose kin keys are no worse than the last key.
+    pub surrounding: Vec<Surrounding>,
 }
 
 /// Ranks `count` cells.
@@ -173,6 +176,7 @@ pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Best
             best.ranked.truncate(count);
         }
     }
+    best.surrounding.retain(|(key, _)| *key <= last_key);
     best
 }
 
@@ -209,6 +213,11 @@ fn add_keys(
         if !query.is_dot && pivot.arm_length < blur_a_step * f64::from(stored.step) {
             best.blurred.push(target.cell_id(cell));
             continue;
+        }
+        // Entries show where a cell's rows lie, so its key then stands for those that are kin too.
+        let kin_key = query.kin_key(target, cell, pivot);
+        if lifts.is_none() && kin_key < f64::INFINITY {
+            best.surrounding.push((kin_key.max(floor.into()), target.cell_id(cell)));
         }
         let hope = match lifts {
             None => query.hope(pivot, [stored.inner, stored.outer]),
@@ -253,7 +262,7 @@ struct Scorer {
     bytes: Vec<i8>,
     picks: [u32; CHUNK],
     sums: [i32; CHUNK],
-    gathered: [[f32; CHUNK]; 3],
+    gathered: [[f32; CHUNK]; 4],
 }
 
 /// What the floors of one target share. Lengths are measured in a typical `unit`.
@@ -298,7 +307,7 @@ impl Scorer {
     fn score(&mut self, listed: &Listed, floors: &mut Vec<f32>) {
         let (terms, sketch) = (self.terms(listed.target), &listed.target.part.sketch);
         let signs = Rows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
-        let columns = [&sketch.lengths, &sketch.scales, &sketch.outer_radii];
+        let columns = [&sketch.lengths, &sketch.scales, &sketch.outer_radii, &sketch.norms];
         let total = listed.len() as usize;
         for first in (0..total).step_by(CHUNK) {
             let chunk = first..total.min(first + CHUNK);
@@ -314,11 +323,11 @@ impl Scorer {
                 pairs.for_each(|(pick, cell)| *pick = cell as u32);
                 (&self.picks[..chunk.len()], columns.map(|column| &column[chunk.clone()]))
             };
-            let [lengths, scales, radii] = columns;
+            let [lengths, scales, radii, norms] = columns;
             let columns = match &listed.lifts {
-                None => [lengths, scales, radii, &[0.0; CHUNK]],
+                None => [lengths, scales, radii, &[0.0; CHUNK], norms],
                 Some(Lifts { gains, radii }) => {
-                    [lengths, scales, &radii[chunk.clone()], &gains[chunk]]
+                    [lengths, scales, &radii[chunk.clone()], &gains[chunk], norms]
                 }
             };
             let (sums, start) = (&mut self.sums[..picks.len()], floors.len());
@@ -330,22 +339,25 @@ impl Scorer {
 }
 
 vectorised! {
-    fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 4], floors: &mut [f32]) {
+    fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 5], floors: &mut [f32]) {
         let Terms { is_dot, hoped_cosine, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain } = terms;
-        let ([lengths, scales, radii, gains], per_unit) = (columns, 1.0 / unit);
-        for (floor, &sum, length, scale, radius, gain) in itertools::izip!(floors, sums, lengths, scales, radii, gains) {
+        let ([lengths, scales, radii, gains, norms], per_unit) = (columns, 1.0 / unit);
+        for (floor, &sum, length, scale, radius, gain, norm) in itertools::izip!(floors, sums, lengths, scales, radii, gains, norms) {
             let (length, radius) = (length * per_unit, radius * per_unit);
             let signed_sum = sum.wrapping_mul(2).wrapping_sub(arm_sum) as f32;
             let product = signed_sum * arm_step * (scale * per_unit) + doubt * arm_length * length;
-            let key = if is_dot {
-                base - base.abs() * 1e-6 - product - hoped_cosine * radius - gain
+            let (key, kin) = if is_dot {
+                let along = product - base + base.abs() * 1e-6;
+                (-along - hoped_cosine * radius - gain, kin_key_of_direction(along, norm * per_unit, radius))
             } else {
                 let squared = base * (1.0 - 1e-6) + length * length - 2.0 * product;
                 let pull = hoped_cosine * squared.abs().sqrt();
+                let kin = kin_key(squared, radius);
                 let radius = if radius < pull { radius } else { pull };
                 let hope = squared + radius * (radius - 2.0 * pull) - gain * of_gain;
-                hope.abs().sqrt().copysign(hope)
-            } * unit;
+                (hope.abs().sqrt().copysign(hope), kin)
+            };
+            let key = unit * if kin < key { kin } else { key };
             // A cell whose floor is not a finite number comes first, and gets a closer look.
             *floor = if key.abs() < f32::MAX { key } else { f32::MIN };
         }

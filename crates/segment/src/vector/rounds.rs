@@ -10,6 +10,7 @@ use super::moments::Moments;
 use super::part::Approximate;
 use super::ranking::{Effort, Ranked};
 use super::summary::Listing;
+use super::surrounding::Surrounding;
 
 /// What to look for.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -99,6 +100,8 @@ pub struct Found {
     pub(super) candidates: Vec<Candidate>,
     /// Cells that are still to be scanned. Smaller keys are better.
     pub(super) ranked: Vec<Ranked>,
+    /// The cells that surround the query, as far as their kin keys lie within that ranking.
+    pub(super) surrounding: Vec<Surrounding>,
     /// What the directory has ranked in the segments' stead.
     pub(super) listings: Vec<Listing>,
     /// The segments whose cells were ranked and not scanned.
@@ -141,6 +144,7 @@ impl Found {
     /// what the best rows are now sure to reach.
     pub fn add(&mut self, other: Self, request: &mut Request) {
         self.ranked.extend(other.ranked);
+        self.surrounding.extend(other.surrounding);
         self.listings.extend(other.listings);
         self.open.segments.extend(other.open.segments);
         self.open.effort += other.open.effort;

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Its matches take about a millisecond | All of them |
 //! | It is exhaustive | All that the cells' radii do not rule out |
-//! | Any other | The best cells, until the rest are expected to hold almost no hit |
+//! | Any other | The cells that surround the query, and the best until the rest are expected to hold almost no hit |
 //!
 //! Cells are ranked by their centroids, in the directory or in their segments, whichever costs less.
 //! If the best rows turn out to be weak, and not just for lack of matches, the search takes a closer
@@ -22,6 +22,7 @@ use super::moments::Standing;
 use super::ranking::Ranked;
 use super::rounds::{CellId, Found, Request, Round, Yield};
 use super::stopping::{Evidence, GROWTH, Verdict, judge};
+use super::surrounding::Unscanned;
 
 /// The first scan takes at least this many cells, of a ranking that is [`GROWTH`] times as long.
 pub(super) const FIRST_CELLS: usize = 256;
@@ -175,7 +176,7 @@ impl Search {
     }
 
     fn after_ranking(&mut self, found: Found, wanted: usize, by_entries: bool) -> Option<Round> {
-        let Found { ranked, mut open, listings, .. } = found;
+        let Found { ranked, mut surrounding, mut open, listings, .. } = found;
         let by_directory = !listings.is_empty();
         let is_all = ranked.len() < wanted;
         let is_new_kind = self.keys.is_empty()
@@ -203,7 +204,9 @@ impl Search {
             self.yields.clear();
             return (!segments.is_empty()).then_some(Round::ScanAll);
         }
-        let (mut cells, is_complete) = merged(ranked, wanted, &listings);
+        let (mut cells, is_complete) = merged(ranked, wanted, &listings, &mut surrounding);
+        let unscanned = surrounding.into_iter().filter(|(_, cell)| !self.keys.contains_key(cell));
+        self.ranking.surrounding = Unscanned::new(unscanned);
         let ends = listings.iter().map(|it| it.origin + it.unit * f64::from(it.head_end));
         let head =
             ends.reduce(f64::min).map_or(0, |end| cells.partition_point(|(key, ..)| *key <= end));
@@ -242,13 +245,23 @@ impl Search {
             return None;
         }
         let visits = if *by_directory { self.coverage.cost_in_segments() as u64 } else { 0 };
+        let evidence = self.evidence();
+        let due = self.ranking.surrounding.due(evidence.cut);
+        if due > 0 {
+            let cost = effort.scan_bytes as f64 * due as f64 / effort.cells as f64;
+            return Some(if cost > (effort.entry_bytes + visits) as f64 {
+                self.rank(first, true, false)
+            } else {
+                self.scan_with(Vec::new(), due, false)
+            });
+        }
         let is_affordable = effort.entry_bytes + visits <= self.budget.weak;
         if !by_entries && self.guessed_too_low().is_none() && self.needs_look(is_affordable) {
             return Some(self.rank(GROWTH * first, true, false));
         }
         let rest = rest.iter().map(|(key, ..)| *key).collect_vec();
         let more = GROWTH * listed.max(self.ranking.wanted);
-        match judge(scanned, &rest, *is_complete, &self.evidence()) {
+        match judge(scanned, &rest, *is_complete, &evidence) {
             Verdict::Stop => None,
             _ if *by_directory && !self.coverage.favours_directory_for(self.listed_for(first)) => {
                 Some(self.rank(first, false, false))
@@ -284,7 +297,20 @@ impl Search {
             let guess = self.ranking.likely_cut.map(|key| self.request.score_at(key));
             self.bar = guess.unwrap_or(f64::NEG_INFINITY);
         }
-        let new = self.hand_out(count).into_iter().sorted_unstable();
+        let new = self.hand_out(count);
+        self.scan_with(new, FIRST_CELLS, glances)
+    }
+
+    /// Scans some `new` cells, and so many of the best that surround the query. Those have no key, since
+    /// their rows are unlike those of the ranking's other cells.
+    fn scan_with(&mut self, mut new: Vec<CellId>, surrounding: usize, glances: bool) -> Round {
+        let others = self.ranking.surrounding.take(surrounding);
+        if !others.is_empty() {
+            self.keys.extend(others.iter().map(|cell| (*cell, None)));
+            self.ranking.rest.retain(|(_, cell, _)| !self.keys.contains_key(cell));
+        }
+        new.extend(others);
+        let new = new.into_iter().sorted_unstable();
         Round::Scan { cells: new.merge(self.take_unrefined()).collect(), bar: self.bar, glances }
     }
 
@@ -306,6 +332,7 @@ impl Search {
     fn hand_out(&mut self, count: usize) -> Vec<CellId> {
         let next = self.ranking.take_next(count);
         self.keys.extend(next.iter().map(|(key, cell, _)| (*cell, Some(*key))));
+        self.ranking.surrounding.retain(|cell| !self.keys.contains_key(cell));
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 

@@ -85,7 +85,7 @@ impl Segments<'_> {
                     open = all(open.into_iter().map(|listed| listed.by_entries(reads, &query)))?;
                 }
                 let best = ranking::best_cells(&query, &open, cells);
-                found.ranked = best.ranked;
+                (found.ranked, found.surrounding) = (best.ranked, best.surrounding);
                 quick.extend(best.blurred);
                 quick.sort_unstable();
                 quick

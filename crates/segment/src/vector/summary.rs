@@ -16,6 +16,8 @@ use super::{Metric, VectorPart};
 pub struct Listing {
     /// In no order, each between its key and its plain key.
     pub cells: Vec<(f32, CellId, f32)>,
+    /// The cells that surround the query, each after its kin key, as far as the list goes.
+    pub surrounding: Vec<(f32, CellId)>,
     /// What a key of zero stands for, as segments measure keys.
     pub origin: f64,
     /// What a difference of 1 between keys stands for.
@@ -113,11 +115,10 @@ impl VectorPart {
         self.places(cell).len() as u32
     }
 
-    /// The radius at which a cell's best row is hoped for. Under dot, the longest residual can gain
-    /// the most.
-    pub fn hoped_radius(&self, cell: u32, is_dot: bool) -> f32 {
+    /// The median and the greatest distance of a cell's rows from its centroid.
+    pub fn radii(&self, cell: u32) -> [f32; 2] {
         let cell = &self.header.cells[cell as usize];
-        if is_dot { cell.outer } else { cell.typical }
+        [cell.typical, cell.outer]
     }
 
     /// The rotated residual of the row that stands at this `share` of all. Takes two waves at most.

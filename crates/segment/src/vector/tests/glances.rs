@@ -20,10 +20,12 @@ pub(super) fn listing(
         will_need: &|_, _| {},
     };
     let round = Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries: false };
-    let (Found { ranked, open, .. }, blurred) = segments.begin(reads, request, &round)?;
+    let (Found { ranked, surrounding, open, .. }, blurred) =
+        segments.begin(reads, request, &round)?;
     let listed = ranked.iter().map(|&(key, cell, plain)| (key as f32, cell, plain));
     Ok(Listing {
         cells: listed.chain(blurred.iter().flatten().map(|&cell| (0.0, cell, 0.0))).collect(),
+        surrounding: surrounding.iter().map(|&(key, cell)| (key as f32, cell)).collect(),
         origin: 0.0,
         unit: 1.0,
         head_end: f32::NEG_INFINITY,

@@ -1,0 +1,101 @@
+//! A mounted shard's wide entries, which every search tests for whether they surround its query.
+//!
+//! An entry is filed by its centroid. If its cell is wider than its way to its group, as a cell of unrelated
+//! rows is, the cell's rows lie in other groups than the entry. A query near one of them would never come by.
+
+use std::f32::consts::FRAC_2_PI;
+
+use itertools::Itertools;
+use lakepin_segment::vector::kernels::dot;
+use lakepin_segment::vector::{CellId, kin_key, kin_key_of_direction};
+
+use crate::codes::{First, Second, end_of};
+use crate::lanes::{append, with_lanes};
+use crate::meter::Stage;
+use crate::picks::{LOT, Picks, Scored};
+use crate::scan::Scan;
+use crate::shard::Shard;
+use crate::stripe::Member;
+use crate::tree::Tree;
+
+pub struct Wide {
+    entry: u32,
+    /// The shard's number for its group.
+    group: u32,
+    /// The greatest radius of its rows.
+    radius: f32,
+    /// Under dot, its centroid's distance from zero.
+    length: f32,
+}
+
+/// The wide entries of a `shard` of `tree`, in ascending order.
+pub fn entries(tree: &Tree, shard: &Shard) -> Vec<Wide> {
+    let (space, layers, mut wide) = (&tree.space, shard.layers(), Vec::new());
+    for (group, (&start, &end)) in (0..).zip(shard.starts.iter().tuple_windows()) {
+        let mut anchor = None;
+        for entry in start..end {
+            let codes = layers.map(|layer| layer.rows.get(entry));
+            let (first, second): (First, Second) = (end_of(codes[0]), end_of(codes[1]));
+            let [typical, radius] = second.radii(first.radius(), space.axis().is_some());
+            let squared_offset = FRAC_2_PI * space.head() as f32 * first.factor().powi(2);
+            let width = typical.powi(2).max(radius.powi(2) / 2.0);
+            if width <= squared_offset.min(tree.habits.usual_offset) {
+                continue;
+            }
+            let length = space.axis().map_or(0.0, |_| {
+                let of_group = || tree.groups.anchor(shard.groups().start + group, space);
+                let centroid = anchor.get_or_insert_with(of_group).child(codes);
+                centroid.length_from(-dot(&space.centre, &space.centre).sqrt() / space.unit)
+            });
+            wide.push(Wide { entry, group, radius, length });
+        }
+    }
+    wide.shrink_to_fit();
+    wide
+}
+
+impl Scan<'_> {
+    /// The matching wide entries whose kin keys are within the limit, each after that key.
+    pub fn surrounding(&mut self) -> Vec<(f32, CellId)> {
+        let (mut found, tree) = (Vec::new(), self.stripe.tree);
+        let origin = (self.ranking.origin / tree.space.unit) as f32;
+        let key_of = |wide: &Wide, score: f32| match tree.space.axis() {
+            Some(_) => kin_key_of_direction(-origin - score, wide.length, wide.radius) - origin,
+            None => kin_key(score, wide.radius),
+        };
+        for (member, matches) in self.members() {
+            let matching = member.shard.wide(tree).iter().filter(|it| matches.contains(it.entry));
+            for some in &matching.chunks(LOT) {
+                let some = some.collect_vec();
+                for (wide, score) in some.iter().zip(self.scores(member, &some)) {
+                    let key = key_of(wide, score);
+                    if key <= self.sieve.limit {
+                        let (segment, cell) = member.shard.cell_of(wide.entry);
+                        let segment = member.indexes[segment as usize];
+                        found.extend(segment.map(|segment| (key, CellId { segment, cell })));
+                    }
+                }
+            }
+        }
+        found
+    }
+
+    /// What both layers say of the centroids of `some` entries of a `member`.
+    fn scores(&mut self, member: &Member, some: &[&Wide]) -> Vec<f32> {
+        let (probe, first) = (&self.ranking.probe, self.stripe.first_group(member));
+        let (mut picks, mut scores) = (Picks::with_room_for_a_lot(), Vec::with_capacity(2 * LOT));
+        for wide in some {
+            picks.push(wide.entry, self.ranking.scores[(first + wide.group) as usize]);
+        }
+        with_lanes!(probe, |lanes| picks.score_both(
+            lanes,
+            probe.terms,
+            (member.shard.layers(), 0),
+            #[inline(always)]
+            |Scored { scores: own, count, .. }, _| append(&mut scores, own, count),
+        ));
+        self.sieve.scanned += some.len();
+        self.meter.lap(Stage::Second, &|| (0, 2 * some.len()));
+        scores
+    }
+}

@@ -1,0 +1,78 @@
+"""Recall holds for rows that share cells with unrelated ones, as new and relabelled rows do."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from harness import eventually, vectors
+from harness.recall import Ask, ExactSearch
+
+ROWS, DIMENSIONS, CLIP_FRAMES, QUERIES = 200_000, 128, 10, 20
+# Few segments rank their own cells, and many go through the directory.
+LAYOUTS = [("cosine", 50_000), ("dot", 50_000), ("l2", 5_000), ("dot", 5_000)]
+
+
+def episodes(rng, rows, frames, scenes):
+    """A frame is its scene, plus its episode's own offset, plus a random walk."""
+    steps = 0.04 * rng.standard_normal((rows // frames, frames, DIMENSIONS), np.float32)
+    places = rng.standard_normal((scenes, DIMENSIONS))[rng.integers(scenes, size=len(steps))]
+    steps[:, 0] = places + 0.45 * rng.standard_normal(places.shape)
+    return steps.cumsum(axis=1).reshape(-1, DIMENSIONS)
+
+
+def rows_of(values, ids, reviewed=()):
+    labels = {"id": ids, "half": ids % 2, "reviewed": np.isin(ids, reviewed)}
+    return pa.table(labels | {"embedding": vectors(values[ids])})
+
+
+def index(service, table, metric, segment_rows):
+    columns = ["--vector=embedding", f"--metric={metric}", "--filter=id,half,reviewed"]
+    service.index(table, *columns, f"--max-segment-rows={segment_rows}")
+
+
+def assert_recall(rng, service, table, exact, examples):
+    service.catch_up(table)
+    if service.status(table)["segments"] > 20:
+        eventually(lambda: service.status(table)["uncovered_segments"] <= 1)
+    rows, values = rng.choice(examples, QUERIES).tolist(), exact.stored
+    odd = {"matches": np.arange(len(values)) % 2 == 1, "request": {"filter": "half = 1"}}
+    kinds = {
+        "like": [Ask(like=row) for row in rows],
+        "filtered": [Ask(like=row, **odd) for row in rows],
+        "own vector": [Ask(values[row]) for row in rows],
+        "with noise": [Ask(rng.normal(values[row], 0.3)) for row in rows],
+    }
+    recalls = {kind: exact.mean_recall(service, table, asks) for kind, asks in kinds.items()}
+    assert min(recalls.values()) >= 0.95, (len(examples), recalls)
+
+
+@pytest.mark.parametrize(("metric", "segment_rows"), LAYOUTS)
+def test_new_and_relabelled_rows_are_found(lake, service, metric, segment_rows):
+    rng = np.random.default_rng(1)
+    values = episodes(rng, ROWS, frames=20, scenes=4)
+    clips = rng.permutation(np.arange(ROWS).reshape(-1, CLIP_FRAMES))
+    commits = [it.ravel() for it in np.split(clips[:2222], [2, 22, 222])]
+    old = np.setdiff1d(np.arange(ROWS), np.concatenate(commits))
+    table = lake.create_table(f"mixed.new_{metric}_{segment_rows}", rows_of(values, old))
+    table.append(rows_of(values, commits[-1]))
+    index(service, table, metric, segment_rows)
+    for ids in commits[:-1]:
+        table.append(rows_of(values, ids))
+        service.catch_up(table)
+    reviewed = commits[-1][:200]
+    with table.transaction() as rewrite:
+        rewrite.delete(f"id IN ({', '.join(map(str, reviewed))})")
+        rewrite.append(rows_of(values, reviewed, reviewed))
+
+    exact = ExactSearch(values, metric)
+    for examples in [*commits, reviewed]:
+        assert_recall(rng, service, table, exact, examples)
+
+
+@pytest.mark.parametrize("metric", ["cosine", "dot"])
+def test_frames_of_many_robots_that_send_in_turn_are_found(lake, service, metric):
+    rng = np.random.default_rng(2)
+    values = episodes(rng, 2 * ROWS, frames=100, scenes=2)
+    in_turn = np.arange(len(values)).reshape(-1, 100).T.ravel()
+    table = lake.create_table(f"mixed.turns_{metric}", rows_of(values, in_turn))
+    index(service, table, metric, 30_000)
+    assert_recall(rng, service, table, ExactSearch(values, metric), in_turn)
