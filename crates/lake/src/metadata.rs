@@ -54,11 +54,8 @@ fn parse_refs(location: &str, json: &[u8]) -> Result<Refs> {
 /// Leaves out what only writers need, and puts the rest in terms that the crate knows.
 fn simplified(json: &[u8]) -> Option<Object> {
     let mut table: Object = serde_json::from_slice(json).ok()?;
-    // PyIceberg gives columns initial defaults in version 2 as well, and version 3 holds all of 2.
-    if table.get("format-version").is_some_and(|version| version == 2) {
-        table.insert("format-version".into(), 3.into());
-        table.insert("next-row-id".into(), 0.into());
-    }
+    lift_to_version_3(&mut table);
+    sort_logs(&mut table);
     objects(&mut table, "schemas").for_each(simplify_type);
     objects(&mut table, "snapshots").for_each(complete_snapshot);
     for spec in objects(&mut table, "partition-specs") {
@@ -73,6 +70,43 @@ fn simplified(json: &[u8]) -> Option<Object> {
     table.insert("default-sort-order-id".into(), 0.into());
     table.retain(|key, _| !key.ends_with("statistics"));
     Some(table)
+}
+
+/// PyIceberg gives columns initial defaults in earlier versions as well. Version 3 holds all of
+/// those, but for the fields that only the first writers of version 1 had.
+fn lift_to_version_3(table: &mut Object) {
+    let has_lists = ["schemas", "current-schema-id", "partition-specs"];
+    match table.get("format-version").and_then(Value::as_u64) {
+        Some(1) if has_lists.iter().all(|key| table.contains_key(*key)) => {
+            table.entry("table-uuid").or_insert(json!(uuid::Uuid::nil()));
+            table.entry("last-partition-id").or_insert(0.into());
+            table.insert("last-sequence-number".into(), 0.into());
+        }
+        Some(2) => {}
+        _ => return,
+    }
+    table.insert("format-version".into(), 3.into());
+    table.insert("next-row-id".into(), 0.into());
+}
+
+/// The times of a log run backwards after a slow transaction, or by a writer's slow clock. No entry
+/// is left later than the next, which changes for no time which entry is the last to have begun.
+fn sort_logs(table: &mut Object) {
+    for log in ["snapshot-log", "metadata-log"] {
+        let entries = objects(table, log).filter_map(|entry| entry.get_mut("timestamp-ms"));
+        let mut times: Vec<_> = entries.collect();
+        let last_ms = times.last().and_then(|time| time.as_i64());
+        let mut next_ms = i64::MAX;
+        for time in times.iter_mut().rev() {
+            next_ms = next_ms.min(time.as_i64().unwrap_or(next_ms));
+            **time = next_ms.into();
+        }
+        if let Some(updated) = table.get_mut("last-updated-ms")
+            && updated.as_i64().is_some_and(|updated_ms| Some(updated_ms) < last_ms)
+        {
+            *updated = last_ms.into();
+        }
+    }
 }
 
 /// Which part of `table` has the wrong shape. The crate does not say, so this tries each part in an
@@ -186,6 +220,8 @@ mod tests {
             "default-sort-order-id": 0,
             "sort-orders": [{"order-id": 0, "fields": []}],
             "snapshots": [],
+            "snapshot-log": [],
+            "metadata-log": [],
         })
     }
 
@@ -202,7 +238,19 @@ mod tests {
             "direction": "asc", "null-order": "nulls-first",
         }]}]);
         let upgraded = json!([{"snapshot-id": 7, "timestamp-ms": 5, "manifest-list": "s3://l/m"}]);
+        let mut with_default = table(1)["schemas"][0]["fields"][1].clone();
+        with_default["initial-default"] = 7.into();
+        let files = |times: [i64; 2]| {
+            json!(times.map(|ms| json!({"metadata-file": "m", "timestamp-ms": ms})))
+        };
+        let heads =
+            |times: [i64; 2]| json!(times.map(|ms| json!({"snapshot-id": 7, "timestamp-ms": ms})));
         let cases = [
+            (1, "/schemas/0/fields/1", with_default),
+            (1, "/metadata-log", files([70_000, 0])),
+            (2, "/metadata-log", files([0, 70_000])),
+            (2, "/snapshot-log", heads([70_000, 0])),
+            (3, "/snapshot-log", heads([0, 70_000])),
             (3, kind, json!("unknown")),
             (3, kind, json!("geometry(srid:4326)")),
             (3, kind, json!("geography(srid:4326, spherical)")),

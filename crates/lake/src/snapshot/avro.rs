@@ -47,6 +47,7 @@ pub(super) fn records(file: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Value>>
     {
         let mut json = serde_json::from_slice(schema)?;
         make_plain(&mut json);
+        spell_out_fixed_types(&mut json, &mut Vec::new());
         *schema = serde_json::to_vec(&json)?;
     }
     let header = Cursor::new(to_avro_datum(&Schema::map(Schema::Bytes), header)?);
@@ -66,6 +67,31 @@ fn make_plain(schema: &mut Json) {
             }
             object.values_mut().for_each(make_plain);
         }
+        _ => {}
+    }
+}
+
+/// Defines a type of fixed length anew, under a name of its own, wherever it is used. The Avro reader
+/// cannot look up one that is a decimal, and refuses the second definition that PyIceberg writes.
+fn spell_out_fixed_types(schema: &mut Json, defined: &mut Vec<Json>) {
+    let last_part = |name: &Json| name.as_str()?.rsplit('.').next().map(str::to_owned);
+    if schema.is_string()
+        && let Some(meant) = defined.iter().rfind(|it| last_part(&it["name"]) == last_part(schema))
+    {
+        *schema = meant.clone();
+    }
+    match schema {
+        Json::Object(_) if schema["type"] == "fixed" => {
+            defined.push(schema.clone());
+            schema["name"] = format!("fixed_{}", defined.len()).into();
+        }
+        Json::Object(object) => {
+            let holds_types = |key: &str| ["type", "fields", "items", "values"].contains(&key);
+            for (_, inner) in object.iter_mut().filter(|(key, _)| holds_types(key)) {
+                spell_out_fixed_types(inner, defined);
+            }
+        }
+        Json::Array(items) => items.iter_mut().for_each(|it| spell_out_fixed_types(it, defined)),
         _ => {}
     }
 }
@@ -163,4 +189,36 @@ fn literal(value: &Value) -> Option<PrimitiveLiteral> {
         }
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_type_of_fixed_length_may_be_used_or_defined_twice() {
+        let fixed = json!({"type": "fixed", "name": "fixed_2", "size": 2});
+        let mut decimal = json!({"type": "fixed", "name": "decimal_4_1", "size": 2});
+        decimal["logicalType"] = "decimal".into();
+        (decimal["precision"], decimal["scale"]) = (4.into(), 1.into());
+        let (bytes, digits) = (PrimitiveLiteral::Binary(vec![1, 2]), PrimitiveLiteral::Int128(258));
+        for (first, second, value) in [
+            (&fixed, &fixed, &bytes),
+            (&fixed, &fixed["name"], &bytes),
+            (&decimal, &decimal["name"], &digits),
+        ] {
+            let fields =
+                json!([{"name": "a", "type": first}, {"name": "b", "type": ["null", second]}]);
+            let schema = json!({"type": "record", "name": "r", "fields": fields}).to_string();
+            let header = Value::Map([("avro.schema".into(), Value::Bytes(schema.into()))].into());
+            let header = to_avro_datum(&Schema::map(Schema::Bytes), header).unwrap();
+            // One record of five bytes, between two markers.
+            let file = [MAGIC, &header, &[0; 16], &[2, 10, 1, 2, 2, 1, 2], &[0; 16]].concat();
+            let record = records(&file).unwrap().next().unwrap().unwrap();
+            let values: Vec<_> = Record::of(&record).unwrap().literals().collect();
+            assert_eq!(values, [Some(value.clone()), Some(value.clone())]);
+        }
+    }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, BooleanArray, GenericByteBuilder, StringArray, make_array,
+    ArrayData, ArrayRef, BooleanArray, GenericByteBuilder, LargeStringArray, StringArray,
+    make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::compute::{CastOptions, cast_with_options};
@@ -64,7 +65,13 @@ pub fn convert(leaf: &Leaf, plain: Buffer, count: usize, target: &DataType) -> P
         (From::Bytes, Means::Text | Means::Plain, To::Utf8) => {
             ensure!(i32::try_from(plain.len()).is_ok(), "a batch of its text exceeds 2 GiB");
             let bytes = gather::<BinaryType>(values(), count, plain.len());
-            Ok(Arc::new(StringArray::try_from_binary(bytes)?))
+            if let Ok(texts) = StringArray::try_from_binary(bytes) {
+                return Ok(Arc::new(texts));
+            }
+            // Spark stores a text that was cut within a character, and shows U+FFFD for that.
+            let mended: LargeStringArray =
+                values().map(String::from_utf8_lossy).map(Some).collect();
+            cast_exactly(&(Arc::new(mended) as ArrayRef), target)
         }
         (
             From::Bytes | From::Fixed(_),

@@ -13,7 +13,7 @@ use parquet::{DecodeResult, file::FOOTER_SIZE};
 
 use crate::FileSource;
 use crate::error::{Fault, Parsed, ensure};
-use crate::format::{Codec, FileSchema, Leaf, Meaning, without_private_fields};
+use crate::format::{Codec, FileSchema, Leaf, Meaning, repaired};
 use crate::map::{Chunk, DataPage, Extent, Group, Layout, Pages};
 
 /// The first read, which holds the whole footer of most files.
@@ -52,7 +52,7 @@ impl Footer {
             let encoded = &tail[tail.len() - len..tail.len() - FOOTER_SIZE];
             let decode = ParquetMetaDataReader::decode_metadata;
             let metadata = decode(encoded)
-                .or_else(|cause| decode(&without_private_fields(encoded).ok_or(cause)?))
+                .or_else(|cause| decode(&repaired(encoded).ok_or(cause)?))
                 .map_err(Fault::malformed)?;
             Ok(Self { layout: layout(&metadata, size)?, metadata, tail })
         };

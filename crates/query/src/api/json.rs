@@ -5,16 +5,24 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
+use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, FieldRef, Float32Type, Float64Type,
+    Time64MicrosecondType, TimestampMicrosecondType, TimestampNanosecondType,
+};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use iceberg::spec::{PrimitiveType, Type};
 use lakepin_pages::UUID_EXTENSION;
+use lakepin_segment::filter::Key;
 use serde::Serialize;
 use serde_json::ser::Formatter;
 use uuid::Uuid;
+
+const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 
 static OPTIONS: LazyLock<EncoderOptions> = LazyLock::new(|| {
     EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Values))
@@ -100,12 +108,42 @@ impl EncoderFactory for Values {
                 let decimals = ArrayFormatter::try_new(array, &FormatOptions::default())?;
                 by(move |row, out| write_json(&decimals.value(row).to_string(), out))
             }
+            DataType::Date32 => {
+                time_encoder::<Date32Type>(array, NANOS_PER_DAY, PrimitiveType::Date)
+            }
+            DataType::Time64(Microsecond) => {
+                time_encoder::<Time64MicrosecondType>(array, 1000, PrimitiveType::Time)
+            }
+            DataType::Timestamp(unit @ (Microsecond | Nanosecond), zone) => {
+                let kind = if zone.is_some() {
+                    PrimitiveType::Timestamptz
+                } else {
+                    PrimitiveType::Timestamp
+                };
+                match unit {
+                    Microsecond => time_encoder::<TimestampMicrosecondType>(array, 1000, kind),
+                    _ => time_encoder::<TimestampNanosecondType>(array, 1, kind),
+                }
+            }
             DataType::List(element) => list_encoder(element, array, options)?,
             DataType::Map(..) => map_encoder(array, options)?,
             _ => return Ok(None),
         };
         Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
     }
+}
+
+/// Arrow's own writes an error's text in the place of a time that is too far away for it.
+fn time_encoder<T: ArrowPrimitiveType<Native: Into<i128>>>(
+    array: &dyn Array,
+    nanos_each: i128,
+    kind: PrimitiveType,
+) -> Box<dyn Encoder + '_> {
+    let (ticks, kind) = (array.as_primitive::<T>(), Type::Primitive(kind));
+    by(move |row, out| {
+        let time: Key = Key::Number(ticks.value(row).into() * nanos_each);
+        write_json(&time.to_json(&kind), out);
+    })
 }
 
 /// Arrow's own does not hand on the element's field, which tells a UUID from other bytes.

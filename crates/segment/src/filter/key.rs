@@ -1,11 +1,12 @@
 //! Values of any scalar type, in a form that orders them.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use chrono::{DateTime, SecondsFormat};
 use iceberg::spec::{PrimitiveType, Type};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::iso;
 
 pub(super) const NANOS_PER_MICRO: i128 = 1_000;
 pub(super) const NANOS_PER_SECOND: i128 = 1_000_000_000;
@@ -103,10 +104,6 @@ pub(super) fn float_of_rank(rank: i128) -> f64 {
 }
 
 fn number_to_json(number: i128, kind: &PrimitiveType) -> Option<Value> {
-    let instant = || {
-        let seconds = i64::try_from(number.div_euclid(NANOS_PER_SECOND)).ok()?;
-        DateTime::from_timestamp(seconds, number.rem_euclid(NANOS_PER_SECOND) as u32)
-    };
     Some(match kind {
         PrimitiveType::Boolean => (number != 0).into(),
         PrimitiveType::Float => float_to_json((float_of_rank(number) as f32).to_string()),
@@ -118,13 +115,11 @@ fn number_to_json(number: i128, kind: &PrimitiveType) -> Option<Value> {
             let (whole, fraction) = digits.split_at(digits.len() - scale);
             format!("{sign}{whole}.{fraction}").into()
         }
-        PrimitiveType::Date => instant()?.date_naive().to_string().into(),
-        PrimitiveType::Time => instant()?.time().to_string().into(),
-        PrimitiveType::Timestamp | PrimitiveType::TimestampNs => {
-            format!("{:?}", instant()?.naive_utc()).into()
-        }
+        PrimitiveType::Date => iso::date(number).into(),
+        PrimitiveType::Time => iso::time(number).into(),
+        PrimitiveType::Timestamp | PrimitiveType::TimestampNs => iso::timestamp(number).into(),
         PrimitiveType::Timestamptz | PrimitiveType::TimestamptzNs => {
-            instant()?.to_rfc3339_opts(SecondsFormat::AutoSi, true).into()
+            (iso::timestamp(number) + "Z").into()
         }
         _ => i64::try_from(number).ok()?.into(),
     })

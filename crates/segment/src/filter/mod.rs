@@ -11,6 +11,7 @@ mod columns;
 mod evaluate;
 mod expression;
 mod facets;
+mod iso;
 mod key;
 mod nesting;
 mod outline;

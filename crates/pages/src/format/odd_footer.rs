@@ -1,35 +1,50 @@
-//! Footers from old versions of Dremio. They hold a list in field 15 of a column's metadata, which
-//! the format has since given to the length of a Bloom filter. Readers made by Thrift's compiler
-//! skip a field of the wrong type, but the `parquet` crate's does not.
+//! Footers that other readers take, and the `parquet` crate refuses for fields that nobody needs.
 
 use super::bits::{byte, varint, zigzag};
 use super::header::skip;
 use crate::error::Parsed;
 
+/// The fields, each with its type, that lead from a footer to one of its parts.
+type Path = [(i64, u8)];
+
+const BINARY: u8 = 8;
 const LIST: u8 = 9;
 const STRUCT: u8 = 12;
-/// The fields, with their types, from a footer to its row groups, their columns, the metadata of
-/// each, and that list.
-const PATH: [(i64, u8); 4] = [(4, LIST), (1, LIST), (3, STRUCT), (15, LIST)];
+/// Old versions of Dremio hold a list in field 15 of a column's metadata, which the format has since
+/// given to the length of a Bloom filter.
+const PRIVATE_LISTS: &Path = &[(4, LIST), (1, LIST), (3, STRUCT), (15, LIST)];
+/// The keys and values of the file's metadata, and its writer's name. PyArrow stores any bytes there.
+const NOTES: [&Path; 3] = [&[(5, LIST), (1, BINARY)], &[(5, LIST), (2, BINARY)], &[(6, BINARY)]];
 /// A field's first byte gives how far its number is from the last. This is past all known fields.
 const FAR_AHEAD: u8 = 15 << 4;
 
-/// The `footer` with those lists under a number that readers skip, if it has any.
-pub fn without_private_fields(footer: &[u8]) -> Option<Vec<u8>> {
-    let mut from_end = Vec::new();
-    find(&mut { footer }, &PATH, &mut from_end).ok().filter(|()| !from_end.is_empty())?;
+/// The `footer` with those lists under a number that readers skip, and with blank notes, if that
+/// changes it.
+pub fn repaired(footer: &[u8]) -> Option<Vec<u8>> {
     let mut repaired = footer.to_vec();
-    for distance in from_end {
-        repaired[footer.len() - distance] = FAR_AHEAD | LIST;
+    let start_of = |rest: &[u8]| footer.len() - rest.len();
+    find(&mut { footer }, PRIVATE_LISTS, &mut |field, _| {
+        if field[0] >> 4 > 0 {
+            repaired[start_of(field)] = FAR_AHEAD | LIST;
+        }
+    })
+    .ok()?;
+    for path in NOTES {
+        find(&mut { footer }, path, &mut |_, mut value| {
+            let len = varint(&mut value).unwrap_or(0) as usize;
+            repaired[start_of(value)..].iter_mut().take(len).for_each(|byte| *byte = b' ');
+        })
+        .ok()?;
     }
-    Some(repaired)
+    (repaired != footer).then_some(repaired)
 }
 
-/// Reads a struct, and notes how far from the end of `input` each field at the end of `path` starts.
-fn find(input: &mut &[u8], path: &[(i64, u8)], found: &mut Vec<usize>) -> Parsed<()> {
+/// Reads a struct. For each field at the end of `path`, `found` gets the input from its start on, and
+/// from its value on.
+fn find(input: &mut &[u8], path: &Path, found: &mut impl FnMut(&[u8], &[u8])) -> Parsed<()> {
     let mut field = 0i64;
     loop {
-        let (distance, head) = (input.len(), byte(input)?);
+        let (start, head) = (*input, byte(input)?);
         let (step, kind) = (head >> 4, head & 15);
         if head == 0 {
             return Ok(());
@@ -37,7 +52,7 @@ fn find(input: &mut &[u8], path: &[(i64, u8)], found: &mut Vec<usize>) -> Parsed
         field = if step == 0 { zigzag(input)? } else { field.wrapping_add(step.into()) };
         match (path[0] == (field, kind), &path[1..], kind) {
             (true, [], _) => {
-                found.extend((step > 0).then_some(distance));
+                found(start, input);
                 skip(input, kind, 0)?;
             }
             (true, inner, STRUCT) => find(input, inner, found)?,
@@ -71,9 +86,9 @@ mod tests {
     fn only_a_list_in_the_place_of_a_bloom_filters_length_is_hidden() {
         let decode = ParquetMetaDataReader::decode_metadata;
         let (usual, private) = (footer(b"\x65\x10"), footer(b"\x69\x1c\x25\x2c\x00"));
-        assert!(decode(&usual).is_ok() && without_private_fields(&usual).is_none());
+        assert!(decode(&usual).is_ok() && repaired(&usual).is_none());
         assert!(decode(&private).is_err());
-        let repaired = decode(&without_private_fields(&private).unwrap()).unwrap();
-        assert_eq!(repaired.row_group(0).column(0).compressed_size(), 24);
+        let metadata = decode(&repaired(&private).unwrap()).unwrap();
+        assert_eq!(metadata.row_group(0).column(0).compressed_size(), 24);
     }
 }
