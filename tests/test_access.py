@@ -255,6 +255,7 @@ def test_no_folder_or_earlier_index_shows_another_teams_rows(tmp_path, settings,
         else:
             lake.catalog.create_namespace("robots")
             ours = lake.catalog.register_table("robots.t", theirs.metadata_location)
+        lake.environment["LAKEPIN_ALLOW_LOCATION"] = "s3://lake"
         with Service(lake, nodes=1) as before_the_policy:
             for table in (theirs, ours):
                 before_the_policy.index(table, *FRAME_INDEX)
@@ -313,6 +314,8 @@ def test_the_web_page_signs_in_and_shows_only_what_the_policy_allows(service):
     ("change", "cause"),
     [
         ({"LAKEPIN_CLUSTER_KEY": ""}, "LAKEPIN_CLUSTER_KEY"),
+        ({"LAKEPIN_CLUSTER_KEY": " \n"}, "LAKEPIN_CLUSTER_KEY holds only white space"),
+        ({"LAKEPIN_TOKEN": "\n"}, "LAKEPIN_TOKEN holds only white space"),
         ({"LAKEPIN_OIDC_ISSUER": ""}, "OIDC needs"),
         ({"LAKEPIN_ACCESS_POLICY": ""}, "OIDC needs"),
         ({"LAKEPIN_OIDC_AUDIENCE": "", "LAKEPIN_OIDC_CLIENT_ID": ""}, "OIDC needs"),

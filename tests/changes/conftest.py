@@ -12,6 +12,15 @@ BRISK = {"LAKEPIN_COMMIT_GAP_MS": "100", "LAKEPIN_THREADS": "2"}
 # Pins outlast a test however slowly it runs, unless the test asks for shorter ones.
 BRISK["LAKEPIN_HOLD_SECONDS"] = "3600"
 
+# Replicas, imported files and a `write.data.path` lie outside their table's folder.
+WHOLE_BUCKET = {"LAKEPIN_ALLOW_LOCATION": "s3://lake"}
+
+
+@pytest.fixture(scope="module")
+def lake(module_folder):
+    with Lake(module_folder, variables=WHOLE_BUCKET) as lake:
+        yield lake
+
 
 @pytest.fixture(scope="module")
 def service(lake):
@@ -21,7 +30,7 @@ def service(lake):
 
 @pytest.fixture
 def own_lake(tmp_path):
-    with Lake(tmp_path) as lake:
+    with Lake(tmp_path, variables=WHOLE_BUCKET) as lake:
         yield lake
 
 

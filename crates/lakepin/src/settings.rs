@@ -65,14 +65,14 @@ impl Settings {
         let mut catalog = self.catalog.clone();
         // Where tables have different readers, one table's writer must not add another's files.
         catalog.readers = self.oidc.readers();
-        if catalog.readers.is_some() && catalog.allowed_locations.is_empty() {
+        if catalog.readers.is_some() {
             catalog.allowed_locations.push("none".to_owned());
         }
         Ok(Catalog::connect(&catalog).await?)
     }
 
     pub fn token(&self) -> Option<&str> {
-        self.token.as_deref().filter(|token| !token.is_empty())
+        self.token.as_deref().map(str::trim).filter(|token| !token.is_empty())
     }
 
     /// On loopback the token may stand in for the key, so that posing as a peer is no way round it.
@@ -86,6 +86,12 @@ impl Settings {
 
     /// Refuses an address that other machines can reach, unless clients and peers must prove themselves.
     pub fn check_exposure(&self, listen: SocketAddr) -> anyhow::Result<()> {
+        for (name, secret) in [("TOKEN", &self.token), ("CLUSTER_KEY", &self.cluster_key)] {
+            ensure!(
+                secret.as_ref().is_none_or(|it| it.is_empty() || !it.trim().is_empty()),
+                crate::exit::usage(format!("LAKEPIN_{name} holds only white space"))
+            );
+        }
         let has_oidc = self.oidc.checked()?.is_some();
         ensure!(
             !has_oidc || self.cluster_key().is_some(),

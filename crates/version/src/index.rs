@@ -4,7 +4,6 @@
 //! time one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Storage, Table, TableName};
 use tokio::sync::{Mutex, watch};
@@ -220,7 +219,7 @@ impl Follower {
             return Err(Error::NotIndexed(name.clone()));
         };
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
-        catalog.learn_homes(properties::DEFINITION, Duration::from_secs(1)).await?;
+        catalog.learn_homes(properties::DEFINITION).await?;
         let latest = watch::Sender::new(*index);
         let (reading_table, table_before_state) = Default::default();
         let follower = Self { catalog: catalog.clone(), latest, reading_table, table_before_state };
@@ -292,7 +291,6 @@ impl Follower {
     pub async fn refresh_table(&self) -> Result<bool> {
         let _turn = self.reading_table.lock().await;
         let known = self.latest();
-        self.catalog.keep_homes_fresh(properties::DEFINITION);
         let table = self.catalog.load(&known.table.name).await?;
         if table.metadata_location == known.table.metadata_location {
             self.latest.send_if_modified(|index| {

@@ -5,6 +5,7 @@ from engines import Session, rest_lake
 @pytest.fixture(scope="module")
 def lake(module_folder):
     with rest_lake(module_folder) as lake:
+        lake.environment["LAKEPIN_ALLOW_LOCATION"] = str(lake.folder / "imports")
         yield lake
 
 

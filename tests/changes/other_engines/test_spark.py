@@ -143,8 +143,8 @@ def test_a_v3_column_with_an_initial_default_and_other_schema_changes(spark, ser
 
 def test_imported_files_rollback_and_replacement(lake, spark, service, name):
     table = Table(spark, service, name, "v2-position-deletes")
-    first, folder = table.head(), lake.folder / name
-    folder.mkdir()
+    first, folder = table.head(), lake.folder / "imports" / name
+    folder.mkdir(parents=True)
     pq.write_table(frames(600, 200), folder / "imported.parquet")
     table.change(f"CALL system.add_files('{name}', '`parquet`.`{folder}`')")
     table.change("DELETE FROM {t} WHERE frame_id % 7 = 0")

@@ -61,7 +61,10 @@ impl Lake {
 
 async fn connect(folder: &TempDir) -> Catalog {
     let uri = format!("sqlite:///{}/catalog.db", folder.path().display());
-    Catalog::connect(&CatalogConfig { create: true, ..CatalogConfig::new(uri) }).await.unwrap()
+    // The histories that Spark wrote are replayed without their files being copied.
+    let allowed_locations = std::env::var("LAKEPIN_TEST_DATA").into_iter().collect();
+    let config = CatalogConfig { create: true, allowed_locations, ..CatalogConfig::new(uri) };
+    Catalog::connect(&config).await.unwrap()
 }
 
 pub fn spec() -> IndexSpec {

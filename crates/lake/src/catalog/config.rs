@@ -66,8 +66,7 @@ pub struct CatalogConfig {
     /// If the catalog takes no commits from lakepin, give every process the same
     #[arg(id = "index-location", long, env = "LAKEPIN_INDEX_LOCATION", value_name = "URI")]
     pub index_location: Option<String>,
-    /// Folders that tables may use beside their own, or `none` [default: the bucket that holds a
-    /// table's metadata]
+    /// Folders in which every table may have files, beside its own folder [default: none]
     #[arg(id = "allow-location", long, env = "LAKEPIN_ALLOW_LOCATION", value_name = "URI,…")]
     #[arg(value_delimiter = ',')]
     pub allowed_locations: Vec<String>,

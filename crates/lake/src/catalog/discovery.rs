@@ -13,15 +13,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 use super::listing::PARALLEL_LISTINGS;
 use super::seen::{Known, Marker, Seen, Task};
 use super::survey::Errand;
-use super::{Catalog, limited};
-use crate::storage::Home;
+use super::{Catalog, Loaded, homes, limited};
 use crate::{Error, Found, Result, Table, TableName};
 
 const PARALLEL_VISITS: usize = 32;
@@ -30,20 +29,23 @@ const PARALLEL_VISITS: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Discovery {
-    known: Mutex<Known>,
+    pub known: Mutex<Known>,
+    /// Tells of the end of each task.
+    pub progress: Notify,
     listings: Semaphore,
     visits: Semaphore,
 }
 
-impl Default for Discovery {
-    fn default() -> Self {
-        let (listings, visits) =
-            (Semaphore::new(PARALLEL_LISTINGS), Semaphore::new(PARALLEL_VISITS));
-        Self { known: Mutex::default(), listings, visits }
-    }
-}
-
 impl Discovery {
+    pub fn new(needs_homes: bool) -> Self {
+        Self {
+            known: Mutex::new(Known::new(needs_homes)),
+            progress: Notify::new(),
+            listings: Semaphore::new(PARALLEL_LISTINGS),
+            visits: Semaphore::new(PARALLEL_VISITS),
+        }
+    }
+
     /// Learns from a load that was made for another purpose.
     pub fn note(&self, table: &Table) {
         let mut known = self.known.lock();
@@ -57,12 +59,11 @@ impl Discovery {
         self.update(&table.name, |seen| seen.passed_over = Some(now));
     }
 
-    pub fn homes(&self) -> Vec<Home> {
-        self.known.lock().tables.values().filter_map(|seen| seen.home.clone()).collect()
-    }
-
     pub fn forget(&self, name: &TableName) {
-        self.known.lock().tables.remove(name);
+        let mut known = self.known.lock();
+        if known.tables.contains_key(name) {
+            known.forget(|other| other == name);
+        }
     }
 
     fn update<T>(&self, name: &TableName, change: impl FnOnce(&mut Seen) -> T) -> Option<T> {
@@ -79,29 +80,35 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// See [`Catalog::indexed_tables`].
-    pub async fn run(
-        catalog: &Catalog,
-        property: &str,
-        spacing: Duration,
-    ) -> Result<Vec<TableName>> {
-        let patience = if spacing.is_zero() { Duration::MAX } else { PATIENCE };
-        let search = Self { catalog: catalog.clone(), property: property.into(), patience };
-        let known = &catalog.discovery.known;
-        let mut tasks = Vec::new();
-        if spacing.is_zero() || !catalog.has_quota() || known.lock().swept_at.is_none() {
-            search.begin_sweep().await?;
-        } else {
-            tasks.extend(known.lock().survey(property, spacing));
-        }
-        tasks.extend(known.lock().untried());
-        search.see_through(tasks).await;
-        let tasks = known.lock().due(property);
-        search.see_through(tasks).await;
-        Ok(known.lock().indexed(property))
+    pub fn new(catalog: &Catalog, property: &str) -> Self {
+        Self { catalog: catalog.clone(), property: property.into(), patience: PATIENCE }
     }
 
-    async fn begin_sweep(&self) -> Result<()> {
+    /// See [`Catalog::indexed_tables`].
+    pub async fn indexed_tables(mut self, spacing: Duration) -> Result<Vec<TableName>> {
+        if spacing.is_zero() {
+            self.patience = Duration::MAX;
+        }
+        let (known, mut tasks) = (&self.catalog.discovery.known, Vec::new());
+        if spacing.is_zero() || !self.catalog.has_quota() || !known.lock().has_begun() {
+            self.begin_sweep().await?;
+        } else {
+            tasks.extend(known.lock().survey(&self.property, spacing));
+        }
+        self.see_through(tasks, Known::untried).await;
+        let probes = |known: &mut Known| known.probes(&self.property);
+        let due = known.lock().due();
+        self.see_through(due, probes).await;
+        Ok(known.lock().indexed(&self.property))
+    }
+
+    /// Goes on with a sweep, and repeats what has failed.
+    pub async fn go_on(&self) {
+        self.see_through(Vec::new(), Known::untried).await;
+        self.see_through(Vec::new(), Known::due).await;
+    }
+
+    pub async fn begin_sweep(&self) -> Result<()> {
         let (Catalog { backend, discovery, .. }, began_at) = (&self.catalog, Instant::now());
         match backend.namespaces() {
             Some(namespaces) => {
@@ -116,8 +123,9 @@ impl Search {
         Ok(())
     }
 
-    /// Waits for `tasks` and for those that they lead to.
-    async fn see_through(&self, tasks: Vec<Task>) {
+    /// Waits for `tasks`, for those that `plan` adds, and for those that they lead to.
+    async fn see_through(&self, mut tasks: Vec<Task>, plan: impl FnOnce(&mut Known) -> Vec<Task>) {
+        tasks.extend(plan(&mut self.catalog.discovery.known.lock()));
         let (ends, mut ended) = mpsc::unbounded_channel();
         self.start(tasks, Some(ends));
         while let Ok(Some(())) = timeout(self.patience, ended.recv()).await {}
@@ -135,6 +143,7 @@ impl Search {
                 let is_listing = !matches!(task, Task::Probe(_) | Task::Run(Errand::Load(_)));
                 let next = if is_listing { known.untried() } else { Vec::new() };
                 drop(known);
+                search.catalog.discovery.progress.notify_waiters();
                 let _nobody_may_wait = ends.as_ref().map(|ends| ends.send(()));
                 search.start(next, ends);
             });
@@ -142,22 +151,22 @@ impl Search {
     }
 
     async fn perform(&self, task: &Task) -> Result<()> {
-        let Discovery { known, listings, visits } = &*self.catalog.discovery;
+        let Discovery { known, listings, visits, .. } = &*self.catalog.discovery;
         let namespaces = || self.catalog.backend.namespaces().expect("only these have errands");
         match task {
             Task::Run(errand @ Errand::ListNamespaces(parent)) => {
                 let _turn = listings.acquire().await;
                 let found = namespaces().namespaces_in(parent).await?;
                 let mut known = known.lock();
-                let is_sweep = known.is_owed(errand);
-                known.take_namespaces(parent, found, is_sweep);
+                let debt = known.debt_of(errand);
+                known.take_namespaces(parent, found, debt);
             }
             Task::Run(errand @ Errand::ListTables(namespace)) => {
                 let _turn = listings.acquire().await;
                 let listed = namespaces().tables_in(namespace).await?;
                 let mut known = known.lock();
-                let is_sweep = known.is_owed(errand);
-                known.take_tables(|name| name.namespace == *namespace, listed, is_sweep);
+                let debt = known.debt_of(errand);
+                known.take_tables(|name| name.namespace == *namespace, listed, debt);
             }
             Task::Run(Errand::Load(name)) => {
                 let _turn = visits.acquire().await;
@@ -188,16 +197,15 @@ impl Search {
         catalog.discovery.update(name, |seen| {
             (seen.visited_at, seen.may_have_changed) = (Some(Instant::now()), false);
         });
-        let load = catalog.backend.load(name, catalog.known(name));
-        let loaded = limited(load, Error::Catalog).await?;
+        let loaded = self.load(name).await?;
         let Metadata { properties, table_uuid, location } = serde_json::from_slice(&loaded.json)
             .map_err(|cause| Error::unreadable(&loaded.location, cause))?;
         let location = location.unwrap_or_default();
         let marker = table_uuid.and_then(|id| catalog.marker_of(id, &location));
-        let storage = catalog.storages.confine(name, table_uuid, &location, &loaded);
-        let storage = storage.preferring_own_credentials();
+        let storage = catalog.storages.for_marker(table_uuid, &location, &loaded);
+        let home = catalog.storages.needs_homes().then(|| homes::of(name, &loaded)).transpose()?;
         catalog.discovery.update(name, |seen| {
-            seen.home = Home::new(name.clone(), table_uuid, &loaded.metadata_file(&location));
+            seen.home = home;
             seen.note_metadata_file(&loaded.location);
             (seen.location, seen.is_loaded) = (Some(loaded.location), true);
             seen.properties = properties.unwrap_or_default().into_keys().collect();
@@ -207,6 +215,20 @@ impl Search {
             });
         });
         Ok(())
+    }
+
+    /// Fails with [`Error::Denied`] also if it is the store that refuses. A catalog may hold any number
+    /// of tables whose files we may not read.
+    async fn load(&self, name: &TableName) -> Result<Loaded> {
+        let catalog = &self.catalog;
+        let loaded = limited(catalog.backend.load(name, catalog.known(name)), Error::Catalog).await;
+        if let Err(Error::Store(_)) = loaded
+            && let Some(file) = catalog.discovery.update(name, |seen| seen.listed.clone()).flatten()
+            && let Err(denial @ Error::Denied(_)) = catalog.plain.get_if_changed(&file, None).await
+        {
+            return Err(denial);
+        }
+        loaded
     }
 
     /// Reads the marker of a table that lacks the property, and says whether it is new and empty.

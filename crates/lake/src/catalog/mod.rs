@@ -4,6 +4,7 @@ mod config;
 mod discovery;
 mod glue;
 mod hive;
+mod homes;
 mod listing;
 mod metadata_file;
 mod metadata_log;
@@ -25,7 +26,6 @@ use bytes::Bytes;
 use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
 use sqlx::{Postgres, Sqlite};
-use tokio::time::Instant;
 
 pub use self::config::{CatalogConfig, is_same_address};
 use self::discovery::{Discovery, Search};
@@ -37,9 +37,6 @@ use crate::{Error, Result, Storage, Table, TableName};
 
 /// The longest that any call about one table takes. Its single steps have shorter limits.
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-/// How long a process that has no other reason to list the catalog trusts what it knows of the tables'
-/// folders.
-const HOMES_LIFE: Duration = Duration::from_secs(15);
 /// Metadata of this size takes milliseconds to parse, so that leaves the async threads.
 const LARGE_METADATA_BYTES: usize = 128 << 10;
 
@@ -142,8 +139,9 @@ pub struct Catalog {
     index_location: Option<Arc<str>>,
     fingerprint: Arc<str>,
     is_command: bool,
-    homes_learnt_at: Arc<Mutex<Option<Instant>>>,
-    learning_homes: Arc<tokio::sync::Mutex<()>>,
+    /// Reaches files with the operator's own settings.
+    plain: Storage,
+    homes: Arc<homes::Learning>,
 }
 
 impl Catalog {
@@ -175,12 +173,12 @@ impl Catalog {
             known: Arc::default(),
             parsed: Arc::default(),
             storages: Arc::default(),
-            discovery: Arc::default(),
+            discovery: Arc::new(Discovery::new(false)),
             index_location: None,
             fingerprint: Arc::default(),
             is_command: false,
-            homes_learnt_at: Arc::default(),
-            learning_homes: Arc::default(),
+            plain: Storage::default(),
+            homes: Arc::default(),
         }
     }
 
@@ -200,7 +198,8 @@ impl Catalog {
         let allowed = Allowed::new(&config.allowed_locations, index_location)?;
         let storages = Arc::new(TableStorages::new(allowed, config.readers.clone()));
         let index_location = index_location.map(|folder| folder.trim_end_matches('/').into());
-        Ok(Self { storages, index_location, ..self })
+        let discovery = Arc::new(Discovery::new(storages.needs_homes()));
+        Ok(Self { storages, discovery, index_location, plain: config.storage(), ..self })
     }
 
     /// The folder under which the table at `location` gets a new index. By default it is beside the
@@ -288,44 +287,10 @@ impl Catalog {
         property: &str,
         spacing: Duration,
     ) -> Result<Vec<TableName>> {
-        let tables = Search::run(self, property, spacing).await?;
+        let tables = Search::new(self, property).indexed_tables(spacing).await?;
         self.known.lock().retain(|name, _| tables.binary_search(name).is_ok());
-        if self.storages.needs_homes() {
-            self.storages.set_homes(self.discovery.homes());
-            *self.homes_learnt_at.lock() = Some(Instant::now());
-        }
+        self.publish_homes().await;
         Ok(tables)
-    }
-
-    /// Where tables have different readers, learns where all of them lie, unless a call of
-    /// [`Self::indexed_tables`] with this `property` has done so within `max_age`. A table's storage
-    /// heeds that from its next load on.
-    pub async fn learn_homes(&self, property: &str, max_age: Duration) -> Result<()> {
-        if self.needs_homes(max_age) {
-            let _alone = self.learning_homes.lock().await;
-            if self.needs_homes(max_age) {
-                self.indexed_tables(property, HOMES_LIFE).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::learn_homes`], in the background and now and then.
-    pub fn keep_homes_fresh(&self, property: &'static str) {
-        if self.needs_homes(HOMES_LIFE) && self.learning_homes.try_lock().is_ok() {
-            let catalog = self.clone();
-            tokio::spawn(async move {
-                if let Err(error) = catalog.learn_homes(property, HOMES_LIFE).await {
-                    tracing::warn!(%error, "cannot learn where the catalog's tables lie");
-                    *catalog.homes_learnt_at.lock() = Some(Instant::now());
-                }
-            });
-        }
-    }
-
-    fn needs_homes(&self, max_age: Duration) -> bool {
-        self.storages.needs_homes()
-            && self.homes_learnt_at.lock().is_none_or(|at| at.elapsed() >= max_age)
     }
 
     /// The table as it is now. If it has not changed, this costs one small catalog request. If the

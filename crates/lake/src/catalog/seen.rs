@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::Listed;
 use super::survey::{Errand, Survey};
 use super::tries::Tries;
-use crate::storage::Home;
+use crate::storage::{ANY_TABLE, Home, Neighbours, folder_of};
 use crate::{Result, Revision, Storage, TableName};
 
 /// How many tables that were seen before one call loads again. The others wait their turn.
@@ -18,6 +18,12 @@ const REVISITS_PER_CALL: usize = 32;
 const PROBES_PER_CALL: usize = 16;
 /// How long a table that only seems to be indexed is left out, if it is not seen to change.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
+/// The shortest pause between the sweeps that keep the homes of tables known.
+const SWEEP_PAUSE: Duration = Duration::from_secs(15);
+/// In a large catalog with a quota the pause is longer, to about two requests a second.
+const SWEEP_PAUSE_PER_NAMESPACE: Duration = Duration::from_secs(1);
+/// For how long what earlier sweeps have found stands in for a look that fails.
+const GRACE: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 pub(super) struct Known {
@@ -27,14 +33,28 @@ pub(super) struct Known {
     /// The namespaces that the last sweep has come to, since a catalog may name one twice.
     swept: HashSet<Vec<String>>,
     survey: Survey,
-    /// When the last listing of the whole catalog began.
-    pub swept_at: Option<Instant>,
+    /// When the last sweep began.
+    swept_at: Option<Instant>,
+    /// When it was last seen to be under way, with no lapse before.
+    confirmed_at: Option<Instant>,
+    /// The homes of the tables that are gone, and since when, until a later sweep has had the chance
+    /// to find them under new names. None if homes do not matter.
+    departed: Option<Vec<(Instant, Home)>>,
+}
+
+/// How much depends on a part of a sweep.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Debt {
+    /// A recent sweep stands in for it.
+    Routine,
+    /// Nothing does.
+    Urgent,
 }
 
 #[derive(Default)]
 struct Listing {
-    /// Whether it is part of a sweep. It is then repeated until it succeeds.
-    is_owed: bool,
+    /// Set if it is part of a sweep. It is then repeated until it succeeds.
+    debt: Option<Debt>,
     tries: Tries,
 }
 
@@ -43,7 +63,12 @@ pub(super) struct Seen {
     /// The metadata file that `properties` come from.
     pub location: Option<String>,
     pub properties: Vec<String>,
+    /// The metadata file that the last listing gave, if it gave any.
+    pub listed: Option<String>,
+    /// None until it is loaded, and if homes do not matter.
     pub home: Option<Home>,
+    /// That of the most urgent sweep that has listed it.
+    debt: Option<Debt>,
     /// None if the table can have none.
     pub marker: Option<Marker>,
     /// Reads of the marker that were refused. They are common, and so are not logged.
@@ -88,43 +113,76 @@ impl Seen {
         self.passed_over.as_ref().is_some_and(|(_, at)| at.elapsed() < PASSED_OVER_FOR)
     }
 
+    /// The home of the table `name`, with what a listing adds, since a load may come late or never.
+    fn whole_home(&self, name: &TableName) -> Home {
+        let mut home = self.home.clone().unwrap_or_else(|| Home::new(name.clone()));
+        if let Some(listed) = self.listed.as_ref().filter(|_| self.listed != self.location) {
+            home.add_location(folder_of(listed));
+        }
+        home
+    }
+
     pub fn note_metadata_file(&mut self, location: &str) {
         self.passed_over.take_if(|(judged, _)| **judged != *location);
     }
 }
 
 impl Known {
+    pub fn new(needs_homes: bool) -> Self {
+        Self { departed: needs_homes.then(Vec::new), ..Self::default() }
+    }
+
     pub fn indexed(&self, property: &str) -> Vec<TableName> {
         let is_found = |seen: &Seen| seen.is_indexed(property) && !seen.is_passed_over();
         self.tables.iter().filter(|(_, seen)| is_found(seen)).map(|it| it.0.clone()).collect()
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.swept_at.is_some()
+    }
+
     /// Begins a listing of the whole catalog, with the namespaces at its `top`.
     pub fn begin_sweep(&mut self, began_at: Instant, top: Vec<Vec<String>>) {
-        self.swept_at = Some(began_at);
+        let debt = self.note_sweep(began_at);
         self.swept.clear();
-        self.take_namespaces(&[], top, true);
+        self.take_namespaces(&[], top, Some(debt));
     }
 
     /// Takes in a listing of the whole catalog that was made at once.
     pub fn take_sweep(&mut self, began_at: Instant, listed: Vec<Listed>) {
-        self.swept_at = Some(began_at);
-        self.take_tables(|_| true, listed, true);
+        let debt = self.note_sweep(began_at);
+        self.take_tables(|_| true, listed, Some(debt));
+        // Such a listing misses no table that was renamed.
+        self.swept_at = Some(Instant::now());
+    }
+
+    fn note_sweep(&mut self, began_at: Instant) -> Debt {
+        let debt = if self.is_valid() { Debt::Routine } else { Debt::Urgent };
+        (self.swept_at, self.confirmed_at) = (Some(began_at), Some(began_at));
+        debt
     }
 
     /// Takes in the namespaces directly in `parent`. A sweep goes on into them.
-    pub fn take_namespaces(&mut self, parent: &[String], found: Vec<Vec<String>>, is_sweep: bool) {
+    pub fn take_namespaces(
+        &mut self,
+        parent: &[String],
+        found: Vec<Vec<String>>,
+        debt: Option<Debt>,
+    ) {
+        let children: HashSet<_> = found.iter().map(Vec::as_slice).collect();
         let is_gone = |namespace: &[String]| {
             namespace.len() > parent.len()
                 && namespace.starts_with(parent)
-                && !found.iter().any(|child| namespace.starts_with(child))
+                && !(parent.len() + 1..=namespace.len()).any(|n| children.contains(&namespace[..n]))
         };
-        if is_sweep {
-            self.take_tables(|name| is_gone(&name.namespace), Vec::new(), true);
+        if debt.is_some() {
+            self.forget(|name| is_gone(&name.namespace));
             self.listings.retain(|errand, _| !is_gone(errand.namespace()));
             for child in found.iter().filter(|child| self.swept.insert(child.to_vec())) {
                 for errand in [Errand::ListTables, Errand::ListNamespaces] {
-                    self.listings.entry(errand(child.clone())).or_default().is_owed = true;
+                    let listing = self.listings.entry(errand(child.clone())).or_default();
+                    listing.debt = debt.max(listing.debt.filter(|_| !listing.tries.is_refused()));
+                    listing.tries.hurry();
                 }
             }
         }
@@ -136,21 +194,31 @@ impl Known {
         &mut self,
         covers: impl Fn(&TableName) -> bool,
         listed: Vec<Listed>,
-        is_sweep: bool,
+        debt: Option<Debt>,
     ) {
         let names: HashSet<_> = listed.iter().map(|table| &table.name).collect();
-        self.tables.retain(|name, _| !covers(name) || names.contains(name));
+        self.forget(|name| covers(name) && !names.contains(name));
         for Listed { name, location } in listed {
-            let seen = self.tables.entry(name.clone()).or_default();
-            // Its metadata may never be readable.
-            seen.home = seen.home.take().or_else(|| Home::new(name, None, location.as_ref()?));
-            seen.may_have_changed |= is_sweep && (location.is_none() || location != seen.location);
+            let seen = self.tables.entry(name).or_default();
+            seen.may_have_changed |=
+                debt.is_some() && (location.is_none() || location != seen.location);
+            seen.debt = debt.max(seen.debt.filter(|_| !seen.tries.is_refused()));
+            seen.listed = location;
         }
     }
 
-    /// Whether `errand` is part of a sweep.
-    pub fn is_owed(&self, errand: &Errand) -> bool {
-        self.listings.get(errand).is_some_and(|listing| listing.is_owed)
+    /// Forgets the tables that the catalog has said are gone.
+    pub fn forget(&mut self, is_gone: impl Fn(&TableName) -> bool) {
+        for (name, seen) in self.tables.extract_if(.., |name, _| is_gone(name)) {
+            if let Some(departed) = &mut self.departed {
+                departed.push((Instant::now(), seen.whole_home(&name)));
+            }
+        }
+    }
+
+    /// Set if `errand` is part of a sweep.
+    pub fn debt_of(&self, errand: &Errand) -> Option<Debt> {
+        self.listings.get(errand)?.debt
     }
 
     /// Plans the survey's next request, if `spacing` has passed since its last.
@@ -176,8 +244,8 @@ impl Known {
         tasks
     }
 
-    /// Plans the repeats, the loads of changed tables and the probes that have waited longest.
-    pub fn due(&mut self, property: &str) -> Vec<Task> {
+    /// Plans the repeats, and the loads of changed tables, that have waited longest.
+    pub fn due(&mut self) -> Vec<Task> {
         let mut tasks = self.choose_listings(REVISITS_PER_CALL, |it| it.due_since().map(Some));
         let visits = self.choose(REVISITS_PER_CALL, |seen| {
             let is_owed = !seen.is_loaded && seen.tries.due_since().is_some();
@@ -185,12 +253,16 @@ impl Known {
         });
         tasks.extend(visits.map(|name| Task::Run(Errand::Load(name))));
         self.tables.values_mut().for_each(|seen| seen.may_have_changed = false);
+        tasks
+    }
+
+    /// Plans the probes that have waited longest.
+    pub fn probes(&mut self, property: &str) -> Vec<Task> {
         let probes = self.choose(PROBES_PER_CALL, |seen| {
             let is_due = seen.refusals.error().is_none() || seen.refusals.due_since().is_some();
             (seen.marker.is_some() && !seen.has(property) && is_due).then_some(seen.probed_at)
         });
-        tasks.extend(probes.map(Task::Probe));
-        tasks
+        probes.map(Task::Probe).collect()
     }
 
     fn choose_listings(&mut self, most: usize, since: impl Fn(&Tries) -> Waiting) -> Vec<Task> {
@@ -229,7 +301,7 @@ impl Known {
             }
         }
         if let Task::Run(errand) = task
-            && !(has_failed && self.is_owed(errand))
+            && !(has_failed && self.debt_of(errand).is_some())
         {
             self.listings.remove(errand);
         }
@@ -243,6 +315,63 @@ impl Known {
             Task::Run(errand) => self.listings.get_mut(errand).map(|listing| &mut listing.tries),
         }
     }
+}
+
+/// How complete the knowledge of the tables' homes is.
+impl Known {
+    fn pause(&self) -> Duration {
+        SWEEP_PAUSE.max(SWEEP_PAUSE_PER_NAMESPACE * self.swept.len() as u32)
+    }
+
+    fn valid_until(&self) -> Option<Instant> {
+        Some(self.confirmed_at? + self.pause() + GRACE)
+    }
+
+    fn is_valid(&self) -> bool {
+        self.valid_until().is_some_and(|end| Instant::now() < end)
+    }
+
+    /// The listings and the first loads that have had no answer, each with the tables that it is about.
+    fn open_looks(&self) -> impl Iterator<Item = (TableName, Option<Debt>, &Tries)> {
+        let listings = self.listings.iter().filter(|(_, listing)| listing.debt.is_some());
+        let listings = listings.map(|(errand, it)| (any_table_in(errand), it.debt, &it.tries));
+        let loads = self.tables.iter().filter(|(_, seen)| seen.location.is_none());
+        let loads = loads.map(|(name, seen)| (name.clone(), seen.debt, &seen.tries));
+        listings.chain(loads).filter(|(.., tries)| !tries.is_refused())
+    }
+
+    /// Whether a part of a sweep with at least this `debt` has yet to end its first try.
+    pub fn is_sweeping(&self, debt: Debt) -> bool {
+        self.open_looks().any(|(_, its, tries)| its >= Some(debt) && tries.error().is_none())
+    }
+
+    /// Whether the last sweep ended at least `max_age` ago, or else the usual pause.
+    pub fn needs_sweep(&mut self, max_age: Option<Duration>) -> bool {
+        if self.is_valid() && self.is_sweeping(Debt::Routine) {
+            self.confirmed_at = Some(Instant::now());
+        }
+        self.confirmed_at.is_none_or(|at| at.elapsed() >= max_age.unwrap_or(self.pause()))
+    }
+
+    pub fn neighbours(&mut self) -> Neighbours {
+        let whole_since = self.swept_at.filter(|_| self.open_looks().next().is_none());
+        let departed = self.departed.get_or_insert_default();
+        departed.retain(|(since, _)| Some(*since) > whole_since);
+        let mut homes: Vec<_> = departed.iter().map(|(_, home)| home.clone()).collect();
+        homes.extend(self.tables.iter().map(|(name, seen)| seen.whole_home(name)));
+        let closed = self.listings.iter().filter(|(errand, listing)| {
+            matches!(errand, Errand::ListTables(_)) && listing.tries.is_refused()
+        });
+        homes.extend(closed.map(|(errand, _)| Home::new(any_table_in(errand))));
+        let unknown = self.open_looks().filter_map(|(name, debt, tries)| {
+            (debt == Some(Debt::Urgent) || tries.failing_for() > GRACE).then_some(name)
+        });
+        Neighbours { homes, unknown: unknown.collect(), valid_until: self.valid_until() }
+    }
+}
+
+fn any_table_in(errand: &Errand) -> TableName {
+    TableName { namespace: errand.namespace().to_vec(), name: ANY_TABLE.into() }
 }
 
 /// None for what is not due, and otherwise when its last turn was, if it has had one.

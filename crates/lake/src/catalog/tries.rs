@@ -7,8 +7,9 @@ use tokio::time::Instant;
 use crate::{Error, Result};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
-/// The longest pause after a failure that may pass by itself. Other pauses go on doubling.
-const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// After a failure that may pass by itself, pauses double only up to this, and then stay below a
+/// tenth of the time that it has lasted. Other pauses go on doubling.
+const LONG_PAUSE: Duration = Duration::from_secs(8);
 
 /// The tries at one request.
 #[derive(Default)]
@@ -22,15 +23,19 @@ struct Failure {
     error: Error,
     first_at: Instant,
     last_at: Instant,
+    is_wanted: bool,
 }
 
 impl Tries {
-    /// Notes how a try has ended, and returns its error if the try before had none.
+    /// Notes how a try has ended, and returns its error unless the try before had one of its kind.
     pub fn end(&mut self, outcome: Result<()>) -> Option<&Error> {
-        let (now, earlier) = (Instant::now(), self.failure.take());
+        let (now, is_transient) =
+            (Instant::now(), outcome.as_ref().is_err_and(Error::is_transient));
+        let earlier = self.failure.take().filter(|it| it.error.is_transient() == is_transient);
         let first_at = earlier.as_ref().map_or(now, |failure| failure.first_at);
         self.is_busy = false;
-        self.failure = outcome.err().map(|error| Failure { error, first_at, last_at: now });
+        self.failure =
+            outcome.err().map(|error| Failure { error, first_at, last_at: now, is_wanted: false });
         self.error().filter(|_| earlier.is_none())
     }
 
@@ -38,11 +43,27 @@ impl Tries {
         self.failure.as_ref().map(|failure| &failure.error)
     }
 
+    /// Ends the pause after a failure.
+    pub fn hurry(&mut self) {
+        self.failure.iter_mut().for_each(|failure| failure.is_wanted = true);
+    }
+
+    /// For how long the tries have been failing.
+    pub fn failing_for(&self) -> Duration {
+        self.failure.as_ref().map_or(Duration::ZERO, |failure| failure.first_at.elapsed())
+    }
+
+    /// Whether the last try failed in a way that is itself an answer, such as a refusal.
+    pub fn is_refused(&self) -> bool {
+        self.error().is_some_and(|error| !error.is_transient())
+    }
+
     /// When the last try failed, if it is time for the next.
     pub fn due_since(&self) -> Option<Instant> {
-        let Failure { error, first_at, last_at } = self.failure.as_ref()?;
-        let longest = if error.is_transient() { LONGEST_PAUSE } else { Duration::MAX };
-        let pause = (*last_at - *first_at).clamp(SHORTEST_PAUSE, longest);
-        (!self.is_busy && last_at.elapsed() >= pause).then_some(*last_at)
+        let Failure { error, first_at, last_at, is_wanted } = self.failure.as_ref()?;
+        let lasted = *last_at - *first_at;
+        let longest = if error.is_transient() { LONG_PAUSE.max(lasted / 10) } else { lasted };
+        let pause = lasted.min(longest).max(SHORTEST_PAUSE);
+        (!self.is_busy && (*is_wanted || last_at.elapsed() >= pause)).then_some(*last_at)
     }
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::clouds::{OnMove, Target};
 use super::grant::{Grant, Grants, Renew};
 use super::http::Transport;
 use super::location::{Bucket, Location, Service};
-use super::scope::Scope;
+use super::scope::{Purpose, Scope};
 use super::{Properties, settings};
 use crate::aws::Sessions;
 use crate::error::with_causes;
@@ -23,6 +24,8 @@ pub(super) struct Access {
     grants: Arc<[Grant]>,
     /// None for a storage that is no table's.
     pub scope: Option<Arc<Scope>>,
+    /// Until when the scope is taken to know of every table that it must keep readers from.
+    pub assured_until: Option<Instant>,
     transport: Arc<Mutex<Option<Transport>>>,
     aws: Arc<Sessions>,
     clients: Arc<Mutex<HashMap<Bucket, Clients>>>,
@@ -86,8 +89,8 @@ impl Access {
         Self { grants: grants.into(), clients: Arc::default(), ..self.clone() }
     }
 
-    pub fn confined(self, scope: Scope) -> Self {
-        Self { scope: Some(Arc::new(scope)), ..self }
+    pub fn confined(self, scope: Arc<Scope>) -> Self {
+        Self { scope: Some(scope), ..self }
     }
 
     /// The locations that the catalog vends credentials for.
@@ -102,9 +105,9 @@ impl Access {
     }
 
     /// Where `spelled` points, if that may be reached.
-    pub fn locate(&self, spelled: &str) -> Result<Location> {
+    pub fn locate(&self, spelled: &str, purpose: Purpose) -> Result<Location> {
         let location = Location::parse(spelled)?;
-        self.scope.iter().try_for_each(|scope| scope.check(&location, spelled))?;
+        self.scope.iter().try_for_each(|scope| scope.check(&location, spelled, purpose))?;
         Ok(location)
     }
 

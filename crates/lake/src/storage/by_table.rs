@@ -5,15 +5,26 @@ use std::sync::{Arc, Weak};
 
 use iceberg::spec::TableMetadata;
 use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::Storage;
 use super::access::Access;
 use super::homes::{Home, Readers};
-use super::scope::{Allowed, Scope};
+use super::scope::{Allowed, Folders, Scope};
 use crate::{Loaded, TableName};
 
 type InUse = HashMap<(TableName, Uuid), Weak<RwLock<Access>>>;
+
+/// Where a catalog's tables lie, as far as that is known.
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    pub homes: Vec<Home>,
+    /// The tables that could lie anywhere.
+    pub unknown: Vec<TableName>,
+    /// Until when no other table need be reckoned with.
+    pub valid_until: Option<Instant>,
+}
 
 /// The storages of one catalog's tables, for as long as anything uses them.
 #[derive(Default)]
@@ -22,8 +33,7 @@ pub(crate) struct TableStorages {
     allowed: Allowed,
     /// None if all tables have the same readers.
     readers: Option<Readers>,
-    /// Those of all the catalog's tables, if there are `readers`.
-    homes: RwLock<Vec<Home>>,
+    neighbours: Mutex<Arc<Neighbours>>,
 }
 
 impl TableStorages {
@@ -35,48 +45,73 @@ impl TableStorages {
         self.readers.is_some()
     }
 
-    /// They count from each table's next load on.
-    pub fn set_homes(&self, homes: Vec<Home>) {
-        *self.homes.write() = homes;
+    /// Confines every table anew, by `neighbours` and by the policy as it is now.
+    pub fn set_neighbours(&self, neighbours: Neighbours) {
+        *self.neighbours.lock() = Arc::new(neighbours);
+        let in_use = self.in_use.lock().clone();
+        for ((name, uuid), access) in in_use {
+            let Some(access) = access.upgrade() else { continue };
+            let Some(old) = access.read().scope.clone() else { continue };
+            let (new, assured_until) = self.scope(old.folders.clone(), &name, uuid);
+            let mut access = access.write();
+            // A load may have shown other folders meanwhile.
+            if access.scope.as_ref() == Some(&old) {
+                let scope = if new == *old { old } else { Arc::new(new) };
+                (access.scope, access.assured_until) = (Some(scope), assured_until);
+            }
+        }
     }
 
-    /// The storage that came with `loaded`, confined to where that table's files may lie. `uuid` and
-    /// `folder` are those in its metadata.
-    pub fn confine(
-        &self,
-        name: &TableName,
-        uuid: Option<Uuid>,
-        folder: &str,
-        loaded: &Loaded,
-    ) -> Storage {
-        let metadata_file = loaded.metadata_file(folder);
-        let access = loaded.storage.access.read().clone();
-        let mut scope = Scope::new(&metadata_file, access.prefixes(), &self.allowed);
-        if let Some(readers) = &self.readers
-            && let Some(home) = Home::new(name.clone(), uuid, &metadata_file)
-        {
-            scope = scope.among(home, &self.homes.read(), readers);
-        }
-        loaded.storage.with_access(access.confined(scope))
+    /// The scope of a table, and until when it is assured.
+    fn scope(&self, folders: Folders, name: &TableName, uuid: Uuid) -> (Scope, Option<Instant>) {
+        let Some(readers) = &self.readers else {
+            return (Scope { folders, neighbourhood: None }, None);
+        };
+        let Neighbours { homes, unknown, valid_until } = &*self.neighbours.lock().clone();
+        let is_sure = unknown.iter().all(|other| other == name || readers(name, other));
+        (folders.among((name, uuid), homes, readers), valid_until.filter(|_| is_sure))
+    }
+
+    /// The folders of the table that was `loaded`, whose metadata gives `uuid` and `location`.
+    fn folders(&self, uuid: Option<Uuid>, location: &str, loaded: &Loaded) -> Folders {
+        let access = loaded.storage.access.read();
+        Folders::new(&loaded.metadata_file(location), uuid, access.prefixes(), &self.allowed)
+    }
+
+    /// The storage that came with `loaded`, for the marker of the table at `location`.
+    pub fn for_marker(&self, uuid: Option<Uuid>, location: &str, loaded: &Loaded) -> Storage {
+        let scope = Scope { folders: self.folders(uuid, location, loaded), neighbourhood: None };
+        let access = loaded.storage.access.read().clone().confined(Arc::new(scope));
+        loaded.storage.with_access(access).preferring_own_credentials()
     }
 
     /// The table's storage. From now on it has the settings that came with `loaded`, and on top of
     /// them those that a table may have.
     pub fn update(&self, name: &TableName, table: &TableMetadata, loaded: &Loaded) -> Storage {
-        let newest = self
-            .confine(name, Some(table.uuid()), table.location(), loaded)
-            .with_table_properties(table.properties());
+        let folders = self.folders(Some(table.uuid()), table.location(), loaded);
+        let mut newest = loaded.storage.access.read().with_table_properties(table.properties());
         let (mut in_use, key) = (self.in_use.lock(), (name.clone(), table.uuid()));
-        let Some(access) = in_use.get(&key).and_then(Weak::upgrade) else {
+        let access = in_use.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let access = Arc::default();
             in_use.retain(|_, access| access.strong_count() > 0);
-            in_use.insert(key, Arc::downgrade(&newest.access));
-            return newest;
+            in_use.insert(key, Arc::downgrade(&access));
+            access
+        });
+        let mut known = access.write();
+        (newest.scope, newest.assured_until) = match &known.scope {
+            Some(scope) if scope.folders == folders => (known.scope.clone(), known.assured_until),
+            _ => {
+                let (scope, assured_until) = self.scope(folders, name, table.uuid());
+                (Some(Arc::new(scope)), assured_until)
+            }
         };
-        let newest_access = newest.access.read().clone();
-        if !access.read().has_the_settings_of(&newest_access) {
-            tracing::info!(table = %name, "the table's storage settings have changed");
-            *access.write() = newest_access;
+        if !known.has_the_settings_of(&newest) {
+            if known.scope.is_some() {
+                tracing::info!(table = %name, "the table's storage settings have changed");
+            }
+            *known = newest;
         }
-        Storage { access, ..newest }
+        drop(known);
+        Storage { access, ..loaded.storage.clone() }
     }
 }

@@ -101,6 +101,20 @@ impl Location {
         self.bucket.is_none().then(|| PathBuf::from("/").join(self.path.as_ref()))
     }
 
+    /// Where it leads once the symbolic links among its parts that exist are followed.
+    pub fn without_links(&self) -> Self {
+        let real = self.local().and_then(|file| {
+            let found = |start: &std::path::Path| {
+                Some(start.canonicalize().ok()?.join(file.strip_prefix(start).ok()?))
+            };
+            file.ancestors().find_map(found)
+        });
+        let Some(real) = real else { return self.clone() };
+        // A target whose name no location can spell lies in no table's folder.
+        Self::on_disk(&real.to_string_lossy())
+            .unwrap_or_else(|_| Self { path: Path::default(), ..self.clone() })
+    }
+
     /// Whether this is `folder` or lies under it.
     pub fn is_within(&self, folder: &Self) -> bool {
         let mut parts = self.parts();

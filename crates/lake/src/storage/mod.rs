@@ -11,6 +11,7 @@ mod homes;
 mod http;
 mod local;
 mod location;
+mod place;
 mod scope;
 pub(crate) mod settings;
 
@@ -25,17 +26,19 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::RwLock;
+use tokio::time::Instant;
 
 use self::access::Access;
-pub(crate) use self::by_table::TableStorages;
+pub(crate) use self::by_table::{Neighbours, TableStorages};
 pub use self::conditional::{Found, Revision};
 pub(crate) use self::grant::{Grants, Renew};
-pub(crate) use self::homes::Home;
 pub use self::homes::Readers;
+pub(crate) use self::homes::{ANY_TABLE, Home, folder_of};
 pub use self::http::waits::longest_store_wait;
 use self::location::Location;
 pub use self::location::is_within;
 pub use self::scope::Confines;
+use self::scope::Purpose;
 pub(crate) use self::scope::{Allowed, indexes_beside};
 pub use self::settings::{Properties, is_ignored_in_tables};
 pub(crate) use self::settings::{is_credential, is_encryption};
@@ -114,12 +117,20 @@ impl Storage {
     }
 
     fn locate(&self, location: &str) -> Result<Location> {
-        self.access.read().locate(location)
+        self.access.read().locate(location, Purpose::Other)
     }
 
-    /// What keeps the readers of this storage's table from other tables' files, if anything must.
-    pub fn confines(&self) -> Option<Confines> {
-        self.access.read().scope.clone().filter(|scope| scope.guards_readers()).map(Confines)
+    /// Where the files of this storage's table may lie. Fails while a table that some of its readers
+    /// may not see could lie anywhere.
+    pub fn confines(&self) -> Result<Option<Confines>> {
+        let access = self.access.read();
+        let has_rivals = access.scope.as_ref().is_some_and(|scope| scope.neighbourhood.is_some());
+        if has_rivals && access.assured_until.is_none_or(|end| end <= Instant::now()) {
+            let cause = "the access policy needs to know where other tables lie, and not all of \
+                         them could be listed and loaded: the node's log names them";
+            return Err(Error::Catalog(cause.into()));
+        }
+        Ok(access.scope.clone().map(Confines))
     }
 
     fn store(&self, located: &Location, location: &str) -> Result<Arc<dyn ObjectStore>> {
@@ -130,12 +141,18 @@ impl Storage {
 
     /// A Parquet file of `size` bytes, ready to scan or fetch from.
     pub fn source(&self, location: &Arc<str>, size: u64) -> Result<FileSource> {
-        let mut located = self.locate(location)?;
+        let mut located = self.access.read().locate(location, Purpose::Rows)?;
         self.store(&located, location)?;
         let (storage, file, path) =
             (self.clone(), location.clone(), std::mem::take(&mut located.path));
-        let store: FindStore =
-            Arc::new(move || storage.store(&located, &file).map_err(|error| error.to_string()));
+        let find = move || {
+            // A link may have taken the place of a local file since the last read.
+            if located.bucket.is_none() {
+                storage.access.read().locate(&file, Purpose::Rows)?;
+            }
+            storage.store(&located, &file)
+        };
+        let store: FindStore = Arc::new(move || find().map_err(|error| error.to_string()));
         Ok(FileSource { store, path, location: location.clone(), size })
     }
 

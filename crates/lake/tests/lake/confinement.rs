@@ -72,7 +72,6 @@ impl Lake {
             storage.get_range(location, 0..1).await.map(drop),
             storage.get_if_changed(location, None).await.map(drop),
             storage.size(location).await.map(drop),
-            storage.source(&location.into(), 5).map(drop),
             storage.delete(location).await,
             storage.list(location).await.map(drop),
             storage.delete_folder(location).await,
@@ -148,7 +147,7 @@ async fn a_table_chooses_its_encryption_only_if_the_operator_has_not() {
 }
 
 #[tokio::test]
-async fn by_default_a_table_reaches_only_its_own_bucket() {
+async fn by_default_a_table_reaches_only_its_own_folder() {
     let lake = lake(CatalogConfig::default(), &[]).await;
     let moved = TableUpdate::SetLocation { location: "s3://other/t".into() };
     let table = lake.catalog.commit(&lake.table, Vec::new(), vec![moved]).await.unwrap();
@@ -157,22 +156,68 @@ async fn by_default_a_table_reaches_only_its_own_bucket() {
     std::fs::write(&secret, "hush").unwrap();
     lake.requests.lock().clear();
     let secret = secret.to_str().unwrap();
-    for location in [secret, &format!("file://{secret}"), "s3://other/t/a", "s3://lake2/db/t/a"] {
+    for location in [
+        secret,
+        &format!("file://{secret}"),
+        "s3://other/t/a",
+        "s3://lake2/db/t/a",
+        "s3://lake/imports/a",
+    ] {
         assert!(!lake.reaches(location).await, "{location}");
+        assert!(lake.table.storage.source(&location.into(), 5).is_err(), "{location}");
     }
     assert_eq!(*lake.requests.lock(), [""; 0]);
     assert_eq!(std::fs::read(secret).unwrap(), b"hush");
-    assert!(lake.reaches("s3a://lake/imports/a").await);
+    assert!(lake.reaches("s3a://lake/db/t/imports/a").await);
 }
 
 #[tokio::test]
-async fn the_operator_widens_or_narrows_that() {
+async fn an_index_may_lie_anywhere_in_the_bucket_unless_the_operator_says_none() {
+    for (allowed, is_reached) in [("s3://more", true), ("none", false)] {
+        let config =
+            CatalogConfig { allowed_locations: vec![allowed.into()], ..Default::default() };
+        let lake = lake(config, &[]).await;
+        let file = format!("s3://lake/indexes/{}/a", lake.table.metadata.uuid());
+        assert_eq!(lake.reaches(&file).await, is_reached);
+        assert!(!lake.reaches(&file.replace("lake", "other")).await);
+        assert!(lake.table.storage.source(&file.into(), 5).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_link_leads_out_of_no_local_tables_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = |name: &str| format!("{}/{name}", folder.path().display());
+    let link = |target, name| std::os::unix::fs::symlink(place(target), place(name)).unwrap();
+    std::fs::create_dir_all(place("disk/t")).unwrap();
+    link("disk", "db");
+    let catalog = crate::writer::sqlite(&folder).await;
+    let table = catalog.create_table(&"db.t".parse().unwrap(), creation(place("db/t"))).await;
+    let storage = table.unwrap().storage;
+    for file in ["secret", "disk/t/own"] {
+        std::fs::write(place(file), "bytes").unwrap();
+    }
+    link("secret", "db/t/file");
+    link("", "db/t/folder");
+    for file in ["db/t/file", "db/t/folder/secret", "db/t/folder/new"] {
+        assert!(storage.source(&place(file).into(), 5).is_err(), "{file}");
+        assert!(matches!(storage.get(&place(file)).await, Err(Error::Unreadable(_))), "{file}");
+    }
+    let own = storage.source(&place("db/t/own").into(), 5).unwrap();
+    assert!((own.store)().is_ok());
+    std::fs::remove_file(place("db/t/own")).unwrap();
+    link("secret", "db/t/own");
+    assert!((own.store)().is_err());
+}
+
+#[tokio::test]
+async fn the_operator_widens_that() {
     let places = ["lake/db/t/a", "lake/db/_lakepin/a", "lake/db/t2/a", "more/a/b", "more/ab"];
     for (allowed, index_location, reached) in [
         (vec!["none"], None, [true, true, false, false, false]),
         (vec!["s3://more/a/"], None, [true, true, false, true, false]),
         (vec!["s3://lake", "s3://more"], None, [true; 5]),
-        (vec![], Some("s3://more/a"), [true, true, true, true, false]),
+        (vec![], Some("s3://more/a"), [true, true, false, true, false]),
     ] {
         let config = CatalogConfig {
             allowed_locations: allowed.iter().map(|folder| (*folder).to_owned()).collect(),
@@ -181,6 +226,10 @@ async fn the_operator_widens_or_narrows_that() {
         };
         let lake = lake(config, &[]).await;
         for (place, reached) in places.into_iter().zip(reached) {
+            let gives_rows = lake.table.storage.source(&format!("s3://{place}").into(), 5).is_ok();
+            let is_for_indexes = (place.contains("_lakepin") && !allowed.contains(&"s3://lake"))
+                || (place == "more/a/b" && index_location.is_some());
+            assert_eq!(gives_rows, reached && !is_for_indexes, "{allowed:?} {place}");
             assert_eq!(
                 lake.reaches(&format!("s3://{place}")).await,
                 reached,

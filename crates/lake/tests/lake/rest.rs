@@ -13,7 +13,7 @@ use axum::routing::{get, post};
 use axum::{Form, Json, Router};
 use iceberg::spec::{TableMetadata, TableMetadataBuilder};
 use iceberg::{TableRequirement, TableUpdate};
-use lakepin_lake::{Catalog, CatalogConfig, Error, Table, TableName};
+use lakepin_lake::{Catalog, CatalogConfig, Error, Readers, Table, TableName};
 use parking_lot::Mutex;
 use serde_json::{Value, from_value, json};
 
@@ -526,6 +526,102 @@ async fn finds_a_table(catalog: &Catalog) {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), found).await.unwrap();
+}
+
+/// A process with a policy, on a catalog in which `arms.t` shares its folder with `people.pay`.
+struct Guarded {
+    server: Arc<Mutex<Server>>,
+    catalog: Catalog,
+    table: Table,
+}
+
+impl Guarded {
+    /// The readers of a namespace may read all its tables. `fault` holds from the start.
+    async fn start(fault: Option<(&'static str, u16, &'static str)>) -> Self {
+        let (server, config) = start().await;
+        let writer = Catalog::connect(&config).await.unwrap();
+        for name in ["arms.t", "people.pay"].map(|name| name.parse().unwrap()) {
+            writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
+        }
+        server.lock().fault = fault;
+        let readers: Readers = Arc::new(|a, b| a.namespace == b.namespace);
+        let config = CatalogConfig { readers: Some(readers), ..config };
+        let catalog = Catalog::connect(&config).await.unwrap();
+        let table = catalog.load(&"arms.t".parse().unwrap()).await.unwrap();
+        catalog.learn_homes("mark").await.unwrap();
+        Self { server, catalog, table }
+    }
+
+    /// Whether `arms.t` may show a file of that folder, or none while that is unknown.
+    fn shows(&self) -> Option<bool> {
+        let confines = self.table.storage.confines().ok()?.unwrap();
+        Some(confines.objection_to("s3://lake/frames/data/f").is_none())
+    }
+
+    /// Lets time pass until `shows` gives `wanted`. It must not give `never` meanwhile.
+    async fn comes_to(&self, wanted: Option<bool>, never: Option<bool>) {
+        for _ in 0..3000 {
+            assert_ne!(self.shows(), never);
+            if self.shows() == wanted {
+                return;
+            }
+            skip(1).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        panic!("it stays at {:?}", self.shows());
+    }
+}
+
+#[tokio::test]
+async fn a_policy_stays_closed_while_a_tables_home_is_unknown() {
+    for fault in [
+        ("/people/tables/pay", 503, ""),
+        ("/people/tables/pay", 404, "404 page not found"),
+        ("/people/tables", 503, ""),
+        ("/people/tables", 404, "404 page not found"),
+        ("/people/tables", 403, "Forbidden"),
+    ] {
+        let guarded = Guarded::start(Some(fault)).await;
+        assert_eq!(guarded.shows(), None, "{fault:?}");
+        guarded.server.lock().fault = None;
+        guarded.comes_to(Some(false), Some(true)).await;
+        // Nor does a failure make it forget.
+        guarded.server.lock().fault = Some(fault);
+        for _ in 0..2 {
+            guarded.catalog.indexed_tables("mark", Duration::ZERO).await.unwrap();
+        }
+        assert_eq!(guarded.shows(), Some(false), "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_policy_follows_the_catalog_unasked_and_closes_if_that_stays_unknown() {
+    let guarded = Guarded::start(None).await;
+    let key = |namespace: &str| (namespace.to_owned(), "pay".to_owned());
+    let hand_over = |from, to| {
+        let tables = &mut guarded.server.lock().tables;
+        let table = tables.remove(&key(from)).unwrap();
+        tables.insert(key(to), table);
+    };
+    assert_eq!(guarded.shows(), Some(false));
+    hand_over("people", "arms");
+    while guarded.shows() != Some(true) {
+        skip(20).await;
+        guarded.catalog.learn_homes("mark").await.unwrap();
+    }
+    guarded.server.lock().fault = Some(("/people/tables", 503, ""));
+    hand_over("arms", "people");
+    guarded.comes_to(None, Some(false)).await;
+    guarded.server.lock().fault = None;
+    guarded.comes_to(Some(false), Some(true)).await;
+}
+
+#[tokio::test]
+async fn a_table_that_the_catalog_hides_for_good_closes_no_other() {
+    let forbidden = r#"{"error": {"type": "ForbiddenException"}}"#;
+    for path in ["/people/tables", "/people/tables/pay"] {
+        assert_eq!(Guarded::start(Some((path, 403, forbidden))).await.shows(), Some(true));
+    }
 }
 
 #[tokio::test]

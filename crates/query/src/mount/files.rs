@@ -33,8 +33,8 @@ pub struct Files {
     /// Oldest first, each with its [`file_id`].
     pub entries: Vec<(ObjectId, FileEntry)>,
     indexes: HashMap<ObjectId, u32>,
-    /// The confines by which the files were last judged, and whether all lie within them.
-    verdict: Mutex<Option<(Confines, bool)>>,
+    /// The confines by which the files were last judged, and the objection to one of them, if any.
+    verdict: Mutex<Option<(Confines, Option<String>)>>,
 }
 
 /// A data file whose page map is mounted.
@@ -52,13 +52,14 @@ impl Files {
         Ok(Self { id: object.id, entries, indexes, verdict: Mutex::default() })
     }
 
-    pub fn lie_within(&self, confines: &Confines) -> bool {
+    /// Why one of the files does not lie within `confines`.
+    pub fn objection(&self, confines: &Confines) -> Option<String> {
         let mut verdict = self.verdict.lock();
         let known = verdict.take().filter(|(judged_by, _)| judged_by == confines);
-        let judge = || self.entries.iter().all(|(_, file)| confines.check(&file.location).is_ok());
-        let are_within = known.map_or_else(judge, |(_, are_within)| are_within);
-        *verdict = Some((confines.clone(), are_within));
-        are_within
+        let judge = || self.entries.iter().find_map(|(_, it)| confines.objection_to(&it.location));
+        let objection = known.map_or_else(judge, |(_, objection)| objection);
+        *verdict = Some((confines.clone(), objection.clone()));
+        objection
     }
 
     pub fn get(&self, file: ObjectId) -> Option<&FileEntry> {

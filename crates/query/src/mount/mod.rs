@@ -90,16 +90,12 @@ impl Version {
         }))
     }
 
-    /// Refuses a version that holds files which the access policy closes to its table. Its segments
-    /// alone would show their values, and may have been built before the policy.
+    /// Refuses a version that holds files which its table may not use. Its segments alone would show
+    /// their values, and may have been built under wider limits.
     pub fn check_confines(&self) -> Result<()> {
-        let confines = self.objects.data_files().confines();
-        if confines.is_none_or(|it| self.file_lists.iter().all(|files| files.lie_within(&it))) {
-            return Ok(());
-        }
-        let cause =
-            "the snapshot has files that may be another table's: `lakepin doctor` names them";
-        Err(ErrorCode::Forbidden.because(cause).into())
+        let Some(confines) = self.objects.data_files().confines()? else { return Ok(()) };
+        let objection = self.file_lists.iter().find_map(|files| files.objection(&confines));
+        objection.map_or(Ok(()), |cause| Err(ErrorCode::Forbidden.because(cause).into()))
     }
 
     /// The name of the index's folder, which stays from `index create` to `index drop`.

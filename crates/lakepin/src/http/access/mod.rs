@@ -110,11 +110,7 @@ impl Access {
         let given = text(header::AUTHORIZATION).and_then(bearer_token);
         let given =
             given.ok_or_else(|| refuse("send the header `Authorization: Bearer <token>`"))?;
-        if self
-            .token
-            .as_ref()
-            .is_some_and(|ours| given.as_bytes().ct_eq(ours.trim().as_bytes()).into())
-        {
+        if self.token.as_ref().is_some_and(|ours| given.as_bytes().ct_eq(ours.as_bytes()).into()) {
             return Ok(Caller::Operator);
         }
         let Some((provider, policy)) = &self.oidc else {

@@ -1,0 +1,113 @@
+"""A table's writer cannot have files served that are not the table's."""
+
+import pytest
+from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames, free_ports
+from pyiceberg.table.update import SetLocationUpdate
+
+POLICY = """
+[[allow]]
+groups = ["robotics"]
+tables = ["robots.*"]
+
+[[allow]]
+groups = ["people"]
+tables = ["people.*"]
+"""
+
+
+@pytest.fixture
+def lake(tmp_path):
+    with Lake(tmp_path) as lake:
+        yield lake
+
+
+def with_policy(lake, **options):
+    """Tables are confined for the shared token too, so no provider needs to run."""
+    (lake.folder / "policy.toml").write_text(POLICY)
+    lake.environment |= {
+        "LAKEPIN_OIDC_ISSUER": f"http://127.0.0.1:{free_ports()}",
+        "LAKEPIN_OIDC_AUDIENCE": "search",
+        "LAKEPIN_ACCESS_POLICY": str(lake.folder / "policy.toml"),
+        "LAKEPIN_TOKEN": "hush",
+    }
+    service = Service(lake, **options)
+    service.http.headers["Authorization"] = "Bearer hush"
+    return service
+
+
+def borrow_a_file(table, owner):
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(next(iter(owner.scan(limit=1).plan_files())).file)
+
+
+def index_without_limits(lake, *tables):
+    lake.environment["LAKEPIN_ALLOW_LOCATION"] = "s3://lake"
+    with Service(lake, nodes=1) as service:
+        for table in tables:
+            service.index(table, "--filter=frame_id")
+    del lake.environment["LAKEPIN_ALLOW_LOCATION"]
+
+
+def refusal(service, table, node=0):
+    """The refusal of a query that needs only the index, or None if it is answered."""
+    try:
+        service.search(table, node=node, select=[], limit=1, facets=["frame_id"])
+    except Refused as refused:
+        return refused
+    return None
+
+
+@pytest.mark.parametrize("index_location", [None, "s3://lake"])
+def test_by_default_a_table_serves_no_file_outside_its_folder(lake, index_location):
+    if index_location:
+        lake.environment["LAKEPIN_INDEX_LOCATION"] = index_location
+    private = lake.create_table("people.pay", frames(0, 30))
+    old, new = (lake.create_table(f"robots.{name}", frames(0, 0)) for name in ("old", "new"))
+    for table in (old, new):
+        borrow_a_file(table, private)
+    index_without_limits(lake, old)
+
+    service = Service(lake, nodes=1)
+    done = lake.lakepin("index", "create", "robots.new", *FRAME_INDEX, "--wait", check=False)
+    assert done.returncode and "--allow-location" in done.stderr
+    refused = refusal(service, old)
+    assert refused and refused.code == "forbidden" and "--allow-location" in refused.message
+
+
+def test_a_policy_knows_every_folder_of_another_teams_table(lake):
+    def theirs(name, **properties):
+        where = {"location": f"s3://lake/first/{name}", "properties": properties}
+        return lake.create_table(f"people.{name}", frames(0, 30), **where)
+
+    def ours(owner, folder):
+        table = lake.create_table(f"robots.{owner.name()[-1]}", frames(0, 0), location=folder)
+        borrow_a_file(table, owner)
+        return table
+
+    moved = theirs("moved")
+    thieves = [
+        ours(moved, moved.location()),
+        lake.catalog.register_table("robots.pointer", moved.metadata_location),
+        ours(theirs("meta", **{"write.metadata.path": "s3://lake/meta"}), "s3://lake/first/meta"),
+        ours(theirs("rows", **{"write.data.path": "s3://lake/rows/people"}), "s3://lake/rows"),
+    ]
+    lake.catalog.commit_table(moved, (), (SetLocationUpdate(location="s3://lake/second/moved"),))
+    moved.refresh().append(frames(30, 30))
+    honest = lake.create_table("robots.honest", frames(0, 30))
+    index_without_limits(lake, honest, *thieves)
+
+    service = with_policy(lake, nodes=1, indexers=0)
+    assert [getattr(refusal(service, it), "code", None) for it in thieves] == ["forbidden"] * 4
+    assert refusal(service, honest) is None
+
+
+def test_every_node_learns_that_a_table_has_passed_to_another_team(lake):
+    pay = lake.create_table("robots.pay", frames(0, 30))
+    copy = lake.catalog.register_table("robots.copy", pay.metadata_location)
+    lake.catalog.create_namespace("people")
+    service = with_policy(lake, nodes=7, memory="32MiB", disk="0")
+    service.index(copy, "--filter=frame_id")
+    eventually(lambda: all(service.status(copy, node)["nodes"] == 7 for node in range(7)))
+    lake.catalog.rename_table("robots.pay", "people.pay")
+    for node in range(7):
+        assert eventually(lambda node=node: refusal(service, copy, node)).code == "forbidden"
