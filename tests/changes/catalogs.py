@@ -1,12 +1,35 @@
-"""Backups, restores and clones of a lake's SQLite catalog."""
+"""A lake's SQLite catalog is backed up, restored, cloned, or closed to commits."""
 
+import json
 import sqlite3
 from contextlib import closing
 
-from changes.checks import index_folder, index_objects
+from changes.checks import index_folder, index_objects, path_of
 from harness import FRAME_INDEX, eventually, frames
+from harness.rest import RestCatalog
+from pyiceberg.exceptions import ForbiddenError
 
 NAME = "robots.frames"
+
+
+class ReadOnly(RestCatalog):
+    def answer(self, method, target, headers, body):
+        if method == "POST":
+            raise ForbiddenError("not here")
+        return super().answer(method, target, headers, body)
+
+
+def relocate(lake, table, folder):
+    """Gives the table a new location, which PyIceberg cannot do."""
+    old = table.refresh().metadata_location
+    metadata = json.loads(path_of(lake, old).read_text()) | {"location": folder}
+    logged = {"metadata-file": old, "timestamp-ms": metadata["last-updated-ms"]}
+    metadata["metadata-log"].append(logged)
+    with table.io.new_output(new := f"{folder}/metadata/00099-moved.metadata.json").create() as out:
+        out.write(json.dumps(metadata).encode())
+    with closing(sqlite3.connect(lake.folder / "catalog.db")) as catalog, catalog:
+        swap = "UPDATE iceberg_tables SET metadata_location = ? WHERE metadata_location = ?"
+        assert catalog.execute(swap, (new, old)).rowcount == 1
 
 
 def copy_catalog(lake, source, target):

@@ -181,13 +181,16 @@ def test_the_indexers_of_a_cloned_catalog_do_no_harm(own_service, tmp_path, is_i
         check(other, clone)
         check(service, table)
         service.start_indexer(0)
-    eventually(lambda: outcome(other, clone) == "not_found")
+    create = ["index", "create", "robots.frames", *FRAME_INDEX, f"--catalog={uri}"]
+    eventually(lambda: "a clone of theirs" in lake.lakepin(*create, check=False).stderr)
     writer.append(table, frames(300, 100))
     check(service, table)
     assert index_folder(lake, table) == folder
     assert "video_uri" not in json.dumps(index_status(lake, table))
-    lake.lakepin("index", "create", "robots.frames", *FRAME_INDEX, "--wait", f"--catalog={uri}")
+    lake.lakepin("index", "drop", "robots.frames", f"--catalog={uri}")
+    lake.lakepin(*create, "--wait")
     check(other, clone)
+    check(service, table)
 
 
 @pytest.mark.parametrize("archive", ["format-1", "format-2"])

@@ -6,12 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet as pq
 import pytest
-from changes.catalogs import NAME, are_all_there, copy_catalog, indexed, stop
+from changes.catalogs import NAME, ReadOnly, are_all_there, copy_catalog, indexed, stop
 from changes.checks import check, index_files, index_folder, index_objects
 from harness import FRAME_INDEX, eventually, frames
-from harness.rest import RestCatalog
 from pyiceberg.catalog import load_catalog
-from pyiceberg.exceptions import ForbiddenError
 
 PARENT = "s3://lake/tables/robots/_lakepin"
 
@@ -85,13 +83,6 @@ def test_a_catalog_with_the_same_relative_path_is_another(own_lake):
     load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
     assert "--force" in delete_orphans(lake, PARENT, relative, cwd=staging).stdout
     assert "state" in json.loads(state.read_text())
-
-
-class ReadOnly(RestCatalog):
-    def answer(self, method, target, headers, body):
-        if method == "POST":
-            raise ForbiddenError("not here")
-        return super().answer(method, target, headers, body)
 
 
 def test_an_index_in_a_marker_stays_although_the_command_lacks_its_location(own_lake, own_service):

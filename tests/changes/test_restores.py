@@ -2,7 +2,16 @@
 
 import pytest
 from changes import writer
-from changes.catalogs import NAME, are_all_there, await_record, copy_catalog, indexed, stop
+from changes.catalogs import (
+    NAME,
+    ReadOnly,
+    are_all_there,
+    await_record,
+    copy_catalog,
+    indexed,
+    relocate,
+    stop,
+)
 from changes.checks import check, index_files, index_folder, index_objects, index_status, outcome
 from harness import FRAME_INDEX, eventually, frames
 
@@ -109,3 +118,70 @@ def test_an_indexer_finishes_a_drop_that_was_made_through_another_address(own_se
     (link := lake.folder / "link").symlink_to(lake.folder)
     lake.lakepin("index", "drop", NAME, f"--catalog=sqlite:///{link}/catalog.db")
     eventually(lambda: not index_files(folder))
+
+
+def test_a_drop_spares_a_kept_snapshot_from_before_the_index(lake, service, name):
+    table = lake.create_table(name, frames(0, 300))
+    first = table.metadata.current_snapshot_id
+    writer.append(table, frames(300, 100))
+    service.index(table, *FRAME_INDEX)
+    table.refresh().manage_snapshots().rollback_to_snapshot(first).commit()
+    service.catch_up(table)
+    lake.lakepin("keep", name, "paper")
+    writer.append(table, frames(400, 100))
+    assert lake.lakepin("keep", name, "--list").stdout.split()[-1] == "yes"
+    assert "paper" in lake.lakepin("index", "drop", name, check=False).stderr
+
+
+@pytest.mark.parametrize("change", ["rename", "relocation"])
+def test_a_table_keeps_its_index_in_a_backup_from_before_it_moved(own_service, change):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service)
+    folder = index_folder(lake, table)
+    copy_catalog(lake, "catalog", "backup")
+    moved = table
+    if change == "rename":
+        moved = lake.catalog.rename_table(NAME, "robots.renamed")
+    else:
+        relocate(lake, table, "s3://lake/tables/robots/moved")
+    head = writer.append(moved, frames(300, 100))
+    eventually(lambda: str(head) in (folder / "state.json").read_text())
+    stop(service.indexers[0])
+    copy_catalog(lake, "backup", "catalog")
+    assert index_folder(lake, table) == folder
+
+
+def test_an_indexer_at_the_old_address_only_delays_a_move(own_service):
+    service = own_service(nodes=0)
+    lake, table = service.lake, service.lake.create_table(NAME, frames(0, 300))
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+    lake.lakepin("keep", NAME, "paper")
+    state, uri = index_folder(lake, table) / "state.json", copy_catalog(lake, "catalog", "moved")
+    lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", f"--catalog={uri}")
+    eventually(lambda: '"handover":null' in state.read_text().partition('"parked"')[0])
+    stop(service.indexers[0])
+    moved = own_service(nodes=1, LAKEPIN_CATALOG=uri)
+    assert outcome(moved, table, snapshot={"ref": "paper"}) == "ok"
+    eventually(lambda: outcome(moved, table, filter="video_uri LIKE 's3%'") == "ok")
+
+
+@pytest.mark.parametrize("change", ["rename", "relocation"])
+def test_a_table_that_takes_no_commits_keeps_its_index_when_it_moves(own_lake, own_service, change):
+    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 300))
+    with ReadOnly(lake.catalog).serving() as uri:
+        lake.environment |= {"LAKEPIN_CATALOG": uri, "LAKEPIN_ALLOW_LOCATION": "s3://lake"}
+        service = own_service(nodes=1)
+        service.index(table, *FRAME_INDEX)
+        folder, first = index_folder(lake, table), table.metadata.current_snapshot_id
+        if change == "relocation":
+            relocate(lake, table, "s3://lake/elsewhere/frames")
+            writer.append(table, frames(300, 100))
+            service.catch_up(table)
+        stop(service.indexers[0])
+        writer.append(table, frames(400, 100))
+        writer.expire(table, first)
+        if change == "rename":
+            table = lake.catalog.rename_table(NAME, "robots.renamed")
+        assert index_folder(lake, table) == folder
+        service.start_indexer(0)
+        check(service, table)

@@ -64,6 +64,9 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
 
 /// The definition of the existing `index`, if it is as `wanted`.
 async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<Definition> {
+    if index.has_rival() {
+        index.require_vacancy().await?;
+    }
     let existing = index.state.pending.as_ref().unwrap_or(&index.state.definition);
     let parent = parent_of(&wanted.location);
     let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
@@ -71,9 +74,7 @@ async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<
     if !is_there || !declared.is_like(&wanted.without_shapes()) {
         return Err(Error::AlreadyIndexed(index.table.name));
     }
-    if index.is_recorded() {
-        list_in_marker(catalog, &index.table, &existing.location).await?;
-    }
+    list_in_marker(catalog, &index.table, &existing.location).await?;
     Ok(existing.clone())
 }
 
@@ -102,8 +103,8 @@ async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> 
 }
 
 /// Lets running processes find the index in `folder` sooner, and find it at all if a late commit
-/// replaces its properties with those of a dropped one.
-async fn list_in_marker(catalog: &Catalog, table: &Table, folder: &str) -> Result<()> {
+/// replaces its properties with those of a dropped one, or if its state is in an earlier marker.
+pub(crate) async fn list_in_marker(catalog: &Catalog, table: &Table, folder: &str) -> Result<()> {
     let Some(marker) = marker_of(catalog, table) else { return Ok(()) };
     let with_it = |found: &Contents| {
         let is_due = found.state.is_none() && !found.folders.iter().any(|listed| listed == folder);

@@ -72,21 +72,20 @@ impl Collector {
         if round_at.elapsed() < hold || self.sentence.is_some_and(|(_, at)| at.elapsed() < hold) {
             return Ok(None);
         }
+        self.publisher.mend_log(|_| true).await?;
         let base = follower.refresh().await?;
         if base.state.condemned != self.sentence.map(|(list, _)| list) || !base.shows_expiry() {
             return Ok(None);
         }
         // Most of the reading happens here, while the publisher is free.
-        let state = self.count(&base).await?;
+        self.count(&base).await?;
         let (reprieved, doomed) = self.review(&base).await?;
         base.store.delete(&doomed).await?;
         let (mut lost, mut strays) = (self.census.lost.clone(), Vec::new());
         if Instant::now() >= self.list_at {
             strays = self.list(&base.store).await?;
             let listed: HashSet<_> = strays.iter().collect();
-            let needed = self.census.objects().chain(state.chunks().map(|chunk| chunk.id));
-            lost.extend(needed.filter(|object| !listed.contains(object)));
-            base.store.log_chunks.lock().retain(|chunk, _| !lost.contains(chunk));
+            lost.extend(self.census.objects().filter(|object| !listed.contains(object)));
             let still_there = |object: &ObjectId| listed.contains(object);
             self.strays.retain(still_there);
         }

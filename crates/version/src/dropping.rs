@@ -12,11 +12,11 @@ use lakepin_lake::{Catalog, Error as LakeError, Storage, Table, TableName};
 use uuid::Uuid;
 
 use crate::admin::{MAX_TRIES, guarded, is_worth_another_try};
-use crate::definition::{is_folder_of, parent_of};
+use crate::definition::is_folder_of;
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, MARK_PREFIX, PREFIX};
 use crate::record::erase;
-use crate::state_file::{Contents, file_in, is_same_index, marker_of};
+use crate::state_file::{Contents, file_in, is_same_index, marker_beside, marker_of};
 use crate::tags::tags;
 use crate::{Error, Index, IndexState, IndexStore, Result, Standing, properties};
 
@@ -46,7 +46,11 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
         Standing::Unindexed => {
             // A catalog may have taken the guard of `index create`, and then refused its properties.
             let has_remains = our_keys(&table).next().is_some() || !tags(&table).is_empty();
-            if !finish_unrecorded(catalog, &table).await? && !has_remains {
+            let was_dropping = match marker_of(catalog, &table) {
+                Some(marker) => finish_unrecorded(&table, &marker).await?,
+                None => false,
+            };
+            if !was_dropping && !has_remains {
                 return Err(Error::NotIndexed(name.clone()));
             }
             (properties::folder(&table).filter(|it| is_folder_of(&table, it)), None)
@@ -173,14 +177,13 @@ async fn is_only_of(catalog: &Catalog, table: &Table, state: &IndexState) -> Res
 /// Drops an index whose state is in its table's marker.
 async fn drop_unrecorded(catalog: &Catalog, index: &Index) -> Result<Vec<String>> {
     let (table, folder) = (&index.table, index.store.location());
-    let marker = marker_of(catalog, table).expect("the state was read from it");
-    let address = catalog.fingerprint();
+    let (marker, address) = (index.file(), catalog.fingerprint());
     let bury = |found: &Contents| match found.clone().state_of(folder)? {
         state if state.is_only_for(address, table) => Some(Contents::tombstone(folder)),
         state if state.disowned.contains(address) => None,
         state => Some(state.without(address)).filter(|it| !it.knows(address)).map(Contents::of),
     };
-    let left = Contents::update(&table.storage_for(&marker), &marker, bury).await?;
+    let left = Contents::update(&table.storage_for(marker), marker, bury).await?;
     if let Some(state) = left.state_of(folder) {
         let cause = "has passed to another catalog address: drop it there";
         return match state.disowns(address, table) {
@@ -188,17 +191,16 @@ async fn drop_unrecorded(catalog: &Catalog, index: &Index) -> Result<Vec<String>
             false => Err(Error::Invalid(format!("the index of {} {cause}", table.name))),
         };
     }
-    finish_unrecorded(catalog, table).await?;
+    finish_unrecorded(table, marker).await?;
     if !tags(table).is_empty() {
         erase(catalog, table, Default::default()).await?;
     }
     Ok(Vec::new())
 }
 
-/// Removes the index of which the marker of `table` holds the tombstone, and says whether there is one.
-async fn finish_unrecorded(catalog: &Catalog, table: &Table) -> Result<bool> {
-    let Some(marker) = marker_of(catalog, table) else { return Ok(false) };
-    let dropped = match Contents::read(&table.storage_for(&marker), &marker).await {
+/// Removes the index of which the `marker` of `table` holds the tombstone, and says whether there is one.
+async fn finish_unrecorded(table: &Table, marker: &str) -> Result<bool> {
+    let dropped = match Contents::read(&table.storage_for(marker), marker).await {
         Ok((contents, _)) => contents.dropped.filter(|folder| is_folder_of(table, folder)),
         Err(Error::Lake(error)) if !error.is_transient() => None,
         Err(error) => return Err(error),
@@ -228,8 +230,7 @@ async fn unlist(storage: &Storage, table: Uuid, folder: &str) -> Result<()> {
         left.dropped.take_if(|dropped| is_same_index(dropped, folder));
         Some(left).filter(|left| left != found)
     };
-    let marker = format!("{}/{table}.json", parent_of(folder));
-    Contents::update(storage, &marker, without_it).await.map(drop)
+    Contents::update(storage, &marker_beside(folder, table), without_it).await.map(drop)
 }
 
 /// Whether `index drop` has erased the index in `folder` from `table`.

@@ -27,7 +27,7 @@ pub enum Error {
     /// The planner of an earlier release or of another catalog tends the index.
     #[error(
         "indexers of an earlier release, or at another catalog address, have worked on the index of \
-         {0} in the last 45 s. Stop or upgrade them first. If this catalog is a clone of theirs, \
+         {0} in the last 45 s. Upgrade or stop them first. If this catalog is a clone of theirs, \
          `index drop` and `index create` give it an index of its own"
     )]
     InUse(TableName),

@@ -5,15 +5,17 @@
 //! and keeps the state as it found it, with all its objects. For a table without that mark, the kept
 //! state goes on being the state.
 //!
-//! A writer at an earlier address then settles it. If its table has the mark, the catalogs are one,
-//! and the kept state goes. If not, it puts that state back, and tables with the mark are copies.
-//!
-//! Between two newcomers nothing decides. One may take the index while no planner tends it, and then
-//! keeps the other's state too.
+//! A writer at an earlier address whose table has the mark shows that the catalogs are one, and the
+//! kept state goes. If its table lacks the mark, it goes on with the kept state, and *parks* the
+//! newcomer's, since its own catalog may be the one that is left behind, or may lag. Any other writer
+//! may do likewise while no planner tends the index. So the file holds one state for each line of
+//! catalogs, every table finds its own, and a wrong guess only delays the indexing.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use iceberg::TableUpdate;
+use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
 use lakepin_lake::{Catalog, Error as LakeError, Table, is_same_address};
 use serde::{Deserialize, Serialize};
@@ -40,9 +42,15 @@ pub(crate) struct Handover {
     /// The list of the objects that clean-up found when it first ran afterwards, and spares.
     spared: Option<ObjectRef>,
     before: IndexState,
-    /// The states of other newcomers.
-    #[serde(default)]
-    displaced: Vec<IndexState>,
+}
+
+/// The states that were last written through other catalogs than that of the present one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Parked {
+    at_ms: i64,
+    /// Like that of a [`Handover`].
+    spared: Option<ObjectRef>,
+    states: Vec<IndexState>,
 }
 
 impl Handover {
@@ -51,7 +59,8 @@ impl Handover {
         let Some(mark) = &self.mark else {
             let served = after.current.and_then(|entry| entry.snapshot_id);
             let served = served.and_then(|id| table.metadata.snapshot_by_id(id));
-            return !self.before.knows(address)
+            return (after.knows(address) && !self.before.knows(address))
+                || self.before.owner.is_none()
                 || served.is_some_and(|snapshot| snapshot.timestamp_ms() > self.updated_ms);
         };
         table.metadata.properties().contains_key(mark)
@@ -62,6 +71,18 @@ impl IndexState {
     /// Those that are not settled, newest first.
     fn handovers(&self) -> impl Iterator<Item = &Handover> {
         std::iter::successors(self.handover.as_deref(), |it| it.before.handover.as_deref())
+    }
+
+    /// Tells its line of catalogs from the others.
+    fn line(&self) -> Option<(&Option<String>, &String)> {
+        self.handover.as_ref().map(|newest| (&newest.mark, &newest.to))
+    }
+
+    /// The latest state of each line of catalogs, this one first.
+    fn lines(&self) -> impl Iterator<Item = &Self> {
+        let written = || [self].into_iter().chain(self.parked.iter().flat_map(|it| &it.states));
+        let kept = written().flat_map(Self::handovers).map(|it| &it.before);
+        written().chain(kept).unique_by(|state| state.line())
     }
 
     /// The addresses from which it has been written. Formats 1 and 2 did not say.
@@ -76,12 +97,10 @@ impl IndexState {
     /// Whether no catalog but the one at `address` is known to have used this index, or can have
     /// versions in it.
     fn is_only_of(&self, address: &str) -> bool {
-        let is_harmless = |it: &Handover| {
-            it.displaced.is_empty() && (it.before.knows(address) || it.before.current.is_none())
-        };
+        let is_harmless = |it: &Self| it.knows(address) || it.current.is_none();
         self.handover.as_ref().is_none_or(|newest| is_same_address(&newest.to, address))
-            && (self.knows(address) || self.current.is_none())
-            && self.handovers().all(is_harmless)
+            && self.parked.is_none()
+            && self.lines().all(is_harmless)
     }
 
     /// Likewise, given that the catalog at `address` holds `table`.
@@ -96,7 +115,7 @@ impl IndexState {
         self.writers().any(|known| known == address) && self.is_only_of(address)
     }
 
-    /// Whether `table`, at `address`, is in a catalog that was found to be a clone, or has left.
+    /// Whether `table`, at `address`, has no share in it.
     pub(crate) fn disowns(&self, address: &str, table: &Table) -> bool {
         let is_its = |mark| mark == address || table.metadata.properties().contains_key(mark);
         !self.knows(address) && self.disowned.iter().any(is_its)
@@ -104,9 +123,7 @@ impl IndexState {
 
     /// The state for the other catalogs, once the one at `address` has dropped the index.
     pub(crate) fn without(&self, address: &str) -> Self {
-        let earlier = self.handovers().map(|it| &it.before);
-        let theirs = std::iter::once(self).chain(earlier).find(|it| !it.knows(address));
-        let mut theirs = theirs.unwrap_or(self).clone();
+        let mut theirs = self.lines().find(|it| !it.knows(address)).unwrap_or(self).clone();
         (theirs.replaced, theirs.generation) = (self.generation, self.generation + 1);
         theirs.condemned = self.condemned;
         theirs.disowned.insert(address.to_owned());
@@ -115,77 +132,79 @@ impl IndexState {
 
     /// The state that was kept for `table` at `address`, if the index has passed to another catalog.
     pub(crate) fn kept_for(&self, address: &str, table: &Table) -> Option<Self> {
-        let foreign = self.handovers().filter(|it| !it.is_for(self, address, table)).last()?;
-        let mut displaced = self.handovers().flat_map(|it| &it.displaced);
-        let own = displaced.find(|it| it.kept_for(address, table).is_none());
+        let is_its = |state: &&Self| state.handovers().all(|it| it.is_for(state, address, table));
+        let own = self.lines().filter(is_its).min_by_key(|it| Reverse(it.handovers().count()))?;
         let Self { generation, replaced, condemned, .. } = *self;
-        Some(Self { generation, replaced, condemned, ..own.unwrap_or(&foreign.before).clone() })
+        let kept = || Self { generation, replaced, condemned, parked: None, ..own.clone() };
+        (own.line() != self.line()).then(kept)
     }
 
-    /// The objects that the kept states may need. The first call lists them, for the caller to write.
+    /// The objects that the other lines may need. The first call lists them, for the caller to write.
     pub(crate) async fn spare(&mut self, store: &IndexStore) -> Result<HashSet<ObjectId>> {
-        let has_versions =
-            self.handovers().any(|it| it.before.current.is_some() || !it.displaced.is_empty());
-        let Some(newest) = self.handover.as_mut().filter(|_| has_versions) else {
-            return Ok(HashSet::new());
-        };
-        let mut objects = read_list(store, newest.spared).await?;
-        if objects.is_empty() {
-            objects = store.list().await?.into_iter().map(|(object, _)| object).collect();
-            newest.spared = Some(store.keep(ObjectWriter::default().finish(&objects)).await?);
+        let has_versions = self.handovers().any(|it| it.before.current.is_some());
+        let of_kept = self.handover.as_mut().filter(|_| has_versions).map(|it| &mut it.spared);
+        let mut spared = HashSet::new();
+        for list in of_kept.into_iter().chain(self.parked.as_mut().map(|it| &mut it.spared)) {
+            let mut objects = read_list(store, *list).await?;
+            if objects.is_empty() {
+                objects = store.list().await?.into_iter().map(|(object, _)| object).collect();
+                *list = Some(store.keep(ObjectWriter::default().finish(&objects)).await?);
+            }
+            spared.extend(objects.into_iter().chain(list.map(|list| list.id)));
         }
-        Ok(objects.into_iter().chain(newest.spared.map(|list| list.id)).collect())
+        Ok(spared)
     }
 
     /// Forgets the kept states that a writer at `address`, whose `table` has all the marks, shows to be
     /// of no other catalog, and those for which no one has come in time.
     pub(crate) fn settle(&mut self, address: &str, table: &Table) {
-        let is_over = |it: &&Handover| it.before.knows(address);
-        if let Some(oldest) = self.handovers().filter(is_over).last() {
+        // A parked state still needs the marks that lead to it.
+        let parked = || self.parked.iter().flat_map(|it| &it.states).flat_map(Self::handovers);
+        let is_needed =
+            |it: &Handover| parked().any(|other| (&other.mark, &other.to) == (&it.mark, &it.to));
+        if let Some(oldest) = self
+            .handovers()
+            .take_while(|it| !is_needed(it))
+            .filter(|it| it.before.knows(address))
+            .last()
+        {
             self.handover = oldest.before.handover.clone();
         }
         if let Some(lapsed) = self.handover.take_if(|it| wall_clock_ms() - it.at_ms > LAPSE_MS) {
             self.addresses.retain(|earlier| !lapsed.before.knows(earlier));
         }
+        let mut parked = self.parked.take().filter(|it| wall_clock_ms() - it.at_ms <= LAPSE_MS);
+        parked.iter_mut().for_each(|it| it.states.retain(|state| state.line() != self.line()));
+        self.parked = parked.filter(|it| !it.states.is_empty());
         if self.knows(address) {
-            // A replica of the catalog may have shown the mark late.
             self.disowned.retain(|mark| !table.metadata.properties().contains_key(mark));
         }
     }
 
-    /// This state and those that it has displaced, each without the others.
-    fn with_displaced(mut self) -> Vec<Self> {
-        let (mut states, mut handover) = (Vec::new(), self.handover.as_deref_mut());
-        while let Some(it) = handover {
-            states.append(&mut it.displaced);
-            handover = it.before.handover.as_deref_mut();
+    /// Parks the other lines of the `stored` state, which this one is to replace.
+    fn park(&mut self, stored: &Self) {
+        let others = stored.lines().filter(|other| other.line() != self.line());
+        let states = others.map(|other| Self { parked: None, ..other.clone() }).collect();
+        let at_ms = wall_clock_ms();
+        self.parked = Some(Parked { at_ms, spared: None, states });
+        if let Some(newest) = &mut self.handover {
+            (newest.at_ms, newest.spared) = (at_ms, None);
         }
-        states.push(self);
-        states
     }
 }
 
 impl Index {
-    /// Whether the index has passed from our catalog's `address` to another, and is ours to take back.
-    fn may_take_back(&self, address: &str, stored: &IndexState) -> bool {
-        let is_foreign = |it: &&Handover| !it.is_for(stored, address, &self.table);
-        let oldest = stored.handovers().filter(is_foreign).last();
-        oldest.is_some_and(|it| it.before.knows(address))
+    /// Whether another line of catalogs has the index, with as good a claim as ours.
+    pub(crate) fn has_rival(&self) -> bool {
+        self.of_another_catalog().is_some_and(|stored| {
+            let was_ours_first = self.state.knows(&self.address)
+                && stored.handovers().any(|it| it.before.line() == self.state.line());
+            !was_ours_first && stored.owner.as_ref().is_none_or(|it| *it.catalog != *self.address)
+        })
     }
 
-    /// Whether a writer at `address` has to wait until no planner tends the index. That planner's
-    /// catalog has as good a claim, or its release could not read what we write.
-    fn needs_vacancy(&self, address: &str) -> bool {
-        match self.of_another_catalog() {
-            Some(stored) => {
-                let is_last_writer = stored.owner.as_ref().is_some_and(|it| it.catalog == address);
-                !is_last_writer && !self.may_take_back(address, stored)
-            }
-            None => !self.state.knows(address) && self.state.seen.is_none(),
-        }
-    }
-
-    async fn require_vacancy(&self) -> Result<()> {
+    /// Fails if a planner tends the index.
+    pub(crate) async fn require_vacancy(&self) -> Result<()> {
         if self.store.is_tended().await? {
             return Err(Error::InUse(self.table.name.clone()));
         }
@@ -201,11 +220,11 @@ impl Index {
         is_indexer: bool,
     ) -> Result<()> {
         let address = catalog.fingerprint();
-        if self.needs_vacancy(address) {
+        // An earlier release, whose catalog may be another, could not read what we write.
+        if self.has_rival() || (!self.state.knows(address) && self.state.seen.is_none()) {
             self.require_vacancy().await?;
         }
         next.addresses.extend(self.state.owner.iter().map(|owner| owner.catalog.clone()));
-        next.settle(address, &self.table);
         if !self.state.knows(address) {
             let mark = self.mark(catalog).await?;
             let has_versions = self.state.current.is_some();
@@ -221,28 +240,17 @@ impl Index {
             }
             if mark.is_some() || has_versions {
                 let (to, updated_ms) = (address.to_owned(), self.table.metadata.last_updated_ms());
-                let (at_ms, before, displaced) = (wall_clock_ms(), self.state.clone(), Vec::new());
-                let new = Handover { to, mark, updated_ms, at_ms, spared: None, before, displaced };
+                let (at_ms, before) =
+                    (wall_clock_ms(), IndexState { parked: None, ..self.state.clone() });
+                let new = Handover { to, mark, updated_ms, at_ms, spared: None, before };
                 next.handover = Some(Box::new(new));
             }
         }
         if let Some(stored) = self.of_another_catalog() {
-            self.supplant(address, stored, next);
+            next.park(stored);
         }
+        next.settle(address, &self.table);
         Ok(())
-    }
-
-    /// Disowns the catalog of the `stored` state if ours was there before it, and else keeps that state.
-    fn supplant(&self, address: &str, stored: &IndexState, next: &mut IndexState) {
-        let mut others = stored.clone().with_displaced();
-        others.retain(|other| other.kept_for(address, &self.table).is_some());
-        if self.may_take_back(address, stored) {
-            let marks = others.iter().flat_map(IndexState::handovers).flat_map(|it| &it.mark);
-            let is_theirs = |mark: &&String| !self.table.metadata.properties().contains_key(*mark);
-            next.disowned.extend(marks.filter(is_theirs).cloned());
-        } else if let Some(newest) = &mut next.handover {
-            (newest.displaced, newest.spared, newest.at_ms) = (others, None, wall_clock_ms());
-        }
     }
 
     /// Marks the table, unless that was done at this address before. None if it takes no commits.

@@ -4,18 +4,25 @@
 //! time one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Storage, Table, TableName};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
+use crate::admin::list_in_marker;
 use crate::definition::is_folder_of;
 use crate::dropping::{has_given_up, reminders};
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::owner::{Owner, original};
-use crate::state_file::{Contents, file_in, marker_of};
+use crate::state_file::{Contents, earlier_markers, file_in, marker_of};
 use crate::tags::wall_clock_ms;
 use crate::{Error, IndexState, IndexStore, Result, Versions, properties};
+
+/// How long no planner must tend an index before an indexer takes it from a rival catalog. The rival's
+/// own indexers take a free lease sooner.
+const VACANCY: Duration = Duration::from_secs(10);
 
 /// A state of an index, and a state of its table that was read no earlier.
 #[derive(Debug, Clone)]
@@ -28,7 +35,7 @@ pub struct Index {
     pub store: IndexStore,
     file: StateFile,
     /// The catalog's fingerprint.
-    address: Arc<str>,
+    pub(crate) address: Arc<str>,
     /// A later state of the table that this process has seen, and when the catalog went back from it.
     receded: Option<(Table, Instant)>,
 }
@@ -115,6 +122,11 @@ impl Index {
         }
     }
 
+    /// Where the state lies.
+    pub(crate) fn file(&self) -> &str {
+        &self.file.location
+    }
+
     pub(crate) fn has_whole_file(&self) -> bool {
         self.file.is_whole
     }
@@ -149,9 +161,20 @@ impl Index {
             was_dropped = true;
         }
         let Some(marker) = marker_of(catalog, &table) else { return Ok(Standing::Unindexed) };
-        let (Contents { state, folders, .. }, file) = StateFile::read(&table, marker, true).await?;
-        if let Some(state) = state.filter(|it| is_folder_of(&table, &it.definition.location)) {
+        let (Contents { state, folders, .. }, file) =
+            StateFile::read(&table, marker.clone(), true).await?;
+        let is_its_kind = |state: &IndexState| is_folder_of(&table, &state.definition.location);
+        if let Some(state) = state.filter(is_its_kind) {
             return Self::judge(catalog, table, state, file).await;
+        }
+        for earlier in earlier_markers(catalog, &table, &folders).filter(|it| *it != marker) {
+            let (contents, file) = StateFile::read(&table, earlier, true).await?;
+            if let Some(state) = contents.state.filter(is_its_kind)
+                && let own @ Standing::Owns(_) =
+                    Self::judge(catalog, table.clone(), state, file).await?
+            {
+                return Ok(own);
+            }
         }
         // What a drop has left in the table may have come late, and replaced the next index's record.
         let may_be_its =
@@ -210,6 +233,7 @@ pub struct Follower {
     reading_table: Arc<Mutex<()>>,
     /// The table as it was known before the last read of the state.
     table_before_state: Arc<parking_lot::Mutex<Option<Table>>>,
+    has_written: Arc<AtomicBool>,
 }
 
 impl Follower {
@@ -221,8 +245,14 @@ impl Follower {
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
         catalog.learn_homes(properties::DEFINITION).await?;
         let latest = watch::Sender::new(*index);
-        let (reading_table, table_before_state) = Default::default();
-        let follower = Self { catalog: catalog.clone(), latest, reading_table, table_before_state };
+        let (reading_table, table_before_state, has_written) = Default::default();
+        let follower = Self {
+            catalog: catalog.clone(),
+            latest,
+            reading_table,
+            table_before_state,
+            has_written,
+        };
         follower.refresh().await?;
         Ok(follower)
     }
@@ -233,9 +263,13 @@ impl Follower {
     }
 
     /// Whether the state of `index` names its table as that is now, and rests on its history.
+    ///
+    /// Not before this process has written it once: the file may have been put back from a backup, and
+    /// running nodes take only a generation above those that were lost.
     pub(crate) fn is_named_in(&self, index: &Index) -> bool {
+        let is_fresh = self.has_written.load(Relaxed) && index.state.is_continued_by(&index.table);
         index.state.owner == Some(Owner::of(&self.catalog, &index.table))
-            && (index.may_lag() || index.state.is_continued_by(&index.table))
+            && (is_fresh || index.may_lag())
     }
 
     /// Makes the index that of this catalog, or takes it back from a clone. An indexer calls it before
@@ -243,7 +277,7 @@ impl Follower {
     ///
     /// Fails with [`Error::InUse`] while a planner with as good a claim tends the index.
     pub async fn claim(&self) -> Result<()> {
-        let address = self.catalog.fingerprint();
+        let (address, mut has_waited) = (self.catalog.fingerprint(), false);
         loop {
             let base = self.latest();
             let mut next = base.state.clone();
@@ -253,7 +287,11 @@ impl Follower {
                 return Ok(());
             } else if base.may_lag() {
                 self.outwait_lag().await?;
-            } else if self.write(&base, next, true).await? {
+            } else if base.has_rival() && !std::mem::replace(&mut has_waited, true) {
+                base.require_vacancy().await?;
+                tokio::time::sleep(VACANCY).await;
+                self.refresh().await?;
+            } else if self.write(&base, base.state.clone(), true).await? {
                 return Ok(());
             }
         }
@@ -332,6 +370,8 @@ impl Follower {
             index.table = table;
             if let Some(stored) = index.file.foreign.take() {
                 index.choose_state(Arc::unwrap_or_clone(stored));
+            } else if index.state.parked.is_some() {
+                index.choose_state(index.state.clone());
             }
         });
         Ok(true)
@@ -362,9 +402,14 @@ impl Follower {
             Found::Nothing => Default::default(),
             Found::Changed(bytes, revision) => (Contents::parse(location, &bytes)?, Some(revision)),
         };
-        let is_dropped = contents.has_dropped(known.store.location());
-        let state = contents.state_of(known.store.location());
-        if is_dropped || (*is_marker && state.is_none()) {
+        let folder = known.store.location();
+        let is_lost = contents == Contents::default();
+        let is_dropped = contents.has_dropped(folder);
+        let state = contents.state_of(folder);
+        // A drop empties the marker only after it has left a tombstone in the folder.
+        if is_dropped
+            || (*is_marker && state.is_none() && (!is_lost || known.store.is_dropped().await?))
+        {
             return Err(known.dropped());
         }
         // An older file that was put back may name objects that are gone, so it counts as lost.
@@ -406,6 +451,10 @@ impl Follower {
             // It was marked just now.
             self.refresh_table().await?;
         }
+        let has_moved = |owner: &Owner| owner.folder != base.table.metadata.location();
+        if !base.is_recorded() && base.state.owner.as_ref().is_some_and(has_moved) {
+            list_in_marker(&self.catalog, &base.table, base.store.location()).await?;
+        }
         next.rest_on(&base.table);
         next.owner = Some(Owner::of(&self.catalog, &base.table));
         next.replaced = base.state.generation;
@@ -417,6 +466,7 @@ impl Follower {
         let cause = match base.storage().replace(location, bytes, before.as_ref()).await {
             Ok(Some(revision)) => {
                 self.take(before.as_ref(), Some(next), Some(revision));
+                self.has_written.store(true, Relaxed);
                 return Ok(true);
             }
             Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),

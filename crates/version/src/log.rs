@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, ObjectWriter};
-use lakepin_lake::Table;
+use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
+use lakepin_lake::{Error as LakeError, Table};
 
 use crate::collect::read_list;
 use crate::error::unless_lost;
@@ -16,7 +16,7 @@ use crate::lag::{LAPSE_MS, SetAside};
 use crate::lineage::{Link, new_links};
 use crate::store::in_parallel;
 use crate::tags::wall_clock_ms;
-use crate::{Definition, Entry, Index, IndexState, IndexStore, Result};
+use crate::{Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, report_damage};
 
 const MAX_RECENT_ENTRIES: usize = 8;
 const MAX_RECENT_LINKS: usize = 32;
@@ -59,22 +59,29 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// Reads the log, in one wave. `store` remembers it.
+    /// Reads the log, in one wave. `store` remembers it. A chunk that is lost or corrupt is reported to
+    /// the indexers, and counts as a failure of the store until they have mended the log.
     pub async fn load(state: &IndexState, store: &IndexStore) -> Result<Self> {
-        let chunks = in_parallel(state.chunks().map(|chunk| read(store, chunk)).collect()).await?;
-        Ok(Self::of(state, store, chunks))
+        let attempt = |chunk: ObjectRef| async move {
+            if let Some(found) = unless_lost(read(store, chunk).await)? {
+                return Ok(found);
+            }
+            if !store.is_dropped().await?
+                && let Err(error) = report_damage(store, chunk.id).await
+            {
+                tracing::warn!(%error, "cannot report a damaged index file");
+            }
+            let file = store.location_of(chunk.id);
+            Err(LakeError::Store(format!("{file} is lost or corrupt, and awaits its repair"))
+                .into())
+        };
+        Ok(Self::of(state, store, in_parallel(state.chunks().map(attempt).collect()).await?))
     }
 
     /// Reads the log, and takes the chunks that are lost out of `state`. The snapshots whose versions
     /// they held then lack one, until the indexer builds it again.
     pub async fn load_what_is_left(state: &mut IndexState, store: &IndexStore) -> Result<Self> {
-        // One answer that a file is missing may be a gateway's.
-        let attempt = |chunk: ObjectRef| async move {
-            match unless_lost(read(store, chunk).await)? {
-                None => unless_lost(read(store, chunk).await),
-                found => Ok(found),
-            }
-        };
+        let attempt = |chunk| async move { unless_lost(read(store, chunk).await) };
         let chunks = in_parallel(state.chunks().map(attempt).collect()).await?;
         let mut is_left = chunks.iter().map(Option::is_some);
         state.log.retain(|_| is_left.next() == Some(true));
@@ -214,6 +221,31 @@ impl Versions {
         store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
         state.log.push(chunk);
         state.recent.extend(state.current.and_then(|entry| Some((entry.snapshot_id?, entry))));
+        Ok(())
+    }
+}
+
+impl Publisher {
+    /// Reads those chunks of the log that are `suspect` from the store. If one is lost or corrupt, and
+    /// this process remembers it, it is stored again under a new name.
+    pub async fn mend_log(&self, suspect: impl Fn(&ObjectId) -> bool) -> Result<()> {
+        let Index { state, store, .. } = self.follower.latest();
+        for chunk in state.chunks().filter(|chunk| suspect(&chunk.id)).collect_vec() {
+            let Some(known) = store.log_chunks.lock().get(&chunk.id).cloned() else { continue };
+            if unless_lost(store.header::<Stored>(chunk).await)?.is_some() {
+                continue;
+            }
+            let stored: Stored = (known.entries.values().copied().collect(), known.links.clone());
+            let _turn = self.fence.lock().await;
+            let base = self.follower.latest();
+            let (mut next, mended) = (base.state.clone(), ObjectWriter::default().finish(&stored));
+            let mut named =
+                next.log.iter_mut().chain(next.set_aside.as_mut().map(|it| &mut it.chunk));
+            if let Some(named) = named.find(|named| **named == chunk) {
+                *named = store.keep(mended).await?;
+                self.follower.replace(&base, next).await?;
+            }
+        }
         Ok(())
     }
 }

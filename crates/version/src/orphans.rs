@@ -151,8 +151,8 @@ async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Tab
         return Ok(Default::default());
     }
     let (names, mut gaps) = catalog.list_with_gaps().await?;
-    let (loads, mut tables) = (stream::iter(&names).map(|name| catalog.load(name)), Vec::new());
-    let mut loads = loads.buffered(PARALLEL_LOOKS);
+    let loads = stream::iter(names).map(|name| async move { catalog.load(&name).await });
+    let (mut loads, mut tables) = (loads.buffered(PARALLEL_LOOKS), Vec::new());
     while let Some(loaded) = loads.next().await {
         match loaded {
             Ok(table) => tables.extend(uuids.contains(&table.metadata.uuid()).then_some(table)),

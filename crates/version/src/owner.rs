@@ -28,16 +28,25 @@ impl Owner {
         }
     }
 
-    /// The owner of a state that names none, as an earlier release wrote it. The index's folder has
-    /// the name that its table had at first.
+    /// The owner of a state that names none, as an earlier release wrote it.
+    /// Among tables of the index's first name it is the one with every commit that the index has
+    /// seen, then the one whose namespace is in its location, and then the one that changed last.
+    /// Of two equal ones, each is the other's copy until one changes.
     async fn presumed(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<Self> {
-        let has_it = |name: &TableName| is_first_name(name, state);
-        if has_it(&table.name) && continues(table, state) {
-            return Ok(Self::of(catalog, table));
-        }
-        for name in catalog.list_tables().await?.into_iter().filter(has_it) {
-            if name != table.name && holds(catalog, &name, table, state).await? {
-                return Ok(Self { table: name, ..Self::of(catalog, table) });
+        let claim = |table: &Table| {
+            let namespace = table.name.namespace.last().map_or("", |last| last);
+            let mut folders = table.metadata.location().rsplit('/').skip(1);
+            let is_at_home = folders.any(|it| it.strip_suffix(".db").unwrap_or(it) == namespace);
+            let is_named = is_first_name(&table.name, state);
+            (is_named, continues(table, state), is_at_home, table.metadata.last_updated_ms())
+        };
+        for name in catalog.list_tables().await? {
+            if name != table.name
+                && is_first_name(&name, state)
+                && let Some(other) = holder(catalog, &name, table, state).await?
+                && claim(&other) >= claim(table)
+            {
+                return Ok(Self::of(catalog, &other));
             }
         }
         Ok(Self::of(catalog, table))
@@ -80,7 +89,8 @@ pub(crate) async fn original(
         && (is_in_place || has_history_in(table, &owner.folder))
         && continues(table, state);
     let is_heir = (has_moved_here || was_owner(table, &owner, state))
-        && (owner.table == table.name || !holds(catalog, &owner.table, table, state).await?);
+        && (owner.table == table.name
+            || holder(catalog, &owner.table, table, state).await?.is_none());
     Ok((!is_heir).then_some(owner.table))
 }
 
@@ -114,25 +124,27 @@ fn continues(table: &Table, state: &IndexState) -> bool {
         snapshots.any(|it| it.snapshot_id() == id || it.parent_snapshot_id() == Some(id))
     };
     table.metadata.last_sequence_number() >= state.table_sequence_number
-        && (recorded.is_some_and(|recorded| recorded.current == state.current)
+        && ((state.seen.is_some() && state.is_continued_by(table))
+            || recorded.is_some_and(|recorded| recorded.current == state.current)
             || state.current.and_then(|entry| entry.snapshot_id).is_none_or(has_had))
 }
 
-/// Whether the catalog still has, as `name`, a table like `twin` that has the index. An outdated copy
+/// The table `name`, if the catalog still has it, and it is like `twin` and has the index. An outdated copy
 /// that has taken the name does not keep it from a `twin` that has had every commit.
-async fn holds(
+async fn holder(
     catalog: &Catalog,
     name: &TableName,
     twin: &Table,
     state: &IndexState,
-) -> Result<bool> {
+) -> Result<Option<Table>> {
     let table = match catalog.load(name).await {
-        Err(LakeError::NoSuchTable(_)) => return Ok(false),
+        Err(LakeError::NoSuchTable(_)) => return Ok(None),
         table => table?,
     };
     // Where the catalog takes no commits, neither table names the index.
     let names_it = |table| properties::folder(table).as_ref() == Some(&state.definition.location);
-    Ok(table.metadata.uuid() == twin.metadata.uuid()
+    let holds_it = table.metadata.uuid() == twin.metadata.uuid()
         && (names_it(&table) || !names_it(twin))
-        && (continues(&table, state) || !continues(twin, state)))
+        && (continues(&table, state) || !continues(twin, state));
+    Ok(holds_it.then_some(table))
 }

@@ -12,6 +12,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::pace::{Need, Pace};
 use crate::pins::Pins;
 use crate::tags::{Tag, guard_post, may_tag, tags};
@@ -36,6 +37,8 @@ struct Books {
     refuses_tags: bool,
     /// Whether the last try found the index gone. A version then fails, and must not wait.
     is_dropped: bool,
+    /// The table as our last commit left it, and when.
+    committed: Option<(Table, Instant)>,
 }
 
 impl Books {
@@ -54,15 +57,21 @@ impl Books {
     fn need(&mut self, index: &Index) -> Option<Need> {
         let table = &index.table;
         self.observe(table);
-        if !index.is_recorded() || index.may_lag() {
+        // Until a replica shows our last commit, all that it did would seem to be due again.
+        let is_unseen = |(after, at): &(Table, Instant)| {
+            precedes(table, after) && at.elapsed() < LONGEST_CATALOG_LAG
+        };
+        if !index.is_recorded() || index.may_lag() || self.committed.as_ref().is_some_and(is_unseen)
+        {
             return None;
         }
-        let post = guard_post(table).filter(|_| self.takes_tags(index));
+        let post = guard_post(table).filter(|_| self.takes_tags(index) && !is_vacant(index));
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
         let is_outdated = || !properties::recording(table, &index.state, is_guarded).is_empty();
         match post {
             Some(post) if self.pins.are_missing(index, post) => Some(Need::Pin),
             Some(post) if self.pins.need_care(index, post) => Some(Need::Record),
+            None if is_vacant(index) && !tags(table).is_empty() => Some(Need::Record),
             _ => is_outdated().then_some(Need::Record),
         }
     }
@@ -72,7 +81,13 @@ impl Recorder {
     pub fn new(follower: Follower, timing: Timing) -> Self {
         let pace = Pace::new(timing, follower.catalog.has_races());
         let pins = Pins::new(timing.hold);
-        let books = Mutex::new(Books { pace, pins, refuses_tags: false, is_dropped: false });
+        let books = Mutex::new(Books {
+            pace,
+            pins,
+            refuses_tags: false,
+            is_dropped: false,
+            committed: None,
+        });
         Self { follower, turn: Arc::default(), books }
     }
 
@@ -137,6 +152,7 @@ impl Recorder {
         self.books.lock().pace.note_writers_wait(began, wait);
         self.books.lock().pace.note_reply(outcome.as_ref().err());
         let after = outcome?;
+        self.books.lock().committed = Some((after.clone(), Instant::now()));
         self.books.lock().pins.note_commit(&index.table, &after, began);
         if properties::recorded(&after)?.is_none() {
             // The commit had no guard to assert, and has landed after a drop.
@@ -165,9 +181,11 @@ impl Recorder {
         let (catalog, table) = (&self.follower.catalog, &index.table);
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
         let record = properties::recording(table, &index.state, is_guarded);
-        let post = guard_post(table).filter(|_| may_tag(table));
+        let post = guard_post(table).filter(|_| may_tag(table) && !is_vacant(index));
         let tagging = post.map(|post| self.books.lock().pins.updates(index, post, began));
-        let updates = [record.clone(), tagging.unwrap_or_default()].concat();
+        let pins = tags(table).into_iter().filter(|tag| !tag.is_guard && is_vacant(index));
+        let tagging = tagging.unwrap_or_else(|| pins.map(|pin| pin.removal()).collect());
+        let updates = [record.clone(), tagging].concat();
         let after = match commit_guarded(catalog, table, updates).await {
             Err(LakeError::Denied(cause)) if post.is_some() && !is_guarded => {
                 tracing::debug!(cause, "the catalog takes no tags");
@@ -182,6 +200,15 @@ impl Recorder {
         self.books.lock().refuses_tags = post.is_some() && tags(&after).is_empty();
         Ok(after)
     }
+}
+
+/// Whether the table has no head, as after it was replaced by an empty one, and no query can still be
+/// reading a snapshot. Even the guard would then keep rows that nothing else does.
+fn is_vacant(index: &Index) -> bool {
+    let serves_none = index.state.current.is_some_and(|entry| entry.snapshot_id.is_none());
+    serves_none
+        && index.state.served.is_empty()
+        && index.table.metadata.current_snapshot().is_none()
 }
 
 /// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a

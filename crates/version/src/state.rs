@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::definition::Retired;
-use crate::handover::Handover;
+use crate::handover::{Handover, Parked};
 use crate::lag::{Seen, SetAside};
 use crate::lineage::Link;
 use crate::owner::Owner;
@@ -88,7 +88,11 @@ pub struct IndexState {
     /// Its last passing to a new address, unless that is settled.
     #[serde(default)]
     pub(crate) handover: Option<Box<Handover>>,
-    /// The marks of the catalogs that proved to be clones.
+    /// The states of the catalogs from which it has since been taken.
+    #[serde(default)]
+    pub(crate) parked: Option<Parked>,
+    /// The addresses that have dropped it without a commit, and the marks of what format 3 took for
+    /// clones.
     #[serde(default)]
     pub(crate) disowned: BTreeSet<String>,
     /// The table's last sequence number when this state was written.
@@ -134,6 +138,7 @@ impl IndexState {
             owner: None,
             addresses: BTreeSet::new(),
             handover: None,
+            parked: None,
             disowned: BTreeSet::new(),
             table_sequence_number: 0,
             seen: None,

@@ -1,9 +1,12 @@
 //! What an index's state file and a table's marker hold.
 
 use bytes::Bytes;
+use itertools::Itertools;
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Storage, Table};
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
+use crate::definition::parent_of;
 use crate::{Error, IndexState, Result, properties};
 
 /// The format of the state file and of the record. A release stops at one that is later than its own.
@@ -106,6 +109,26 @@ pub(crate) fn file_in(folder: &str) -> String {
 
 pub(crate) fn marker_of(catalog: &Catalog, table: &Table) -> Option<String> {
     catalog.marker_of(table.metadata.uuid(), table.metadata.location())
+}
+
+/// The marker beside the `folder` of an index of the table with this `uuid`.
+pub(crate) fn marker_beside(folder: &str, uuid: Uuid) -> String {
+    format!("{}/{uuid}.json", parent_of(folder))
+}
+
+/// Where the marker of `table` may have been before the table got a new location: beside the
+/// `folders` that its present one lists, or beside the oldest metadata file that it remembers.
+pub(crate) fn earlier_markers(
+    catalog: &Catalog,
+    table: &Table,
+    folders: &[String],
+) -> impl Iterator<Item = String> + use<> {
+    let uuid = table.metadata.uuid();
+    let oldest = table.metadata.metadata_log().first().map(|entry| &entry.metadata_file);
+    let earlier_home = oldest.and_then(|file| file.rsplit_once("/metadata/"));
+    let by_history = earlier_home.and_then(|(home, _)| catalog.marker_of(uuid, home));
+    let listed = folders.iter().map(|folder| marker_beside(folder, uuid));
+    listed.chain(by_history).unique().collect_vec().into_iter()
 }
 
 /// Whether two folders are that of one index, however they are spelled. Their names are random.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::error::unless_lost;
 use crate::log::Chunk;
 use crate::state_file::{Contents, file_in};
 use crate::tags::wall_clock_ms;
@@ -104,8 +105,16 @@ impl IndexStore {
     }
 
     /// An object's header, verified. That is all of a root or a file list.
+    ///
+    /// What is lost is no longer protected, so one reply is not enough to believe that.
     pub async fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
-        Ok(object.parse_header(self.get(object.id, object.header.range()).await?)?)
+        let read = || async {
+            Ok(object.parse_header(self.get(object.id, object.header.range()).await?)?)
+        };
+        if let Some(header) = unless_lost(read().await)? {
+            return Ok(header);
+        }
+        read().await
     }
 
     /// Runs `compute` with nothing cached, and fetches what it misses until it finishes.
@@ -122,8 +131,11 @@ impl IndexStore {
         reads.run(|| ready(compute(reads)), fetch).await
     }
 
+    /// Like [`Self::header`], it asks twice before it says no.
     pub(crate) async fn exists(&self, object: ObjectId) -> Result<bool> {
-        Ok(self.storage.size(&self.location_of(object)).await?.is_some())
+        let location = self.location_of(object);
+        Ok(self.storage.size(&location).await?.is_some()
+            || self.storage.size(&location).await?.is_some())
     }
 
     /// Every stored object, with its size.
@@ -145,10 +157,15 @@ impl IndexStore {
         Ok(lease.is_some_and(|lease| wall_clock_ms() - lease.modified_ms < LEASE_LIFE_MS))
     }
 
+    /// Whether the folder has the index's tombstone.
+    pub(crate) async fn is_dropped(&self) -> Result<bool> {
+        let (contents, _) = Contents::read(&self.storage, &file_in(&self.location)).await?;
+        Ok(contents.has_dropped(&self.location))
+    }
+
     /// Removes the index's files if the folder has its tombstone, and says whether it has.
     pub(crate) async fn remove_if_dropped(&self) -> Result<bool> {
-        let (contents, _) = Contents::read(&self.storage, &file_in(&self.location)).await?;
-        if !contents.has_dropped(&self.location) {
+        if !self.is_dropped().await? {
             return Ok(false);
         }
         let names = self.storage.list(&self.location).await?.into_iter().map(|file| file.name);

@@ -67,6 +67,7 @@ impl Planner {
         if suspects.is_empty() {
             return Ok(());
         }
+        self.publisher.mend_log(|chunk| suspects.contains(chunk)).await?;
         let Index { table, mut state, .. } = self.site.follower.latest();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
         let mut search = Search { planner: self, suspects, verdicts: HashMap::new() };

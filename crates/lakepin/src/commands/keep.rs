@@ -65,7 +65,7 @@ async fn list(catalog: &Catalog, table: &Table) -> anyhow::Result<()> {
     listing.set_header(["name", "snapshot", "committed", "kept until", "searchable"]);
     for tag in lakepin_version::kept(table) {
         let searchable = match &standing {
-            Standing::Owns(index) if tag.is_served_by(index) => "yes",
+            Standing::Owns(index) if super::index::is_searchable(index, &tag).await? => "yes",
             Standing::Owns(_) => "no: older than the index",
             _ => "no: the table has no index",
         };

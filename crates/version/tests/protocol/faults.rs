@@ -1,6 +1,8 @@
 //! One process's link to the world. Every request has a step before it takes effect and one after,
-//! and at each the process may crash or pause, or the message may be lost.
+//! and at each the process may crash or pause, or the message may be lost. Some runs also have requests
+//! that are repeated, that land after their sender has given up, or that get a wrong reply.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,13 +18,24 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::invariants::Invariants;
-use crate::world::{BUCKET, Manner, World, name, now};
+use crate::world::{BUCKET, Lake, Manner, World, name, now};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
     Crash,
     Pause,
     Loss,
+}
+
+/// What a gateway or a client library does to a whole request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Mischief {
+    /// It takes effect twice, and the sender hears of the second time.
+    Repeat,
+    /// The sender hears of a failure, and it takes effect after so long.
+    Delay(Duration),
+    /// A read hears that there is no such thing, and a commit that lands is denied.
+    Lie,
 }
 
 /// A defect that has the effect of one of the protocol's safeguards being left out.
@@ -47,6 +60,10 @@ pub struct Fates {
     pub rate: f64,
     /// Faults that strike for certain, by step.
     pub forced: Vec<(usize, Fault)>,
+    /// The chance of mischief for any request.
+    pub mischief: f64,
+    /// What lies were told about. None is told twice.
+    lies: HashSet<String>,
     pub bug: Option<Bug>,
     pub steps: usize,
     /// The time and kind of every step.
@@ -56,8 +73,8 @@ pub struct Fates {
 impl Fates {
     pub fn new(seed: u64) -> Arc<Mutex<Self>> {
         let random = fastrand::Rng::with_seed(seed);
-        let fates =
-            Self { random, rate: 0.0, forced: Vec::new(), bug: None, steps: 0, trace: Vec::new() };
+        let (rate, forced, mischief, lies, bug, steps, trace) = Default::default();
+        let fates = Self { random, rate, forced, mischief, lies, bug, steps, trace };
         Arc::new(Mutex::new(fates))
     }
 
@@ -90,6 +107,10 @@ pub struct Process {
 
 const LOST: &str = "a message was lost";
 
+fn lost() -> object_store::Error {
+    object_store::Error::Generic { store: BUCKET, source: LOST.into() }
+}
+
 impl Process {
     pub fn new(
         world: &World,
@@ -120,6 +141,37 @@ impl Process {
         self.fates.as_ref().is_some_and(|fates| fates.lock().bug == Some(bug))
     }
 
+    fn mischief(&self, subject: &str) -> Option<Mischief> {
+        let mut fates = self.fates.as_ref()?.lock();
+        if fates.mischief == 0.0 || fates.random.f64() >= fates.mischief {
+            return None;
+        }
+        let delay = Mischief::Delay(Duration::from_secs(fates.random.u64(..100)));
+        let drawn = fates.random.choice([Mischief::Repeat, delay, Mischief::Lie]);
+        drawn.filter(|&it| it != Mischief::Lie || fates.lies.insert(subject.to_owned()))
+    }
+
+    /// A request that changes the store.
+    async fn store_change<T>(
+        &self,
+        what: &'static str,
+        effect: impl Fn() -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        match self.mischief(what) {
+            Some(Mischief::Repeat) => {
+                self.store_request(what, || effect().and_then(|_| effect())).await
+            }
+            Some(Mischief::Delay(delay)) => {
+                tokio::spawn(async move {
+                    sleep(delay).await;
+                    _ = effect();
+                });
+                Err(lost())
+            }
+            _ => self.store_request(what, effect).await,
+        }
+    }
+
     /// None if the message is lost.
     async fn step(&self, what: &'static str) -> Option<()> {
         let Some(fates) = &self.fates else { return Some(()) };
@@ -143,7 +195,6 @@ impl Process {
         what: &'static str,
         effect: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let lost = || object_store::Error::Generic { store: BUCKET, source: LOST.into() };
         self.request(what, effect).await.ok_or_else(lost)?
     }
 
@@ -161,8 +212,7 @@ struct Link {
 }
 
 impl Link {
-    fn loaded(&self) -> Loaded {
-        let lake = self.process.world.lake.lock();
+    fn loaded(&self, lake: &Lake) -> Loaded {
         Loaded {
             location: lake.location(),
             json: lake.json.clone(),
@@ -178,8 +228,17 @@ impl Backend for Link {
         Ok(vec![Listed { name: name(), location: None }])
     }
 
-    async fn load(&self, _: &TableName, _: Option<Loaded>) -> lakepin_lake::Result<Loaded> {
-        let load = || (self.loaded(), self.process.world.lake.lock().commits);
+    async fn load(&self, name: &TableName, _: Option<Loaded>) -> lakepin_lake::Result<Loaded> {
+        let World { lake, replica, .. } = &self.process.world;
+        let subject = lake.lock().location();
+        if self.process.mischief(&subject) == Some(Mischief::Lie) {
+            return Err(Error::NoSuchTable(name.clone()));
+        }
+        let load = || {
+            let (lake, replica) = (lake.lock(), replica.lock());
+            let shown = replica.as_ref().unwrap_or(&lake);
+            (self.loaded(shown), shown.commits)
+        };
         let (loaded, commits) =
             self.process.request("load", load).await.ok_or(Error::Catalog(LOST.into()))?;
         *self.process.seen.lock() = commits;
@@ -220,19 +279,28 @@ impl Backend for Link {
         }
         // A task of its own, so that the commit can land after its sender has given up or died.
         let (reply, replied) = oneshot::channel();
+        let mischief = self.process.mischief(&format!("commit {}", self.process.seen.lock()));
         tokio::spawn(async move {
+            if let Some(Mischief::Delay(delay)) = mischief {
+                sleep(delay).await;
+            }
             let land = || {
                 let refs = link.process.world.lake.lock().refs();
                 let is_overtaken = updates.iter().any(|update| {
                     matches!(update, TableUpdate::RemoveSnapshotRef { ref_name }
                         if ref_name.contains("-head-") && !refs.contains_key(ref_name))
                 });
-                link.process.world.apply(&requirements, updates)?;
+                link.process.world.apply(&requirements, updates.clone())?;
                 if is_overtaken {
                     link.process.check(|it| it.violations.push("a late commit landed".into()));
                 }
                 link.process.check(Invariants::after_commit);
-                Ok(link.loaded())
+                Ok(link.loaded(&link.process.world.lake.lock()))
+            };
+            let land = || match mischief {
+                Some(Mischief::Repeat) => land().and_then(|_| land()),
+                Some(Mischief::Lie) => land().and(Err(Error::Denied("a gateway says so".into()))),
+                _ => land(),
             };
             let _nobody_may_be_waiting = reply.send(link.process.request("commit", land).await);
         });
@@ -259,14 +327,15 @@ impl ObjectStore for Process {
         if self.has(Bug::NoCondition) {
             options.mode = PutMode::Overwrite;
         }
-        let seen = *self.seen.lock();
-        self.store_request("put", || {
-            self.world.lake.lock().writer_had_seen = seen;
-            let is_new = !self.world.exists(path);
-            let written = now(self.world.bucket.put_opts(path, payload, options))?;
-            self.world.written.lock().extend(is_new.then(|| path.clone()));
+        let (process, path, seen) = (self.clone(), path.clone(), *self.seen.lock());
+        self.store_change("put", move || {
+            let world = &process.world;
+            world.lake.lock().writer_had_seen = seen;
+            let is_new = !world.exists(&path);
+            let written = now(world.bucket.put_opts(&path, payload.clone(), options.clone()))?;
+            world.written.lock().extend(is_new.then(|| path.clone()));
             if path.extension() == Some("json") {
-                self.check(Invariants::after_commit);
+                process.check(Invariants::after_commit);
             }
             Ok(written)
         })
@@ -276,6 +345,12 @@ impl ObjectStore for Process {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let any_file = Path::from("robots/frames/metadata/0.metadata.json");
         let path = if options.head && self.has(Bug::NoExistenceCheck) { &any_file } else { path };
+        if self.mischief(path.as_ref()) == Some(Mischief::Lie) {
+            return Err(object_store::Error::NotFound {
+                path: path.to_string(),
+                source: LOST.into(),
+            });
+        }
         self.store_request("get", || now(self.world.bucket.get_opts(path, options))).await
     }
 
@@ -283,17 +358,15 @@ impl ObjectStore for Process {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        let process = self.clone();
+        let (process, seen) = (self.clone(), *self.seen.lock());
         let delete = move |path: Path| {
-            let process = process.clone();
-            async move {
-                let effect = || {
-                    process.check(|invariants| invariants.before_delete(&path));
-                    process.world.written.lock().retain(|written| *written != path);
-                    now(process.world.bucket.delete(&path))
-                };
-                process.store_request("delete", effect).await.map(|()| path)
-            }
+            let (process, deleter, deleted) = (process.clone(), process.clone(), path.clone());
+            let effect = move || {
+                deleter.check(|invariants| invariants.before_delete(&deleted, seen));
+                deleter.world.written.lock().retain(|written| *written != deleted);
+                now(deleter.world.bucket.delete(&deleted))
+            };
+            async move { process.store_change("delete", effect).await.map(|()| path) }
         };
         paths.and_then(delete).boxed()
     }
@@ -319,8 +392,15 @@ impl ObjectStore for Process {
         unreachable!("all objects here are small")
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unreachable!("the protocol lists whole folders")
+    async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
+        let effect = || {
+            let mut listed = now(self.world.bucket.list_with_delimiter(folder))?;
+            let written = self.world.written.lock();
+            let age = |folder: &Path| written.iter().position(|path| path.prefix_matches(folder));
+            listed.common_prefixes.sort_by_key(age);
+            Ok(listed)
+        };
+        self.store_request("list", effect).await
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

@@ -19,6 +19,8 @@ pub struct Invariants {
     world: World,
     observer: Catalog,
     pub violations: Vec<String>,
+    /// Whether the catalog may lag for long or be restored, so that only the files are judged.
+    pub judges_only_files: bool,
     index: Option<Known>,
     objects_of: HashMap<ObjectId, Vec<Path>>,
 }
@@ -44,11 +46,12 @@ pub fn require(holds: bool, violation: &str) -> Verdict {
 
 impl Invariants {
     pub fn new(world: &World) -> Self {
-        let observer = Process::flawless(world).catalog();
+        let observer = Process::flawless(&world.without_lag()).catalog();
         Self {
             world: world.clone(),
             observer,
             violations: Vec::new(),
+            judges_only_files: false,
             index: None,
             objects_of: HashMap::new(),
         }
@@ -59,8 +62,13 @@ impl Invariants {
         self.violations.extend(verdict.err());
     }
 
-    pub fn before_delete(&mut self, path: &Path) {
-        let Some(index) = &self.index else { return };
+    /// The deleter had `seen` so many commits. It cannot know of a later restore.
+    pub fn before_delete(&mut self, path: &Path, seen: usize) {
+        let is_informed = seen >= self.world.lake.lock().restored_at;
+        let Some(index) = self.index.as_ref().filter(|_| is_informed && self.world.exists(path))
+        else {
+            return;
+        };
         if index.needed.contains(path) {
             self.violations.push("a needed object was deleted".into());
         } else if index.needed_until.get(path).is_some_and(|until| until.elapsed() < HOLD) {
@@ -83,6 +91,9 @@ impl Invariants {
             Err(Error::NotIndexed(_)) => return Ok(()),
             loaded => loaded.unwrap(),
         };
+        if self.judges_only_files {
+            return self.check_files(before, loaded);
+        }
         let Index { table, state, store, .. } = loaded.clone();
         let versions =
             now(Versions::load(&state, &store)).map_err(|_| "a chunk of the log is gone")?;
@@ -126,6 +137,36 @@ impl Invariants {
         let sample = ids.get(lake.commits % ids.len().max(1)).copied();
         drop(lake);
         sample.map_or(Ok(()), |id| self.check_answers(&loaded, id))
+    }
+
+    /// A restore may bring back snapshots whose versions are gone. No other version may lack an object.
+    fn check_files(&mut self, before: Option<Known>, index: Index) -> Verdict {
+        let Index { table, state, store, .. } = index;
+        let versions =
+            now(Versions::load(&state, &store)).map_err(|_| "a chunk of the log is gone")?;
+        let retained = versions.retained(&table);
+        let mut needed = HashSet::new();
+        for entry in retained.iter().chain(&state.current) {
+            let objects = self.objects_of(&store, entry.root).unwrap_or_default().to_vec();
+            let is_whole = objects.iter().all(|path| self.world.exists(path));
+            needed.extend(objects.into_iter().filter(|_| is_whole));
+        }
+        let versioned: Vec<_> = retained.iter().filter_map(|entry| entry.snapshot_id).collect();
+        let before = before.filter(|before| before.state.definition.location == store.location());
+        let is_lost =
+            |id: &i64| table.metadata.snapshot_by_id(*id).is_some() && !versioned.contains(id);
+        let has_lost = before.as_ref().is_some_and(|before| before.versioned.iter().any(is_lost));
+        let published =
+            state.current.filter(|_| before.is_some_and(|it| it.state.current != state.current));
+        let (tagged, unbound, needed_until, claims) = Default::default();
+        self.index =
+            Some(Known { state, tagged, unbound, versioned, needed, needed_until, claims });
+        if let Some(entry) = published {
+            let objects = self.objects_of(&store, entry.root)?.to_vec();
+            let is_whole = objects.iter().all(|path| self.world.exists(path));
+            require(is_whole, "a version was published with a missing object")?;
+        }
+        require(!has_lost, "a retained snapshot lost its version")
     }
 
     fn check_succession(&self, before: Known, after: &mut Known, table: &Table) -> Verdict {
@@ -230,6 +271,9 @@ impl Invariants {
             versions.missing(&table, &state.definition).is_empty(),
             "a snapshot never got its version",
         )?;
+        if self.judges_only_files {
+            return Ok(());
+        }
         require(unbound.is_empty(), "a tag never got its version")?;
         let head = table.metadata.current_snapshot_id();
         let only_guard =

@@ -14,6 +14,8 @@ pub struct Planner {
     pub catalog: Catalog,
     pub follower: Follower,
     pub publisher: Publisher,
+    /// Whether it builds on the oldest version. A restore can bring back one whose files are gone.
+    pub trusts_old_versions: bool,
     /// The last finished task that is not known to be published, and the folder that it is in.
     unpublished: Option<(String, SegmentEntry, ObjectRef)>,
 }
@@ -22,7 +24,7 @@ impl Planner {
     pub async fn open(catalog: Catalog, timing: Timing) -> Result<Self> {
         let follower = Follower::open(&catalog, &name()).await?;
         let publisher = Publisher::new(follower.clone(), timing);
-        Ok(Self { catalog, follower, publisher, unpublished: None })
+        Ok(Self { catalog, follower, publisher, trusts_old_versions: true, unpublished: None })
     }
 
     pub async fn load(&self) -> Result<(Table, IndexState, IndexStore)> {
@@ -39,7 +41,8 @@ impl Planner {
         let is_behind = !state.is_caught_up(&table) || state.pending.is_some();
         let outcome = if let Some(id) = skipped.filter(|_| !is_behind) {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
-            let base = versions.retained(&table).first().copied();
+            let base =
+                versions.retained(&table).first().copied().filter(|_| self.trusts_old_versions);
             let snapshot = table.metadata.snapshot_by_id(id).unwrap();
             let root = Root::new(&table, state.definition_for(snapshot, None), Some(id))?;
             let older = [self.fill(root, base, &store).await?];

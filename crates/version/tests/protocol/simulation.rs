@@ -6,6 +6,8 @@
 //!
 //! `LAKEPIN_SCHEDULES=10000` sets how many run, and `LAKEPIN_SCHEDULE="3 117 Pause"` replays one.
 
+mod misleading;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,6 +85,7 @@ impl Run {
             timing.hold /= 2;
         }
         let Ok(mut planner) = Planner::open(process.catalog(), timing).await else { return };
+        planner.trusts_old_versions = !self.invariants.lock().judges_only_files;
         let (publisher, mut collector) =
             (planner.publisher.clone(), Collector::new(planner.publisher.clone()));
         let mut random = self.random();

@@ -46,6 +46,8 @@ pub struct World {
     /// the order of a listing.
     pub written: Arc<Mutex<Vec<Path>>>,
     pub lake: Arc<Mutex<Lake>>,
+    /// What loads show instead while the catalog lags. Commits still go to the lake.
+    pub replica: Arc<Mutex<Option<Lake>>>,
 }
 
 /// What the catalog does with lakepin's commits.
@@ -71,6 +73,12 @@ pub struct Lake {
     pub metadata: TableMetadata,
     pub json: Bytes,
     pub commits: usize,
+    /// The commit that wrote the metadata.
+    file: usize,
+    /// If set, a commit's time is this plus its number, so that no two have the same.
+    pub epoch_ms: Option<i64>,
+    /// The number of commits when a backup was last restored.
+    pub restored_at: usize,
     /// The commit that last removed our tags.
     pub untagged_at: usize,
     /// The last commit that a process had loaded when it sent the write that has landed last.
@@ -81,7 +89,7 @@ pub struct Lake {
 
 impl Lake {
     pub fn location(&self) -> String {
-        format!("s3://lake/robots/frames/metadata/{}.metadata.json", self.commits)
+        format!("s3://lake/robots/frames/metadata/{}.metadata.json", self.file)
     }
 
     pub fn ancestry(&self, id: Option<i64>) -> Vec<i64> {
@@ -143,9 +151,13 @@ impl World {
             metadata,
             json,
             commits,
+            file: 0,
+            epoch_ms: None,
+            restored_at: 0,
             parent_of,
         };
-        Self { bucket: Arc::default(), written: Arc::default(), lake: Arc::new(Mutex::new(lake)) }
+        let (bucket, written, replica) = Default::default();
+        Self { bucket, written, replica, lake: Arc::new(Mutex::new(lake)) }
     }
 
     /// A clone of the catalog, over the same bucket.
@@ -153,7 +165,30 @@ impl World {
         let mut lake = self.lake.lock().clone();
         // So that its metadata files get names of their own.
         lake.commits += 100_000;
-        Self { lake: Arc::new(Mutex::new(lake)), ..self.clone() }
+        lake.epoch_ms = lake.epoch_ms.map(|epoch_ms| epoch_ms - 99_000);
+        Self { lake: Arc::new(Mutex::new(lake)), ..self.without_lag() }
+    }
+
+    /// Has loads show the table as it is now, until [`Self::catch_up`].
+    pub fn lag(&self) {
+        *self.replica.lock() = Some(self.lake.lock().clone());
+    }
+
+    pub fn catch_up(&self) {
+        *self.replica.lock() = None;
+    }
+
+    pub fn without_lag(&self) -> Self {
+        Self { replica: Arc::default(), ..self.clone() }
+    }
+
+    /// Points the catalog at the metadata file of `backup` again.
+    pub fn restore_backup(&self, backup: &Lake) {
+        let mut lake = self.lake.lock();
+        (lake.metadata, lake.json, lake.file) =
+            (backup.metadata.clone(), backup.json.clone(), backup.file);
+        lake.commits += 1;
+        lake.restored_at = lake.commits;
     }
 
     pub fn apply(
@@ -170,8 +205,14 @@ impl World {
         let head = lake.metadata.current_snapshot_id();
         lake.metadata = builder.and_then(|builder| builder.build()).map_err(conflict)?.metadata;
         now(self.bucket.put(&path_of(&lake.location()), lake.json.clone().into())).unwrap();
-        lake.json = serde_json::to_vec(&lake.metadata).unwrap().into();
         lake.commits += 1;
+        lake.file = lake.commits;
+        if let Some(epoch_ms) = lake.epoch_ms {
+            let mut json = serde_json::to_value(&lake.metadata).unwrap();
+            json["last-updated-ms"] = (epoch_ms + lake.commits as i64).into();
+            lake.metadata = serde_json::from_value(json).unwrap();
+        }
+        lake.json = serde_json::to_vec(&lake.metadata).unwrap().into();
         let left = head.filter(|_| head != lake.metadata.current_snapshot_id());
         lake.left_head_at.extend(left.map(|id| (id, Instant::now())));
         Ok(())
@@ -214,7 +255,7 @@ impl World {
         let parent = parent.map(|parent| parent.snapshot_id());
         let sequence_number = lake.metadata.next_sequence_number();
         // In no order, as real ids are.
-        let id = sequence_number * 7919 % 10007;
+        let id = (lake.parent_of.len() as i64 + 1) * 7919 % 10007;
         lake.rewrites.extend((operation != Operation::Append).then_some(id));
         let snapshot = Snapshot::builder()
             .with_snapshot_id(id)

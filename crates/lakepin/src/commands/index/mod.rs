@@ -8,7 +8,9 @@ mod wait;
 
 use anyhow::{Context, ensure};
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_version::{Definition, Error, Follower, Index, IndexSpec, Standing};
+use lakepin_version::{
+    Definition, Error, Follower, Index, IndexSpec, Kept, Resolution, Standing, Wanted, resolve,
+};
 
 use super::{announce, shell_word};
 use crate::cli::variable_for;
@@ -118,24 +120,32 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
     }
 }
 
+/// Whether a query on `tag` is answered, or will be once its version is built.
+pub async fn is_searchable(index: &Index, tag: &Kept) -> lakepin_version::Result<bool> {
+    let resolution = resolve(index, &Wanted::Ref(tag.name.clone())).await?;
+    Ok(matches!(resolution, Resolution::Root(_) | Resolution::NotIndexedYet(_)))
+}
+
 /// A later index serves nothing older than itself.
 async fn refuse_to_strand_kept_snapshots(
     catalog: &Catalog,
     name: &TableName,
 ) -> anyhow::Result<()> {
     let table = catalog.load(name).await?;
-    let mut kept = lakepin_version::kept(&table);
+    let kept = lakepin_version::kept(&table);
     if kept.is_empty() {
         return Ok(());
     }
-    let found = Index::find(catalog, table).await;
-    let Standing::Owns(index) =
-        found.context("cannot tell what it serves: --force drops it anyway")?
-    else {
+    let unknown = "cannot tell what it serves: --force drops it anyway";
+    let Standing::Owns(index) = Index::find(catalog, table).await.context(unknown)? else {
         return Ok(());
     };
-    kept.retain(|tag| tag.is_served_by(&index));
-    let names: Vec<_> = kept.iter().map(|tag| shell_word(&tag.name)).collect();
+    let mut names = Vec::new();
+    for tag in &kept {
+        if is_searchable(&index, tag).await.context(unknown)? {
+            names.push(shell_word(&tag.name));
+        }
+    }
     ensure!(
         names.is_empty(),
         "no later index could search the kept snapshots {}: use `index alter`, release them, or give --force",

@@ -30,14 +30,6 @@ impl Scene {
         self.world.expire();
         self.idle(600).await;
     }
-
-    async fn assert_whole(&self, entry: Entry) {
-        let store = self.load().2;
-        let root: Root = store.header(entry.root).await.unwrap();
-        for object in root.segments.iter().map(|it| it.segment).chain(root.file_lists) {
-            assert!(self.world.exists(&path_of(&store.location_of(object.id))));
-        }
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -73,6 +65,12 @@ async fn whatever_a_clone_does_the_original_keeps_its_versions_and_takes_its_ind
         }
 
         real.planner.follower.claim().await.unwrap();
+        real.renew_lease().await;
+        if !is_dropped {
+            assert_eq!(clone.planner.follower.refresh().await.unwrap().state.definition, altered);
+            assert_eq!(clone.planner.follower.claim().await, Err(Error::InUse(name())));
+            drop_index(&clone.planner.catalog, &name()).await.unwrap();
+        }
         assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
         let own = create(&clone.planner.catalog, &name(), &spec(&["id"])).await.unwrap();
         assert_ne!(own.location, before.definition.location);
@@ -134,5 +132,63 @@ async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clo
     restored.assert_whole(current).await;
     let next = restored.publish_append().await;
     assert_eq!(restored.ask(AtLeast(next)), Ok(next));
-    assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+    clone.planner.load().await.unwrap();
+    assert_eq!(clone.planner.follower.claim().await, Err(Error::InUse(name())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_keeps_its_versions_whichever_others_take_the_index_in_turn() {
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let world = World::new(9);
+        world.append();
+        world.lake.lock().manner = if seed % 2 == 0 { Manner::Willing } else { Manner::ReadOnly };
+        let mut first = Scene::indexed(world.clone()).await;
+        let id = first.publish_append().await;
+        first.idle(5).await;
+        let mut worlds = vec![world.clone(), world.with_cloned_catalog()];
+        worlds.push(world.with_cloned_catalog());
+        worlds[2].lake.lock().commits += 100_000;
+        // Ids follow sequence numbers here, and must not meet.
+        for (clone, world) in worlds.iter().enumerate() {
+            (0..100 * clone).for_each(|_| _ = world.stage());
+        }
+        let mut served = [first.entry(Exact(id)).unwrap(); 3];
+        for _ in 0..8 {
+            let turn = random.usize(..3);
+            let address = |catalog: usize| ["", "second", "third"][catalog];
+            let mut scene = Scene::claiming(&worlds[turn], address(turn)).await;
+            scene.world.rewrite();
+            scene.planner.step(false).await.unwrap();
+            scene.idle(200).await;
+            scene.world.expire();
+            scene.idle(random.u64(..600)).await;
+            served[turn] = scene.load().1.current.unwrap();
+            for catalog in (0..3).filter(|&it| served[it].snapshot_id != Some(id)) {
+                let reader = Scene::at(&worlds[catalog], address(catalog));
+                assert_eq!(reader.load().1.current, Some(served[catalog]), "seed {seed}");
+                reader.assert_whole(served[catalog]).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_from_another_address_outlives_a_look_that_lacks_its_mark() {
+    let mut first = Scene::indexed(World::new(9)).await;
+    first.publish_append().await;
+    first.idle(5).await;
+    first.world.lag();
+    let second = Scene::at(&first.world.without_lag(), "direct");
+    let altered = second.alter(&["notes"]).await;
+    first.planner.load().await.unwrap();
+    first.planner.follower.claim().await.unwrap();
+    assert_eq!(second.load().1.pending.as_ref(), Some(&altered));
+    first.world.catch_up();
+    first.planner.load().await.unwrap();
+    first.planner.follower.claim().await.unwrap();
+    let head = first.publish_append().await;
+    assert_eq!(second.entry(AtLeast(head)).unwrap().definition, altered.id);
+    drop_index(&second.planner.catalog, &name()).await.unwrap();
+    assert_eq!(second.stored(), 0);
 }

@@ -123,8 +123,10 @@ async fn a_table_with_copied_properties_leaves_the_original_index_alone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_drop_that_lands_late_spares_the_next_index() {
-    for (seed, step) in (0..4).flat_map(|seed| (0..14).map(move |step| (seed, step))) {
-        let mut scene = Scene::indexed(World::new(9)).await;
+    for (seed, step) in (0..8).flat_map(|seed| (0..30).map(move |step| (seed, step))) {
+        let world = World::new(9);
+        world.lake.lock().manner = if seed < 4 { Manner::Willing } else { Manner::RefusesTags };
+        let mut scene = Scene::indexed(world).await;
         scene.publish_append().await;
         scene.world.remove_refs(|name| name != "main");
         let process = scene.fallible(seed);

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod definitions;
+mod deleting;
 mod life;
 mod recovery;
 mod resolving;
@@ -125,6 +126,14 @@ impl Scene {
             lost = round.map_or(lost, |round| round.lost);
         }
         lost
+    }
+
+    async fn assert_whole(&self, entry: Entry) {
+        let store = self.load().2;
+        let root: Root = store.header(entry.root).await.unwrap();
+        for object in root.segments.iter().map(|it| it.segment).chain(root.file_lists) {
+            assert!(self.world.exists(&path_of(&store.location_of(object.id))));
+        }
     }
 
     fn tagged(&self) -> Vec<i64> {

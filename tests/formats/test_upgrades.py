@@ -1,0 +1,71 @@
+"""An index of an earlier release is upgraded by its own table, once its indexers have stopped."""
+
+import json
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from harness import Lake
+from harness.archives import TABLE, restore
+
+ALTER = ["index", "alter", TABLE, "--add-filter=video_uri"]
+
+
+@pytest.fixture
+def lake(tmp_path):
+    with Lake(tmp_path) as lake:
+        yield lake
+
+
+def restored(lake, number):
+    """The table, and the folder of its index."""
+    table = restore(lake, Path(__file__).parent / f"format-{number}.tar.gz")
+    (objects,) = lake.objects.rglob("objects")
+    return table, objects.parent
+
+
+def files_in(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("number", [1, 2, 3])
+def test_nothing_changes_while_an_old_planner_of_an_unknown_catalog_is_at_work(lake, number):
+    table, folder = restored(lake, number)
+    (folder / "work").mkdir(exist_ok=True)
+    (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
+    files, metadata = files_in(folder), table.metadata_location
+    assert "Upgrade or stop them" in lake.lakepin(*ALTER, check=False).stderr
+    assert (files_in(folder), table.refresh().metadata_location) == (files, metadata)
+    assert "stays" in lake.lakepin("index", "drop", TABLE, "--force").stdout
+    assert files_in(folder) == files
+
+
+def test_the_first_change_stops_an_indexer_that_reads_only_the_properties(lake):
+    table, _ = restored(lake, 1)
+    guards = {name for name in table.refs() if name.startswith("lakepin-head-")}
+    assert guards and isinstance(json.loads(table.properties["lakepin.head"]), dict)
+    lake.lakepin(*ALTER)
+    assert not table.refresh().properties["lakepin.head"].startswith("{")
+    assert not guards & table.refs().keys()
+
+
+@pytest.mark.parametrize("number", [1, 2])
+def test_an_upgrade_that_was_rehearsed_on_a_clone_leaves_the_index_as_it_was(lake, number):
+    restored(lake, number)
+    before = json.loads(lake.lakepin("index", "status", TABLE, "--json").stdout)
+    paths = [lake.folder / name for name in ("catalog.db", "clone.db")]
+    with closing(sqlite3.connect(paths[0])) as real, closing(sqlite3.connect(paths[1])) as clone:
+        real.backup(clone)
+    lake.lakepin(*ALTER, f"--catalog=sqlite:///{paths[1]}")
+    assert json.loads(lake.lakepin("index", "status", TABLE, "--json").stdout) == before
+    lake.lakepin("index", "alter", TABLE, "--remove=model")
+
+
+@pytest.mark.parametrize("number", [1, 2])
+def test_a_copy_of_the_same_name_in_another_namespace_does_not_get_the_index(lake, number):
+    table, _ = restored(lake, number)
+    lake.catalog.create_namespace("backup")
+    lake.catalog.register_table("backup.frames", table.metadata_location)
+    assert lake.lakepin("index", "status", "backup.frames", check=False).returncode == 3
+    lake.lakepin(*ALTER)
