@@ -75,7 +75,8 @@ impl Shape {
 pub fn expressions(request: &SearchRequest) -> impl Iterator<Item = &str> {
     let examples = request.vector.iter().flat_map(|it| it.like.iter().chain(&it.unlike));
     let words = request.text.iter().map(|text| &text.query);
-    request.filter.iter().chain(examples).chain(words).map(String::as_str)
+    let facets = request.facets.iter().flatten();
+    request.filter.iter().chain(examples).chain(words).chain(facets).map(String::as_str)
 }
 
 pub fn expression_bytes(request: &SearchRequest) -> usize {

@@ -24,6 +24,7 @@ pub struct Memory(Arc<Pool>);
 
 #[derive(Debug)]
 struct Pool {
+    bytes: u64,
     ledger: Mutex<Ledger>,
     freed: Notify,
 }
@@ -70,12 +71,13 @@ impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
         let ledger = Mutex::new(Ledger { free: bytes, held: HashMap::default() });
-        Self(Arc::new(Pool { ledger, freed: Notify::new() }))
+        Self(Arc::new(Pool { bytes, ledger, freed: Notify::new() }))
     }
 
     /// Waits for memory, which only a query that holds none may do. It takes no more than is left
-    /// free, so that the queries that are under way can go on.
+    /// free, so that the queries that are under way can go on. So it gets half of the pool at most.
     pub async fn reserve_first(&self, holder: Priority, bytes: u64) -> Reservation {
+        let bytes = bytes.min(self.0.bytes / 2);
         loop {
             let freed = self.0.freed.notified();
             match self.take(holder, bytes, 1) {

@@ -27,6 +27,7 @@ use crate::failure::Failure;
 use cores::Cores;
 use gauges::Gauges;
 use lag::Lag;
+use lakepin_segment::filter::parsing_bytes;
 use lanes::{Lanes, Shape, expression_bytes, expressions};
 pub use memory::{Allowance, Memory, Reservation, SMALL_REQUEST_BYTES, Use};
 use meter::{Meter, Reading};
@@ -127,17 +128,10 @@ impl Admission {
 
     /// Waits for the memory that it takes to parse a request's filters and words.
     pub async fn reserve_to_plan(&self, request: &SearchRequest) -> Option<Reservation> {
-        /// The parser keeps two tokens and a few copies of each value of a list.
-        const BYTES_A_MARK: usize = 500;
-        /// A filter with more marks is refused before it is parsed.
-        const MOST_MARKS: usize = 1_000_000;
-        let bytes = expression_bytes(request);
-        if bytes <= SMALL_REQUEST_BYTES {
+        if expression_bytes(request) <= SMALL_REQUEST_BYTES {
             return None;
         }
-        let outside_strings = expressions(request).flat_map(|text| text.split('\'').step_by(2));
-        let marks = outside_strings.flat_map(str::chars).filter(|it| !it.is_alphanumeric());
-        let needed = BYTES_A_MARK * marks.take(MOST_MARKS).count() + 8 * bytes;
+        let needed = expressions(request).map(parsing_bytes).sum::<usize>();
         Some(self.memory.reserve_first(meter::priority(), needed as u64).await)
     }
 

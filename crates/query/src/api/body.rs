@@ -4,6 +4,8 @@ use serde::de::DeserializeOwned;
 
 use super::{ErrorCode, QueryError};
 
+const LONGEST_CAUSE_BYTES: usize = 1000;
+
 /// Windows tools start a file with one, and JSON's standard lets a reader ignore it.
 pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
     text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
@@ -21,7 +23,8 @@ pub fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, QueryError> {
             Err(with_field) if error.is_data() => with_field.to_string(),
             _ => format!("the body is not valid JSON: {error}"),
         };
-        ErrorCode::BadRequest.because(cause)
+        // It may quote a string of megabytes.
+        ErrorCode::BadRequest.because(&cause[..cause.floor_char_boundary(LONGEST_CAUSE_BYTES)])
     })
 }
 

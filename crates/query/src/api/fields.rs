@@ -5,40 +5,122 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use serde::de::value::MapAccessDeserializer;
-use serde::de::{Error, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer};
+use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::{SnapshotChoice, SnapshotId, TextSearch, VectorSearch, Weights, parse_time};
-use crate::limits::BATCH_QUERIES;
+use crate::limits::{BATCH_QUERIES, EXAMPLES, FACETS, SELECTED};
 
 pub(super) fn flag<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
     Ok(Option::deserialize(field)?.unwrap_or_default())
 }
 
 pub(super) fn whole<'de, D: Deserializer<'de>>(field: D) -> Result<Option<u64>, D::Error> {
-    let Some(value) = Option::<Value>::deserialize(field)? else { return Ok(None) };
+    let Some(Scalar(value)) = Option::deserialize(field)? else { return Ok(None) };
     match value.as_f64() {
         Some(number) if number >= 0.0 && number.fract() == 0.0 => Ok(Some(number as u64)),
         _ => Err(Error::custom(format!("expected a whole number from 0 up, not {value}"))),
     }
 }
 
+/// A number or a string. A list or an object is refused unread, since it would take many times the
+/// memory of its text.
+struct Scalar(Value);
+
+impl<'de> Deserialize<'de> for Scalar {
+    fn deserialize<D: Deserializer<'de>>(field: D) -> Result<Self, D::Error> {
+        let json = Box::<RawValue>::deserialize(field)?;
+        if json.get().starts_with(['[', '{']) {
+            return Err(Error::custom("expected a whole number, not a list or an object"));
+        }
+        serde_json::from_str(json.get()).map(Self).map_err(Error::custom)
+    }
+}
+
 /// One filter, or a list of filters.
-#[derive(Deserialize, utoipa::ToSchema)]
-#[serde(untagged, expecting = "expected a filter, or a list of filters, as strings")]
+#[derive(Serialize, utoipa::ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "it only describes the field")]
 pub(super) enum Filters {
     One(String),
     Several(Vec<String>),
 }
 
 pub(super) fn filters<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<String>, D::Error> {
-    Ok(match Option::deserialize(field)? {
-        None => Vec::new(),
-        Some(Filters::One(filter)) => vec![filter],
-        Some(Filters::Several(filters)) => filters,
+    let expecting = "a filter, or a list of filters, as strings";
+    let list = List { expecting, most: EXAMPLES, items: "filters", of_text: Some(String::from) };
+    Ok(field.deserialize_any(list)?.unwrap_or_default())
+}
+
+pub(super) fn selected<'de, D: Deserializer<'de>>(
+    field: D,
+) -> Result<Option<Vec<String>>, D::Error> {
+    field.deserialize_any(List {
+        expecting: "a list of columns",
+        most: SELECTED,
+        items: "names",
+        of_text: None,
     })
+}
+
+pub(super) fn facets<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Vec<String>>, D::Error> {
+    field.deserialize_any(List {
+        expecting: "a list of columns",
+        most: FACETS,
+        items: "columns",
+        of_text: None,
+    })
+}
+
+pub(super) fn queries<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<Box<RawValue>>, D::Error> {
+    let list = List {
+        expecting: "a list of queries",
+        most: BATCH_QUERIES,
+        items: "queries",
+        of_text: None,
+    };
+    Ok(field.deserialize_seq(list)?.unwrap_or_default())
+}
+
+/// Null or a list. It stops at its limit, since many tiny items take far more memory than their text.
+struct List<T> {
+    expecting: &'static str,
+    most: usize,
+    items: &'static str,
+    /// Present if a string may stand for a list of one.
+    of_text: Option<fn(String) -> T>,
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for List<T> {
+    type Value = Option<Vec<T>>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.expecting)
+    }
+
+    fn visit_unit<E>(self) -> Result<Self::Value, E> {
+        Ok(None)
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Self::Value, E> {
+        let of_text = self.of_text.ok_or_else(|| E::invalid_type(Unexpected::Str(text), &self))?;
+        Ok(Some(vec![of_text(text.to_owned())]))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self::Value, A::Error> {
+        let mut items = Vec::new();
+        let misshapen =
+            |cause: A::Error| Error::custom(format!("expected {}: {cause}", self.expecting));
+        while let Some(item) = list.next_element().map_err(misshapen)? {
+            if items.len() == self.most {
+                return Err(Error::custom(format!("at most {} {}", self.most, self.items)));
+            }
+            items.push(item);
+        }
+        Ok(Some(items))
+    }
 }
 
 pub(super) fn vector<'de, D: Deserializer<'de>>(
@@ -68,8 +150,8 @@ pub(super) fn snapshot<'de, D: Deserializer<'de>>(
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Choices {
-        at_least: Option<Value>,
-        exact: Option<Value>,
+        at_least: Option<Scalar>,
+        exact: Option<Scalar>,
         r#ref: Option<String>,
         as_of: Option<String>,
     }
@@ -88,34 +170,8 @@ pub(super) fn snapshot<'de, D: Deserializer<'de>>(
     }))
 }
 
-/// Stops at the limit, since a long list of tiny items would take far more memory than its text.
-pub(super) fn queries<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<Box<RawValue>>, D::Error> {
-    struct Queries;
-
-    impl<'de> Visitor<'de> for Queries {
-        type Value = Vec<Box<RawValue>>;
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("a list of queries")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self::Value, A::Error> {
-            let mut queries = Vec::new();
-            while let Some(query) = list.next_element()? {
-                if queries.len() == BATCH_QUERIES {
-                    return Err(Error::custom(format!("at most {BATCH_QUERIES} queries")));
-                }
-                queries.push(query);
-            }
-            Ok(queries)
-        }
-    }
-
-    field.deserialize_seq(Queries)
-}
-
 /// A float is refused, since it has lost digits.
-fn snapshot_id<E: Error>(value: Value) -> Result<SnapshotId, E> {
+fn snapshot_id<E: Error>(Scalar(value): Scalar) -> Result<SnapshotId, E> {
     match value.as_i64() {
         Some(id) => Ok(SnapshotId(id)),
         None => SnapshotId::deserialize(value).map_err(E::custom),

@@ -27,7 +27,11 @@ pub struct SearchRequest {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub now: Option<DateTime<Utc>>,
     /// The columns of each hit. Default: all but vectors and binary columns.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(
+        default,
+        deserialize_with = "fields::selected",
+        skip_serializing_if = "Option::is_none"
+    )]
     pub select: Option<Vec<String>>,
     /// The most hits to return. Default 10, at most 10,000.
     #[serde(default, deserialize_with = "fields::whole", skip_serializing_if = "Option::is_none")]
@@ -56,7 +60,7 @@ pub struct SearchRequest {
     pub count: bool,
     /// Filter columns whose values are counted over the matching rows. A function of one works too,
     /// such as `date_trunc('day', captured_at)`.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "fields::facets", skip_serializing_if = "Option::is_none")]
     pub facets: Option<Vec<String>>,
     /// A filter column and a direction, such as `captured_at DESC`, for a query without a vector.
     #[serde(skip_serializing_if = "Option::is_none")]

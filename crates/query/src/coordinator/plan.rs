@@ -101,9 +101,6 @@ impl Plan {
             ));
         }
         let facets = request.facets.as_deref().unwrap_or_default();
-        if facets.len() > limits::FACETS {
-            return Err(bad("facets", format!("at most {} columns", limits::FACETS)));
-        }
         Ok(Self {
             matching,
             ranking,
@@ -175,10 +172,6 @@ impl Names<'_> {
     }
 
     fn examples(&self, field: &str, filters: &[String]) -> Result<Vec<Pick>> {
-        if filters.len() > limits::EXAMPLES {
-            let cause = format!("at most {} filters, not {}", limits::EXAMPLES, filters.len());
-            return Err(bad(&format!("vector.{field}"), cause));
-        }
         let pick = |(index, sql): (usize, &String)| {
             Pick::parse(sql, self.schema, &self.columns.filters, &self.now)
                 .map_err(|cause| bad(&example_name(field, index, filters.len()), cause))
@@ -252,9 +245,6 @@ impl Names<'_> {
     }
 
     fn select(&self, names: &[String]) -> Result<Vec<i32>> {
-        if names.len() > limits::SELECTED {
-            return Err(bad("select", format!("at most {} names", limits::SELECTED)));
-        }
         let columns = self.schema.as_struct().fields();
         let mut fields = Vec::new();
         for name in names.iter().unique() {

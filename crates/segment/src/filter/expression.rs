@@ -3,13 +3,12 @@
 //! The index holds only a column's own keys. A test of a function that keeps their order becomes a
 //! test of other ranges of keys. Any other function is applied to each distinct key.
 
-use std::hash::{Hash, Hasher};
-
 use lakepin_blocks::to_bytes;
 use serde::{Deserialize, Serialize};
 
 use super::calendar::{Interval, TimeUnit};
 use super::key::{Key, KeyRef};
+use super::pattern::Pattern;
 use super::predicate::Condition;
 use super::ranges::KeyRanges;
 
@@ -211,26 +210,8 @@ impl KeyTest {
         let value = (!self.expression.functions.is_empty()).then(|| self.expression.value(key));
         match (&self.test, value.as_ref().map_or(key, Key::as_ref)) {
             (ValueTest::Within(values), value) => values.at(value).0,
-            (ValueTest::Matches(pattern), Key::Bytes(text)) => pattern.0.is_match(text),
+            (ValueTest::Matches(pattern), Key::Bytes(text)) => pattern.is_match(text),
             (ValueTest::Matches(_), Key::Number(_)) => false,
         }
-    }
-}
-
-/// A pattern of `LIKE` as a regular expression, which takes linear time to match.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Pattern(#[serde(with = "serde_regex")] pub regex::bytes::Regex);
-
-impl PartialEq for Pattern {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.as_str() == other.0.as_str()
-    }
-}
-
-impl Eq for Pattern {}
-
-impl Hash for Pattern {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.as_str().hash(state);
     }
 }

@@ -16,6 +16,7 @@ mod key;
 mod nesting;
 mod outline;
 mod part;
+mod pattern;
 mod pick;
 mod predicate;
 mod ranges;
@@ -36,7 +37,7 @@ pub use outline::{Extent, KeySet, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
 pub use predicate::Predicate;
-pub use sql::Now;
+pub use sql::{Now, parsing_bytes};
 pub use values::Column;
 
 /// Why a filter or a column's name is refused. The message names the part and the remedy.

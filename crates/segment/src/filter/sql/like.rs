@@ -1,27 +1,20 @@
 //! `LIKE` and `ILIKE`.
 
-use regex::bytes::Regex;
 use sqlparser::ast::Expr;
 
 use super::bind::{Binder, Bound};
 use super::literal::{Kind, Literal};
 use super::operand::Subject;
 use super::unsupported;
-use crate::filter::expression::{Function, Pattern, lower};
+use crate::filter::expression::{Function, lower};
+use crate::filter::pattern::{Pattern, Piece};
 use crate::filter::predicate::{Condition, Join};
 use crate::filter::ranges::KeyRanges;
 use crate::filter::{FilterError, Key};
 
-/// These bound the time and memory that a filter's regular expressions take to compile.
+/// These bound the time that a filter takes to test one value.
 const MAX_PATTERNS: usize = 200;
 const MAX_PATTERN_CHARS: usize = 1_000;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Piece {
-    Char(char),
-    AnyChar,
-    AnyText,
-}
 
 impl Binder<'_> {
     pub fn like(
@@ -86,7 +79,7 @@ impl Binder<'_> {
                 Condition::joined(Join::All, [value.is_null().is(false), matches.is(false)])
             }
             Subject::Constant(Some(Key::Bytes(text))) => {
-                Condition::Constant(pattern.0.is_match(text) == outcome)
+                Condition::Constant(pattern.is_match(text) == outcome)
             }
             Subject::Constant(_) | Subject::List(_) => Condition::Constant(false),
         })
@@ -100,13 +93,7 @@ impl Binder<'_> {
                  {MAX_PATTERN_CHARS} characters each; use a text query to find words"
             )));
         }
-        let source = pieces.iter().map(|piece| match piece {
-            Piece::Char(letter) => regex::escape(&letter.to_string()),
-            Piece::AnyChar => ".".to_owned(),
-            Piece::AnyText => "(?-u:.)*".to_owned(),
-        });
-        let regex = Regex::new(&format!("(?s)^{}$", source.collect::<String>()));
-        regex.map(Pattern).map_err(|cause| FilterError(format!("LIKE: {cause}")))
+        Ok(Pattern::new(pieces))
     }
 }
 

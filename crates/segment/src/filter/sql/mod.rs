@@ -4,6 +4,7 @@ mod address;
 mod bind;
 mod column;
 mod comparison;
+mod dialect;
 mod function;
 mod like;
 mod lists;
@@ -11,11 +12,11 @@ mod literal;
 mod long_lists;
 mod number;
 mod operand;
+mod size;
 mod temporal;
 
 use iceberg::spec::{Schema, Type};
 use sqlparser::ast::Expr;
-use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -27,10 +28,8 @@ use bind::Binder;
 pub(super) use bind::Purpose;
 pub use function::Now;
 use long_lists::LongLists;
+pub use size::parsing_bytes;
 
-const MAX_BYTES: usize = 8 << 20;
-/// Spaces, commas and other marks outside strings. They bound the tokens before any is made.
-const MAX_MARKS: usize = 1_000_000;
 /// How deep conditions may nest. A chain of `AND` or of `OR` is one level.
 const MAX_DEPTH: usize = 200;
 
@@ -40,6 +39,11 @@ const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 
 const LIKELY_NAMES: [Keyword; 5] =
     [Keyword::EXISTS, Keyword::INTERVAL, Keyword::STRUCT, Keyword::TRIM, Keyword::USER];
+/// With `SELECT`, all that can start a subquery, whose parts would take kilobytes each.
+const STATEMENTS: [Keyword; 9] = {
+    use Keyword::{DELETE, FROM, INSERT, MERGE, TABLE, UPDATE, VALUE, VALUES, WITH};
+    [DELETE, FROM, INSERT, MERGE, TABLE, UPDATE, VALUE, VALUES, WITH]
+};
 const CURLY_QUOTES: [char; 6] = ['‘', '’', '“', '”', '„', '‚'];
 
 /// The condition under which `sql` is true.
@@ -87,9 +91,16 @@ fn parsed<T>(
     let stack_bytes =
         tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_DEPTH) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
-        let parser = Parser::new(&DuckDbDialect).with_recursion_limit(4 * MAX_DEPTH);
+        let dialect = dialect::Bounded::for_tokens(tokens.len());
+        let parser = Parser::new(&dialect).with_recursion_limit(4 * MAX_DEPTH);
         let mut parser = parser.with_tokens_with_locations(tokens);
-        let expr = parser.parse_expr().map_err(syntax_error)?;
+        let expr = parser.parse_expr();
+        if dialect.has_run_out() {
+            return Err(FilterError(
+                "the filter is not valid SQL: it has too many readings".into(),
+            ));
+        }
+        let expr = expr.map_err(syntax_error)?;
         let TokenWithSpan { token, span } = parser.peek_token_ref();
         if *token != Token::EOF {
             return Err(FilterError(format!(
@@ -105,15 +116,7 @@ fn parsed<T>(
 
 /// The tokens of `sql`, without spaces, comments and long lists.
 fn tokenize(sql: &str) -> Result<(Vec<TokenWithSpan>, LongLists), FilterError> {
-    let outside_strings = sql.split('\'').step_by(2).flat_map(str::chars);
-    if sql.len() > MAX_BYTES || outside_strings.filter(|c| !c.is_alphanumeric()).count() > MAX_MARKS
-    {
-        return Err(FilterError(format!(
-            "the filter is too long: the limits are {} MiB, and {MAX_MARKS} spaces and \
-             punctuation marks outside strings; split it over several queries",
-            MAX_BYTES >> 20
-        )));
-    }
+    size::checked_marks(sql)?;
     let (tokens, lists) = LongLists::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
     if tokens.is_empty() {
         return Err(FilterError("the filter is empty; leave it out to match every row".into()));
@@ -136,6 +139,9 @@ fn common_mistake(token: &Token, rest: &[TokenWithSpan], first: bool) -> Option<
         }
         Token::Overlap | Token::ExclamationMark => "write AND, OR and NOT as words",
         Token::Word(word) if word.keyword == Keyword::WHERE && first => "leave that word out",
+        Token::LParen if rest.first().is_some_and(|next| is_keyword(next, &[Keyword::SELECT])) => {
+            "a subquery is not supported in a filter: list the values"
+        }
         Token::Word(word) if word.keyword == Keyword::IN && no_values => {
             "its list is empty: write FALSE for a test that no row passes"
         }
@@ -154,13 +160,17 @@ fn free_column_names(tokens: &mut [TokenWithSpan]) {
             Token::Word(word) => word.keyword == Keyword::AS,
             mark => *mark == Token::DoubleColon,
         });
-        if let Token::Word(word) = &mut tokens[index].token
-            && LIKELY_NAMES.contains(&word.keyword)
-            && !(has_argument || is_type)
-        {
+        let is_first = tokens[..index].last().is_some_and(|before| before.token == Token::LParen);
+        let is_name = is_keyword(&tokens[index], &LIKELY_NAMES) && !(has_argument || is_type)
+            || is_keyword(&tokens[index], &STATEMENTS) && is_first;
+        if is_name && let Token::Word(word) = &mut tokens[index].token {
             word.keyword = Keyword::NoKeyword;
         }
     }
+}
+
+fn is_keyword(token: &TokenWithSpan, among: &[Keyword]) -> bool {
+    matches!(&token.token, Token::Word(word) if among.contains(&word.keyword))
 }
 
 fn syntax_error(error: ParserError) -> FilterError {

@@ -1,0 +1,122 @@
+//! A pattern of `LIKE`. It takes little more memory than its text, where a regular expression takes
+//! kilobytes for each `_`.
+
+use memchr::memmem;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Piece {
+    Char(char),
+    AnyChar,
+    AnyText,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Pattern {
+    first: Stretch,
+    /// What follows each `%`.
+    later: Vec<Stretch>,
+}
+
+/// A part without `%`: some texts, each after so many `_`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Stretch(Vec<(usize, String)>);
+
+impl Pattern {
+    pub fn new(pieces: &[Piece]) -> Self {
+        let mut stretches = pieces.split(|piece| *piece == Piece::AnyText).map(Stretch::new);
+        Self { first: stretches.next().unwrap_or_default(), later: stretches.collect() }
+    }
+
+    /// `text` is UTF-8. A stretch has a fixed number of characters, so its first place is as good as any.
+    pub fn is_match(&self, text: &[u8]) -> bool {
+        let Some(rest) = self.first.strip_from(text) else { return false };
+        let Some((last, middle)) = self.later.split_last() else { return rest.is_empty() };
+        let rest = middle.iter().try_fold(rest, |rest, stretch| stretch.after_first_in(rest));
+        rest.is_some_and(|rest| last.ends(rest))
+    }
+}
+
+impl Stretch {
+    fn new(pieces: &[Piece]) -> Self {
+        let mut texts = Vec::<(usize, String)>::new();
+        for piece in pieces {
+            match (piece, texts.last_mut()) {
+                (Piece::Char(letter), Some((_, text))) => text.push(*letter),
+                (Piece::Char(letter), None) => texts.push((0, letter.to_string())),
+                (_, Some((skipped, text))) if text.is_empty() => *skipped += 1,
+                _ => texts.push((1, String::new())),
+            }
+        }
+        Self(texts)
+    }
+
+    fn strip_from<'a>(&self, text: &'a [u8]) -> Option<&'a [u8]> {
+        self.0.iter().try_fold(text, |rest, (skipped, wanted)| {
+            after_chars(rest, *skipped)?.strip_prefix(wanted.as_bytes())
+        })
+    }
+
+    fn after_first_in<'a>(&self, mut text: &'a [u8]) -> Option<&'a [u8]> {
+        loop {
+            if let Some((0, start)) = self.0.first() {
+                text = &text[memmem::find(text, start.as_bytes())?..];
+            }
+            match self.strip_from(text) {
+                Some(rest) => return Some(rest),
+                None => text = after_chars(text, 1)?,
+            }
+        }
+    }
+
+    fn ends(&self, text: &[u8]) -> bool {
+        let rest = self.0.iter().try_rfold(text, |rest, (skipped, wanted)| {
+            let rest = rest.strip_suffix(wanted.as_bytes())?;
+            (0..*skipped)
+                .try_fold(rest, |rest, _| Some(&rest[..rest.iter().rposition(starts_char)?]))
+        });
+        rest.is_some()
+    }
+}
+
+fn after_chars(text: &[u8], count: usize) -> Option<&[u8]> {
+    (0..count).try_fold(text, |text, _| {
+        let (_, rest) = text.split_first()?;
+        Some(&rest[rest.iter().position(starts_char).unwrap_or(rest.len())..])
+    })
+}
+
+fn starts_char(byte: &u8) -> bool {
+    byte & 0xc0 != 0x80
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn naive(pieces: &[Piece], text: &[char]) -> bool {
+        match (pieces.split_first(), text.split_first()) {
+            (None, rest) => rest.is_none(),
+            (Some((Piece::AnyText, later)), _) => {
+                (0..=text.len()).any(|at| naive(later, &text[at..]))
+            }
+            (Some((piece, later)), Some((letter, rest))) => {
+                [Piece::AnyChar, Piece::Char(*letter)].contains(piece) && naive(later, rest)
+            }
+            (Some(_), None) => false,
+        }
+    }
+
+    #[test]
+    fn it_matches_what_trying_every_way_does() {
+        let (letters, mut rng) = (['a', 'a', 'é', '😀'], fastrand::Rng::with_seed(1));
+        let kinds =
+            [&letters.map(Piece::Char)[..], &[Piece::AnyChar], &[Piece::AnyText; 2]].concat();
+        for _ in 0..200_000 {
+            let pieces: Vec<_> = (0..rng.usize(..8)).map(|_| kinds[rng.usize(..7)]).collect();
+            let text: Vec<_> = (0..rng.usize(..9)).map(|_| letters[rng.usize(..4)]).collect();
+            let is_match = Pattern::new(&pieces).is_match(String::from_iter(&text).as_bytes());
+            assert_eq!(is_match, naive(&pieces, &text), "{:?} {text:?}", Pattern::new(&pieces));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! How large a filter is, told before any token is made of it.
+
+use super::FilterError;
+
+const MAX_BYTES: usize = 8 << 20;
+/// Spaces, commas and other marks outside strings. They bound the tokens.
+const MAX_MARKS: usize = 1_000_000;
+/// The parser keeps two tokens and a few copies of each value of a list.
+const BYTES_A_MARK: usize = 500;
+const BYTES_A_BYTE: usize = 8;
+
+/// The memory that it takes to parse `sql`, which is none if it is refused for its size.
+pub fn parsing_bytes(sql: &str) -> usize {
+    checked_marks(sql).map_or(0, |marks| BYTES_A_MARK * marks + BYTES_A_BYTE * sql.len())
+}
+
+pub(super) fn checked_marks(sql: &str) -> Result<usize, FilterError> {
+    let marks = (sql.len() <= MAX_BYTES).then(|| marks(sql));
+    marks.filter(|marks| *marks <= MAX_MARKS).ok_or_else(|| {
+        FilterError(format!(
+            "the filter is too long: the limits are {} MiB, and {MAX_MARKS} spaces and \
+             punctuation marks outside strings; split it over several queries",
+            MAX_BYTES >> 20
+        ))
+    })
+}
+
+/// Only the tokenizer knows where strings lie after a comment, or after a string of a rare kind.
+/// From there on every mark counts.
+fn marks(sql: &str) -> usize {
+    let (mut marks, mut quote, mut last) = (0, None, ' ');
+    for (at, next) in sql.char_indices() {
+        let follows_word = last.is_alphanumeric() || last == '_';
+        match (quote, last, next) {
+            (Some(open), ..) => quote = Some(open).filter(|open| *open != next),
+            (None, '-', '-') | (None, '/', '*') | (None, _, '$' | '`' | '&') => {
+                return marks + all_marks(&sql[at..]);
+            }
+            (None, _, '\'' | '"') if follows_word && !matches!(last, 'x' | 'X') => {
+                return marks + all_marks(&sql[at..]);
+            }
+            (None, _, '\'' | '"') => {
+                // A mark before it has counted for this token already.
+                marks += usize::from(follows_word || matches!(last, '\'' | '"') && last != next);
+                quote = Some(next);
+            }
+            _ => marks += usize::from(!next.is_alphanumeric() || matches!(last, '\'' | '"')),
+        }
+        last = next;
+    }
+    marks
+}
+
+fn all_marks(text: &str) -> usize {
+    text.chars().filter(|letter| !letter.is_alphanumeric()).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use sqlparser::dialect::DuckDbDialect;
+    use sqlparser::tokenizer::Tokenizer;
+
+    use super::*;
+
+    #[test]
+    fn no_text_hides_its_tokens() {
+        let parts = ["'", "\"", "--", "\n", "/*", "*/", "$$", "\\", "e", "x", "u&", "1", " ", "`"];
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let mut text =
+                || String::from_iter((0..rng.usize(..6)).map(|_| parts[rng.usize(..14)]));
+            let sql = text() + &text().repeat(50) + &text();
+            let tokens = Tokenizer::new(&DuckDbDialect, &sql).tokenize().unwrap_or_default();
+            assert!(tokens.len() <= 3 * marks(&sql) + 3, "{sql}");
+        }
+        assert_eq!(marks(r#""a b" IN ('c, d','it''s')"#), 5);
+    }
+}
