@@ -12,6 +12,7 @@ no engine could load the original. On REST the server did the deleting.
 - Where lakepin writes the metadata, it neither cuts the log nor deletes. The writers' next commit does both, for our files too.
 - On REST, an original that nobody writes to points at the file of the newest snapshot or at a later one. lakepin refuses a commit that would push any of those off the log.
   Indexers use only half of that room, so that `keep` and `index drop` still work on an idle table.
+- On REST, `index create` and `index drop` refuse a known copy until the deletion is turned off there.
 - `doctor` makes no trial commit to a known copy, or wherever a commit makes the server delete a file.
 
 Turning the property off in our own commit was rejected, since it is the user's, and the commit that turns it on again deletes the same files. Looking for a table with the same UUID finds no clone.

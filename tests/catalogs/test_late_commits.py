@@ -53,6 +53,7 @@ def test_indexers_make_no_commit_where_a_stale_one_would_land(tmp_path, old_hive
         assert set(tmp_path.rglob("*.metadata.json")) == files
         with lake.catalog._client as client:
             assert not client.get_table("served", "frames").partitionKeys
+        assert list(table.refs()) == ["main"]
         assert "HIVE-26882" in lake.lakepin("doctor", "served.frames").stdout
 
 

@@ -94,3 +94,15 @@ def test_a_writer_deletes_our_files_with_its_own(own_lake):
     table.refresh().append(frames(10, 10))
     assert stored_files(own_lake) == {file.rpartition("/")[2] for file in files_of(table)}
     assert len(stored_files(own_lake)) == 2
+
+
+def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
+    lake = own_lake
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy(3))
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    table.refresh().append(frames(10, 10))
+    lake.catalog.register_table("robots.copy", table.metadata_location)
+    with behind_rest(lake):
+        for command in ("create", "robots.copy", *FRAME_INDEX), ("drop", "robots.copy"):
+            assert "delete-after-commit" in lake.lakepin("index", *command, check=False).stderr
+    assert not missing_from(table)

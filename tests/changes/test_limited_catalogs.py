@@ -10,7 +10,7 @@ import pytest
 from changes import writer
 from changes.checks import EVERY_ROW, check, check_exact, index_files, index_folder, outcome, pins
 from changes.slow import held_query
-from harness import FRAME_INDEX, Oracle, eventually, frames
+from harness import FRAME_INDEX, Oracle, eventually, frames, known_bug
 from harness.rest import STATUS_OF, RestCatalog
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError
 
@@ -76,6 +76,19 @@ def test_versions_are_served_while_our_commits_lose_and_recorded_after(own_lake,
         assert f"lakepin.version.{head}" not in table.refresh().properties
         catalog.refusal = None
         eventually(lambda: f"lakepin.version.{head}" in table.refresh().properties)
+        assert head in pins(table)
+
+
+@known_bug("B2")
+def test_no_version_is_served_without_tags_while_our_commits_lose(own_lake, own_service):
+    catalog = Limited(own_lake.catalog)
+    table = own_lake.create_table("robots.frames", frames(0, 300))
+    with catalog.serving() as uri:
+        service = own_service(nodes=1, LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="5")
+        service.index(table, *FRAME_INDEX)
+        catalog.refusal = CommitFailedException
+        head = writer.compact(table)
+        service.catch_up(table)
         assert head in pins(table)
 
 

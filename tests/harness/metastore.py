@@ -19,7 +19,7 @@ class Metastore:
     def __init__(self):
         self.tables, self.locks, self.locks_asked_for = {}, {}, 0
         self.loses_next_lock_reply, self.checks_swaps = False, True
-        self.after_swap = lambda: None
+        self.after_swap = self.before_lock = lambda: None
 
     def pointer(self, name):
         return self.tables[name].parameters["metadata_location"]
@@ -81,6 +81,7 @@ class Metastore:
         self.after_swap()
 
     def lock(self, request):
+        self.before_lock()
         self.locks_asked_for += 1
         self.locks[self.locks_asked_for] = request.agentInfo
         if self.loses_next_lock_reply:
@@ -96,7 +97,7 @@ class Metastore:
     def show_locks(self, _request):
         facts = {"dbname": "robots", "state": 1, "type": 3, "lastheartbeat": 0}
         facts |= {"user": "", "hostname": ""}
-        locks = self.locks.items()
+        locks = list(self.locks.items())
         return ttypes.ShowLocksResponse(
             [ttypes.ShowLocksResponseElement(it, agentInfo=agent, **facts) for it, agent in locks]
         )

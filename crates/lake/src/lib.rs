@@ -16,7 +16,10 @@ mod snapshot;
 mod storage;
 mod table;
 
-pub use catalog::{Backend, Catalog, CatalogConfig, Listed, Loaded, Namespaces, is_same_address};
+pub use catalog::{
+    Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, hold_lock,
+    is_same_address,
+};
 pub use error::{Error, Result};
 pub use name::TableName;
 pub use snapshot::{

@@ -71,8 +71,11 @@ impl<T: Send + Sync + 'static> Renewing<T> {
     where
         F: Future<Output = Result<Lease<T>>> + Send + 'static,
     {
+        // It may have waited long for its first use.
+        let mut state = first.map_or_else(State::empty, State::of);
+        state.renew_at = state.expires_at.map_or(state.renew_at, |end| end.min(state.renew_at));
         Self(Arc::new(Shared {
-            state: Mutex::new(first.map_or_else(State::empty, State::of)),
+            state: Mutex::new(state),
             renewing: Arc::default(),
             fetch: Box::new(move || fetch().boxed()),
         }))
@@ -132,5 +135,17 @@ impl<T> Clone for Renewing<T> {
 impl<T> fmt::Debug for Renewing<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Renewing").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_first_value_that_has_expired_is_never_used() {
+        let first = Lease::until_ms("expired", Some("1"));
+        let fetch = || async { Ok(Lease::until_ms("new", None)) };
+        assert_eq!(*Renewing::new(Some(first), fetch).get().await.unwrap(), "new");
     }
 }

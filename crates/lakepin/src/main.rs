@@ -19,7 +19,14 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<()> {
+    if std::env::args_os().skip(1).eq([lakepin_lake::HOLD_LOCK]) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(lakepin_lake::hold_lock());
+        runtime.shutdown_background();
+        return Ok(());
+    }
     let (command, mut settings) = cli::parse()?;
+    settings.catalog.lock_holder = std::env::current_exe().ok();
     settings.catalog.is_command = command.commits_on_request();
     let _flush_logs = telemetry::start_logs(&settings);
     let runtime = process::runtime(settings.threads)?;

@@ -36,8 +36,10 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
     for tries in 1.. {
         let table = catalog.load(name).await?;
         let wanted = Definition::new(catalog, &table, spec)?;
-        if let Standing::Owns(index) = Index::find(catalog, table.clone()).await? {
-            return accept(catalog, *index, &wanted).await;
+        match Index::find(catalog, table.clone()).await? {
+            Standing::Owns(index) => return accept(catalog, *index, &wanted).await,
+            Standing::CopyOf(original) => spare_the_original(catalog, &table, &original)?,
+            Standing::Unindexed => {}
         }
         let mut fresh = IndexState::new(wanted);
         (fresh.generation, fresh.owner) = (1, Some(Owner::of(catalog, &table)));
@@ -60,6 +62,22 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
         }
     }
     unreachable!("the tries are counted")
+}
+
+/// Fails if a commit to `copy` would make the catalog delete files of its `original`.
+pub(crate) fn spare_the_original(
+    catalog: &Catalog,
+    copy: &Table,
+    original: &TableName,
+) -> Result<()> {
+    if !catalog.commits_delete_files(copy) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{} is a copy of {original}, whose metadata files a commit would make the catalog delete: \
+         set write.metadata.delete-after-commit.enabled to false on the copy",
+        copy.name
+    )))
 }
 
 /// The definition of the existing `index`, if it is as `wanted`.
@@ -91,7 +109,10 @@ async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> 
         return Err(LakeError::Conflict("another index was declared meanwhile".into()).into());
     }
     let mut updates = properties::replacing(&table, properties::of(state));
-    updates.extend(next_guard(&table).filter(|_| has_guard(&table)));
+    // Where indexers make no commits, a guard would never move, and would keep its snapshot for ever.
+    if has_guard(&table) && catalog.checks_commits(&table.name).await? {
+        updates.extend(next_guard(&table));
+    }
     commit_guarded(catalog, &table, updates).await?;
     if Contents::read(&storage, &file).await?.0.has_dropped(folder) {
         let name = &table.name;

@@ -4,7 +4,20 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::served::Served;
+
+/// What one process knows of one index. It outlasts a planner, so that one which keeps stepping down
+/// still lets go of what it holds.
+#[derive(Default)]
+pub(crate) struct Held {
+    /// How long each tag has held a snapshot back.
+    pub tags: Mutex<Ages<String>>,
+    /// How long each snapshot has been superseded.
+    pub superseded: Mutex<Ages<Served>>,
+}
 
 pub(crate) struct Ages<K>(HashMap<K, Instant>);
 

@@ -11,7 +11,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Storage, Table, TableName};
 use uuid::Uuid;
 
-use crate::admin::{MAX_TRIES, guarded, is_worth_another_try};
+use crate::admin::{MAX_TRIES, guarded, is_worth_another_try, spare_the_original};
 use crate::definition::is_folder_of;
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, MARK_PREFIX, PREFIX};
@@ -42,7 +42,10 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
         Standing::CopyOf(_) if our_keys(&table).next().is_none() => {
             return Err(Error::NotIndexed(name.clone()));
         }
-        Standing::CopyOf(_) => (None, None),
+        Standing::CopyOf(original) => {
+            spare_the_original(catalog, &table, &original)?;
+            (None, None)
+        }
         Standing::Unindexed => {
             // A catalog may have taken the guard of `index create`, and then refused its properties.
             let has_remains = our_keys(&table).next().is_some() || !tags(&table).is_empty();

@@ -234,6 +234,7 @@ pub struct Follower {
     /// The table as it was known before the last read of the state.
     table_before_state: Arc<parking_lot::Mutex<Option<Table>>>,
     has_written: Arc<AtomicBool>,
+    pub(crate) held: Arc<crate::ages::Held>,
 }
 
 impl Follower {
@@ -245,13 +246,14 @@ impl Follower {
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
         catalog.learn_homes(properties::DEFINITION).await?;
         let latest = watch::Sender::new(*index);
-        let (reading_table, table_before_state, has_written) = Default::default();
+        let (reading_table, table_before_state, has_written, held) = Default::default();
         let follower = Self {
             catalog: catalog.clone(),
             latest,
             reading_table,
             table_before_state,
             has_written,
+            held,
         };
         follower.refresh().await?;
         Ok(follower)

@@ -26,6 +26,7 @@ mod log;
 mod orphans;
 mod owner;
 mod pace;
+mod parts;
 mod pins;
 mod progress;
 mod properties;

@@ -27,6 +27,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 /// Versions stop waiting once our commits have lost their races for a quarter of the hold, to at
 /// least this many others.
 const SETBACKS: u32 = 5;
+/// A denial counts once it has come this often in a row, each time for a table that was read anew.
+const DENIALS: u32 = 2;
 
 /// The protocol's two times.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,8 +71,8 @@ pub(crate) struct Pace {
     unlocked_until: Instant,
     not_before: Instant,
     trial: Option<Trial>,
-    /// The failures in a row after which a pause was due.
-    pauses_taken: u32,
+    /// Whether the catalog has taken an indexer's commit before, so that a denial is likely to pass.
+    pub expects_commits: bool,
 }
 
 /// Our commits since the last one that landed.
@@ -78,8 +80,10 @@ struct Trial {
     /// When the first was begun, and when the last.
     since: Instant,
     began: Instant,
-    /// When the first that lost a race was begun.
+    /// When the first that lost a race or was denied was begun.
     losing_since: Option<Instant>,
+    /// The denials in a row.
+    denials: u32,
     /// Lost races, and commits of the writers that a commit under way has lost to.
     setbacks: u32,
     is_under_way: bool,
@@ -101,7 +105,7 @@ impl Pace {
             unlocked_until: now,
             not_before: now,
             trial: None,
-            pauses_taken: 0,
+            expects_commits: false,
         }
     }
 
@@ -117,25 +121,38 @@ impl Pace {
         let pause = std::mem::replace(&mut self.written_at, Instant::now()).elapsed();
         self.pauses.push_front(pause);
         self.pauses.truncate(if pause < LONG_PAUSE { REMEMBERED_PAUSES } else { 0 });
+        let is_denied = |trial: &&mut Trial| trial.denials >= DENIALS && self.expects_commits;
+        if let Some(trial) = self.trial.as_mut().filter(is_denied) {
+            // The denials may have ended, so the new snapshot's version waits for one more try.
+            (trial.denials, self.not_before) = (DENIALS - 1, Instant::now());
+        }
         if let Some(trial) = self.trial.as_mut().filter(|trial| trial.is_under_way) {
             let commits = (written.1 - before.1).clamp(1, SETBACKS.into()) as u32;
             trial.setbacks = trial.setbacks.saturating_add(commits * u32::from(self.has_races));
         }
     }
 
-    /// Whether the catalog does not take our commits, so that versions go without tags: it denies
-    /// them, or has let every one lose for as long as the index can wait and still be fresh.
+    /// Whether the catalog does not take our commits, so that versions go without tags: it has never
+    /// taken one and denies them, or has denied them or let them lose for as long as the index can
+    /// wait and still be fresh.
     ///
     /// An outage or a slow commit is waited out, however long it lasts.
     pub fn has_given_up(&self) -> bool {
-        self.trial.as_ref().is_some_and(|trial| match trial.last_error {
-            Some(LakeError::Denied(_)) => true,
-            Some(LakeError::Conflict(_)) => {
-                let losing_for = trial.losing_since.map(|since| since.elapsed());
-                trial.setbacks >= SETBACKS && losing_for >= Some(self.timing.hold / 4)
+        self.trial.as_ref().is_some_and(|trial| {
+            let is_long = trial.losing_since.is_some_and(|it| it.elapsed() >= self.timing.hold / 4);
+            match trial.last_error {
+                Some(LakeError::Denied(_)) => {
+                    trial.denials >= DENIALS && (is_long || !self.expects_commits)
+                }
+                Some(LakeError::Conflict(_)) => trial.setbacks >= SETBACKS && is_long,
+                _ => false,
             }
-            _ => false,
         })
+    }
+
+    /// Whether our last commit was denied.
+    pub fn was_denied(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| trial.denials > 0)
     }
 
     /// Whether to commit now. If so, the caller then lets this [`Self::rest`].
@@ -168,6 +185,7 @@ impl Pace {
             since: began,
             began,
             losing_since: None,
+            denials: 0,
             setbacks: 0,
             is_under_way: true,
             last_error: None,
@@ -194,28 +212,29 @@ impl Pace {
         };
         if let Some(trial) = &mut self.trial {
             (trial.is_under_way, trial.last_error) = (false, Some(error.clone()));
-            if matches!(error, LakeError::Conflict(_)) {
+            let is_denial = matches!(error, LakeError::Denied(_));
+            let is_lost_race = matches!(error, LakeError::Conflict(_));
+            trial.denials = if is_denial { trial.denials.saturating_add(1) } else { 0 };
+            trial.setbacks = trial.setbacks.saturating_add(is_lost_race.into());
+            if is_denial || is_lost_race {
                 trial.losing_since.get_or_insert(trial.began);
-                trial.setbacks = trial.setbacks.saturating_add(1);
             }
         }
     }
 
-    /// After a failure, the next try comes soon at first, and then ever later, but within a gap
-    /// between pins while a version may be waiting.
-    pub fn rest(&mut self, has_succeeded: bool) {
+    /// Sets the time of the next try, after one for `need`. However long the catalog has failed, that
+    /// is within a gap between pins, unless it denies what no query is likely to gain from.
+    pub fn rest(&mut self, need: Need, has_succeeded: bool) {
         let is_recent = |it: &Trial| it.since.elapsed() < self.timing.hold / 4;
-        let is_awaited = self.trial.as_ref().is_some_and(is_recent) && !self.has_given_up();
-        self.pauses_taken =
-            if has_succeeded { 0 } else { self.pauses_taken + u32::from(!is_awaited) };
-        let pause = match (has_succeeded, is_awaited) {
-            (true, _) => Duration::ZERO,
-            (false, true) => RETRY_PAUSE,
-            (false, false) => self.timing.commit_gap * (1 << self.pauses_taken.min(16)) / 4,
+        let is_urgent = need == Need::Pin && self.expects_commits;
+        let pause = match self.has_given_up() {
+            _ if has_succeeded => Duration::ZERO,
+            false if self.trial.as_ref().is_some_and(is_recent) => RETRY_PAUSE,
+            false => self.gap(),
+            true if self.was_denied() && !is_urgent => self.timing.hold / 4,
+            true => self.pin_gap(),
         };
-        let is_hopeful = self.trial.is_some() && !self.has_given_up();
-        let longest = if is_hopeful { self.pin_gap() } else { self.timing.hold / 4 };
-        self.not_before = Instant::now() + pause.min(longest.max(self.gap()));
+        self.not_before = Instant::now() + pause;
         self.waiting_since = None;
     }
 
@@ -244,7 +263,7 @@ mod tests {
             if pace.allows((recorded != written).then_some(need)) {
                 pace.note_sent(Instant::now());
                 pace.note_reply(None);
-                pace.rest(true);
+                pace.rest(need, true);
                 recorded = written;
                 seconds.push(ms / 1000);
             }
@@ -299,6 +318,25 @@ mod tests {
             assert_eq!(pace.has_given_up(), is_given_up);
             pace.note_reply(None);
             assert!(!pace.has_given_up());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn however_long_the_catalog_has_failed_the_next_try_comes_within_a_gap_between_pins() {
+        let (down, denied) = (LakeError::Catalog("down".into()), LakeError::Denied("no".into()));
+        // With no error, not even the read before the commit has succeeded.
+        for error in [None, Some(&down), Some(&denied)] {
+            let mut pace = Pace::new(Timing::default(), true);
+            pace.expects_commits = true;
+            for _ in 0..200 {
+                assert!(pace.allows(Some(Need::Pin)));
+                if error.is_some() {
+                    pace.note_sent(Instant::now());
+                    pace.note_reply(error);
+                }
+                pace.rest(Need::Pin, false);
+                tokio::time::advance(pace.pin_gap()).await;
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! supersedes. A pin is released only once the state lists no snapshot that may rest on it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::TableUpdate;
@@ -13,7 +14,7 @@ use lakepin_lake::Table;
 use tokio::time::Instant;
 
 use crate::Index;
-use crate::ages::{Ages, overdue};
+use crate::ages::{Held, overdue};
 use crate::served::needs_pin;
 use crate::tags::{Tag, guard_post, new_guard, new_pin, tags};
 
@@ -23,8 +24,7 @@ const LONGEST_PIN_HOLDS: u32 = 6;
 /// What one process knows of our tags on one table.
 pub(crate) struct Pins {
     hold: Duration,
-    /// How long each tag has held a snapshot back.
-    ages: Ages<String>,
+    held: Arc<Held>,
     /// The pins that this process has set, each with a time before that.
     own: HashMap<String, Instant>,
     /// The snapshot, if it has one, of a version that is waiting to be served.
@@ -32,14 +32,17 @@ pub(crate) struct Pins {
 }
 
 impl Pins {
-    pub fn new(hold: Duration) -> Self {
-        Self { hold, ages: Ages::default(), own: HashMap::new(), wanted: None }
+    pub fn new(hold: Duration, held: Arc<Held>) -> Self {
+        Self { hold, held, own: HashMap::new(), wanted: None }
     }
 
     pub fn observe(&mut self, table: &Table) {
         let post = guard_post(table);
         let is_holding = |tag: &Tag| !tag.is_guard || Some(tag.snapshot_id) != post;
-        self.ages.observe(tags(table).into_iter().filter(is_holding).map(|tag| tag.name));
+        self.held
+            .tags
+            .lock()
+            .observe(tags(table).into_iter().filter(is_holding).map(|tag| tag.name));
     }
 
     /// Takes in a commit of ours that was begun at `began`.
@@ -68,14 +71,20 @@ impl Pins {
             || owed(index, &tags).chain(coming).any(|id| !is_kept(table, id, &tagged))
     }
 
-    /// Whether the guard is to be moved or renewed, or a pin to be released.
-    pub fn need_care(&self, index: &Index, post: i64) -> bool {
-        let (guards, pins): (Vec<_>, Vec<_>) =
-            tags(&index.table).into_iter().partition(|tag| tag.is_guard);
-        let (now, overdue) = (Instant::now(), overdue(self.hold));
-        let is_overdue = |tag: &Tag| self.ages.at(now, &tag.name) >= overdue;
-        !matches!(&guards[..], [guard] if !guard.needs_renewal() && !is_overdue(guard))
-            || pins.iter().any(|pin| is_overdue(pin) && self.has_served(index, post, pin, now))
+    /// Whether the guard is to be moved or renewed.
+    pub fn guard_needs_care(&self, index: &Index) -> bool {
+        let guards = tags(&index.table).into_iter().filter(|tag| tag.is_guard).collect_vec();
+        !matches!(&guards[..], [guard] if !guard.needs_renewal() && !self.is_overdue(guard))
+    }
+
+    /// Whether a pin is to be released.
+    pub fn are_overdue(&self, index: &Index, post: i64) -> bool {
+        let mut pins = tags(&index.table).into_iter().filter(|tag| !tag.is_guard);
+        pins.any(|pin| self.is_overdue(&pin) && self.has_served(index, post, &pin, Instant::now()))
+    }
+
+    fn is_overdue(&self, tag: &Tag) -> bool {
+        self.held.tags.lock().at(Instant::now(), &tag.name) >= overdue(self.hold)
     }
 
     /// Moves the guard to `post`, releases the pins that have served, and sets those that are missing.
@@ -117,7 +126,8 @@ impl Pins {
     }
 
     fn has_served(&self, index: &Index, post: i64, pin: &Tag, at: Instant) -> bool {
-        let (age, (superseded, current)) = (self.ages.at(at, &pin.name), index.served());
+        let (age, (superseded, current)) =
+            (self.held.tags.lock().at(at, &pin.name), index.served());
         let mut served = superseded.iter().chain(&current);
         let mut is_needed =
             || served.any(|it| it.may_rest_on(&index.table.metadata, pin.snapshot_id, post));

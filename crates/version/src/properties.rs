@@ -15,7 +15,7 @@ use crate::definition::{Retired, is_folder_of};
 use crate::lineage::Link;
 use crate::owner::Owner;
 use crate::state_file::STATE_FORMAT;
-use crate::{Definition, Entry, Error, IndexState, Result};
+use crate::{Definition, Entry, Error, IndexState, Result, parts};
 
 pub(crate) const PREFIX: &str = "lakepin.";
 pub(crate) const DEFINITION: &str = "lakepin.index";
@@ -52,7 +52,7 @@ struct Head {
 /// A [`Head`] is stored as a pair with its format. Releases up to 0.2.0 wrote it bare, and cannot read
 /// the pair. That stops an indexer of theirs, which would take the files of later versions for garbage.
 fn head_in(table: &Table, key: &str) -> Result<Option<Head>> {
-    if table.metadata.properties().get(key).is_some_and(|json| json.starts_with('{')) {
+    if parts::whole(table, key).is_some_and(|json| json.starts_with('{')) {
         return property(table, key);
     }
     match property::<(u32, Head)>(table, key)? {
@@ -107,6 +107,16 @@ pub(crate) fn recorded(table: &Table) -> Result<Option<IndexState>> {
     Ok(Some(state))
 }
 
+/// Whether the record in `table` agrees with `state` in all that indexers could not work out again.
+pub(crate) fn records_the_gist(table: &Table, state: &IndexState) -> bool {
+    let gist = |state: &IndexState| {
+        let current = state.current.map(|entry| (entry.snapshot_id, entry.definition));
+        let pending = state.pending.as_ref().map(|pending| pending.id);
+        (current, pending, state.owner.clone(), state.bound.clone())
+    };
+    recorded(table).ok().flatten().is_some_and(|recorded| gist(&recorded) == gist(state))
+}
+
 /// The folder of the index that `table` names, even if the rest of its definition no longer parses.
 pub(crate) fn folder(table: &Table) -> Option<String> {
     let definition: serde_json::Value = property(table, DEFINITION).ok()??;
@@ -143,7 +153,7 @@ pub(crate) fn recording(table: &Table, state: &IndexState, is_guarded: bool) -> 
     let updates = |generation| {
         let mut wanted = of(&IndexState { generation, ..state.clone() });
         if !is_guarded && folder(table).as_ref() == Some(&state.definition.location) {
-            wanted.insert(DEFINITION.to_owned(), table.metadata.properties()[DEFINITION].clone());
+            wanted.extend(parts::whole(table, DEFINITION).map(|it| (DEFINITION.into(), it.into())));
         }
         wanted.extend(marks(table));
         replacing(table, wanted)
@@ -161,7 +171,7 @@ pub(crate) fn marks(table: &Table) -> Properties {
 
 /// The updates that make `wanted` all the properties of the index.
 pub(crate) fn replacing(table: &Table, wanted: Properties) -> Vec<TableUpdate> {
-    let present = table.metadata.properties();
+    let (present, wanted) = (table.metadata.properties(), parts::split(wanted));
     let is_ours = |key: &&String| key.starts_with(PREFIX) && !key.starts_with(DROPPING_PREFIX);
     let unwanted = present.keys().filter(is_ours).filter(|key| !wanted.contains_key(*key));
     let removals: Vec<_> = unwanted.cloned().collect();
@@ -173,7 +183,7 @@ pub(crate) fn replacing(table: &Table, wanted: Properties) -> Vec<TableUpdate> {
 }
 
 fn property<T: DeserializeOwned>(table: &Table, key: &str) -> Result<Option<T>> {
-    let parsed = table.metadata.properties().get(key).map(|json| serde_json::from_str(json));
+    let parsed = parts::whole(table, key).map(|json| serde_json::from_str(&json));
     parsed.transpose().map_err(|cause| {
         let remedy = "upgrade lakepin, or drop the index and create it again";
         Error::Invalid(format!("cannot read property {key} of {} ({cause}): {remedy}", table.name))

@@ -10,12 +10,11 @@ use lakepin_lake::Table;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::ages::{Ages, overdue};
+use crate::ages::overdue;
 use crate::collect::read_list;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
 use crate::record::Recorder;
-use crate::served::Served;
 use crate::store::in_parallel;
 use crate::{
     Entry, Error, Follower, Index, IndexState, IndexStore, IndexerError, Result, Root, Timing,
@@ -46,8 +45,6 @@ pub struct Publisher {
     /// Held during each change of the state.
     pub(crate) fence: Arc<Mutex<Fence>>,
     recorder: Arc<Recorder>,
-    /// How long each snapshot has been superseded.
-    superseded: Arc<parking_lot::Mutex<Ages<Served>>>,
     next_turn: Arc<parking_lot::Mutex<Instant>>,
 }
 
@@ -59,7 +56,6 @@ impl Publisher {
             follower,
             timing,
             fence: Arc::default(),
-            superseded: Arc::default(),
             next_turn: Arc::new(Instant::now().into()),
         }
     }
@@ -196,7 +192,8 @@ impl Publisher {
 
     /// Takes the snapshots that have been superseded for the hold out of `next`.
     fn forget_superseded(&self, base: &Index, next: &mut IndexState) {
-        let (mut ages, now, hold) = (self.superseded.lock(), Instant::now(), self.timing.hold);
+        let (mut ages, now, hold) =
+            (self.follower.held.superseded.lock(), Instant::now(), self.timing.hold);
         ages.observe(base.served().0.iter().copied());
         if next.served.iter().any(|served| ages.at(now, served) >= overdue(hold)) {
             next.served.retain(|served| ages.at(now, served) < hold);

@@ -15,12 +15,16 @@ use tokio::time::{Instant, sleep};
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::pace::{Need, Pace};
 use crate::pins::Pins;
-use crate::tags::{Tag, guard_post, may_tag, tags};
+use crate::tags::{Tag, guard_post, may_tag, tags, wall_clock_ms};
 use crate::{Error, Follower, Index, Result, Timing, keep, properties};
 
 /// How often the catalog is asked whether a writer has committed, and how often if it has a quota.
 const POLL: Duration = Duration::from_millis(15);
 const SCARCE_POLL: Duration = Duration::from_millis(150);
+
+/// A server that stamps our commits refuses a snapshot that was staged a minute before one. No writer
+/// can be hit so within this time after the last snapshot.
+const HARMLESS_MS: i64 = 45_000;
 
 /// One process's commits to one table.
 pub(crate) struct Recorder {
@@ -35,10 +39,16 @@ struct Books {
     pins: Pins,
     /// Whether the catalog refused or dropped the tags of our last commit.
     refuses_tags: bool,
+    /// Whether the table has had a tag of ours. No denial then shows that the catalog takes none.
+    has_seen_tags: bool,
+    /// See [`Catalog::stamps_commits`].
+    stamps_commits: bool,
     /// Whether the last try found the index gone. A version then fails, and must not wait.
     is_dropped: bool,
     /// The table as our last commit left it, and when.
     committed: Option<(Table, Instant)>,
+    /// Why a version last had to wait, as it was logged.
+    complaint: String,
 }
 
 impl Books {
@@ -46,8 +56,17 @@ impl Books {
         let metadata = &table.metadata;
         let guards = tags(table).into_iter().filter(|tag| tag.is_guard).map(|tag| tag.name);
         let written = (metadata.current_snapshot_id(), metadata.last_sequence_number());
-        self.pace.observe(written, guards.max());
+        let guard = guards.max();
+        self.has_seen_tags |= guard.is_some();
+        self.pace.observe(written, guard);
         self.pins.observe(table);
+    }
+
+    fn complain(&mut self, error: String) {
+        if error != self.complaint {
+            tracing::warn!(error, "cannot tag a snapshot yet");
+            self.complaint = error;
+        }
     }
 
     fn takes_tags(&self, index: &Index) -> bool {
@@ -67,25 +86,42 @@ impl Books {
         }
         let post = guard_post(table).filter(|_| self.takes_tags(index) && !is_vacant(index));
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
-        let is_outdated = || !properties::recording(table, &index.state, is_guarded).is_empty();
+        // What only tidies up can wait for the commit that tags the writers' next snapshot.
+        let is_recent = |at_ms: i64| wall_clock_ms().saturating_sub(at_ms) < HARMLESS_MS;
+        let may_tidy = !self.stamps_commits
+            || table.metadata.snapshots().any(|snapshot| is_recent(snapshot.timestamp_ms()));
+        let is_outdated = || {
+            !properties::recording(table, &index.state, is_guarded).is_empty()
+                && (may_tidy || !properties::records_the_gist(table, &index.state))
+        };
         match post {
             Some(post) if self.pins.are_missing(index, post) => Some(Need::Pin),
-            Some(post) if self.pins.need_care(index, post) => Some(Need::Record),
+            Some(_) if self.pins.guard_needs_care(index) => Some(Need::Record),
+            Some(post) if may_tidy && self.pins.are_overdue(index, post) => Some(Need::Record),
             None if is_vacant(index) && !tags(table).is_empty() => Some(Need::Record),
             _ => is_outdated().then_some(Need::Record),
         }
+    }
+
+    /// Whether one more denial of a commit with tags shows that the catalog takes none. A single one
+    /// may be for a snapshot that has just expired.
+    fn suspects_tags(&self) -> bool {
+        self.refuses_tags || (!self.has_seen_tags && self.pace.was_denied())
     }
 }
 
 impl Recorder {
     pub fn new(follower: Follower, timing: Timing) -> Self {
         let pace = Pace::new(timing, follower.catalog.has_races());
-        let pins = Pins::new(timing.hold);
+        let pins = Pins::new(timing.hold, follower.held.clone());
         let books = Mutex::new(Books {
             pace,
             pins,
             refuses_tags: false,
+            has_seen_tags: false,
+            stamps_commits: follower.catalog.stamps_commits(),
             is_dropped: false,
+            complaint: String::new(),
             committed: None,
         });
         Self { follower, turn: Arc::default(), books }
@@ -105,8 +141,9 @@ impl Recorder {
         let Ok(turn) = self.turn.clone().try_lock_owned() else { return };
         let recorder = self.clone();
         tokio::spawn(async move {
-            if let Err(error) = recorder.commit_if_due().await {
-                tracing::debug!(%error, "cannot tag a snapshot yet");
+            match recorder.commit_if_due().await {
+                Ok(()) | Err(Error::Lake(LakeError::Conflict(_))) => {}
+                Err(error) => recorder.books.lock().complain(error.to_string()),
             }
             drop(turn);
         });
@@ -114,18 +151,18 @@ impl Recorder {
 
     /// Commits if there is something to commit, and it is time. Otherwise it makes no request.
     pub async fn tend(&self) -> Result<()> {
+        self.follower.catalog.free_abandoned_locks(&self.follower.latest().table);
         let _turn = self.turn.lock().await;
         self.commit_if_due().await
     }
 
     async fn commit_if_due(&self) -> Result<()> {
         let need = self.books.lock().need(&self.follower.latest());
-        if !self.books.lock().pace.allows(need) {
-            return Ok(());
-        }
+        let is_allowed = self.books.lock().pace.allows(need);
+        let Some(need) = need.filter(|_| is_allowed) else { return Ok(()) };
         let outcome = self.commit().await;
         let mut books = self.books.lock();
-        books.pace.rest(outcome.is_ok());
+        books.pace.rest(need, outcome.is_ok());
         books.is_dropped = matches!(outcome, Err(Error::NotIndexed(_)));
         outcome
     }
@@ -150,6 +187,10 @@ impl Recorder {
         let outcome = self.send(&index, began).await;
         let wait = self.follower.catalog.take_writers_wait(&index.table.name);
         self.books.lock().pace.note_writers_wait(began, wait);
+        if let Err(LakeError::Denied(_)) = outcome {
+            let expects_commits = self.expects_commits(&index.table).await;
+            self.books.lock().pace.expects_commits = expects_commits;
+        }
         self.books.lock().pace.note_reply(outcome.as_ref().err());
         let after = outcome?;
         self.books.lock().committed = Some((after.clone(), Instant::now()));
@@ -161,6 +202,13 @@ impl Recorder {
         self.follower.refresh_table().await?;
         self.books.lock().observe(&self.follower.latest().table);
         Ok(())
+    }
+
+    /// Whether an indexer's commit has landed in `table`, and the catalog is of a kind that gets more.
+    async fn expects_commits(&self, table: &Table) -> bool {
+        let recorded = properties::recorded(table).ok().flatten();
+        recorded.is_some_and(|state| state.current.is_some())
+            && self.follower.catalog.checks_commits(&table.name).await != Ok(false)
     }
 
     /// Reads the table, and if that is worth it, again until a writer has just committed.
@@ -186,14 +234,14 @@ impl Recorder {
         let pins = tags(table).into_iter().filter(|tag| !tag.is_guard && is_vacant(index));
         let tagging = tagging.unwrap_or_else(|| pins.map(|pin| pin.removal()).collect());
         let updates = [record.clone(), tagging].concat();
+        let suspects_tags = post.is_some() && !is_guarded && self.books.lock().suspects_tags();
         let after = match commit_guarded(catalog, table, updates).await {
-            Err(LakeError::Denied(cause)) if post.is_some() && !is_guarded => {
+            Err(LakeError::Denied(cause)) if suspects_tags => {
                 tracing::debug!(cause, "the catalog takes no tags");
-                self.books.lock().refuses_tags = true;
-                if record.is_empty() {
-                    return Ok(table.clone());
+                match record.is_empty() {
+                    true => table.clone(),
+                    false => catalog.commit(table, Vec::new(), record).await?,
                 }
-                catalog.commit(table, Vec::new(), record).await?
             }
             after => after?,
         };

@@ -80,6 +80,10 @@ pub struct CatalogConfig {
     /// an engine's commit takes.
     #[arg(skip)]
     pub is_command: bool,
+    /// A program that runs [`hold_lock`](crate::hold_lock) when it is given [`HOLD_LOCK`](crate::HOLD_LOCK).
+    /// Without one, this process holds a SQLite catalog's lock itself.
+    #[arg(skip)]
+    pub lock_holder: Option<std::path::PathBuf>,
 }
 
 impl CatalogConfig {

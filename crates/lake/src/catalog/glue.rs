@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
-use super::rest_session::http_client;
+use super::rest_session::{REDIRECTED, http_client, same_method};
 use super::{CatalogConfig, Listed, Namespaces};
 use crate::aws::{self, Aws, RequestSigner};
 use crate::error::with_causes;
@@ -100,7 +100,7 @@ impl Glue {
         let url = url.unwrap_or_else(|| format!("https://glue.{region}.{}", aws::domain(region)));
         let in_uri = config.uri.split_once("://").map(|(_, id)| id.trim_matches('/').to_owned());
         Ok(Self {
-            http: http_client(Default::default())?,
+            http: http_client(Default::default(), same_method())?,
             url: url
                 .parse()
                 .map_err(|cause| Error::Config(format!("bad Glue endpoint: {cause}")))?,
@@ -133,8 +133,11 @@ impl Glue {
         let status = reply.status();
         let body = reply.bytes().await.map_err(unanswered)?;
         let output: Value = serde_json::from_slice(&body).unwrap_or_default();
-        if status.is_success() {
+        if status.is_success() && output.is_object() {
             return Ok(output);
+        }
+        if status.is_redirection() {
+            return Err(Failure::Unanswered(format!("{status}: {REDIRECTED}")));
         }
         let name = output["__type"].as_str().and_then(|name| name.rsplit('#').next());
         let message = output["Message"].as_str().or(output["message"].as_str());

@@ -5,6 +5,8 @@ use super::Listed;
 use super::pointer::Swap;
 use crate::{Error, Properties, Result, TableName};
 
+/// Writers copy a table's properties into its entry, and remove only those that they remove themselves.
+const OUR_PROPERTIES: &str = "lakepin.";
 const KIND: &str = "table_type";
 pub(super) const POINTER: &str = "metadata_location";
 const PREVIOUS_POINTER: &str = "previous_metadata_location";
@@ -38,6 +40,7 @@ pub(super) fn first_parameters(metadata_file: &str) -> Properties {
 /// The parameters after `swap`, provided that these point at its old file.
 pub(super) fn swapped(mut parameters: Properties, swap: &Swap) -> Option<Properties> {
     pointer(&parameters).filter(|found| *found == swap.old)?;
+    parameters.retain(|key, _| !key.starts_with(OUR_PROPERTIES));
     parameters.insert(POINTER.to_owned(), swap.new.clone());
     parameters.insert(PREVIOUS_POINTER.to_owned(), swap.old.clone());
     Some(parameters)

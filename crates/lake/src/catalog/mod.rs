@@ -31,6 +31,7 @@ pub use self::config::{CatalogConfig, is_same_address};
 use self::discovery::{Discovery, Search};
 use self::pointer::PointerCatalog;
 use self::sql::Sql;
+pub use self::sql::{HOLD_LOCK, hold_lock};
 use crate::snapshot::ParsedFiles;
 use crate::storage::{Allowed, TableStorages, indexes_beside};
 use crate::{Error, Result, Storage, Table, TableName};
@@ -78,6 +79,14 @@ pub trait Backend: Send + Sync {
     fn has_races(&self) -> bool {
         false
     }
+
+    /// See [`Catalog::stamps_commits`].
+    fn stamps_commits(&self) -> bool {
+        false
+    }
+
+    /// See [`Catalog::free_abandoned_locks`].
+    fn free_abandoned_locks(&self, _: &Table) {}
 
     /// For how long our commits have kept the table's writers waiting at a lock since the last call.
     fn take_writers_wait(&self, _: &TableName) -> Duration {
@@ -150,7 +159,10 @@ impl Catalog {
     pub async fn connect(config: &CatalogConfig) -> Result<Self> {
         let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
         let catalog = match scheme {
-            "sqlite" => Self::over(PointerCatalog::new(Sql::<Sqlite>::open(config).await?, config)),
+            "sqlite" => {
+                let sqlite = Sql::<Sqlite>::open(config).await?.with_lock_holder(config);
+                Self::over(PointerCatalog::new(sqlite, config))
+            }
             "postgres" | "postgresql" => {
                 Self::over(PointerCatalog::new(Sql::<Postgres>::open(config).await?, config))
             }
@@ -247,6 +259,18 @@ impl Catalog {
     /// which a copy shares with its original.
     pub fn commits_delete_files(&self, table: &Table) -> bool {
         !self.has_races() && metadata_log::deletes_files(&table.metadata)
+    }
+
+    /// Whether its server gives our commits the present time. It then refuses a writer's snapshot that
+    /// was staged over a minute before one of them.
+    pub fn stamps_commits(&self) -> bool {
+        self.backend.stamps_commits()
+    }
+
+    /// Frees the locks on `table` that dead or paused processes of ours have left, in the background.
+    /// It is meant to be called often, and makes a request only now and then.
+    pub fn free_abandoned_locks(&self, table: &Table) {
+        self.backend.free_abandoned_locks(table);
     }
 
     /// For how long our commits have kept the table's writers waiting at a lock since the last call.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::metadata_file::{self, Staged};
 use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
-use crate::{Error, Properties, Result, Storage, TableName};
+use crate::{Error, Properties, Result, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
@@ -30,6 +30,7 @@ const UNLOCK_PAUSE: Duration = Duration::from_millis(500);
 const UNLOCK_PATIENCE: Duration = Duration::from_secs(15);
 
 /// A change of a table's pointer from one metadata file to another.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct Swap {
     pub name: TableName,
     pub old: String,
@@ -76,6 +77,9 @@ pub(super) trait Pointers: Send + Sync + 'static {
     async fn unlock(&self, _lock: i64) -> Result<()> {
         Ok(())
     }
+
+    /// As [`Backend::free_abandoned_locks`].
+    fn free_abandoned_locks(&self, _: &Table) {}
 
     /// Locks the table's pointer, if the catalog can do so although writers ask for no lock.
     async fn take_turn(&self, _: &TableName) -> Result<Option<Box<dyn Turn>>> {
@@ -263,6 +267,10 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
 
     fn take_writers_wait(&self, name: &TableName) -> Duration {
         self.writers_waits.lock().remove(name).unwrap_or_default()
+    }
+
+    fn free_abandoned_locks(&self, table: &Table) {
+        self.pointers.free_abandoned_locks(table);
     }
 
     async fn list(&self) -> Result<Vec<Listed>> {

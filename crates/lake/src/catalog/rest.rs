@@ -227,6 +227,10 @@ impl Namespaces for Rest {
 
 #[async_trait]
 impl Backend for Rest {
+    fn stamps_commits(&self) -> bool {
+        true
+    }
+
     async fn list(&self) -> Result<Vec<Listed>> {
         listing::all(self).await
     }
@@ -277,6 +281,10 @@ impl Backend for Rest {
             StatusCode::CONFLICT => Err(Error::Conflict(reply.complaint)),
             StatusCode::NOT_FOUND => Err(self.failure_of(name, reply).await),
             status if DENIALS.contains(&status.as_u16()) => Err(Error::Denied(reply.complaint)),
+            // After a 303 the server may have acted, and points at the result.
+            StatusCode::MOVED_PERMANENTLY | StatusCode::FOUND => {
+                Err(Error::Config(reply.complaint))
+            }
             status if status.is_client_error() => Err(Error::Catalog(reply.complaint)),
             _ => Ok(reply.parse::<TableReply>().map_err(unknown)?.into_loaded(storage, None)),
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{ETAG, HeaderMap, HeaderName, HeaderValue};
+use reqwest::redirect::Policy;
 use reqwest::{Client, Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +24,9 @@ const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const DEFAULT_SCOPE: &str = "catalog";
 /// Polaris refuses the specification's scope. This one gives all the roles of our principal.
 const POLARIS_SCOPE: &str = "PRINCIPAL_ROLE:ALL";
+const MAX_REDIRECTS: usize = 10;
+pub(super) const REDIRECTED: &str =
+    "this redirect would turn a change into a read: give lakepin the address that it leads to";
 const MAX_MESSAGE_CHARS: usize = 500;
 /// How long a token that is still valid serves after a failure to renew it.
 const RENEWAL_PAUSE: Duration = Duration::from_secs(30);
@@ -33,6 +37,8 @@ pub(super) struct Session {
     config: CatalogConfig,
     uri: Url,
     http: Client,
+    /// It follows every redirect, and so sends only reads.
+    reader: Client,
     signer: Option<RequestSigner>,
     token: Mutex<Option<Token>>,
     server: OnceCell<Server>,
@@ -87,7 +93,8 @@ impl Session {
         Ok(Self {
             config: config.clone(),
             uri: parse_url(&config.uri)?,
-            http: http_client(headers)?,
+            http: http_client(headers.clone(), same_method())?,
+            reader: http_client(headers, Policy::default())?,
             signer: signer(&config.properties())?,
             token: Mutex::new(token),
             server: OnceCell::new(),
@@ -225,7 +232,8 @@ impl Session {
         if let Some(signer) = &self.signer {
             signer.sign(&mut request).await?;
         }
-        let response = self.http.execute(request).await.map_err(failed)?;
+        let http = if request.method() == Method::GET { &self.reader } else { &self.http };
+        let response = http.execute(request).await.map_err(failed)?;
         let status = response.status();
         if let Some(pause) = retry_after(response.headers()).filter(|_| !status.is_success()) {
             let mut resume_at = self.resume_at.lock();
@@ -234,7 +242,11 @@ impl Session {
         let etag = response.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         let etag = etag.map(str::to_owned);
         let body = response.bytes().await.map_err(failed)?;
-        let mut words = if status.is_success() { String::new() } else { message_in(&body) };
+        let mut words = match status {
+            _ if status.is_success() => String::new(),
+            _ if status.is_redirection() => REDIRECTED.to_owned(),
+            _ => message_in(&body),
+        };
         let client_secret =
             self.config.credential.as_deref().map(|credential| {
                 credential.split_once(':').map_or(credential, |(_, secret)| secret)
@@ -262,11 +274,24 @@ impl Session {
     }
 }
 
+/// Follows only the redirects that keep a request's method. After another, a commit would become a
+/// read, whose success would pass for its own.
+pub(super) fn same_method() -> Policy {
+    Policy::custom(|attempt| {
+        let keeps_method = matches!(attempt.status().as_u16(), 307 | 308);
+        match keeps_method && attempt.previous().len() <= MAX_REDIRECTS {
+            true => attempt.follow(),
+            false => attempt.stop(),
+        }
+    })
+}
+
 /// A client for a catalog's server, which sends `headers` with every request.
-pub(super) fn http_client(headers: HeaderMap) -> Result<Client> {
+pub(super) fn http_client(headers: HeaderMap, redirects: Policy) -> Result<Client> {
     Client::builder()
         .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
         .default_headers(headers)
+        .redirect(redirects)
         .connect_timeout(CONNECT_LIMIT)
         .timeout(REQUEST_LIMIT)
         .build()

@@ -29,6 +29,14 @@ const INVALID_OPERATION: i16 = 1;
 const MODIFIED: &str = "The table has been modified";
 const DENIALS: [&str; 3] = ["Permission denied", "AccessControlException", "not authorized"];
 
+/// A lock on a table, or a wait for one.
+#[derive(PartialEq, Eq)]
+pub struct Lock {
+    pub id: i64,
+    pub agent: String,
+    last_heartbeat_ms: i64,
+}
+
 /// The error for a call that got no reply.
 pub fn unanswered(cause: thrift::Error) -> String {
     match cause {
@@ -140,6 +148,11 @@ impl Connection {
         self.call("alter_table_with_environment_context", arguments)
     }
 
+    /// Whether this metastore refuses a stale swap. Only the first call on a connection asks it.
+    pub fn checks_swaps(&mut self, database: &str, name: &str) -> Result<bool> {
+        self.checks_swaps.map_or_else(|| self.try_a_stale_swap(database, name), Ok)
+    }
+
     /// Whether this metastore refuses a stale swap. No version number tells, so it is sent a change
     /// with two faults: a wrong expected pointer, and a new partition key, which every version of
     /// Hive refuses. Only one that checks the pointer names that fault, since it comes first.
@@ -206,17 +219,18 @@ impl Connection {
         }
     }
 
-    /// The id of the lock that `agent` has asked for, if the metastore has one.
-    pub fn find_lock(&mut self, database: &str, name: &str, agent: &str) -> Result<Option<i64>> {
+    pub fn locks(&mut self, database: &str, name: &str) -> Result<Vec<Lock>> {
+        const LAST_HEARTBEAT: i16 = 8;
         const AGENT: i16 = 13;
         let request = Value::fields([(1, database.into()), (2, name.into())]);
         let shown = self.demand("show_locks", vec![request])?;
-        let mut locks = shown.field(1).into_iter().flat_map(Value::items);
-        let ours = locks.find(|lock| lock.field(AGENT).and_then(Value::text) == Some(agent));
-        Ok(match ours.and_then(|lock| lock.field(1)) {
-            Some(Value::I64(id)) => Some(*id),
+        let read = |lock: &Value| match (lock.field(1)?, lock.field(LAST_HEARTBEAT)?) {
+            (&Value::I64(id), &Value::I64(last_heartbeat_ms)) => {
+                Some(Lock { id, agent: lock.field(AGENT)?.text()?.to_owned(), last_heartbeat_ms })
+            }
             _ => None,
-        })
+        };
+        Ok(shown.field(1).into_iter().flat_map(Value::items).filter_map(read).collect())
     }
 
     /// Waits until the `lock` that was asked for is ours. That also keeps it from lapsing.

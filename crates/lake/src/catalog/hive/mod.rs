@@ -4,6 +4,7 @@
 //! for that, since it lapses during a pause, and renames and drops take none. So only a command
 //! commits there, as an engine would, and it keeps the lock until it knows the outcome.
 
+mod abandoned;
 mod calls;
 mod pool;
 mod thrift;
@@ -14,13 +15,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::time::{sleep, timeout};
 
+use self::abandoned::Looks;
 use self::pool::Pool;
 use self::thrift::Connection;
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
 use super::{CatalogConfig, Listed, Namespaces};
 use crate::storage::settings::flag;
-use crate::{Error, Properties, Result, TableName};
+use crate::{Error, Properties, Result, Table, TableName};
 
 const DEFAULT_PORT: u16 = 9083;
 /// A setting of the catalog, and a property of a table that goes before it.
@@ -38,6 +40,7 @@ pub(super) struct Hive {
     pool: Arc<Pool>,
     takes_locks: bool,
     is_command: bool,
+    looks: Arc<Looks>,
 }
 
 impl Hive {
@@ -56,6 +59,7 @@ impl Hive {
         Ok(Self {
             pool: Arc::new(Pool::new(servers)),
             is_command: config.is_command,
+            looks: Arc::default(),
             takes_locks: flag(&settings, TAKES_LOCKS).unwrap_or(true),
         })
     }
@@ -138,13 +142,28 @@ impl Pointers for Hive {
         self.blocking(move |pool| pool.repeatable(|hive| hive.unlock(lock))).await
     }
 
+    fn free_abandoned_locks(&self, table: &Table) {
+        let properties = table.metadata.properties().get_key_value(TAKES_LOCKS);
+        let properties = properties.into_iter().map(|(key, value)| (key.clone(), value.clone()));
+        if flag(&properties.collect(), TAKES_LOCKS).unwrap_or(self.takes_locks)
+            && let Ok(table) = parts(&table.name)
+            && let Some(before) = self.looks.take_if_due(&table)
+        {
+            let (looks, pool) = (self.looks.clone(), self.pool.clone());
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = looks.look(&pool, table, &before) {
+                    tracing::debug!(%error, "cannot look for abandoned locks");
+                }
+            });
+        }
+    }
+
     async fn swap(&self, swap: &mut Swap, lock: &mut Option<i64>) -> Result<bool> {
         let (at, held) = (Arc::new(parts(&swap.name)?), *lock);
         let place = at.clone();
         let read = move |hive: &mut Connection| {
             let (database, name) = &*place;
-            let checks =
-                hive.checks_swaps.map_or_else(|| hive.try_a_stale_swap(database, name), Ok)?;
+            let checks = hive.checks_swaps(database, name)?;
             let table = hive.table(database, name)?;
             // Last of all, since the lock may have lapsed during a pause.
             held.map_or(Ok(()), |lock| hive.await_lock(lock))?;

@@ -8,6 +8,8 @@ use super::calls::unanswered;
 use super::thrift::Connection;
 use crate::{Error, Result};
 
+/// Starts the name of each of our requests for a lock.
+pub const AGENT_PREFIX: &str = "lakepin-";
 const MAX_IDLE_CONNECTIONS: usize = 4;
 /// The pauses before each search for a lock whose request got no reply, and may still be under way.
 const LOCK_SEARCH_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
@@ -91,13 +93,14 @@ impl Pool {
     /// Asks for a table's lock. If the reply is lost, the lock is looked for, since it would hold up
     /// the table's writers for minutes.
     pub fn request_lock(&self, database: &str, name: &str) -> Result<i64> {
-        let agent = format!("lakepin-{}", uuid::Uuid::new_v4());
+        let agent = format!("{AGENT_PREFIX}{}", uuid::Uuid::new_v4());
         let (_, mut borrowed) = self.prepare(|hive| hive.pointer(database, name))?;
         let asked = borrowed.connection.request_lock(database, name, &agent);
         asked.inspect(|_| self.give_back(borrowed)).or_else(|error| {
             let search = |pause_s| {
                 std::thread::sleep(Duration::from_secs(pause_s));
-                self.repeatable(|hive| hive.find_lock(database, name, &agent)).ok()?
+                let locks = self.repeatable(|hive| hive.locks(database, name)).ok()?;
+                Some(locks.iter().find(|lock| lock.agent == agent)?.id)
             };
             let may_exist = error.is_transient();
             may_exist

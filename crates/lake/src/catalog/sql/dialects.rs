@@ -5,16 +5,22 @@
 //! values to another client's statement, which may be a `DELETE`.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use async_trait::async_trait;
+use sqlx::pool::PoolOptions;
 use sqlx::postgres::PgConnectOptions;
 use sqlx::sqlite::SqliteConnectOptions;
 use sqlx::{AssertSqlSafe, ColumnIndex, Connection, Database, Decode, Postgres, Sqlite, Type};
 use tracing::subscriber::{NoSubscriber, with_default};
 
+use super::STATEMENT_LIMIT;
 use crate::catalog::pointer::LONGEST_TURN;
 use crate::catalog::{CatalogConfig, Listed};
 use crate::{Error, Result, TableName};
+
+/// A connection is replaced this often, since its address may lead to another server by then.
+const CONNECTION_LIFE: Duration = Duration::from_secs(20);
 
 /// A row that a statement returns, by the columns that we read.
 pub struct Row {
@@ -29,6 +35,9 @@ type Options<D> = <<D as Database>::Connection as Connection>::Options;
 pub trait Dialect: Database {
     /// Reads the URI, which is spelled as SQLAlchemy does.
     fn options(config: &CatalogConfig) -> Result<Options<Self>>;
+
+    /// Keeps a connection from outliving what the URI names, which would show an old table for ever.
+    fn pool() -> PoolOptions<Self>;
 
     /// The constant whose value is `text`.
     fn literal(text: &str) -> String;
@@ -50,6 +59,10 @@ impl Dialect for Postgres {
         Ok(options.extra_float_digits(None))
     }
 
+    fn pool() -> PoolOptions<Self> {
+        PoolOptions::new().max_lifetime(CONNECTION_LIFE)
+    }
+
     /// With `E`, backslashes mean the same whatever `standard_conforming_strings` says.
     fn literal(text: &str) -> String {
         format!("E'{}'", text.replace('\\', r"\\").replace('\'', "''"))
@@ -61,8 +74,14 @@ impl Dialect for Postgres {
         format!("BEGIN; SET LOCAL idle_in_transaction_session_timeout = {limit_ms}")
     }
 
+    /// The server gives up before we do. It would not notice that we had left while it waited for a
+    /// lock, and each try would cost it one more connection.
     async fn run(connection: &mut Self::Connection, statement: String) -> sqlx::Result<Vec<Row>> {
-        let rows = sqlx::raw_sql(AssertSqlSafe(statement)).fetch_all(connection).await?;
+        let limit_ms = STATEMENT_LIMIT.as_millis() * 7 / 8;
+        let limited = format!(
+            "SET LOCAL lock_timeout = {limit_ms}; SET LOCAL statement_timeout = {limit_ms}; {statement}"
+        );
+        let rows = sqlx::raw_sql(AssertSqlSafe(limited)).fetch_all(connection).await?;
         Ok(rows.iter().map(read).collect())
     }
 }
@@ -83,6 +102,12 @@ impl Dialect for Sqlite {
             )));
         }
         Ok(SqliteConnectOptions::new().filename(path).create_if_missing(config.create))
+    }
+
+    /// A restore may put another file in the catalog's place. A connection to the old one would even
+    /// take the new one's journal for its own.
+    fn pool() -> PoolOptions<Self> {
+        PoolOptions::new().after_release(|_, _| Box::pin(async { Ok(false) }))
     }
 
     fn literal(text: &str) -> String {

@@ -1,14 +1,17 @@
 //! The SQL catalog of PyIceberg and of Java's `JdbcCatalog`, on SQLite or PostgreSQL.
 
 mod dialects;
+mod holder;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sqlx::pool::PoolOptions;
-use sqlx::{AssertSqlSafe, Pool, Transaction};
+use sqlx::{AssertSqlSafe, Pool, Sqlite, Transaction};
 
 use self::dialects::{Dialect, Row};
+use self::holder::HeldRow;
+pub use self::holder::{HOLD_LOCK, hold_lock};
 use super::pointer::{Pointers, Swap, Turn};
 use super::{CatalogConfig, Listed};
 use crate::{Error, Result, TableName};
@@ -19,7 +22,10 @@ const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
 const HINT_LIMIT: Duration = Duration::from_secs(1);
 /// Most nodes need a connection only to open a table, and must leave room for the writers.
 const IDLE_LIMIT: Duration = Duration::from_secs(5);
-const MAX_CONNECTIONS: u32 = 4;
+/// A cluster has many processes that read without pause, so each does so on one connection.
+const READING_CONNECTIONS: u32 = 1;
+/// Changes have others, since they may wait for a row.
+const CHANGING_CONNECTIONS: u32 = 3;
 /// PostgreSQL's codes for a missing privilege and a read-only session, and SQLite's for a file and
 /// a folder that cannot be written.
 const DENIALS: [&str; 4] = ["42501", "25006", "8", "1544"];
@@ -42,20 +48,25 @@ const SELECT_NAMES: &str = "SELECT DISTINCT catalog_name FROM iceberg_tables ORD
 const TOUCH: &str = "UPDATE iceberg_tables SET metadata_location = metadata_location";
 
 pub(super) struct Sql<D: Dialect> {
-    pool: Pool<D>,
+    for_reads: Pool<D>,
+    for_changes: Pool<D>,
     name: String,
+    /// The program that holds our locks, and the URI to give it, if no server can end them.
+    lock_holder: Option<(PathBuf, String)>,
 }
 
 impl<D: Dialect> Sql<D> {
     pub async fn open(config: &CatalogConfig) -> Result<Self> {
-        let pool = PoolOptions::new()
-            .max_connections(MAX_CONNECTIONS)
-            .idle_timeout(IDLE_LIMIT)
-            .acquire_timeout(STATEMENT_LIMIT)
-            .connect_lazy_with(D::options(config)?);
+        let options = D::options(config)?;
+        let pool = |connections| {
+            let limited = D::pool().max_connections(connections).idle_timeout(IDLE_LIMIT);
+            limited.acquire_timeout(STATEMENT_LIMIT).connect_lazy_with(options.clone())
+        };
         let catalog = Self {
-            pool,
+            for_reads: pool(READING_CONNECTIONS),
+            for_changes: pool(CHANGING_CONNECTIONS),
             name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
+            lock_holder: None,
         };
         for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
             catalog.change(statement.to_owned()).await?;
@@ -68,7 +79,7 @@ impl<D: Dialect> Sql<D> {
 
     /// Under a name that no writer uses, the catalog looks empty. A failure is left to the next call.
     async fn warn_of_other_names(&self) {
-        let select = self.run(SELECT_NAMES.to_owned(), Error::Catalog);
+        let select = self.read(SELECT_NAMES.to_owned());
         let Ok(Ok(rows)) = tokio::time::timeout(HINT_LIMIT, select).await else { return };
         let names: Vec<String> = rows.into_iter().filter_map(|row| row.catalog).collect();
         if !names.is_empty() && !names.contains(&self.name) {
@@ -98,18 +109,18 @@ impl<D: Dialect> Sql<D> {
 
     /// Runs a statement, and says whether it returned a row.
     async fn change(&self, statement: String) -> Result<bool> {
-        Ok(!self.run(statement, Error::CommitUnknown).await?.is_empty())
+        Ok(!run(&self.for_changes, statement, Error::CommitUnknown).await?.is_empty())
     }
 
-    async fn run(&self, statement: String, failed: fn(String) -> Error) -> Result<Vec<Row>> {
-        let mut connection = self.pool.acquire().await.map_err(|cause| blame(cause, failed))?;
-        let running = D::run(&mut connection, statement);
-        let Ok(rows) = tokio::time::timeout(STATEMENT_LIMIT, running).await else {
-            // Back in the pool, it would hold its place for as long as the server stays silent.
-            drop(connection.detach());
-            return Err(silence(failed));
-        };
-        rows.map_err(|cause| blame(cause, failed))
+    async fn read(&self, statement: String) -> Result<Vec<Row>> {
+        run(&self.for_reads, statement, Error::Catalog).await
+    }
+}
+
+impl Sql<Sqlite> {
+    pub fn with_lock_holder(self, config: &CatalogConfig) -> Self {
+        let lock_holder = config.lock_holder.clone().map(|program| (program, config.uri.clone()));
+        Self { lock_holder, ..self }
     }
 }
 
@@ -117,23 +128,27 @@ impl<D: Dialect> Sql<D> {
 impl<D: Dialect> Pointers for Sql<D> {
     async fn list(&self) -> Result<Vec<Listed>> {
         let select = format!("{SELECT} WHERE catalog_name = {}", D::literal(&self.name));
-        let rows = self.run(select, Error::Catalog).await?;
+        let rows = self.read(select).await?;
         Ok(rows.into_iter().filter_map(|row| row.table).collect())
     }
 
     async fn get(&self, name: &TableName) -> Result<Option<String>> {
         let select = format!("{SELECT} {}", self.row_of(name)?);
-        Ok(pointer_in(self.run(select, Error::Catalog).await?))
+        Ok(pointer_in(self.read(select).await?))
     }
 
     async fn rehearse(&self, _: &TableName) -> Result<()> {
-        self.run(format!("{TOUCH} WHERE 1 = 0"), Error::Catalog).await.map(drop)
+        run(&self.for_changes, format!("{TOUCH} WHERE 1 = 0"), Error::Catalog).await.map(drop)
     }
 
     async fn take_turn(&self, name: &TableName) -> Result<Option<Box<dyn Turn>>> {
+        if let Some((program, uri)) = self.lock_holder.clone() {
+            let row = holder::Row { uri, catalog: self.name.clone(), table: name.clone() };
+            return Ok(Some(Box::new(HeldRow::take(&program, &row).await?)));
+        }
         let row = self.row_of(name)?;
         let lock = async {
-            let mut transaction = self.pool.begin_with(AssertSqlSafe(D::begin())).await?;
+            let mut transaction = self.for_changes.begin_with(AssertSqlSafe(D::begin())).await?;
             let rows = D::run(&mut transaction, format!("{TOUCH} {row} RETURNING *")).await?;
             Ok(LockedRow { transaction, location: pointer_in(rows), row })
         };
@@ -206,6 +221,21 @@ fn pointer_in(rows: Vec<Row>) -> Option<String> {
     rows.into_iter().find_map(|row| row.table?.location)
 }
 
+async fn run<D: Dialect>(
+    pool: &Pool<D>,
+    statement: String,
+    failed: fn(String) -> Error,
+) -> Result<Vec<Row>> {
+    let mut connection = pool.acquire().await.map_err(|cause| blame(cause, failed))?;
+    let running = D::run(&mut connection, statement);
+    let Ok(rows) = tokio::time::timeout(STATEMENT_LIMIT, running).await else {
+        // Back in the pool, it would hold its place for as long as the server stays silent.
+        drop(connection.detach());
+        return Err(silence(failed));
+    };
+    rows.map_err(|cause| blame(cause, failed))
+}
+
 async fn in_time<T>(
     statement: impl Future<Output = sqlx::Result<T>>,
     failed: fn(String) -> Error,
@@ -223,6 +253,9 @@ fn blame(cause: sqlx::Error, failed: fn(String) -> Error) -> Error {
     match &cause {
         sqlx::Error::PoolTimedOut => silence(failed),
         _ if code.is_some_and(|code| DENIALS.contains(&&*code)) => Error::Denied(cause.to_string()),
+        _ if cause.to_string().contains("UnsupportedCertVersion") => failed(format!(
+            "{cause}: give the server a certificate of X.509 version 3, which is one with an extension"
+        )),
         _ => failed(cause.to_string()),
     }
 }

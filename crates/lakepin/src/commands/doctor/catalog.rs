@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lakepin_lake::Table;
+use lakepin_lake::{Catalog, Table};
 use lakepin_version::{Index, Tag, may_tag};
 
 use super::{Check, Finding};
@@ -14,9 +14,14 @@ const MANY_SNAPSHOTS: usize = 2_000;
 pub const UNPROTECTED: &str = "so expiry can delete files that queries are reading";
 pub const EXPIRY_REMEDY: &str = "let expiry spare the snapshots of the last five minutes";
 
-pub fn check(table: &Table, index: Option<&Index>, load_time: Duration) -> Vec<Finding> {
+pub fn check(
+    catalog: &Catalog,
+    table: &Table,
+    index: Option<&Index>,
+    load_time: Duration,
+) -> Vec<Finding> {
     let mut findings = vec![kind_and_speed(table, load_time), snapshots(table)];
-    findings.extend(index.and_then(tags));
+    findings.extend(index.and_then(|index| tags(catalog, index)));
     findings
 }
 
@@ -47,11 +52,13 @@ fn snapshots(table: &Table) -> Finding {
     )
 }
 
-fn tags(index: &Index) -> Option<Finding> {
+fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
     let table = &index.table;
     index.state.current?.snapshot_id.filter(|_| may_tag(table))?;
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
-    let stale: Vec<_> = tags.iter().filter(|tag| tag.is_stale()).map(|tag| &*tag.name).collect();
+    // Where the catalog stamps commits, an indexer leaves a pin until the writers' next snapshot.
+    let is_due = |tag: &&Tag| tag.is_stale() && (tag.is_guard || !catalog.stamps_commits());
+    let stale: Vec<_> = tags.iter().filter(is_due).map(|tag| &*tag.name).collect();
     let has_no_age = |tag: &Tag| tag.expires_at_ms.is_none();
     Some(if !index.is_recorded() {
         let finding = format!("the catalog took no commit from `index create`, {UNPROTECTED}");
@@ -76,6 +83,6 @@ fn tags(index: &Index) -> Option<Finding> {
             "run `lakepin index drop` before you stop the indexers for good",
         )
     } else {
-        check.ok(format!("{} of lakepin's, none stale", tags.len()))
+        check.ok(format!("{} of lakepin's, none overdue", tags.len()))
     })
 }

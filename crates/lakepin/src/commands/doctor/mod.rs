@@ -83,7 +83,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     };
     let table = index.as_ref().map_or(table, |index| index.table.clone());
     let state = index.as_ref().map(|index| &index.state);
-    let of_catalog = catalog::check(&table, index.as_ref(), reload_time);
+    let of_catalog = catalog::check(&catalog, &table, index.as_ref(), reload_time);
 
     let is_copy = original.is_some();
     let latency = store::latency(&table).await;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error, Storage, Table};
+use lakepin_lake::{Catalog, Error, Found, Revision, Storage, Table};
 use lakepin_version::IndexState;
 
 use super::{Check, Finding};
@@ -92,13 +92,29 @@ async fn try_every_call(
 }
 
 async fn try_conditions(storage: &Storage, probe: &str) -> lakepin_lake::Result<Conditions> {
-    let first = storage.replace(probe, "first".into(), None).await?;
-    let over_any = storage.replace(probe, "second".into(), None).await?;
-    let over_first = storage.replace(probe, "third".into(), first.as_ref()).await?;
-    let over_third = storage.replace(probe, "fourth".into(), first.as_ref()).await?;
+    let first = write(storage, probe, "first", None).await?;
+    let over_any = write(storage, probe, "second", None).await?;
+    let over_first = write(storage, probe, "third", first.as_ref()).await?;
+    let over_third = write(storage, probe, "fourth", first.as_ref()).await?;
     Ok(match [first, over_any, over_first, over_third].map(|written| written.is_some()) {
         [true, false, true, false] => Conditions::Kept,
         [false, ..] | [_, false, false, _] => Conditions::AlwaysFail,
         _ => Conditions::Ignored,
+    })
+}
+
+/// None if the write has not landed. One whose reply was lost is repeated, and the repeat is refused.
+async fn write(
+    storage: &Storage,
+    file: &str,
+    text: &'static str,
+    over: Option<&Revision>,
+) -> lakepin_lake::Result<Option<Revision>> {
+    if let Some(written) = storage.replace(file, text.into(), over).await? {
+        return Ok(Some(written));
+    }
+    Ok(match storage.get_if_changed(file, None).await {
+        Ok(Found::Changed(bytes, revision)) if bytes == text => Some(revision),
+        _ => None,
     })
 }

@@ -217,3 +217,76 @@ async fn a_version_also_waits_for_the_pin_of_the_snapshot_that_it_supersedes() {
     scene.planner.step(false).await.unwrap();
     assert_eq!(scene.tagged(), [head, served]);
 }
+
+/// An index whose planner has committed, on a catalog that then takes no commit for `seconds`.
+async fn denied_for(seconds: u64) -> Scene {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    scene.idle(5).await;
+    let world = scene.world.clone();
+    world.lake.lock().manner = Manner::ReadOnly;
+    tokio::spawn(async move {
+        sleep(Duration::from_secs(seconds)).await;
+        world.lake.lock().manner = Manner::Willing;
+    });
+    scene
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_waits_out_denials_of_a_catalog_that_has_taken_our_commits() {
+    for seconds in [1, 17, 30] {
+        let mut scene = denied_for(seconds).await;
+        let head = scene.world.rewrite();
+        scene.planner.step(false).await.unwrap();
+        assert!(scene.tagged().contains(&head), "{seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_version_after_a_long_denial_has_its_tags() {
+    let (mut scene, began) = (denied_for(100).await, Instant::now());
+    while began.elapsed() < Duration::from_secs(100) {
+        scene.world.rewrite();
+        scene.planner.step(false).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let head = scene.world.rewrite();
+    scene.planner.step(false).await.unwrap();
+    assert!(scene.tagged().contains(&head));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_refusal_of_tags_that_had_gone_does_not_turn_them_off() {
+    for is_restarted in [false, true] {
+        let mut scene = Scene::indexed(World::new(9)).await;
+        scene.publish_append().await;
+        scene.world.remove_refs(|name| name != "main");
+        if is_restarted {
+            scene = Scene::new(&scene.world);
+        }
+        let (world, head) = (scene.world.clone(), scene.world.rewrite());
+        world.lake.lock().manner = Manner::RefusesTags;
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(200)).await;
+            world.lake.lock().manner = Manner::Willing;
+        });
+        scene.planner.step(false).await.unwrap();
+        assert!(scene.tagged().contains(&head));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_planner_that_keeps_stepping_down_still_releases_its_pins() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let head = scene.world.rewrite();
+    scene.planner.step(false).await.unwrap();
+    for _ in 0..15 {
+        let publisher = Publisher::new(scene.planner.follower.clone(), Timing::default());
+        for _ in 0..13 {
+            sleep(Duration::from_secs(1)).await;
+            publisher.tend().await.unwrap();
+        }
+    }
+    assert_eq!(scene.tagged(), [head]);
+}

@@ -1,0 +1,18 @@
+# B2: one refusal turned the tags off
+
+**Found by** two model testers, and in the project's own documents.
+
+**How it showed.** After one 400, a 403 from the store or a read-only failover of 3 s, versions were served without tags for up to 40 s. An expiry then ended cursors that were opened after the fault.
+
+**Cause.** One denial was taken for a catalog that takes no commits, or no tags, and the next try came up to 130 s later.
+
+**Fix.** A denial counts only when it repeats on a table that was read anew. Where the record shows that an indexer's commit has landed before, denials are waited out for 32 s, as lost races are.
+After that they are tried again every 4 s, and each new snapshot's version waits for one try. A planner that has seen a tag of ours never concludes that the catalog takes none.
+`index create` had the same fault, and now repeats a refused commit.
+
+**Still open.** After 32 s of denials, or of lost races on REST or Glue, versions go without tags. Those catalogs have no lock, so the only other choice is to refuse every query for as long as the writers stay busy,
+which also ends every export. An engine that removes our tags and then expires takes the files of whatever is served, whenever it does so. The version that is being written in that instant cannot be told from one that was written just before.
+
+**Cost.** A version waits for up to 32 s when the right to commit is withdrawn, and again after each change of planner.
+
+**Tests.** The scenarios on denials at the end of `crates/version/tests/protocol/scenarios/tagging.rs`. The test that is marked for B2 in `tests/changes/test_limited_catalogs.py` shows what is open.

@@ -1,0 +1,87 @@
+"""What a catalog's address leads to may be silent, may be a redirect, or may change."""
+
+import os
+import socket
+import sqlite3
+import subprocess
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
+from harness.job import behind_rest
+from harness.outside import postgres, program
+from harness.processes import in_background
+
+NAME = "robots.frames"
+
+
+def test_a_silent_metastore_does_not_hide_the_next(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        first = f"thrift://127.0.0.1:{silent.getsockname()[1]}"
+        own_lake.environment["LAKEPIN_CATALOG"] = (
+            f"{first},{own_lake.environment['LAKEPIN_CATALOG']}"
+        )
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+
+
+@pytest.mark.parametrize("status", [301, 302, 303, 307, 308])
+def test_a_redirected_commit_succeeds_only_if_it_is_made(own_lake, status):
+    table = own_lake.create_table(NAME, frames(0, 10))
+    table.manage_snapshots().create_tag(table.metadata.current_snapshot_id, "set").commit()
+
+    class Gateway(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response(status)
+            self.send_header("Location", catalog + self.path)
+            self.end_headers()
+
+        do_POST = do_GET
+
+    gateway = ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
+    with behind_rest(own_lake), in_background(gateway) as port:
+        catalog = own_lake.environment["LAKEPIN_CATALOG"]
+        own_lake.environment["LAKEPIN_CATALOG"] = f"http://127.0.0.1:{port}"
+        done = own_lake.lakepin("keep", NAME, "set", "--release", check=False)
+    is_made = "set" not in table.refresh().refs()
+    assert is_made == (done.returncode == 0) == (status >= 307)
+    assert is_made or "redirect" in done.stderr
+
+
+def test_running_processes_follow_a_sqlite_file_that_is_replaced(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 100))
+    service = Service(own_lake, nodes=1)
+    service.index(table, *FRAME_INDEX)
+    eventually(lambda: '"current":{' in table.refresh().properties["lakepin.head"])
+    live, backup = own_lake.folder / "catalog.db", own_lake.folder / "backup.db"
+    own_lake.catalog.engine.dispose()
+    with closing(sqlite3.connect(live)) as source, closing(sqlite3.connect(backup)) as target:
+        source.backup(target)
+    backup.rename(live)
+    table.refresh().delete("frame_id < 50")
+    eventually(lambda: service.search(table, count=True)["count"] == 50, timeout=30)
+
+
+@known_bug("B17")
+def test_postgres_is_reached_over_tls_with_a_certificate_of_version_1(tmp_path):
+    def openssl(words):
+        subprocess.run([program("openssl"), *words.split()], cwd=data, check=True)
+
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+        lake.create_table(NAME, frames(0, 10))
+        with lake.catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT") as sql:
+            data = Path(sql.exec_driver_sql("SHOW data_directory").scalar())
+            openssl("req -new -nodes -out server.csr -keyout server.key -subj /CN=localhost")
+            openssl("x509 -req -in server.csr -key server.key -out server.crt")
+            if b"Version: 1" not in subprocess.check_output(
+                [program("openssl"), "x509", "-text", "-in", data / "server.crt"]
+            ):
+                pytest.xfail("this OpenSSL makes no certificate of version 1")
+            os.chown(data / "server.key", data.stat().st_uid, -1)
+            sql.exec_driver_sql("ALTER SYSTEM SET ssl = on")
+            sql.exec_driver_sql("SELECT pg_reload_conf()")
+            eventually(lambda: sql.exec_driver_sql("SHOW ssl").scalar() == "on")
+        lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}?sslmode=require")

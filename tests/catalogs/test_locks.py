@@ -1,0 +1,147 @@
+"""No lock of lakepin's keeps the lake's writers waiting for long."""
+
+import re
+import signal
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier, Event
+
+import sqlalchemy
+from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
+from harness.outside import postgres
+from harness.relay import Cut, Relay
+
+NAME = "robots.frames"
+
+
+def test_a_hive_lock_is_given_up_once_the_metastore_is_back(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    back_at = []
+
+    def cut_from_the_first_unlock(piece):
+        if b"unlock" in piece and not back_at:
+            back_at.append(time.monotonic() + 2)
+        if back_at and time.monotonic() < back_at[0]:
+            raise Cut
+
+    with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before, own_lake.environment["LAKEPIN_CATALOG"] = cut_from_the_first_unlock, uri
+        own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    assert back_at and not metastore.locks
+
+
+def test_a_hive_lock_is_given_up_while_the_store_stalls(own_lake, metastore):
+    lake, has_lost = own_lake, Event()
+    metastore.add(table := lake.create_table(NAME, frames(0, 10)))
+
+    def win_the_race():
+        metastore.before_lock = lambda: None
+        table.append(frames(10, 10))
+        metastore.add(table)
+        lake.store("faults", [{"fault": "stall", "stall_ms": 600_000, "key": "metadata.json$"}])
+        has_lost.set()
+
+    metastore.before_lock = win_the_race
+    lake.start("create", [LAKEPIN, "index", "create", NAME, *FRAME_INDEX])
+    assert has_lost.wait(120)
+    eventually(lambda: metastore.locks)
+    # The store's own limit is 15 s.
+    eventually(lambda: not metastore.locks, timeout=12)
+
+
+def test_an_indexer_frees_the_hive_lock_of_one_that_was_killed(own_lake, metastore):
+    metastore.add(table := own_lake.create_table(NAME, frames(0, 10)))
+    Service(own_lake, nodes=1).index(table, *FRAME_INDEX)
+    metastore.locks |= {-2: "lakepin-of-the-dead", -1: "Iceberg-of-a-writer"}
+    eventually(lambda: -2 not in metastore.locks, timeout=60)
+    assert -1 in metastore.locks
+
+
+def test_an_indexer_that_is_paused_under_sqlites_lock_stops_no_writer(own_lake):
+    lake, tries, is_paused = own_lake, [], Event()
+    table, other = (lake.create_table(name, frames(0, 10)) for name in (NAME, "robots.other"))
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+
+    def pause_at_the_second_try(piece):
+        if piece.startswith(b"PUT") and b".metadata.json" in piece.partition(b"\r")[0]:
+            tries.append(piece)
+            if len(tries) == 1:
+                table.refresh().append(frames(10, 10))
+            elif len(tries) == 2:
+                service.indexers[0].send_signal(signal.SIGSTOP)
+                is_paused.set()
+
+    with (relay := Relay(lake.endpoint)).serving() as endpoint:
+        relay.before = pause_at_the_second_try
+        service = Service(lake, nodes=1, indexers=0)
+        service.start_indexer(0, AWS_ENDPOINT_URL=endpoint)
+        assert is_paused.wait(120)
+
+        def has_appended():
+            try:
+                other.refresh().append(frames(10, 10))
+            except sqlalchemy.exc.OperationalError:
+                return False
+            return True
+
+        eventually(has_appended, timeout=20)
+        service.indexers[0].send_signal(signal.SIGCONT)
+        service.catch_up(table)
+
+
+def test_statements_that_wait_for_a_lock_do_not_pile_up_in_postgres(tmp_path):
+    waiting = sqlalchemy.text("SELECT count(*) FROM pg_locks WHERE NOT granted")
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake, ThreadPoolExecutor() as pool:
+        lake.create_table(NAME, frames(0, 10))
+        with lake.catalog.engine.begin() as migration:
+            migration.execute(sqlalchemy.text("LOCK TABLE iceberg_tables"))
+            command = pool.submit(lake.lakepin, "index", "status", NAME, check=False)
+            eventually(lambda: migration.scalar(waiting))
+            assert command.result().returncode != 0
+            eventually(lambda: not migration.scalar(waiting), timeout=15)
+
+
+def test_a_node_watches_many_tables_on_one_connection(tmp_path):
+    ours = sqlalchemy.text("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'node'")
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+        tables = [lake.create_table(f"robots.t{number}", frames(0, 10)) for number in range(6)]
+        service = Service(lake, nodes=1, PGAPPNAME="indexer")
+        node = Service(lake, nodes=1, indexers=0, PGAPPNAME="node")
+        for table in tables:
+            service.index(table, *FRAME_INDEX)
+        for table in tables:
+            node.catch_up(table)
+            with lake.catalog.engine.begin() as database:
+                # One may be closing at the end of its life.
+                assert database.scalar(ours) <= 2
+
+
+def test_sqlites_writers_get_in_between_our_turns_for_different_tables(own_lake):
+    lake, names = own_lake, [f"robots.t{number}" for number in range(3)]
+    other = lake.create_table("robots.other", frames(0, 10))
+    tables = {name: lake.create_table(name, frames(0, 10)) for name in names}
+    tries, all_are_staging, is_locked = Counter(), Barrier(len(names)), Event()
+
+    def lose_a_race_and_then_take_long(piece):
+        line = piece.partition(b"\r")[0].decode(errors="replace")
+        if found := re.match(r"PUT .*/(t\d)/metadata/.*metadata.json", line):
+            tries[name := f"robots.{found[1]}"] += 1
+            if tries[name] == 1:
+                tables[name].append(frames(10, 10))
+                all_are_staging.wait(60)
+            elif tries[name] == 2:
+                is_locked.set()
+                time.sleep(2.5)
+
+    with (relay := Relay(lake.endpoint)).serving() as endpoint, ThreadPoolExecutor() as pool:
+        relay.before = lose_a_race_and_then_take_long
+        lake.environment["AWS_ENDPOINT_URL"] = endpoint
+        commands = [pool.submit(lake.lakepin, "index", "create", it, *FRAME_INDEX) for it in names]
+        assert is_locked.wait(120)
+        waits = []
+        while not all(command.done() for command in commands):
+            turns_before = sum(count > 1 for count in tries.values())
+            other.transaction().set_properties(at=str(len(waits))).commit_transaction()
+            waits.append(sum(count > 1 for count in tries.values()) - turns_before)
+        assert all(command.result() for command in commands) and max(waits) <= 1
