@@ -1,6 +1,7 @@
 """OIDC tokens, and the policy of who may search which table."""
 
 import json
+import socket
 import subprocess
 import time
 
@@ -213,6 +214,21 @@ def test_logs_name_the_subject_of_each_query_and_no_token(service, token):
         return len(found) == 2 and [(it["table"], it["status"], it.get("id")) for it in found]
 
     assert eventually(lines) == [("robots.frames", 200, query_id), ("people.reviews", 403, None)]
+
+
+def test_a_request_is_logged_although_its_client_hangs_up(service, token):
+    host, port = service.addresses[0].split(":")
+    head = f"Authorization: Bearer {token('fay', groups=['robotics'])}\r\nHost: {host}\r\n"
+    # It waits for a snapshot that never comes.
+    body = json.dumps({"snapshot": {"at_least": "1"}, "deadline_ms": 60_000})
+    head += f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
+    with socket.create_connection((host, port)) as client:
+        client.sendall(
+            f"POST /v1/tables/robots.frames/search HTTP/1.1\r\n{head}\r\n{body}".encode()
+        )
+        eventually(lambda: "fay" in call(service, "hush", "/v1/queries").text)
+    log = service.folder / "node-0.log"
+    eventually(lambda: [it for it in log.read_text().splitlines() if "fay" in it and ":499" in it])
 
 
 def test_a_writer_cannot_bring_another_tables_rows_into_its_own(lake, service, token):

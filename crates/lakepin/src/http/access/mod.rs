@@ -138,19 +138,44 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
     let table = parameters.iter().flatten().find(|(name, _)| *name == "table").map(|(_, it)| it);
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
+    // The web page asks for the listing every few seconds.
+    let mut line = (route != "/v1/tables").then(|| AccessLine::new(subject, route, table));
     let response = match caller.check(route, table) {
         Ok(()) => {
             next.run(request).instrument(tracing::span!(Level::WARN, "caller", subject)).await
         }
         Err(error) => ErrorBody::from(error).into_response(),
     };
-    let id = response.headers().get("x-request-id").and_then(|id| id.to_str().ok());
-    let status = response.status().as_u16();
-    // The web page asks for the listing every few seconds.
-    if route != "/v1/tables" {
-        tracing::info!(target: "lakepin::access", subject, route, table, status, id, "request");
+    if let Some(line) = &mut line {
+        let id = response.headers().get("x-request-id").and_then(|id| id.to_str().ok());
+        (line.status, line.id) = (response.status().as_u16(), id.map(str::to_owned));
     }
     response
+}
+
+/// Is logged when it is dropped, so also if the client hangs up before its answer.
+struct AccessLine<'a> {
+    subject: &'a str,
+    route: &'a str,
+    table: Option<&'a str>,
+    status: u16,
+    id: Option<String>,
+}
+
+impl<'a> AccessLine<'a> {
+    /// The status that proxies log for a request whose client has left.
+    const HUNG_UP: u16 = 499;
+
+    fn new(subject: &'a str, route: &'a str, table: Option<&'a str>) -> Self {
+        Self { subject, route, table, status: Self::HUNG_UP, id: None }
+    }
+}
+
+impl Drop for AccessLine<'_> {
+    fn drop(&mut self) {
+        let Self { subject, route, table, status, id } = &*self;
+        tracing::info!(target: "lakepin::access", subject, route, table, status, id, "request");
+    }
 }
 
 #[cfg(test)]

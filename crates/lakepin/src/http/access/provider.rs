@@ -1,18 +1,19 @@
 //! An OpenID Connect provider: its published keys, and whether a token is one of its own.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use jsonwebtoken::get_current_timestamp;
 use lakepin_query::api::{ErrorCode, QueryError};
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use reqwest::Url;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tokio::time::Instant;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::OidcSettings;
 use super::token::{self, Key, Token};
@@ -21,8 +22,13 @@ use crate::exit::usage;
 const REQUEST_LIMIT: Duration = Duration::from_secs(5);
 /// A key that the provider withdraws is trusted for at most this much longer, if the provider answers.
 const KEYS_LIFE: Duration = Duration::from_secs(300);
-/// Anyone can send a token with an unknown key, so such tokens cause one fetch in this time.
-const FETCH_GAP: Duration = Duration::from_secs(5);
+/// For how long keys serve while the provider is down.
+const OUTAGE_LIFE: Duration = Duration::from_secs(3600);
+/// Anyone can send a token with an unknown key, so fetches are at least this far apart.
+const FETCH_GAP: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_secs(4);
+/// A failure shows that the provider is down until the next fetch, of two requests, must have ended.
+const FAILURE_LIFE: Duration = Duration::from_secs(20);
 const REMEMBERED_TOKENS: usize = 4096;
 
 pub struct Provider {
@@ -31,16 +37,32 @@ pub struct Provider {
     /// The web page's client, if there is one.
     pub client: Option<Client>,
     pub http: reqwest::Client,
-    state: Mutex<State>,
-    fetching: tokio::sync::Mutex<()>,
+    /// None until a fetch has ended.
+    state: watch::Sender<Option<State>>,
+    /// Ends the pause before the next fetch.
+    wanted: Notify,
+    following: Once,
 }
 
 #[derive(Clone)]
 struct State {
-    /// When a fetch last ended.
-    tried_at: Option<Instant>,
+    /// When the last fetch began.
+    tried_at: Instant,
+    /// When and why it failed, if it did.
+    failure: Option<(Instant, QueryError)>,
     /// What the last one that succeeded gave.
-    known: Result<Arc<Published>, QueryError>,
+    known: Option<Arc<Published>>,
+}
+
+impl State {
+    /// The keys, or why there are none. It is none if only another fetch can tell.
+    fn verdict(&self) -> Option<Result<Arc<Published>, QueryError>> {
+        let within = |life| self.known.clone().filter(|known| known.fetched_at.elapsed() < life);
+        within(KEYS_LIFE).map(Ok).or_else(|| {
+            let (_, error) = self.failure.as_ref().filter(|(at, _)| at.elapsed() < FAILURE_LIFE)?;
+            Some(within(OUTAGE_LIFE).ok_or_else(|| error.clone()))
+        })
+    }
 }
 
 pub struct Client {
@@ -80,11 +102,9 @@ impl Provider {
             audiences: settings.audiences().map(str::to_owned).collect(),
             client,
             http: http.timeout(REQUEST_LIMIT).build()?,
-            state: Mutex::new(State {
-                tried_at: None,
-                known: Err(unavailable("it has not been asked yet")),
-            }),
-            fetching: Default::default(),
+            state: watch::Sender::new(None),
+            wanted: Notify::new(),
+            following: Once::new(),
         }))
     }
 
@@ -93,9 +113,10 @@ impl Provider {
         let refuse = |cause: String| ErrorCode::Unauthorized.because(cause);
         let token = Token::parse(text)
             .ok_or_else(|| refuse("the bearer token is wrong, or is not a signed JWT".into()))?;
-        let mut published = self.published().await?;
+        let (arrived, mut published) = (Instant::now(), self.published().await?);
         if !published.keys.iter().any(|key| token.names(key)) {
-            published = self.clone().fetch_unless_recent().await?;
+            let State { failure, known, .. } = self.state_since(arrived).await;
+            published = failure.map_or(Ok(known), |(_, error)| Err(error))?.unwrap_or(published);
         }
         let claims = published.verified.get_or_insert_with(text, || {
             let mut keys = published.keys.iter().filter(|key| token.names(key));
@@ -108,35 +129,56 @@ impl Provider {
         Ok(claims)
     }
 
-    /// While tokens come, the keys are fetched again before their life ends, so a caller waits for
-    /// the provider only after an idle spell. While that is down, its last keys serve.
+    /// A caller waits for the provider only at the start, and after the process was paused.
     pub async fn published(self: &Arc<Self>) -> Result<Arc<Published>, QueryError> {
-        let State { tried_at, known } = self.state.lock().clone();
-        let (Ok(known), Some(tried_at)) = (known, tried_at.filter(|at| at.elapsed() < KEYS_LIFE))
-        else {
-            return self.clone().fetch_unless_recent().await;
-        };
-        let is_due = known.fetched_at.elapsed() > KEYS_LIFE / 2 && tried_at.elapsed() > FETCH_GAP;
-        if is_due && self.fetching.try_lock().is_ok() {
-            tokio::spawn(self.clone().fetch_unless_recent());
+        loop {
+            let (now, verdict) =
+                (Instant::now(), self.state.borrow().as_ref().and_then(State::verdict));
+            match verdict {
+                Some(verdict) => return verdict,
+                None => drop(self.state_since(now).await),
+            }
         }
-        Ok(known)
     }
 
-    async fn fetch_unless_recent(self: Arc<Self>) -> Result<Arc<Published>, QueryError> {
-        let _alone = self.fetching.lock().await;
-        if self.state.lock().tried_at.is_none_or(|at| at.elapsed() > FETCH_GAP) {
-            let fetched = self.fetch().await.map_err(|cause| unavailable(format!("{cause:#}")));
-            if let Err(error) = &fetched {
-                tracing::warn!(%error, "cannot fetch the identity provider's keys");
+    /// The state after a fetch that began no earlier than `since`.
+    async fn state_since(self: &Arc<Self>, since: Instant) -> State {
+        let mut states = self.state.subscribe();
+        loop {
+            if let Some(state) =
+                states.borrow_and_update().clone().filter(|it| it.tried_at >= since)
+            {
+                return state;
             }
-            let mut state = self.state.lock();
-            state.tried_at = Some(Instant::now());
-            if fetched.is_ok() || state.known.is_err() {
-                state.known = fetched;
-            }
+            self.following.call_once(|| drop(tokio::spawn(self.clone().follow())));
+            self.wanted.notify_one();
+            states.changed().await.expect("the provider holds the sender");
         }
-        self.state.lock().known.clone()
+    }
+
+    /// Fetches the keys halfway through their life, whether or not tokens come. So they outlive it
+    /// only if the provider has been down for minutes.
+    async fn follow(self: Arc<Self>) {
+        loop {
+            let (tried_at, fetched) = (Instant::now(), self.fetch().await);
+            let earlier = self.state.borrow().clone();
+            let (known, failure) = match fetched {
+                Ok(published) => (Some(published), None),
+                Err(cause) => {
+                    let error = unavailable(format!("{cause:#}"));
+                    if earlier.as_ref().is_none_or(|state| state.failure.is_none()) {
+                        tracing::warn!(%error, "cannot fetch the identity provider's keys");
+                    }
+                    (earlier.and_then(|state| state.known), Some((Instant::now(), error)))
+                }
+            };
+            let pause = if failure.is_some() { RETRY_PAUSE } else { KEYS_LIFE / 2 };
+            // Those whom this fetch has not answered will ask again.
+            let _stale_wish = self.wanted.notified().now_or_never();
+            self.state.send_replace(Some(State { tried_at, failure, known }));
+            sleep(FETCH_GAP).await;
+            let _either_way = timeout(pause, self.wanted.notified()).await;
+        }
     }
 
     async fn fetch(&self) -> anyhow::Result<Arc<Published>> {
@@ -144,13 +186,14 @@ impl Provider {
         struct KeySet {
             keys: Vec<Value>,
         }
+        let fetched_at = Instant::now();
         let discovery: Discovery =
             self.get(&format!("{}/.well-known/openid-configuration", self.issuer)).await?;
         let named = &discovery.issuer;
         ensure!(named.trim_end_matches('/') == self.issuer, "it calls itself {named}");
         let KeySet { keys } = self.get(&discovery.jwks_uri).await?;
         let keys = keys.into_iter().filter_map(Key::of).collect();
-        let (fetched_at, verified) = (Instant::now(), Cache::new(REMEMBERED_TOKENS));
+        let verified = Cache::new(REMEMBERED_TOKENS);
         Ok(Arc::new(Published { discovery, keys, fetched_at, verified }))
     }
 
@@ -174,6 +217,7 @@ pub fn unavailable(cause: impl std::fmt::Display) -> QueryError {
 
 #[cfg(test)]
 mod tests {
+    use axum::http::StatusCode;
     use axum::routing::get;
     use axum::{Json, Router};
     use base64::Engine;
@@ -181,41 +225,123 @@ mod tests {
     use clap::{Args, FromArgMatches};
     use p521::ecdsa::signature::Signer;
     use p521::ecdsa::{Signature, SigningKey};
+    use parking_lot::Mutex;
     use serde_json::json;
 
     use super::*;
 
+    /// A provider that publishes the key `first`, and a node's view of it.
+    struct Rig {
+        provider: Arc<Provider>,
+        server: Arc<Mutex<Server>>,
+    }
+
+    #[derive(Default)]
+    struct Server {
+        key_id: &'static str,
+        /// How many of the next requests get 503.
+        failures: usize,
+        is_hung: bool,
+    }
+
+    fn encode(bytes: impl AsRef<[u8]>) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    fn key() -> SigningKey {
+        SigningKey::from_slice(&[1; 66]).unwrap()
+    }
+
+    impl Rig {
+        async fn start() -> Self {
+            let server = Arc::new(Mutex::new(Server { key_id: "first", ..Server::default() }));
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let issuer = format!("http://{}", listener.local_addr().unwrap());
+            let (shown, url) = (server.clone(), issuer.clone());
+            let publish = async move || {
+                if shown.lock().is_hung {
+                    std::future::pending::<()>().await;
+                }
+                let (mut server, point) =
+                    (shown.lock(), key().verifying_key().to_sec1_point(false));
+                if server.failures > 0 {
+                    server.failures -= 1;
+                    return Err(StatusCode::SERVICE_UNAVAILABLE);
+                }
+                let (x, y) = point.as_bytes()[1..].split_at(66);
+                let key =
+                    json!({"kid": server.key_id, "crv": "P-521", "x": encode(x), "y": encode(y)});
+                Ok(Json(json!({"issuer": url, "jwks_uri": url, "keys": [key]})))
+            };
+            tokio::spawn(axum::serve(listener, Router::new().fallback(get(publish))).into_future());
+            let flags = OidcSettings::augment_args(clap::Command::new("serve"));
+            let flags = flags.get_matches_from(["serve", "--oidc-audience=search"]);
+            let settings = OidcSettings::from_arg_matches(&flags).unwrap();
+            let rig = Self { provider: Provider::new(&issuer, &settings).unwrap(), server };
+            assert_eq!(rig.verify("first").await, Ok(()));
+            rig
+        }
+
+        async fn verify(&self, key_id: &str) -> Result<(), ErrorCode> {
+            let (issuer, expiry) = (&self.provider.issuer, get_current_timestamp() + 3600);
+            let claims = json!({"iss": issuer, "aud": "search", "exp": expiry});
+            let parts = [json!({"alg": "ES512", "kid": key_id}), claims];
+            let signed = parts.map(|part| encode(part.to_string())).join(".");
+            let signature: Signature = key().sign(signed.as_bytes());
+            let token = format!("{signed}.{}", encode(signature.to_bytes()));
+            self.provider.verify(&token).await.map(drop).map_err(|error| error.code)
+        }
+
+        /// Moves the clock on, and waits for the fetch that this makes due.
+        async fn skip(&self, time: Duration) {
+            let mut states = self.provider.state.subscribe();
+            tokio::time::pause();
+            tokio::time::advance(time).await;
+            tokio::time::resume();
+            self.provider.wanted.notify_one();
+            states.changed().await.unwrap();
+        }
+    }
+
     #[tokio::test]
-    async fn a_key_that_was_withdrawn_during_an_idle_spell_passes_no_token() {
-        let encode = |bytes: &[u8]| BASE64_URL_SAFE_NO_PAD.encode(bytes);
-        let key = SigningKey::from_slice(&[1; 66]).unwrap();
-        let point = key.verifying_key().to_sec1_point(false);
-        let (x, y) = point.as_bytes()[1..].split_at(66);
-        let keys =
-            Arc::new(Mutex::new(vec![json!({"crv": "P-521", "x": encode(x), "y": encode(y)})]));
-
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let issuer = format!("http://{}", listener.local_addr().unwrap());
-        let (shown, url) = (keys.clone(), issuer.clone());
-        let publish = move || {
-            std::future::ready(Json(json!({"issuer": url, "jwks_uri": url, "keys": *shown.lock()})))
-        };
-        tokio::spawn(axum::serve(listener, Router::new().fallback(get(publish))).into_future());
-        let flags = OidcSettings::augment_args(clap::Command::new("serve"));
-        let flags = flags.get_matches_from(["serve", "--oidc-audience=search"]);
-        let provider =
-            Provider::new(&issuer, &OidcSettings::from_arg_matches(&flags).unwrap()).unwrap();
-
-        let claims = json!({"iss": issuer, "aud": "search", "exp": get_current_timestamp() + 3600});
-        let signed = [json!({"alg": "ES512"}), claims].map(|it| encode(it.to_string().as_bytes()));
-        let signature: Signature = key.sign(signed.join(".").as_bytes());
-        let token = format!("{}.{}", signed.join("."), encode(&signature.to_bytes()));
-        assert!(provider.verify(&token).await.is_ok());
-
-        keys.lock().clear();
+    async fn a_key_that_was_withdrawn_during_a_pause_passes_no_token() {
+        let rig = Rig::start().await;
+        rig.server.lock().key_id = "second";
         tokio::time::pause();
         tokio::time::advance(KEYS_LIFE).await;
         tokio::time::resume();
-        assert_eq!(provider.verify(&token).await.unwrap_err().code, ErrorCode::Unauthorized);
+        assert_eq!(rig.verify("first").await, Err(ErrorCode::Unauthorized));
+    }
+
+    #[tokio::test]
+    async fn a_failed_fetch_does_not_prolong_a_withdrawn_key() {
+        let rig = Rig::start().await;
+        *rig.server.lock() = Server { key_id: "second", failures: 1, is_hung: false };
+        rig.skip(KEYS_LIFE * 3 / 5).await;
+        tokio::time::pause();
+        tokio::time::advance(KEYS_LIFE * 2 / 5).await;
+        tokio::time::resume();
+        assert_eq!(rig.verify("first").await, Err(ErrorCode::Unauthorized));
+    }
+
+    #[tokio::test]
+    async fn keys_serve_without_a_wait_while_the_provider_is_down_but_only_for_an_hour() {
+        let rig = Rig::start().await;
+        rig.server.lock().failures = usize::MAX;
+        rig.skip(KEYS_LIFE * 2).await;
+        rig.server.lock().is_hung = true;
+        assert_eq!(rig.verify("first").now_or_never(), Some(Ok(())));
+        rig.server.lock().is_hung = false;
+        rig.skip(OUTAGE_LIFE).await;
+        assert_eq!(rig.verify("first").await, Err(ErrorCode::IdentityUnavailable));
+    }
+
+    #[tokio::test]
+    async fn a_new_key_passes_at_once_and_is_not_called_wrong_while_the_provider_is_down() {
+        let rig = Rig::start().await;
+        rig.server.lock().key_id = "second";
+        assert_eq!(rig.verify("second").await, Ok(()));
+        rig.server.lock().failures = usize::MAX;
+        assert_eq!(rig.verify("third").await, Err(ErrorCode::IdentityUnavailable));
     }
 }
