@@ -4,6 +4,7 @@ use std::ffi::OsString;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
+use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
 
 use crate::commands::Command;
@@ -31,8 +32,17 @@ pub fn parse() -> anyhow::Result<(Command, Settings)> {
 }
 
 fn parse_from(words: Vec<OsString>) -> Result<(Command, Settings), clap::Error> {
-    let matches = definition().try_get_matches_from(words)?;
+    let matches = definition().try_get_matches_from(words).map_err(without_secrets)?;
     Ok((Command::from_arg_matches(&matches)?, Settings::from_arg_matches(&matches)?))
+}
+
+/// A catalog property may be a secret, and so may the part of one that follows a comma.
+fn without_secrets(mut error: clap::Error) -> clap::Error {
+    let flag = error.get(ContextKind::InvalidArg).map(ToString::to_string);
+    if flag.is_some_and(|flag| flag.starts_with("--catalog-property")) {
+        error.insert(ContextKind::InvalidValue, ContextValue::String("[secret]".into()));
+    }
+    error
 }
 
 /// Every command and flag, each flag with its variable.
@@ -80,6 +90,13 @@ mod tests {
     #[test]
     fn the_definition_is_consistent() {
         definition().debug_assert();
+    }
+
+    #[test]
+    fn a_malformed_property_is_not_shown() {
+        let line = "lakepin doctor --catalog-property header.Key=a,hush".split(' ');
+        let error = parse_from(line.map(OsString::from).collect()).err().unwrap().to_string();
+        assert!(error.contains("expected KEY=VALUE") && !error.contains("hush"), "{error}");
     }
 
     #[test]

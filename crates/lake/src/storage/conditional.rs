@@ -5,8 +5,9 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use bytes::Bytes;
-use object_store::{GetOptions, PutMode, UpdateVersion};
+use object_store::{GetOptions, ObjectStoreExt, PutMode, UpdateVersion};
 
+use super::location::Service;
 use super::{Storage, blocking, local};
 use crate::{Error, Result};
 
@@ -74,8 +75,23 @@ impl Storage {
             return Ok(blocking(location, write).await?.then_some(revision));
         }
         let (store, path) = self.resolve(location)?;
-        let mode = expected.map_or(PutMode::Create, |expected| PutMode::Update(expected.0.clone()));
-        match store.put_opts(&path, bytes.into(), mode.into()).await {
+        let write = |mode: PutMode| store.put_opts(&path, bytes.clone().into(), mode.into());
+        let expected = expected.map(|expected| &expected.0);
+        let mut written = write(expected.cloned().map_or(PutMode::Create, PutMode::Update)).await;
+        // On Google's store a read goes by the contents, and a write by the generation. Only that
+        // changes if the same contents are stored again, as by a restore, so no read would mend this.
+        if let (Err(object_store::Error::Precondition { .. }), Some(expected)) =
+            (&written, expected)
+            && Service::of(location) == Some(Service::Gcs)
+            && let Ok(found) = store.head(&path).await
+            && found.e_tag.is_some()
+            && found.e_tag == expected.e_tag
+            && found.version != expected.version
+        {
+            let renewed = UpdateVersion { e_tag: found.e_tag, version: found.version };
+            written = write(PutMode::Update(renewed)).await;
+        }
+        match written {
             Ok(written) => Ok(Some(Revision(written.into()))),
             Err(
                 object_store::Error::AlreadyExists { .. }

@@ -24,7 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_pages::{FileSource, FindStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
@@ -193,7 +193,15 @@ impl Storage {
     /// A file's length in bytes, or none if it does not exist.
     pub async fn size(&self, location: &str) -> Result<Option<u64>> {
         let (store, path) = self.resolve(location)?;
-        match store.head(&path).await {
+        let found = match store.head(&path).await {
+            // Only the 404 of a read shows whether it comes from the store or from a gateway.
+            Err(object_store::Error::NotFound { .. }) => {
+                let options = GetOptions::new().with_range(Some(0..1));
+                store.get_opts(&path, options).await.map(|reply| reply.meta)
+            }
+            found => found,
+        };
+        match found {
             Ok(found) => Ok(Some(found.size)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(Error::of_store(location, error)),

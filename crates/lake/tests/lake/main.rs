@@ -35,3 +35,9 @@ fn s3_settings(endpoint: &str, key: &str) -> lakepin_lake::Properties {
     ];
     settings.into_iter().map(|(key, value)| (key.to_owned(), value.to_owned())).collect()
 }
+
+/// What S3 answers about a file that it lacks.
+fn no_such_key() -> axum::response::Response {
+    let error = (axum::http::StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>");
+    axum::response::IntoResponse::into_response(error)
+}

@@ -1,8 +1,11 @@
 //! What the settings for Google's and Azure's stores put in a request.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use axum::Router;
-use axum::http::{HeaderMap, StatusCode, Uri};
-use lakepin_lake::{Properties, Storage};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use lakepin_lake::{Found, Properties, Storage};
 
 use crate::serve;
 
@@ -67,6 +70,66 @@ async fn one_accounts_credentials_are_not_sent_for_another() {
     let settings = "adls.endpoint=http://HOST adls.account-name=other adls.sas-token=sig=hush";
     let error = storage(routes, settings).await.get(BLOB).await.unwrap_err().to_string();
     assert!(error.contains("for the Azure account other, not robots"), "{error}");
+}
+
+#[tokio::test]
+async fn no_error_shows_a_secret_in_an_endpoint() {
+    let keys = "s3.region=us-east-1 s3.access-key-id=id s3.secret-access-key=key";
+    for endpoint in ["http://me:hush@HOST", "http://me:a/hush#@HOST", "http://HOST/?sig=hush"] {
+        for (location, settings) in [
+            ("s3://lake/a", format!("s3.endpoint={endpoint} {keys}")),
+            ("gs://lake/a", format!("gcs.service.host={endpoint} gcs.oauth2.token=t")),
+            (BLOB, format!("adls.endpoint={endpoint} adls.token=t")),
+        ] {
+            let routes = Router::new().fallback(async || StatusCode::FORBIDDEN);
+            let error =
+                storage(routes, &settings).await.get(location).await.unwrap_err().to_string();
+            assert!(!error.contains("hush"), "{error}");
+            assert_eq!(error.contains("403 Forbidden"), endpoint.contains('@'), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_delete_that_is_throttled_is_sent_again() {
+    let keys = "s3.region=us-east-1 s3.access-key-id=id s3.secret-access-key=key";
+    for (folder, settings) in [
+        (BLOB, "adls.endpoint=http://HOST adls.token=t".to_owned()),
+        ("s3://lake//a", format!("s3.endpoint=http://HOST {keys}")),
+    ] {
+        let requests = Arc::new(AtomicUsize::new(0));
+        let answer = async move || match requests.fetch_add(1, Ordering::Relaxed) % 20 {
+            0 => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::ACCEPTED,
+        };
+        let storage = storage(Router::new().fallback(answer), &settings).await;
+        storage.delete_in(folder, (0..100).map(|name| name.to_string())).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_google_has_stored_again_can_still_be_replaced() {
+    let generation = Arc::new(AtomicUsize::new(1));
+    let shown = generation.clone();
+    let answer = async move |method: Method, headers: HeaderMap| {
+        let now = shown.load(Ordering::Relaxed).to_string();
+        let is_stale = method == Method::PUT && headers["x-goog-if-generation-match"] != now;
+        let status = if is_stale { StatusCode::PRECONDITION_FAILED } else { StatusCode::OK };
+        // The contents change with the third generation.
+        let etag = if &*now < "3" { "first" } else { "other" };
+        let stored = [("etag", etag), ("last-modified", "Tue, 05 Jan 2027 10:00:00 GMT")];
+        (status, stored, [("x-goog-generation", now)], "state")
+    };
+    let settings = "gcs.service.host=http://HOST gcs.oauth2.token=t";
+    let (storage, file) = (storage(Router::new().fallback(answer), settings).await, "gs://lake/a");
+    let Ok(Found::Changed(_, revision)) = storage.get_if_changed(file, None).await else {
+        panic!()
+    };
+    for is_replaced in [true, false] {
+        generation.fetch_add(1, Ordering::Relaxed);
+        let replaced = storage.replace(file, "next".into(), Some(&revision)).await.unwrap();
+        assert_eq!(replaced.is_some(), is_replaced);
+    }
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use serde_json::{Value, from_value, json};
 
 use crate::catalogs::{conforms, set};
 use crate::writer::creation;
-use crate::{s3_settings, serve};
+use crate::{no_such_key, s3_settings, serve};
 
 const SEPARATOR: &str = "\u{1f}";
 
@@ -234,7 +234,7 @@ async fn object(server: Shared, Path(key): Path<String>, headers: HeaderMap) -> 
     if key.ends_with(".json") {
         let marker = server.lock().markers.get(&format!("s3://lake/{key}")).copied();
         let found = marker.map(|contents| ([("etag", format!("\"{contents}\""))], contents));
-        return found.ok_or(StatusCode::NOT_FOUND).into_response();
+        return found.ok_or_else(no_such_key).into_response();
     }
     let (_, scope) = headers["authorization"].to_str().unwrap().split_once("Credential=").unwrap();
     scope.split('/').next().unwrap().to_owned().into_response()

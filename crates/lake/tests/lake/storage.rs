@@ -14,7 +14,7 @@ use lakepin_lake::{Error, Found, Storage};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use crate::{s3_settings, serve};
+use crate::{no_such_key, s3_settings, serve};
 
 /// Storage on a server that gives `answer` the number of earlier requests.
 async fn s3<F: Future<Output = Response> + Send + 'static>(
@@ -107,7 +107,7 @@ async fn a_range_outlasts_any_other_reply() {
                 tokio::time::advance(Duration::from_millis(1_100)).await;
                 std::future::pending().await
             }
-            10.. => StatusCode::NOT_FOUND.into_response(),
+            10.. => no_such_key(),
             _ => part("2-4", "pla"),
         }
     };
@@ -116,6 +116,27 @@ async fn a_range_outlasts_any_other_reply() {
         assert_eq!(storage.get_range(file, 2..5).await.unwrap(), "pla");
     }
     assert_eq!(storage.get_range(file, 2..5).await, Err(Error::Missing(file.into())));
+}
+
+#[tokio::test]
+async fn only_the_stores_own_404_makes_a_file_absent() {
+    let (store, file) = (s3(|_, _, _| async { no_such_key() }).await, "s3://lake/a");
+    assert_eq!(store.size(file).await, Ok(None));
+    assert_eq!(store.get_if_changed(file, None).await, Ok(Found::Nothing));
+    let lost = |_, _, _| async { (StatusCode::NOT_FOUND, "404 page not found").into_response() };
+    let gateway = s3(lost).await;
+    let errors = tokio::join!(
+        async { gateway.get(file).await.unwrap_err() },
+        async { gateway.get_range(file, 0..1).await.unwrap_err() },
+        async { gateway.get_if_changed(file, None).await.unwrap_err() },
+        async { gateway.size(file).await.unwrap_err() },
+        async { gateway.list(file).await.unwrap_err() },
+        async { gateway.delete(file).await.unwrap_err() },
+        async { gateway.replace(file, "".into(), None).await.unwrap_err() },
+    );
+    for error in <[Error; 7]>::from(errors) {
+        assert!(error.is_transient(), "{error}");
+    }
 }
 
 #[tokio::test]
@@ -139,7 +160,7 @@ async fn a_conditional_write_that_meets_another_operation_is_tried_again() {
     let answer = |earlier, _, headers: HeaderMap| async move {
         match earlier {
             0 => StatusCode::CONFLICT.into_response(),
-            _ if !headers.contains_key("if-none-match") => StatusCode::NOT_FOUND.into_response(),
+            _ if !headers.contains_key("if-none-match") => no_such_key(),
             _ => [("etag", "1")].into_response(),
         }
     };

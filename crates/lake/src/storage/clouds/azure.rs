@@ -8,7 +8,7 @@ use object_store::{ObjectStore, StaticCredentialProvider};
 use percent_encoding::percent_decode_str;
 
 use super::azure_deletes::SingleDeletes;
-use super::{Cloud, Provider, RETRIES, Target, bad_settings};
+use super::{Cloud, Provider, RETRIES, Target, bad_settings, plain_endpoint};
 use crate::renewing::{Lease, Renewing};
 use crate::storage::location::Bucket;
 use crate::storage::settings::{first, overlay};
@@ -59,6 +59,7 @@ impl Cloud for Azure {
         let endpoint = endpoint(target.settings, &account, domain)
             .or(of_ours.filter(|_| mismatch.is_none()))
             .unwrap_or_else(|| format!("https://{account}.blob.{domain}"));
+        let endpoint = plain_endpoint(endpoint.trim_end_matches('/'))?;
 
         let mut builder = variables;
         if let Some(Lease { value, .. }) = Self::vended(&settings, target.bucket)? {
@@ -112,12 +113,7 @@ impl Cloud for Azure {
             client: Arc::new(client),
             transport: target.transport.clone(),
             account: self.account.into(),
-            container_url: format!(
-                "{}/{}",
-                self.endpoint.trim_end_matches('/'),
-                target.bucket.name
-            )
-            .into(),
+            container_url: format!("{}/{}", self.endpoint, target.bucket.name).into(),
         }))
     }
 }
@@ -177,5 +173,6 @@ fn service_principal(
         builder = builder.with_config(key, settings.get(name).ok_or_else(missing)?);
     }
     let authority_host = settings.get("adls.authority-host").cloned().or(authority_host);
+    let authority_host = authority_host.as_deref().map(plain_endpoint).transpose()?;
     Ok(authority_host.into_iter().fold(builder, MicrosoftAzureBuilder::with_authority_host))
 }

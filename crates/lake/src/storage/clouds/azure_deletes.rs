@@ -16,7 +16,7 @@ use object_store::{
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
-use super::{PARALLEL_DELETES, escaped};
+use super::{PARALLEL_DELETES, escaped, with_retries};
 use crate::storage::http::Transport;
 
 /// A client with such deletes.
@@ -40,7 +40,7 @@ impl SingleDeletes {
             (Method::DELETE, uri.parse().map_err(failed)?);
         let credential = self.client.credentials().get_credential().await?;
         AzureAuthorizer::new(&credential, &self.account).authorize(&mut request);
-        let reply = self.transport.call(request).await.map_err(failed)?;
+        let reply = with_retries(|| self.transport.call(request.clone())).await.map_err(failed)?;
         let status = reply.status();
         if status.is_success() || status == 404 {
             return Ok(path);

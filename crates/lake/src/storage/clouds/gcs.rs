@@ -5,7 +5,7 @@ use std::sync::Arc;
 use object_store::gcp::{GcpCredential, GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ObjectStore, StaticCredentialProvider};
 
-use super::{Cloud, Provider, RETRIES, Target, bad_settings};
+use super::{Cloud, Provider, RETRIES, Target, bad_settings, plain_endpoint};
 use crate::renewing::Lease;
 use crate::storage::location::Bucket;
 use crate::storage::settings::{first, flag};
@@ -22,7 +22,8 @@ impl Cloud for Gcs {
             .with_retry(RETRIES)
             .with_http_connector(target.transport.clone());
         if let Some(host) = target.settings.get("gcs.service.host") {
-            builder = builder.with_config(GoogleConfigKey::BaseUrl, host.trim_end_matches('/'));
+            let host = plain_endpoint(host.trim_end_matches('/'))?;
+            builder = builder.with_config(GoogleConfigKey::BaseUrl, host);
         }
         if let Some(Lease { value, .. }) = Self::vended(target.settings, target.bucket)? {
             builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(value)));

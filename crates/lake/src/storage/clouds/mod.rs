@@ -4,23 +4,25 @@
 mod azure;
 mod azure_deletes;
 mod gcs;
+mod own_or_vended;
 mod s3;
 mod s3_quirks;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
+use object_store::client::{HttpError, HttpResponse};
 use object_store::{BackoffConfig, CredentialProvider, ObjectStore, RetryConfig};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
+use self::own_or_vended::OwnOrVended;
 pub(super) use self::s3_quirks::OnMove;
 use super::Properties;
 use super::grant::Grant;
-use super::http::Transport;
+use super::http::{Transport, is_throttle};
 use super::location::{Bucket, Service};
 use crate::aws::Sessions;
-use crate::renewing::{Lease, Renewing};
+use crate::renewing::Lease;
 use crate::{Error, Result};
 
 /// A store that refuses connections or answers 503 fails a call after about a second. One that is
@@ -117,38 +119,31 @@ fn bad_settings(cause: object_store::Error) -> Error {
     Error::Config(cause.to_string())
 }
 
-/// The process's own credentials if it has any. Only asking tells, since they may be the machine's.
-struct OwnOrVended<C> {
-    own: Provider<C>,
-    has_own: Renewing<bool>,
-    vended: Renewing<C>,
-}
-
-impl<C: Send + Sync + 'static> OwnOrVended<C> {
-    fn new(own: Provider<C>, vended: Renewing<C>) -> Self {
-        let asked = own.clone();
-        let has_own = Renewing::new(None, move || {
-            let own = asked.clone();
-            async move { Ok(Lease { value: own.get_credential().await.is_ok(), expires_at: None }) }
-        });
-        Self { own, has_own, vended }
+/// An endpoint without the `user:password@` that errors would show. No store's client sends those.
+fn plain_endpoint(url: &str) -> Result<String> {
+    let (scheme, rest) = url.split_at(url.find("://").map_or(0, |at| at + "://".len()));
+    let rest = rest.rsplit('@').next().unwrap_or_default();
+    if rest.contains('?') {
+        return Err(Error::Config("a store's endpoint may hold no ? and no parameters".into()));
     }
+    Ok(format!("{scheme}{rest}"))
 }
 
-#[async_trait]
-impl<C: Send + Sync + 'static> CredentialProvider for OwnOrVended<C> {
-    type Credential = C;
-
-    async fn get_credential(&self) -> object_store::Result<Arc<C>> {
-        match self.has_own.get().await.as_deref() {
-            Ok(true) => self.own.get_credential().await,
-            _ => self.vended.get_credential().await,
+/// Sends a request of our own making as often as `object_store` would send one of its own.
+async fn with_retries<F: Future<Output = Result<HttpResponse, HttpError>>>(
+    send: impl Fn() -> F,
+) -> Result<HttpResponse, HttpError> {
+    let RetryConfig { backoff, max_retries, retry_timeout } = RETRIES;
+    let (began, mut pause) = (tokio::time::Instant::now(), backoff.init_backoff);
+    for _ in 0..max_retries {
+        let outcome = send().await;
+        let status = outcome.as_ref().map(HttpResponse::status);
+        let is_final = status.is_ok_and(|it| !it.is_server_error() && !is_throttle(it.as_u16()));
+        if is_final || began.elapsed() > retry_timeout {
+            return outcome;
         }
+        tokio::time::sleep(pause).await;
+        pause = pause.mul_f64(backoff.base).min(backoff.max_backoff);
     }
-}
-
-impl<C> std::fmt::Debug for OwnOrVended<C> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("OwnOrVended").finish_non_exhaustive()
-    }
+    send().await
 }

@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
 
 use super::s3_quirks::Quirks;
-use super::{Cloud, Provider, RETRIES, Target, bad_settings, escaped};
+use super::{Cloud, Provider, RETRIES, Target, bad_settings, escaped, plain_endpoint};
 use crate::aws::{self, Aws};
 use crate::renewing::Lease;
 use crate::storage::direct::{Direct, Signer};
@@ -85,7 +85,9 @@ impl Cloud for S3 {
             bucket: target.bucket.name.clone(),
             endpoint: endpoint
                 .or_else(|| builder.get_config_value(&Key::Endpoint))
-                .filter(|url| !url.is_empty()),
+                .filter(|url| !url.is_empty())
+                .map(|url| plain_endpoint(&url))
+                .transpose()?,
             is_virtual_hosted: flag(settings, "s3.force-virtual-addressing")
                 .or(flag(settings, "s3.path-style-access").map(|path_style| !path_style))
                 .unwrap_or_else(|| is_set("virtual_hosted_style_request")),

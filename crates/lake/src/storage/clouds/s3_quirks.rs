@@ -18,7 +18,7 @@ use object_store::client::{
 use serde::Deserialize;
 
 use super::s3::Address;
-use super::{PARALLEL_DELETES, Target, escaped};
+use super::{PARALLEL_DELETES, Target, escaped, with_retries};
 use crate::storage::http::Transport;
 
 /// Is told the region that a bucket turns out to be in, so that later clients start there.
@@ -165,7 +165,7 @@ impl Quirks {
         (*request.method_mut(), *request.uri_mut()) =
             (Method::DELETE, uri.parse().map_err(failed)?);
         self.sign(&mut request, &self.region).await?;
-        self.send(request).await
+        with_retries(|| self.send(request.clone())).await
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
-use hyper::Uri;
+use hyper::{Method, StatusCode, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::ClientOptions;
 use object_store::client::{
@@ -30,6 +30,7 @@ pub(super) const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const WRITE_LIMIT: Duration = Duration::from_secs(10);
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 500e3;
 const TOTAL_WRITE_LIMIT: Duration = Duration::from_secs(120);
+const MAX_ERROR_BYTES: usize = 16 << 10;
 /// S3 closes idle connections after about 20 s.
 pub(super) const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
 
@@ -62,11 +63,10 @@ impl Transport {
         })
     }
 
-    /// The connections for ranges from the server of `bucket`, unless it takes more than a socket to
-    /// reach: a proxy, or a user's name.
+    /// The connections for ranges from the server of `bucket`, unless it is behind a proxy.
     pub fn direct(&self, bucket: &Uri) -> Option<PacedConnections> {
         let (scheme, host) = (bucket.scheme()?, bucket.authority()?);
-        if host.as_str().contains('@') || Matcher::from_system().intercept(bucket).is_some() {
+        if Matcher::from_system().intercept(bucket).is_some() {
             return None;
         }
         let origin: Uri = format!("{scheme}://{host}").parse().ok()?;
@@ -111,6 +111,7 @@ impl HttpService for Transport {
         let is_plain = |query: &str| query.contains("sig=") && !query.contains("comp=");
         let reads_an_object =
             request.method().is_safe() && request.uri().query().is_none_or(is_plain);
+        let is_head = request.method() == Method::HEAD;
         let reply =
             if reads_an_object { self.read(request).await? } else { self.write(request).await? };
         if !is_throttle(reply.status().as_u16()) {
@@ -125,8 +126,20 @@ impl HttpService for Transport {
             return Ok(reply);
         }
         let (head, body) = reply.into_parts();
-        let start = body.bytes_stream().try_next().await?.unwrap_or_default();
-        Ok(HttpResponse::from_parts(head, reason(&String::from_utf8_lossy(&start)).into()))
+        let (mut pieces, mut start) = (body.bytes_stream(), Vec::new());
+        while start.len() < MAX_ERROR_BYTES
+            && let Some(piece) = pieces.try_next().await?
+        {
+            start.extend(piece);
+        }
+        let xml = String::from_utf8_lossy(&start);
+        // A gateway that has lost its route to the store also answers 404. To a HEAD, nobody says why.
+        let is_of_store = xml.contains("<Code>") || head.headers.contains_key("x-ms-error-code");
+        if head.status == StatusCode::NOT_FOUND && !is_of_store && !is_head {
+            let cause = std::io::Error::other("a 404 that holds no error of an object store");
+            return Err(HttpError::new(HttpErrorKind::Request, cause));
+        }
+        Ok(HttpResponse::from_parts(head, reason(&xml).into()))
     }
 }
 
