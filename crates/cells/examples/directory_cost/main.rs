@@ -56,6 +56,9 @@ struct Options {
     /// Takes the stripes for some of those of a table that is so many times as large, and multiplies their costs
     #[arg(long, default_value_t = 1)]
     times: u32,
+    /// Draws the queries from scenes that the table lacks
+    #[arg(long)]
+    unseen: bool,
     /// The queries of each kind
     #[arg(long, default_value_t = 200)]
     queries: u64,
@@ -106,9 +109,10 @@ impl Options {
     fn queries(&self, world: &World) -> Vec<(Kind, Query)> {
         let mix = MixArgs { kinds: Vec::new(), query_seed: 0 };
         let kinds = Kind::value_variants().iter().filter(|kind| mix.share(world, **kind) > 0.0);
+        let rows = self.rows * u64::from(self.times) * if self.unseen { 100 } else { 1 };
         let all = (0..self.queries).cartesian_product(kinds).map(|(number, kind)| {
             let mix = MixArgs { kinds: vec![*kind], query_seed: 1 + *kind as u64 };
-            mix.query(world, self.rows * u64::from(self.times), number)
+            mix.query(world, rows, number)
         });
         all.filter(|(_, query)| query.vector.is_some()).collect()
     }

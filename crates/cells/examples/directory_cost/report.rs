@@ -6,7 +6,7 @@ use itertools::Itertools;
 use lakepin_cells::{Meter, Stage};
 use lakepin_sandbox::mix::{Kind, MixArgs};
 use lakepin_sandbox::world::World;
-use lakepin_segment::vector::{CellId, Listing};
+use lakepin_segment::vector::{CellId, Listing, Metric};
 use rustix::time::{ClockId, clock_gettime};
 
 /// What a line of 64 bytes takes at best, if it is streamed and if it is scattered and prefetched.
@@ -70,6 +70,8 @@ pub struct Outcome {
     entries: u64,
     head: usize,
     listed: usize,
+    /// Whether the hits are likely to be weak, so that the search takes a closer look.
+    is_weak: bool,
     /// The place of each true hit's cell in the list, if it is there.
     places: Vec<Option<usize>>,
 }
@@ -92,8 +94,11 @@ impl Outcome {
         let head_end = listings.iter().map(|it| it.head_end).fold(f32::MAX, f32::min);
         let head = list.partition_point(|cell| cell.0 <= head_end);
         let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.1 == *hit)?);
+        let cut = listings.iter().map(|it| it.likely_cut / listings.len() as f64).sum();
+        let standing = listings.iter().map(|it| it.standing).max().unwrap_or_default();
         Self {
             laps,
+            is_weak: listings[0].spread.is_weak(Metric::Cosine, cut, false, standing),
             entries: listings.iter().map(|it| it.scanned * times as u64).sum(),
             head: (times * head).max(cells / 4).min(times * list.len()),
             listed: times * list.len(),
@@ -124,6 +129,7 @@ pub fn print(world: &World, outcomes: &[(Kind, Option<Outcome>)]) {
         column("k entries", 0, |it| it.entries as f64 / 1e3),
         column("head", 0, |it| it.head as f64),
         column("listed", 0, |it| it.listed as f64),
+        column("weak", 2, |it| it.is_weak.into()),
         column("in 1,024", 3, |it| it.recall(1024)),
         column("in head", 3, |it| it.recall(it.head)),
         column("in list", 3, |it| it.recall(it.listed)),

@@ -54,6 +54,8 @@ pub(super) struct Query<'a> {
     pub hoped_cosine: f64,
     /// Whether all matches of its segments are scanned, so that only their signs can lose a hit.
     pub is_whole: bool,
+    /// Whether the signs are to rule out only rows that are far from being hits.
+    pub has_wide_margin: bool,
     /// In ascending order of their segments.
     pub targets: Vec<Target<'a>>,
     rotated: Vec<f32>,
@@ -176,6 +178,7 @@ impl<'a> Query<'a> {
             width: rotated.len(),
             is_dot: request.metric == Metric::Dot,
             is_whole: false,
+            has_wide_margin: false,
             hoped_cosine: hoped_cosine(values.len()),
             targets: Vec::new(),
             length: norm(&rotated).max(1e-300),

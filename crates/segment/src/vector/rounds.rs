@@ -64,6 +64,8 @@ pub enum Round {
         bar: f64,
         /// Whether the best rows by their signs alone are wanted too, whatever the bar.
         glances: bool,
+        /// Whether it is part of a closer look, in which the signs rule out fewer rows.
+        is_close: bool,
     },
     /// The best rows of all cells.
     ScanAll,
@@ -87,9 +89,9 @@ impl Round {
 
     /// The part of it that concerns `segments`.
     pub fn for_segments(&self, segments: &[u32]) -> Self {
-        let &Self::Scan { ref cells, bar, glances } = self else { return self.clone() };
+        let &Self::Scan { ref cells, bar, glances, is_close } = self else { return self.clone() };
         let own = segments.iter().sorted_unstable().flat_map(|&it| CellId::of_segment(cells, it));
-        Self::Scan { cells: own.copied().collect(), bar, glances }
+        Self::Scan { cells: own.copied().collect(), bar, glances, is_close }
     }
 }
 

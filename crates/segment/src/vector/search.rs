@@ -8,8 +8,8 @@
 //!
 //! Cells are ranked by their centroids, in the directory or in their segments, whichever costs less.
 //! If the best rows turn out to be weak, and not just for lack of matches, the search takes a closer
-//! look where that is affordable: the cells are ranked again by their entries, and segments that have
-//! none are scanned whole. A far query among rows without entries takes it at any size.
+//! look, at any cost: the cells are ranked again by their entries, and segments that have none are scanned
+//! whole. It also does if that costs less than a scan of the cells that surround the query.
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -27,26 +27,19 @@ use super::surrounding::Unscanned;
 /// The first scan takes at least this many cells, of a ranking that is [`GROWTH`] times as long.
 pub(super) const FIRST_CELLS: usize = 256;
 
-/// Limits on work.
+/// How a search spends its work. None of this ends a search early.
 #[derive(Clone, Copy)]
 pub(super) struct Budget {
     /// Up to this, all matches are scanned.
     pub quick: u64,
-    /// Up to this, a search whose best rows are weak looks at all entries.
-    pub weak: u64,
-    /// Whether a far query does so at any cost if the rows have no entries. Their odd rows then have
-    /// no cells of their own either, so nothing else finds those.
-    pub is_lifted_without_entries: bool,
     /// So many rows probably have enough holders that a glance saves more than its round costs.
     pub glanced_rows: u64,
+    /// Whether weak hits get their closer look. Tests turn it off, to see what the centroids find alone.
+    pub looks: bool,
 }
 
-const BUDGET: Budget = Budget {
-    quick: MILLISECOND as u64,
-    weak: 64 * MILLISECOND as u64,
-    is_lifted_without_entries: true,
-    glanced_rows: 200_000_000,
-};
+pub(super) const BUDGET: Budget =
+    Budget { quick: MILLISECOND as u64, glanced_rows: 200_000_000, looks: true };
 
 /// One search of a table. It does no I/O: the caller carries out each [`Search::round`] on the
 /// [`Search::segments`], and hands over what was found.
@@ -157,7 +150,7 @@ impl Search {
         };
         self.round = next.or_else(|| {
             let cells = Some(self.take_unrefined()).filter(|cells| !cells.is_empty())?;
-            Some(Round::Scan { cells, bar: self.bar, glances: false })
+            Some(self.scan_round(cells, false))
         });
         self.segments = match &self.round {
             Some(Round::Scan { cells, .. }) => {
@@ -250,14 +243,14 @@ impl Search {
         if due > 0 {
             let cost = effort.scan_bytes as f64 * due as f64 / effort.cells as f64;
             return Some(if cost > (effort.entry_bytes + visits) as f64 {
-                self.rank(first, true, false)
+                self.look_closer(first)
             } else {
                 self.scan_with(Vec::new(), due, false)
             });
         }
-        let is_affordable = effort.entry_bytes + visits <= self.budget.weak;
-        if !by_entries && self.guessed_too_low().is_none() && self.needs_look(is_affordable) {
-            return Some(self.rank(GROWTH * first, true, false));
+        let may_look = self.budget.looks && !by_entries && self.guessed_too_low().is_none();
+        if may_look && self.has_weak_hits() {
+            return Some(self.look_closer(GROWTH * first));
         }
         let rest = rest.iter().map(|(key, ..)| *key).collect_vec();
         let more = GROWTH * listed.max(self.ranking.wanted);
@@ -292,7 +285,8 @@ impl Search {
     /// Scans the next `count` cells of the ranking. The first scan of a large table has a guessed bar.
     fn scan(&mut self, count: usize) -> Round {
         let is_large = self.coverage.rows >= self.budget.glanced_rows;
-        let glances = is_large && self.keys.is_empty() && !self.request.exhaustive;
+        let is_first = self.keys.is_empty() && !self.ranking.by_entries;
+        let glances = is_large && is_first && !self.request.exhaustive;
         if glances {
             let guess = self.ranking.likely_cut.map(|key| self.request.score_at(key));
             self.bar = guess.unwrap_or(f64::NEG_INFINITY);
@@ -311,7 +305,12 @@ impl Search {
         }
         new.extend(others);
         let new = new.into_iter().sorted_unstable();
-        Round::Scan { cells: new.merge(self.take_unrefined()).collect(), bar: self.bar, glances }
+        let cells = new.merge(self.take_unrefined()).collect();
+        self.scan_round(cells, glances)
+    }
+
+    fn scan_round(&self, cells: Vec<CellId>, glances: bool) -> Round {
+        Round::Scan { cells, bar: self.bar, glances, is_close: self.ranking.by_entries }
     }
 
     /// Raises the bar as far as the rows so far demand, and gives the scanned cells that are then due
@@ -336,19 +335,19 @@ impl Search {
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 
-    fn needs_look(&self, is_affordable: bool) -> bool {
+    fn has_weak_hits(&self) -> bool {
         let unaided = self.candidates.iter().map(|row| row.estimate.unaided);
         let cut = self.request.keys()(unaided.fold(self.request.ceiling, f64::max));
         let has_groups = self.candidates.iter().any(|row| row.group.is_some());
         let Ranking { spread, effort, standing, .. } = self.ranking;
-        let is_weak =
-            |are_lone, standing| spread.is_weak(self.request.metric, cut, are_lone, standing);
-        if is_affordable {
-            return is_weak(has_groups || !effort.has_entries(), standing);
-        }
-        self.budget.is_lifted_without_entries
-            && !effort.has_entries()
-            && is_weak(false, standing.max(Standing::Ordinary))
+        spread.is_weak(self.request.metric, cut, has_groups || !effort.has_entries(), standing)
+    }
+
+    /// Ranks so many `cells` by their entries. Those that were scanned are due again, with wide margins.
+    fn look_closer(&mut self, cells: usize) -> Round {
+        self.keys.clear();
+        self.yields.clear();
+        self.rank(cells, true, false)
     }
 
     /// The glance, while it knows more of the best rows than the candidates do.

@@ -105,10 +105,11 @@ impl Segments<'_> {
         let segments = cells.iter().map(|cell| cell.segment).dedup();
         let scopes = segments.filter_map(|segment| self.scope_of(segment));
         let mut query = Query::new(reads, request, self, scopes)?;
-        if let &Round::Scan { bar, glances, .. } = round {
+        if let &Round::Scan { bar, glances, is_close, .. } = round {
+            query.has_wide_margin = is_close;
             return scan::scan(reads, &query, cells, bar, glances);
         }
-        query.is_whole = true;
+        (query.is_whole, query.has_wide_margin) = (true, true);
         Ok(Found { yields: Vec::new(), ..scan::scan(reads, &query, cells, f64::INFINITY, false)? })
     }
 

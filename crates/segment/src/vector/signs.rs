@@ -8,9 +8,9 @@ use super::simd::{Rows, masked_sums, vectorised};
 
 /// A row's floor lies this many deviations of its signs' error below its estimate.
 const SIGN_DEVIATIONS: f64 = 2.3;
-/// A whole scan can afford more, since it is either small or spends its time on the signs. Queries
-/// that are far from all rows share their errors, so one unlucky row is lost to all of them.
-const WHOLE_SIGN_DEVIATIONS: f64 = 3.3;
+/// A whole scan and a closer look can afford more, since they are small or spend their time elsewhere.
+/// They need it too: far queries share their errors, so one unlucky row is lost to all of them.
+const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
 /// Single precision moves a gain by less than this.
 const SLACK: f32 = 1e-5;
 
@@ -68,7 +68,7 @@ impl Signs {
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
         let (deviations, rounded) = match visit.is_certain {
             true => (1.0, 0.51 * step * width * outer),
-            false if query.is_whole => (WHOLE_SIGN_DEVIATIONS / width.sqrt(), step * outer),
+            false if query.has_wide_margin => (WIDE_SIGN_DEVIATIONS / width.sqrt(), step * outer),
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
         let base = pivot.base - leverage * rounded - 10.0 * ROUNDING * lever * outer;

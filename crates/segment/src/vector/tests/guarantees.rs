@@ -62,13 +62,8 @@ fn the_candidates_do_not_depend_on_how_the_segments_are_dealt_out() {
             let group_of = |scope: usize, row: u32| (u64::from(row) / 500 + scope as u64) % 50;
             let mut ask = table.ask(&query, *rng.choice(&[1, 10, 300]).unwrap());
             ask.group_of = (round % 4 == 0).then_some(&group_of);
-            let [weak, glanced_rows] = [(); 2].map(|()| rng.u64(..2) << 40);
-            ask.budget = Budget {
-                quick: rng.u64(..400_000),
-                weak,
-                glanced_rows,
-                is_lifted_without_entries: true,
-            };
+            let [looks, glanced_rows] = [(); 2].map(|()| rng.u64(..2) << 40);
+            ask.budget = Budget { quick: rng.u64(..400_000), glanced_rows, looks: looks > 0 };
             let share = *rng.choice(&[1.0, 0.05, 0.005]).unwrap();
             let matches = table.filter(|_| rng.f32() < share);
             let alone = table.search(&ask, &matches).candidates;

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::vector::list::{PLAINEST, PROBES};
-use crate::vector::search::FIRST_CELLS;
+use crate::vector::search::{BUDGET, FIRST_CELLS};
 
 #[test]
 fn recall_holds_on_awkward_data() {
@@ -140,18 +140,11 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
     let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
     for metric in [Metric::Cosine, Metric::Dot] {
         let table = Table::new(metric, &rows, 80_000);
-        let (matches, budget) = (table.filter(|_| true), Budget { weak: u64::MAX, ..NO_BUDGET });
+        let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
         let ask = |query| Ask { budget, ..table.ask(query, 10) };
         let recall: f64 =
             events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
         assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
-        let budget = Budget { is_lifted_without_entries: true, ..NO_BUDGET };
-        let lifted = |event| Ask { budget, ..ask(event) };
-        assert_eq!(
-            events.iter().map(|it| table.recall(it, &lifted(it), &matches)).sum::<f64>(),
-            recall,
-            "{metric}"
-        );
         let first_scan = (FIRST_CELLS + PROBES + PLAINEST) as u64;
         assert!(table.search(&ask(&rows[5]), &matches).cells <= first_scan, "{metric}");
     }
@@ -171,9 +164,34 @@ fn faint_events_in_shuffled_rows_are_found_for_a_third_of_a_scan() {
     let scan: u64 = table.segments.iter().map(|it| Effort::of_all(&it.part).scan_bytes).sum();
     let look: u64 = table.segments.iter().map(|it| Effort::of_all(&it.part).entry_bytes).sum();
     assert!(look < scan / 3, "{look} of {scan} bytes");
-    let (matches, budget) = (table.filter(|_| true), Budget { weak: scan / 3, ..NO_BUDGET });
+    let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
     let recall_of = |event| table.recall(event, &Ask { budget, ..table.ask(event, 10) }, &matches);
     let recall = events.iter().map(|event| recall_of(event)).sum::<f64>() / 10.0;
+    assert!(recall >= 0.97, "{recall}");
+}
+
+/// The directory's coverage says that the table has a billion rows.
+#[test]
+fn weak_hits_get_their_closer_look_on_a_table_of_any_size() {
+    let mut rng = Rng::with_seed(18);
+    let mut rows = walks(&mut rng, 240_000, 128);
+    let events = [(); 10].map(|()| bell(&mut rng, 128, 0.3));
+    for event in events.iter().flat_map(|event| [event; 12]) {
+        let start = rng.usize(..rows.len() - 20);
+        rows[start..start + 20].iter_mut().for_each(|row| *row = plus(row, event));
+    }
+    let table = Table::new(Metric::L2, &rows, 80_000);
+    let differences = (0..10).map(|at| 5_000 * at).map(|row| {
+        rows[row].iter().zip(&rows[row + 30]).map(|(a, b)| 20.0 * (a - b)).collect_vec()
+    });
+    let matches = table.filter(|_| true);
+    let recall_of = |query: Vec<f32>| {
+        let ask = Ask { budget: BUDGET, guess: Some(f64::INFINITY), ..table.ask(&query, 10) };
+        let mut rounds = table.search(&ask, &matches).rounds.into_iter();
+        assert!(rounds.any(|round| matches!(round, Round::Rank { by_entries: true, .. })));
+        table.recall(&query, &ask, &matches)
+    };
+    let recall = events.into_iter().chain(differences).map(recall_of).sum::<f64>() / 20.0;
     assert!(recall >= 0.97, "{recall}");
 }
 
@@ -188,7 +206,7 @@ fn an_odd_example_finds_the_rows_that_are_odd_in_its_way() {
     let frames = starts.iter().flat_map(|start| std::iter::repeat_n(start, 150));
     let rows = frames.map(|start| plus(start, &things[rng.usize(..things.len())])).collect_vec();
     let table = Table::new(Metric::L2, &rows, 80_000);
-    let (matches, budget) = (table.filter(|_| true), Budget { weak: u64::MAX, ..NO_BUDGET });
+    let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
     let recall_of = |row| table.recall(row, &Ask { budget, ..table.ask(row, 10) }, &matches);
     let recall = rows.iter().step_by(12_000).map(|row| recall_of(row)).sum::<f64>() / 20.0;
     assert!(recall >= 0.95, "{recall}");
