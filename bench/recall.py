@@ -41,6 +41,8 @@ CASES = [
     "sensors:l2",
     "switch:l2",
     "switch:l2:segments",
+    "gauge:l2",
+    "gauge:l2:segments",
     "long_noise:dot",
     "long_noise:dot:segments",
     "activations:dot",

@@ -425,6 +425,20 @@ def switch(data: DataSet) -> None:
     data.each_chunk(read)
 
 
+def gauge(data: DataSet) -> None:
+    """Still episodes in 60 scenes, with one reading in raw units that is mere noise."""
+    scenes = 0.5 + data.rng.standard_normal((60, data.dimensions), np.float32)
+
+    def read(rng: Rng, chunk: Array) -> Array:
+        starts = scenes[rng.integers(len(scenes), size=(CHUNK_EPISODES, 1))]
+        starts += 0.6 * rng.standard_normal(starts.shape, np.float32)
+        chunk = starts + 0.3 * rng.standard_normal(chunk.shape, np.float32)
+        chunk[..., 0] = 1000 * rng.random(chunk.shape[:2])
+        return chunk
+
+    data.each_chunk(read)
+
+
 def long_noise(data: DataSet) -> None:
     """One episode in eight is noise, of twice the length of the other frames."""
     video(data)
@@ -522,6 +536,7 @@ SHAPES = {
         activations,
         sensors,
         switch,
+        gauge,
         long_noise,
         noise,
         heavy_tails,

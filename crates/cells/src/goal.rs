@@ -7,8 +7,6 @@ use crate::tree::Tree;
 
 /// The later half of the work may have found these shares: of the expected hits, and of the best cells.
 const LATE_SHARES: (f32, f32) = (0.03, 0.035);
-/// A query that has no near group gets this much of those, since its hits thin out more slowly.
-const ODD_LATE_SHARE: f32 = 0.25;
 /// Those best cells are one for so many that must be listed.
 const LISTED_A_WITNESS: f32 = 4.0;
 /// The shares of the expected hits that may lie behind the list, and behind its head.
@@ -142,13 +140,11 @@ impl Goal {
     }
 
     /// Whether enough has been found, and the last two steps have added almost nothing to it.
-    pub fn is_met(&self, sieve: &Sieve, is_odd: bool) -> bool {
-        let share = if is_odd { ODD_LATE_SHARE } else { 1.0 };
+    pub fn is_met(&self, sieve: &Sieve) -> bool {
         let witnesses = self.asked_cells as f32 / LISTED_A_WITNESS;
         sieve.found.len() >= self.least_cells
             && self.tally.as_ref().is_some_and(|tally| {
-                tally.late_hits() <= share * LATE_SHARES.0
-                    && tally.late_among(witnesses) <= share * LATE_SHARES.1
+                tally.late_hits() <= LATE_SHARES.0 && tally.late_among(witnesses) <= LATE_SHARES.1
             })
     }
 

@@ -2,10 +2,8 @@
 //!
 //! All groups are ranked. The entries of the best are then scanned in steps, each of which makes the
 //! scanned groups √2 times as many, until the later half of the work has found almost nothing. A query
-//! whose best rows are weak also scans the outliers, which their groups hide. One that is remote from
-//! every group scans all entries. Every query tests the `wide` ones.
-
-use std::cell::OnceCell;
+//! whose best rows are weak also scans the outliers, which their groups hide. One that no group
+//! is near scans all entries. Every query tests the `wide` ones.
 
 use lakepin_segment::vector::{Listing, Standing};
 
@@ -21,10 +19,8 @@ const LEAST_ENTRIES_A_CELL: usize = 16;
 impl Scan<'_> {
     /// The best cells of the stripe.
     pub fn list(mut self) -> Listing {
-        let is_odd = OnceCell::new();
-        let is_odd = |scan: &Self| *is_odd.get_or_init(|| scan.is_odd());
-        self.best_groups(is_odd);
-        if !self.ranking.has_ended() && (self.has_weak_hits() || is_odd(&self)) {
+        self.best_groups();
+        if !self.ranking.has_ended() && self.has_weak_hits() {
             // The hits may be rows that are odd in the same way, in any group.
             self.outliers();
         }
@@ -32,7 +28,7 @@ impl Scan<'_> {
     }
 
     /// Scans the best groups until the goal is met.
-    fn best_groups(&mut self, is_odd: impl Fn(&Self) -> bool) {
+    fn best_groups(&mut self) {
         let (groups, stripes) = (self.ranking.scores.len() as f32, self.stripe.tree.stripes as f32);
         let least_entries = self.goal.asked_cells.saturating_mul(LEAST_ENTRIES_A_CELL);
         let least = (LEAST_GROUPS / (groups * stripes).sqrt())
@@ -48,7 +44,11 @@ impl Scan<'_> {
             self.count();
             if times >= 1.0 && is_remote {
                 break;
-            } else if times >= 1.0 && self.goal.is_met(&self.sieve, is_odd(self)) {
+            } else if times >= 1.0 && self.goal.is_met(&self.sieve) {
+                // The groups say too little of the cells that are nearest to a query that none of them holds.
+                if self.is_odd() {
+                    break;
+                }
                 return;
             }
             self.goal.end_step();

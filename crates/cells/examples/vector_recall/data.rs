@@ -58,14 +58,21 @@ impl Data {
         Self { dimensions, values, episodes, held_out, events: Vec::new() }
     }
 
-    /// The frames of the sandbox's table.
-    pub fn sandbox(vectors: Vectors, rows: usize, dimensions: usize, queries: usize) -> Self {
+    /// The frames of the sandbox's table. The held-out ones come next, or so many `times` later.
+    pub fn sandbox(
+        vectors: Vectors,
+        rows: usize,
+        dimensions: usize,
+        queries: usize,
+        times: u64,
+    ) -> Self {
         let world = World::new(1, dimensions, vectors);
         let episode = |number: u64| {
             let episode = world.episode_of(number * EPISODE_FRAMES + EPISODE_FRAMES / 2);
             episode.frames.clone().flat_map(|frame| world.vector_in(&episode, frame)).collect()
         };
-        let episodes = 0..rows as u64 / EPISODE_FRAMES + queries as u64;
+        let end = rows as u64 / EPISODE_FRAMES;
+        let episodes = (0..end).chain((times * end..).take(queries)).collect_vec();
         Self::from_groups(dimensions, episodes.into_par_iter().map(episode).collect(), queries)
     }
 

@@ -60,6 +60,9 @@ struct Options {
     metric: Metric,
     #[arg(long)]
     shuffle: bool,
+    /// Takes the sandbox's held-out rows from scenes that the table lacks.
+    #[arg(long)]
+    unseen: bool,
     /// So many streams send their rows in turn.
     #[arg(long)]
     streams: Option<usize>,
@@ -283,7 +286,8 @@ fn main() {
         ),
         name @ ("reference" | "curved") => {
             let vectors = if name == "curved" { Vectors::Curved } else { Vectors::Gaussian };
-            Data::sandbox(vectors, options.rows, options.dimensions, options.queries)
+            let times = if options.unseen { 100 } else { 1 };
+            Data::sandbox(vectors, options.rows, options.dimensions, options.queries, times)
         }
         "fleet" => {
             let shape = [options.frames, options.scenes];

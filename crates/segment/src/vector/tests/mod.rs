@@ -25,8 +25,7 @@ use super::*;
 use crate::{Address, Numbering, RowSet};
 
 /// With this, a small table is searched as one that is far too large to scan, and by its centroids alone.
-const NO_BUDGET: Budget =
-    Budget { quick: 0, glanced_rows: 0, looks: false };
+const NO_BUDGET: Budget = Budget { quick: 0, glanced_rows: 0, looks: false };
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 
 fn bell(rng: &mut Rng, dimensions: usize, size: f32) -> Vec<f32> {

@@ -191,7 +191,8 @@ fn weak_hits_get_their_closer_look_on_a_table_of_any_size() {
         assert!(rounds.any(|round| matches!(round, Round::Rank { by_entries: true, .. })));
         table.recall(&query, &ask, &matches)
     };
-    let recall = events.into_iter().chain(differences).map(recall_of).sum::<f64>() / 20.0;
+    let prompts = events.iter().map(|event| event.iter().map(|it| 5.0 * it).collect());
+    let recall = prompts.chain(differences).map(recall_of).sum::<f64>() / 20.0;
     assert!(recall >= 0.97, "{recall}");
 }
 
