@@ -184,6 +184,7 @@ def test_verify_passes_a_sound_index_and_names_a_damaged_one(lake):
     assert (report["rows"], report["problems"]) == (5950, [])
     assert {it["kind"] for it in report["recall"]} == {
         "at a row",
+        "at a new or changed row",
         "between rows",
         "filtered",
         "a row minus its surroundings",

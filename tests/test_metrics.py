@@ -27,6 +27,8 @@ def test_latency_lag_caches_reads_and_recall_are_reported(lake):
         assert seen[f"lakepin_recall_expected_total{TABLE}"] >= 10
         found = seen[f"lakepin_recall_found_total{TABLE}"]
         assert 0.9 <= found / seen[f"lakepin_recall_expected_total{TABLE}"] <= 1
+        new_rows = seen[f"lakepin_recall_new_expected_total{TABLE}"]
+        assert 0 < 0.9 * new_rows <= seen[f"lakepin_recall_new_found_total{TABLE}"] <= new_rows
         assert seen[f"lakepin_table_lag_seconds{TABLE}"] < 60
         assert seen[f"lakepin_table_rows{TABLE}"] == 20_000
         assert (

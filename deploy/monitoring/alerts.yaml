@@ -91,6 +91,8 @@ groups:
         expr: >
           sum by (table) (increase(lakepin_recall_found_total[6h])) / sum by (table) (increase(lakepin_recall_expected_total[6h])) < 0.95
           and sum by (table) (increase(lakepin_recall_expected_total[6h])) > 500
+          or sum by (table) (increase(lakepin_recall_new_found_total[6h])) / sum by (table) (increase(lakepin_recall_new_expected_total[6h])) < 0.95
+          and sum by (table) (increase(lakepin_recall_new_expected_total[6h])) > 200
         labels: { severity: ticket }
         annotations:
           summary: "Sampled recall on {{ $labels.table }} is {{ $value | humanizePercentage }}"

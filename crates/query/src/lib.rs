@@ -36,3 +36,4 @@ pub use activity::{Entry, Record};
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 pub use coordinator::Arrival;
 pub use node::Node;
+pub use sampler::smallest_segments;

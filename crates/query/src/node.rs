@@ -88,7 +88,7 @@ impl Node {
         self.admission.record_metrics();
         for table in self.tables.all() {
             Books::start_counts(&table.name);
-            coordinator::count_recall(&table.name, 0, 0);
+            coordinator::start_recall_counts(&table.name);
         }
     }
 

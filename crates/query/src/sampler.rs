@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
+use lakepin_version::Root;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -11,6 +13,14 @@ use crate::api::{AnswerBody, SearchRequest};
 use crate::mount::Version;
 
 const MAX_HITS: usize = 100;
+const SMALL_SEGMENTS: usize = 8;
+
+/// The indexes of a version's smallest segments, which hold the rows that were added or changed last. Those
+/// rows are too few for any sample of the whole table to meet them, so checks of recall aim at them too.
+pub fn smallest_segments(root: &Root) -> Vec<u32> {
+    let rows = |index: &u32| (root.segments[*index as usize].rows, *index);
+    (0..root.segments.len() as u32).k_smallest_by_key(SMALL_SEGMENTS, rows).collect()
+}
 
 /// Holds a sender while the next suitable query is wanted.
 #[derive(Default)]

@@ -49,7 +49,7 @@ use crate::mount::Version;
 use crate::node::Node;
 use cursor::{Cursor, Progress};
 use query::{Query, is_short};
-pub(crate) use recall::count_recall;
+pub(crate) use recall::start_recall_counts;
 pub use within::Listings;
 
 const DEFAULT_DEADLINE_MS: u64 = 5_000;

@@ -5,6 +5,8 @@
 //! a core for long, it searches only some segments, drawn at random, and the hits and misses in those
 //! stand for all. The pause after a sample grows with what it cost. The cost falls on the owners, however
 //! many nodes coordinate, so all nodes share one budget.
+//!
+//! Live queries seldom aim at the rows that were added or changed last, so each sample also searches for one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use itertools::Itertools;
 use lakepin_segment::RowSet;
+use lakepin_segment::vector::values;
 use lakepin_version::Root;
 use metrics::counter;
 use tokio::time::{Instant, sleep};
@@ -20,11 +23,11 @@ use super::cursor::Progress;
 use super::plan::{Plan, Ranking};
 use super::query::Query;
 use crate::admission::cores;
-use crate::api::{AnswerBody, SearchRequest};
+use crate::api::{Answer, SearchRequest, VectorSearch};
 use crate::failure::Result;
 use crate::limits;
 use crate::node::Node;
-use crate::sampler::Sample;
+use crate::sampler::{Sample, smallest_segments};
 
 /// Samples tend to take one part in this many of one core, summed over the cluster.
 const PAUSE_PER_SEARCH_TIME: f64 = 500.0;
@@ -89,7 +92,7 @@ impl Rerun {
         if share < 1.0 {
             let counting =
                 SearchRequest { limit: Some(0), count: true, exact: false, ..exact.clone() };
-            let matching_rows = self.run(&counting, None).await?.count.unwrap_or(u64::MAX);
+            let matching_rows = self.run(&counting, None).await?.body.count.unwrap_or(u64::MAX);
             share = self.affordable_share(matching_rows)?;
         }
         let drawn = (share < 1.0).then(|| draw_segments(&version.root, share));
@@ -97,25 +100,69 @@ impl Rerun {
         if drawn.as_ref().is_some_and(|it| it.is_empty() || request.distinct_by.is_some()) {
             return Ok("too_large");
         }
-        let best = self.run(&exact, drawn.as_ref()).await?.hits;
-        let best = best.iter().filter_map(|hit| hit.score).collect_vec();
+        let best = self.scores(&exact, drawn.as_ref()).await?;
         let limit = request.limit.map_or(limits::DEFAULT_HITS, |limit| limit as usize);
         let Comparison { expected, missed } = compare(&scores, &best, limit, drawn.is_some());
         let missed = self.misses_owed + missed;
         self.misses_owed = missed.saturating_sub(expected);
         count_recall(&version.name.table, expected.saturating_sub(missed), expected);
+        // The sample itself is counted, whatever becomes of this.
+        _ = self.seek_new_row().await;
         Ok("measured")
+    }
+
+    /// Searches the table with the vector of a row of a small segment, and counts the hits in that segment.
+    /// The row is the one that is nearest to the sample's query.
+    async fn seek_new_row(&mut self) -> Result<()> {
+        let Sample { version, request, as_written, .. } = self.sample.clone();
+        let (root, field) = (&version.root, self.field()?);
+        let all_rows: f64 = root.segments.iter().map(|entry| f64::from(entry.rows)).sum();
+        let most_rows = self.affordable_share(u64::MAX)? * all_rows;
+        let mut segments = smallest_segments(root);
+        segments.retain(|index| f64::from(root.segments[*index as usize].rows) <= most_rows);
+        let column = field.and_then(|field| version.schema(as_written).name_by_field_id(field));
+        let (Some(segment), Some(column)) = (fastrand::choice(segments), column) else {
+            return Ok(());
+        };
+        let ask = |vector, select, exact| SearchRequest {
+            vector,
+            select: Some(select),
+            now: request.now,
+            exact,
+            explain: true,
+            ..SearchRequest::default()
+        };
+        let segment = RowSet::from_sorted([segment]);
+        let nearest = ask(request.vector.clone(), vec![column.to_owned()], true);
+        let nearest =
+            self.run(&SearchRequest { limit: Some(1), ..nearest }, Some(&segment)).await?;
+        let values = nearest.body.hits.first().and_then(|_| values(nearest.rows.column(0), 0));
+        let Some(values) = values else { return Ok(()) };
+        let (column, values) = (Some(column.to_owned()), Some(values));
+        let own = Some(VectorSearch { column, values, ..VectorSearch::default() });
+        let answered = self.scores(&ask(own.clone(), Vec::new(), false), None).await?;
+        let best = self.scores(&ask(own, Vec::new(), true), Some(&segment)).await?;
+        let merged = answered.iter().merge_join_by(&best, |a, b| a.total_cmp(b));
+        let due = merged.take(limits::DEFAULT_HITS).filter(|it| it.has_right()).collect_vec();
+        let found = due.iter().filter(|it| it.is_both()).count();
+        count_new_rows(&version.name.table, found as u64, due.len() as u64);
+        Ok(())
+    }
+
+    /// The vector column that the sample's query ranks by.
+    fn field(&self) -> Result<Option<i32>> {
+        let Sample { version, request, as_written, .. } = &self.sample;
+        Ok(match Plan::new(request, version, *as_written, None)?.ranking {
+            Ranking::Nearest(vector) => Some(vector.column.field),
+            _ => None,
+        })
     }
 
     /// How much of an exhaustive search of this many rows, each in its own cell, the nodes can bear.
     fn affordable_share(&self, matching_rows: u64) -> Result<f64> {
-        let Sample { version, request, as_written, .. } = &self.sample;
-        let Ranking::Nearest(vector) = Plan::new(request, version, *as_written, None)?.ranking
-        else {
-            return Ok(0.0);
-        };
-        let (root, cache) = (&version.root, &self.node.cache);
-        let dimensions = root.dimensions.get(&vector.column.field).copied().unwrap_or(0) as u64;
+        let Some(field) = self.field()? else { return Ok(0.0) };
+        let (root, cache) = (&self.sample.version.root, &self.node.cache);
+        let dimensions = root.dimensions.get(&field).copied().unwrap_or(0) as u64;
         let all_rows: u64 = root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let rows = matching_rows.saturating_mul(USUAL_CELL_ROWS).min(all_rows);
         let read_bytes = (root.index_bytes / all_rows.max(1)).saturating_mul(rows);
@@ -131,11 +178,15 @@ impl Rerun {
         Ok(exceeded.map(|(needed, budget)| budget as f64 / needed as f64).fold(1.0, f64::min))
     }
 
-    async fn run(
+    async fn scores(
         &mut self,
         request: &SearchRequest,
         sampled: Option<&RowSet>,
-    ) -> Result<AnswerBody> {
+    ) -> Result<Vec<f64>> {
+        Ok(self.run(request, sampled).await?.body.hits.iter().filter_map(|hit| hit.score).collect())
+    }
+
+    async fn run(&mut self, request: &SearchRequest, sampled: Option<&RowSet>) -> Result<Answer> {
         let (Sample { version, as_written, .. }, now) = (&self.sample, Instant::now());
         let (time, start) =
             (now..now + Duration::from_millis(limits::DEADLINE_MS), Progress::default());
@@ -151,11 +202,22 @@ impl Rerun {
         let pause_seconds =
             search_seconds * PAUSE_PER_SEARCH_TIME + store_bytes as f64 / STORE_BYTES_PER_SECOND;
         self.earned_pause += Duration::from_secs_f64(pause_seconds);
-        Ok(answer?.body)
+        answer
     }
 }
 
-pub fn count_recall(table: &Arc<str>, found: u64, expected: u64) {
+/// Starts a table's counts at zero.
+pub fn start_recall_counts(table: &Arc<str>) {
+    count_recall(table, 0, 0);
+    count_new_rows(table, 0, 0);
+}
+
+fn count_new_rows(table: &Arc<str>, found: u64, expected: u64) {
+    counter!("lakepin_recall_new_found_total", "table" => table.clone()).increment(found);
+    counter!("lakepin_recall_new_expected_total", "table" => table.clone()).increment(expected);
+}
+
+fn count_recall(table: &Arc<str>, found: u64, expected: u64) {
     counter!("lakepin_recall_found_total", "table" => table.clone()).increment(found);
     counter!("lakepin_recall_expected_total", "table" => table.clone()).increment(expected);
 }

@@ -12,7 +12,8 @@ use lakepin_lake::Catalog;
 use lakepin_pages::Projection;
 use lakepin_query::api::{Hit, SearchRequest, SnapshotChoice, SnapshotId, VectorSearch};
 use lakepin_query::{Arrival, Record};
-use lakepin_query::{Node, limits};
+use lakepin_query::{Node, limits, smallest_segments};
+use lakepin_segment::vector::{Metric, values};
 
 use super::full_scan::{self, HITS, Nearest};
 use super::live_rows::LiveRows;
@@ -64,7 +65,9 @@ pub async fn measure(
             metric: column.metric,
         });
         let examples = survey::examples(&rows, queries, seed).await?;
-        let probes: Arc<[Probe]> = probes::probes(examples, &labels)?.into();
+        let mut probes = probes::probes(examples, &labels)?;
+        probes.extend(at_new_rows(version, column.field, &rows.projection, queries, seed).await?);
+        let probes: Arc<[Probe]> = probes.into();
         let searches = stream::iter(probes.iter())
             .map(|probe| {
                 let arrival =
@@ -85,6 +88,29 @@ pub async fn measure(
         }));
     }
     Ok(measured)
+}
+
+/// About so many `queries` at rows of the smallest segments, with as many for each. Only the index knows which
+/// rows of a rewritten file have changed. The vector column `field` is the first of the `columns`.
+async fn at_new_rows(
+    version: &Published,
+    field: i32,
+    columns: &Projection,
+    queries: usize,
+    seed: u64,
+) -> anyhow::Result<Vec<Probe>> {
+    let (root, mut probes) = (&version.root, Vec::new());
+    let segments = smallest_segments(root);
+    for &index in &segments {
+        let (segment, count) = (&root.segments[index as usize], queries.div_ceil(segments.len()));
+        let rows = version.sample_segment(segment, columns, count, seed).await?;
+        let vectors = rows.iter().filter_map(|row| values(&row.columns[0], 0)).filter(|vector| {
+            root.dimensions.get(&field) == Some(&vector.len()) && Metric::Cosine.can_rank(vector)
+        });
+        let kind = "at a new or changed row";
+        probes.extend(vectors.map(|vector| Probe { kind, vector, filter: None }));
+    }
+    Ok(probes)
 }
 
 /// Its key is random, so no other node can join it.
