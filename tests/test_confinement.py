@@ -1,7 +1,7 @@
 """A table's writer cannot have files served that are not the table's."""
 
 import pytest
-from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames, free_ports
+from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames, free_ports, known_bug
 from pyiceberg.table.update import SetLocationUpdate
 
 POLICY = """
@@ -111,3 +111,14 @@ def test_every_node_learns_that_a_table_has_passed_to_another_team(lake):
     lake.catalog.rename_table("robots.pay", "people.pay")
     for node in range(7):
         assert eventually(lambda node=node: refusal(service, copy, node)).code == "forbidden"
+
+
+@known_bug("S9")
+def test_a_copy_under_a_tables_old_name_is_not_taken_for_the_original(lake):
+    lake.create_table("robots.pay", frames(0, 30))
+    lake.catalog.create_namespace("people")
+    pay = lake.catalog.rename_table("robots.pay", "people.pay")
+    pay.append(frames(30, 30))
+    copy = lake.catalog.register_table("robots.pay", pay.metadata_location)
+    index_without_limits(lake, copy)
+    assert refusal(with_policy(lake, nodes=1, indexers=0), copy)

@@ -6,7 +6,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl
 
 import pytest
-from harness import FRAME_INDEX, frames
+from harness import FRAME_INDEX, Lake, frames, free_ports
 from harness.job import behind_rest
 from harness.lake import SECRET_KEY, s3_settings
 from harness.processes import in_background
@@ -135,3 +135,10 @@ def test_keys_vended_for_no_folder_leave_the_index_to_an_instance_profile(
     assert set(keyless.store_stats(key="/_lakepin/")["clients"]) == {key}
     assert "vended" in keyless.store_stats(key=f"/vended/{key}/")["clients"]
     assert "instance" not in keyless.store_stats(key=f"/vended/{key}/")["clients"]
+
+
+def test_no_parameter_of_a_catalogs_uri_is_logged(tmp_path):
+    uri = f"postgres://me@127.0.0.1:{free_ports()}/lake?sslpassword=hush"
+    with Lake(tmp_path) as lake:
+        done = lake.lakepin("index", "status", f"--catalog={uri}", "--log=debug", check=False)
+    assert done.returncode == 5 and "hush" not in done.stdout + done.stderr

@@ -14,3 +14,4 @@ The parameters of a PostgreSQL URI were dealt with in the rewrite for L2.
 **Cost.** None.
 
 **Tests.** `no_error_shows_a_secret_in_an_endpoint` in `crates/lake/tests/lake/other_clouds.rs`, and `a_malformed_property_is_not_shown` in `crates/lakepin/src/cli.rs`.
+`test_no_parameter_of_a_catalogs_uri_is_logged` is in `tests/test_credentials.py`.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::discovery::Search;
@@ -16,8 +17,6 @@ use crate::{Error, Result, TableName};
 
 /// How often failed looks are repeated, and tables are confined by what has been learnt.
 const TICK: Duration = Duration::from_secs(2);
-/// How old a sweep may be for a table that is about to be served or indexed.
-const RECENT: Duration = Duration::from_secs(1);
 /// The properties that send a table's new files to another folder, by today's and older names.
 const WRITE_PATHS: [&str; 4] = [
     "write.data.path",
@@ -42,7 +41,7 @@ impl Catalog {
             return Ok(());
         }
         let search = Search::new(self, property);
-        self.sweep(&search, Some(RECENT)).await?;
+        self.sweep(&search, Some(Instant::now())).await?;
         loop {
             let progress = self.discovery.progress.notified();
             if !self.discovery.known.lock().is_sweeping(Debt::Urgent) {
@@ -65,10 +64,10 @@ impl Catalog {
         }
     }
 
-    /// Begins a sweep if the last is `max_age` old, or by default if it is time.
-    async fn sweep(&self, search: &Search, max_age: Option<Duration>) -> Result<()> {
+    /// Begins a sweep if one is needed. Tables that are opened together share one.
+    async fn sweep(&self, search: &Search, opened_at: Option<Instant>) -> Result<()> {
         let _alone = self.homes.sweeping.lock().await;
-        if self.discovery.known.lock().needs_sweep(max_age) {
+        if self.discovery.known.lock().needs_sweep(opened_at) {
             search.begin_sweep().await?;
         }
         search.go_on().await;

@@ -1,5 +1,7 @@
 //! What discovery knows of the catalog, and what it has yet to find out.
 
+mod certainty;
+
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,7 @@ use tokio::time::Instant;
 use super::Listed;
 use super::survey::{Errand, Survey};
 use super::tries::Tries;
-use crate::storage::{ANY_TABLE, Home, Neighbours, folder_of};
+use crate::storage::{Home, folder_of};
 use crate::{Result, Revision, Storage, TableName};
 
 /// How many tables that were seen before one call loads again. The others wait their turn.
@@ -18,12 +20,6 @@ const REVISITS_PER_CALL: usize = 32;
 const PROBES_PER_CALL: usize = 16;
 /// How long a table that only seems to be indexed is left out, if it is not seen to change.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
-/// The shortest pause between the sweeps that keep the homes of tables known.
-const SWEEP_PAUSE: Duration = Duration::from_secs(15);
-/// In a large catalog with a quota the pause is longer, to about two requests a second.
-const SWEEP_PAUSE_PER_NAMESPACE: Duration = Duration::from_secs(1);
-/// For how long what earlier sweeps have found stands in for a look that fails.
-const GRACE: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 pub(super) struct Known {
@@ -315,63 +311,6 @@ impl Known {
             Task::Run(errand) => self.listings.get_mut(errand).map(|listing| &mut listing.tries),
         }
     }
-}
-
-/// How complete the knowledge of the tables' homes is.
-impl Known {
-    fn pause(&self) -> Duration {
-        SWEEP_PAUSE.max(SWEEP_PAUSE_PER_NAMESPACE * self.swept.len() as u32)
-    }
-
-    fn valid_until(&self) -> Option<Instant> {
-        Some(self.confirmed_at? + self.pause() + GRACE)
-    }
-
-    fn is_valid(&self) -> bool {
-        self.valid_until().is_some_and(|end| Instant::now() < end)
-    }
-
-    /// The listings and the first loads that have had no answer, each with the tables that it is about.
-    fn open_looks(&self) -> impl Iterator<Item = (TableName, Option<Debt>, &Tries)> {
-        let listings = self.listings.iter().filter(|(_, listing)| listing.debt.is_some());
-        let listings = listings.map(|(errand, it)| (any_table_in(errand), it.debt, &it.tries));
-        let loads = self.tables.iter().filter(|(_, seen)| seen.location.is_none());
-        let loads = loads.map(|(name, seen)| (name.clone(), seen.debt, &seen.tries));
-        listings.chain(loads).filter(|(.., tries)| !tries.is_refused())
-    }
-
-    /// Whether a part of a sweep with at least this `debt` has yet to end its first try.
-    pub fn is_sweeping(&self, debt: Debt) -> bool {
-        self.open_looks().any(|(_, its, tries)| its >= Some(debt) && tries.error().is_none())
-    }
-
-    /// Whether the last sweep ended at least `max_age` ago, or else the usual pause.
-    pub fn needs_sweep(&mut self, max_age: Option<Duration>) -> bool {
-        if self.is_valid() && self.is_sweeping(Debt::Routine) {
-            self.confirmed_at = Some(Instant::now());
-        }
-        self.confirmed_at.is_none_or(|at| at.elapsed() >= max_age.unwrap_or(self.pause()))
-    }
-
-    pub fn neighbours(&mut self) -> Neighbours {
-        let whole_since = self.swept_at.filter(|_| self.open_looks().next().is_none());
-        let departed = self.departed.get_or_insert_default();
-        departed.retain(|(since, _)| Some(*since) > whole_since);
-        let mut homes: Vec<_> = departed.iter().map(|(_, home)| home.clone()).collect();
-        homes.extend(self.tables.iter().map(|(name, seen)| seen.whole_home(name)));
-        let closed = self.listings.iter().filter(|(errand, listing)| {
-            matches!(errand, Errand::ListTables(_)) && listing.tries.is_refused()
-        });
-        homes.extend(closed.map(|(errand, _)| Home::new(any_table_in(errand))));
-        let unknown = self.open_looks().filter_map(|(name, debt, tries)| {
-            (debt == Some(Debt::Urgent) || tries.failing_for() > GRACE).then_some(name)
-        });
-        Neighbours { homes, unknown: unknown.collect(), valid_until: self.valid_until() }
-    }
-}
-
-fn any_table_in(errand: &Errand) -> TableName {
-    TableName { namespace: errand.namespace().to_vec(), name: ANY_TABLE.into() }
 }
 
 /// None for what is not due, and otherwise when its last turn was, if it has had one.

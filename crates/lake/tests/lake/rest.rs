@@ -46,7 +46,7 @@ struct Server {
     is_polaris: bool,
     /// The namespace whose tables cannot be listed.
     broken: Option<&'static str>,
-    /// The namespace of which each page takes seconds.
+    /// The namespace of which each page takes over a second.
     slow: Option<&'static str>,
     /// The status and the body that requests get whose path ends with the first text.
     fault: Option<(&'static str, u16, &'static str)>,
@@ -138,7 +138,7 @@ async fn tables(
 ) -> Response {
     let levels: Value = namespace.split(SEPARATOR).collect();
     if server.lock().slow == Some(&namespace) {
-        tokio::time::sleep(Duration::from_secs(3)).await;
+        tokio::time::sleep(Duration::from_millis(1500)).await;
     }
     let server = server.lock();
     if server.broken == Some(&namespace) {
@@ -614,6 +614,17 @@ async fn a_policy_follows_the_catalog_unasked_and_closes_if_that_stays_unknown()
     guarded.comes_to(None, Some(false)).await;
     guarded.server.lock().fault = None;
     guarded.comes_to(Some(false), Some(true)).await;
+}
+
+#[tokio::test]
+async fn tables_that_are_opened_together_share_one_slow_sweep() {
+    let Guarded { server, catalog, .. } = Guarded::start(None).await;
+    let requests = server.lock().requests;
+    server.lock().slow = Some("people");
+    skip(5).await;
+    futures::future::try_join_all((0..10).map(|_| catalog.learn_homes("mark"))).await.unwrap();
+    // A sweep takes eight requests, and it may be time for the next on a slow machine.
+    assert!(server.lock().requests - requests <= 3 * 8);
 }
 
 #[tokio::test]
