@@ -241,9 +241,16 @@ class BulkTable:
         return written
 
     def commit(
-        self, added: list[bytes], removed: list[bytes] | None = None, branch: str = "main"
+        self,
+        added: list[bytes],
+        removed: list[bytes] | None = None,
+        branch: str = "main",
+        source: int | None = None,
     ) -> Commit:
-        """Adds a snapshot to a branch, which starts at the head of `main` if it is new."""
+        """Adds a snapshot to a branch, which starts at the head of `main` if it is new.
+
+        `source` is the snapshot that it is cherry-picked from.
+        """
         snapshot_id, number = random.getrandbits(62), self.metadata["last-sequence-number"] + 1
         listed = self.lists.setdefault(branch, dict(self.lists["main"]))
         for manifest in removed or []:
@@ -251,7 +258,7 @@ class BulkTable:
         listed.update({one: one + encode(number, number, snapshot_id) for one in added})
         location = self.put("metadata/snap-{}.avro", avro_file(MANIFEST, list(listed.values())))
         while True:
-            self.add_snapshot(snapshot_id, location, branch)
+            self.add_snapshot(snapshot_id, location, branch, source)
             if self.swap():
                 return Commit(snapshot_id, number)
 
@@ -263,7 +270,10 @@ class BulkTable:
             self.add_snapshot(random.getrandbits(62), location, "main")
         assert self.swap()
 
-    def add_snapshot(self, snapshot_id: int, manifest_list: str, branch: str) -> None:
+    def add_snapshot(
+        self, snapshot_id: int, manifest_list: str, branch: str, source: int | None = None
+    ) -> None:
+        summary = SUMMARY | ({"source-snapshot-id": str(source)} if source else {})
         metadata, refs = self.metadata, self.metadata["refs"]
         metadata["last-sequence-number"] += 1
         metadata["last-updated-ms"] = max(time.time_ns() // 10**6, metadata["last-updated-ms"])
@@ -273,7 +283,7 @@ class BulkTable:
             stamp
             | ({"parent-snapshot-id": parent["snapshot-id"]} if parent else {})
             | {"sequence-number": metadata["last-sequence-number"], "schema-id": 0}
-            | {"summary": SUMMARY, "manifest-list": manifest_list}
+            | {"summary": summary, "manifest-list": manifest_list}
         )
         refs[branch] = {"snapshot-id": snapshot_id, "type": "branch"}
         if branch == "main":

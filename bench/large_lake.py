@@ -224,9 +224,11 @@ def upserts(lake: Lake, args: argparse.Namespace) -> Results:
 def backfill(lake: Lake, args: argparse.Namespace) -> Results:
     writer, turn = lake.writer, threading.Lock()
 
-    def commit(added: list[bytes], removed: list[bytes], branch: str = "main") -> Commit:
+    def commit(
+        added: list[bytes], removed: list[bytes], branch: str = "main", source: int | None = None
+    ) -> Commit:
         with turn:
-            return writer.commit(added, removed, branch)
+            return writer.commit(added, removed, branch, source)
 
     def append() -> Commit:
         return commit(writer.manifests([writer.data_file(writer.new_ids(10))]), [])
@@ -244,10 +246,10 @@ def backfill(lake: Lake, args: argparse.Namespace) -> Results:
         used = [cpu_seconds(lake.servers[f"indexer-{n}"].pid) - s for n, s in enumerate(before)]
         yield name, report | {"cpu_s_of_each_indexer": [round(one) for one in used]}
     with lake.committing(append, args.rate) as report:
-        commit(third, [], "staged")
+        staged = commit(third, [], "staged")
         staged_s = lake.await_answer(ref="staged")
         # As a cherry-pick does, since `main` has moved on.
-        lake.await_commit(commit(third, []))
+        lake.await_commit(commit(third, [], source=staged.snapshot_id))
     yield "a staged append", report | {"indexed_on_its_branch_s": round(staged_s, 1)}
     appends = len(writer.lists["main"]) - len(second) - len(third)
     lake.check_rows(2 * args.files * args.file_rows + 10 * appends)

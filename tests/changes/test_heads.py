@@ -1,11 +1,17 @@
 """The newest version is always that of a snapshot which the catalog showed as the head."""
 
+import itertools
+import os
 import signal
+import sqlite3
+from contextlib import closing, suppress
+from datetime import UTC, datetime
 
 import pytest
 from changes import writer
 from changes.checks import EVERY_ROW, check, check_exact, index_status, path_of
 from harness import FRAME_INDEX, eventually, frames
+from pyiceberg.exceptions import CommitFailedException
 
 
 def in_one_transaction(table, files):
@@ -46,12 +52,20 @@ def test_the_middle_of_a_commit_is_never_the_newest(own_lake, own_service, name,
     check(service, table, [EVERY_ROW])
 
 
+def pause_outside_the_catalog(lake, process):
+    """A process that is paused within a statement keeps SQLite locked."""
+    with closing(sqlite3.connect(lake.folder / "catalog.db", timeout=60)) as catalog:
+        catalog.execute("BEGIN EXCLUSIVE")
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+
+
 def test_a_planner_that_resumes_undoes_what_another_published(own_lake, own_service, name):
     service = own_service(nodes=1)
     table = own_lake.create_table(name, frames(0, 10))
     service.index(table, *FRAME_INDEX)
     good = table.current_snapshot().snapshot_id
-    service.indexers[0].send_signal(signal.SIGSTOP)
+    pause_outside_the_catalog(own_lake, service.indexers[0])
     service.start_indexer(1)
     writer.append(table, frames(10, 10))
     service.catch_up(table)
@@ -60,3 +74,28 @@ def test_a_planner_that_resumes_undoes_what_another_published(own_lake, own_serv
     table.refresh().manage_snapshots().rollback_to_snapshot(good).commit()
     service.indexers[0].send_signal(signal.SIGCONT)
     eventually(lambda: service.search(table, count=True)["count"] == 10, timeout=40)
+
+
+def test_the_index_advances_beside_a_writer_that_expires_all_but_the_head(
+    own_lake, own_service, name
+):
+    service = own_service(nodes=1, LAKEPIN_COMMIT_GAP_MS="1000")
+    table = own_lake.create_table(name, frames(0, 10))
+    service.index(table, *FRAME_INDEX)
+    # No version is built before the next commit has come.
+    own_lake.store(
+        "faults", [{"fault": "stall", "stall_ms": 1000, "client": "indexer", "key": "parquet$"}]
+    )
+    counts, firsts = set(), itertools.count(10, 10)
+
+    def has_advanced_twice():
+        writer.append(table, frames(next(firsts), 10))
+        # The indexer may have tagged one meanwhile.
+        with suppress(CommitFailedException, ValueError):
+            table.refresh().maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+        counts.add(service.search(table, count=True, limit=0)["count"])
+        return len(counts) > 2
+
+    eventually(has_advanced_twice, timeout=50)
+    own_lake.store("faults", [])
+    check(service, table, [EVERY_ROW])

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome, path_of
+from changes.checks import EVERY_ROW, check, check_exact, index_status, outcome, path_of, refusal
 from changes.stages import where
 from harness import eventually
 from harness.trips import BY_BIN, TRIP_INDEX, sorted_anew, trips
@@ -148,3 +148,33 @@ def test_a_changed_name_mapping_counts_as_a_commit(own_lake, own_service, name):
     eventually(lambda: service.status(table)["lag_ms"], timeout=20)
     service.start_indexer(0)
     eventually(lambda: service.search(table, filter="label = 'bad'")["hits"])
+
+
+def test_a_reading_is_refused_once_its_schema_id_names_other_columns(lake, service, name):
+    table = lake.create_table(name, labelled(["a"]).append_column("guess", [["b"]]))
+    service.index(table, "--filter=frame_id")
+    backup = table.refresh().metadata_location
+    table.update_schema().add_column("extra", StringType()).commit()
+    service.catch_up(table)
+    reading = service.search(table)["reading"]
+    restore(lake, table, backup)
+    service.catch_up(table)
+    table.update_schema().delete_column("label").rename_column("guess", "verdict").commit()
+    service.catch_up(table)
+    assert table.schema().schema_id == reading["schema_id"]
+    assert "now has other ones" in refusal(service, table, reading=reading).message
+
+
+def test_a_reading_outlasts_a_rename_but_not_the_loss_of_an_imported_name(lake, service, name):
+    table = lake.create_table(name, labelled(["old"])[:0])
+    table.add_files([write_plain(lake, table, labelled(["old"]))])
+    service.index(table, "--filter=frame_id")
+    first = service.search(table)
+    again = {"snapshot": {"exact": first["snapshot"]["id"]}, "reading": first["reading"]}
+    table.update_schema().rename_column("frame_id", "id").commit()
+    service.catch_up(table)
+    assert service.search(table, node=0, **again)["hits"] == first["hits"]
+    table.update_schema().delete_column("label").commit()
+    table.update_schema().add_column("label", StringType()).commit()
+    service.catch_up(table)
+    assert "name mapping" in refusal(service, table, **again).message

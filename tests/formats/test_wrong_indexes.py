@@ -3,6 +3,8 @@
 Each archive is written with that release's binary as `TEST_BINARY`:
 
     PYTHONPATH=tests python tests/formats/test_wrong_indexes.py tests/formats/wrong/format-N.tar.gz
+
+One in the folder `swapped` ends after the rewrite, so that no row is missing from its index.
 """
 
 import sys
@@ -62,7 +64,7 @@ def test_commits_are_served_while_the_index_is_built_again(tmp_path):
             writer.append(table, trips(f"commit{commit}")[:2])
             service.catch_up(table)
         assert ids(service.search(table, text={"query": "commit9"})) == [0, 1]
-        assert "an earlier release built" in lake.lakepin("doctor", TABLE).stdout
+        assert "an earlier release built" in lake.lakepin("doctor", TABLE, check=False).stdout
         assert index_status(lake, table)["rebuilding"]
 
         hidden.rename(needed)
@@ -79,6 +81,9 @@ def write_archive(path):
         writer.commit(table, writer.files_of(table, sorted_anew(rows)), writer.locations(table))
         service.catch_up(table)
         lake.lakepin("keep", TABLE, "rewritten")
+        if Path(path).parent.name == "swapped":
+            service.close()
+            return save(lake, table, path)
         keys = rows[:20].select(["from_bin", "to_bin"]).to_pydict()
         writer.commit(table, [writer.equality_deletes(table, **keys)])
         service.catch_up(table)

@@ -3,6 +3,7 @@
 use lakepin_blocks::Error as BlocksError;
 use lakepin_lake::Error as LakeError;
 use lakepin_pages::Error as PagesError;
+use lakepin_segment::BuildError;
 use lakepin_version::Error as VersionError;
 
 /// Why indexing cannot go on.
@@ -11,7 +12,7 @@ pub enum Error {
     /// The table cannot be indexed correctly as it is.
     #[error("{0}")]
     Refused(String),
-    /// The store or the catalog failed, or a file is gone. It may pass by itself.
+    /// The store, the catalog or this machine's disk failed, or a file is gone. It may pass by itself.
     #[error("{0}")]
     Unavailable(String),
     /// The table or its index changed under the plan, which must be made again.
@@ -63,9 +64,12 @@ impl From<VersionError> for Error {
     }
 }
 
-impl From<lakepin_segment::BuildError> for Error {
-    fn from(error: lakepin_segment::BuildError) -> Self {
-        Self::Refused(error.0)
+impl From<BuildError> for Error {
+    fn from(error: BuildError) -> Self {
+        match error {
+            BuildError::Values(cause) => Self::Refused(cause),
+            BuildError::Scratch(cause) => Self::Unavailable(cause),
+        }
     }
 }
 

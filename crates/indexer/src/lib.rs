@@ -12,6 +12,7 @@ mod key_run;
 mod machine;
 mod plan;
 mod planner;
+mod scratch;
 mod site;
 mod verify;
 mod watch;

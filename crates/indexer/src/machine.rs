@@ -11,6 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle};
 use tokio::time::Instant;
 
+use crate::scratch::Scratch;
 use crate::{Error, IndexerConfig, Result};
 
 /// A task of this many rows keeps a core busy. A smaller one mostly waits for the store.
@@ -128,6 +129,8 @@ impl TableLoad {
 pub struct Machine {
     /// How many cores its tasks keep busy.
     pub cores: usize,
+    /// It is watched while tasks run.
+    pub scratch: Scratch,
     memory_bytes: u64,
     /// By urgency, as are the threads.
     loads: Mutex<[Load; 3]>,
@@ -144,6 +147,7 @@ impl Machine {
         };
         Ok(Arc::new(Self {
             cores,
+            scratch: Scratch::default(),
             memory_bytes: config.memory_bytes,
             loads: Mutex::default(),
             threads: [start(Urgency::Fresh)?, start(Urgency::Prompt)?, start(Urgency::Background)?],
@@ -226,7 +230,10 @@ impl Permit {
             drop(self);
             result.map(|result| sender.send(result).ok());
         });
-        receiver.await.unwrap_or_else(|_| Err(Error::Bug("a task panicked".into())))
+        tokio::select! {
+            ended = receiver => ended.unwrap_or_else(|_| Err(Error::Bug("a task panicked".into()))),
+            never = machine.scratch.probe() => match never {},
+        }
     }
 }
 

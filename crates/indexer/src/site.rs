@@ -186,9 +186,9 @@ impl Site {
         }
     }
 
-    /// Whether this indexer would notice a commit.
-    pub fn hears_catalog(&self) -> bool {
-        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE
+    /// Whether this indexer would notice a commit, and would not hang in indexing it.
+    pub fn is_fit_to_plan(&self) -> bool {
+        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE && !self.machine.scratch.hangs()
     }
 
     /// Whether the served version is not yet that of the head, the schema and the latest

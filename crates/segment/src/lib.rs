@@ -58,4 +58,9 @@ impl Numbering {
 /// Why a column's values cannot be indexed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct BuildError(pub String);
+pub enum BuildError {
+    /// The fault is in the values.
+    Values(String),
+    /// It is in this machine's temporary folder.
+    Scratch(String),
+}

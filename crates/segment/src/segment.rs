@@ -134,8 +134,13 @@ struct Input {
 }
 
 impl Input {
-    fn blame(&self, error: impl std::fmt::Display) -> BuildError {
-        BuildError(format!("column {}: {error}", self.name))
+    fn blame(&self, error: BuildError) -> BuildError {
+        match error {
+            BuildError::Values(cause) => {
+                BuildError::Values(format!("column {}: {cause}", self.name))
+            }
+            scratch @ BuildError::Scratch(_) => scratch,
+        }
     }
 }
 
@@ -144,7 +149,8 @@ impl SegmentBuilder {
     pub fn new(columns: &Columns, schema: &Schema) -> Result<Self, BuildError> {
         let fields = columns.fields();
         let input = |field| {
-            let absent = || BuildError(format!("the schema has no column with field id {field}"));
+            let absent =
+                || BuildError::Values(format!("the schema has no column with field id {field}"));
             let kind = crate::filter::column_type(schema, field).ok_or_else(absent)?;
             let name = schema.name_by_field_id(field.abs()).unwrap_or_default().to_owned();
             let index = fields.iter().take_while(|&&other| other != field).count();
@@ -179,12 +185,14 @@ impl SegmentBuilder {
         let rows = batch.iter().map(|array| array.len()).all_equal_value();
         let (Ok(rows), true) = (rows, batch.len() == self.column_count) else {
             let wanted = self.column_count;
-            return Err(BuildError(format!(
+            return Err(BuildError::Values(format!(
                 "a batch needs columns of one length, {wanted} in all"
             )));
         };
         if rows > (MAX_SEGMENT_ROWS - self.rows) as usize {
-            return Err(BuildError(format!("a segment holds at most {MAX_SEGMENT_ROWS} rows")));
+            return Err(BuildError::Values(format!(
+                "a segment holds at most {MAX_SEGMENT_ROWS} rows"
+            )));
         }
         self.rows += rows as u32;
         let vectors = || {

@@ -195,9 +195,12 @@ fn a_segment_without_rows_has_no_hits() {
 fn a_wrong_batch_is_refused_by_its_column() {
     let texts_only = Columns { texts: columns().texts, ..Columns::default() };
     let mut builder = SegmentBuilder::new(&texts_only, &schema()).unwrap();
-    assert_eq!(builder.push(&[]).unwrap_err().0, "a batch needs columns of one length, 1 in all");
+    assert_eq!(
+        builder.push(&[]).unwrap_err().to_string(),
+        "a batch needs columns of one length, 1 in all"
+    );
     let refusal = builder.push(&[Arc::new(Int64Array::from(vec![1]))]).unwrap_err();
-    assert!(refusal.0.starts_with("column notes: "), "{refusal}");
+    assert!(refusal.to_string().starts_with("column notes: "), "{refusal}");
     let unknown = Columns { filters: vec![99], ..Columns::default() };
     assert!(SegmentBuilder::new(&unknown, &schema()).is_err());
 }

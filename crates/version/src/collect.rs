@@ -33,6 +33,15 @@ pub struct Collected {
     pub lost: Vec<ObjectId>,
 }
 
+/// The work that a planner has not published yet, and still wants.
+#[derive(Debug, Default)]
+pub struct Unpublished {
+    /// What its finished tasks have written.
+    pub objects: HashSet<ObjectId>,
+    /// A time before any of its running tasks began. Nobody knows yet what those have written.
+    pub running_since: Option<Instant>,
+}
+
 /// Cleans up one index for as long as a planner runs. Any number may run at once.
 ///
 /// What a version releases is found by counting references. Only what was never published, and what
@@ -42,9 +51,11 @@ pub struct Collector {
     census: Census,
     round_at: Option<Instant>,
     list_at: Instant,
-    /// What the last round listed and may not be needed. It is spared for one round, since a task
-    /// may be about to hand it in.
+    /// What the last round listed and may not be needed. It is spared for one round, and until
+    /// the tasks that were then running have ended, since one of them may hand it in.
     strays: Vec<ObjectId>,
+    /// When that listing had ended.
+    listed_at: Instant,
     /// The list of condemned objects, and when this process first saw it.
     sentence: Option<(ObjectRef, Instant)>,
 }
@@ -53,20 +64,21 @@ impl Collector {
     /// A collector whose changes go through `publisher`.
     pub fn new(publisher: Publisher) -> Self {
         let (census, round_at, strays, sentence) = Default::default();
-        Self { publisher, census, round_at, list_at: Instant::now(), strays, sentence }
+        let now = Instant::now();
+        Self { publisher, census, round_at, list_at: now, strays, listed_at: now, sentence }
     }
 
     /// Runs a round if one is due, which is once a hold. A planner calls it every few seconds,
     /// beside its publishing, which it holds up only for its own write.
     ///
-    /// `keep` names the unpublished objects that the planner still wants. Leaving one out costs work,
-    /// never a wrong version: publishing it then fails with [`crate::Error::Collected`].
-    pub async fn collect(&mut self, keep: &HashSet<ObjectId>) -> Result<Option<Collected>> {
+    /// Leaving anything out of `keep` costs work, never a wrong version: publishing it then fails with
+    /// [`crate::Error::Collected`].
+    pub async fn collect(&mut self, keep: &Unpublished) -> Result<Option<Collected>> {
         let (hold, follower) = (self.publisher.timing.hold, self.publisher.follower.clone());
         self.observe(follower.latest().state.condemned);
         let Some(round_at) = self.round_at else {
             self.strays = self.list(&follower.latest().store).await?;
-            self.round_at = Some(Instant::now());
+            (self.round_at, self.listed_at) = (Some(Instant::now()), Instant::now());
             return Ok(None);
         };
         if round_at.elapsed() < hold || self.sentence.is_some_and(|(_, at)| at.elapsed() < hold) {
@@ -89,7 +101,12 @@ impl Collector {
             let still_there = |object: &ObjectId| listed.contains(object);
             self.strays.retain(still_there);
         }
-        let condemned = self.condemn(&base, keep, &reprieved).await?;
+        if keep.running_since.is_some_and(|since| since <= self.listed_at) {
+            strays = std::mem::take(&mut self.strays);
+        } else {
+            self.listed_at = Instant::now();
+        }
+        let condemned = self.condemn(&base, &keep.objects, &reprieved).await?;
         strays.retain(|object| !self.census.needs(object));
         (self.strays, self.round_at) = (strays, Some(Instant::now()));
         let lost = lost.into_iter().unique().filter(|object| self.census.needs(object)).collect();

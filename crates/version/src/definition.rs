@@ -40,6 +40,10 @@ pub struct Definition {
     /// The folder of the index's files. It differs after every `create`, and stays on `alter`.
     pub location: String,
     since: Since,
+    /// By indexed field, the columns that have stood for it since, each with its last name, the
+    /// latest first. Expiry may remove the schemas that show this.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) followed: BTreeMap<i32, Vec<(i32, String)>>,
 }
 
 /// The table at one moment, such as when the index was created.
@@ -59,11 +63,10 @@ impl Since {
         }
     }
 
+    /// Version 1 has no sequence numbers, and a restored table gives them out again.
     fn precedes(&self, snapshot: &Snapshot) -> bool {
-        match snapshot.sequence_number() {
-            0 => self.last_sequence_number == 0 && snapshot.timestamp_ms() > self.last_commit_ms,
-            number => number > self.last_sequence_number,
-        }
+        snapshot.sequence_number() > self.last_sequence_number
+            || snapshot.timestamp_ms() > self.last_commit_ms
     }
 }
 
@@ -124,7 +127,15 @@ impl Definition {
         let columns = spec.columns(schema)?;
         let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
         let names = columns.fields().into_iter().filter_map(named).collect();
-        Ok(Self { id, columns, names, max_segment_rows, location, since })
+        Ok(Self {
+            id,
+            columns,
+            names,
+            max_segment_rows,
+            location,
+            since,
+            followed: BTreeMap::new(),
+        })
     }
 
     /// Whether `parent` is the `_lakepin` folder or the `--index-location` that holds the index.

@@ -38,18 +38,37 @@ impl Definition {
         }
     }
 
+    /// Writes down which column stands for each indexed one in the table's current schema.
+    pub(crate) fn note_columns(&mut self, table: &TableMetadata) {
+        let schema = table.current_schema();
+        for field in self.columns.fields().into_iter().filter(|field| !is_shape(*field)) {
+            let Some(heir) = self.follow(table, schema, field) else { continue };
+            let name = schema.name_by_field_id(heir).unwrap_or_default().to_owned();
+            let mut line = self.followed.remove(&field).unwrap_or_default();
+            // A restore undoes the later ones, whose ids it gives out again.
+            line.retain(|(other, _)| *other < heir);
+            if heir != field || self.names.get(&field) != Some(&name) {
+                line.insert(0, (heir, name));
+                self.followed.insert(field, line);
+            }
+        }
+    }
+
     /// Iceberg gives an earlier schema's id to an equal one, so the ids do not tell in which order
     /// the schemas came, nor which name was a column's last. Any name that it has had counts.
     fn follow(&self, table: &TableMetadata, target: &Schema, field: i32) -> Option<i32> {
-        if target.field_by_id(field).is_some() {
-            return Some(field);
+        let noted = self.followed.get(&field).map_or(&[][..], Vec::as_slice);
+        let mut line = noted.iter().map(|(heir, _)| *heir).chain([field]).unique().collect_vec();
+        if let Some(&oldest) = line.iter().rfind(|&&it| target.field_by_id(it).is_some()) {
+            return Some(oldest);
         }
         let schemas = table.schemas_iter().map(|schema| &**schema).chain([target]);
         let schemas = schemas.sorted_by_key(|schema| schema.schema_id()).collect_vec();
-        let mut line = vec![field];
         let mut next = 0;
         while let Some(&field) = line.get(next) {
-            let heirs = heirs(&schemas, field, self.names.get(&field).map(String::as_str));
+            let last_name = noted.iter().find(|(it, _)| *it == field).map(|(_, name)| name);
+            let names = last_name.into_iter().chain(self.names.get(&field)).map(String::as_str);
+            let heirs = heirs(&schemas, field, &names.collect_vec());
             line.extend(heirs.into_iter().filter(|heir| !line.contains(heir)).collect_vec());
             next += 1;
         }
@@ -59,7 +78,7 @@ impl Definition {
 
 /// The columns that took a name of `field` in a schema that lacks it, those with its latest names
 /// first. A column that had the name beside it did not take it from it.
-fn heirs(schemas: &[&Schema], field: i32, declared_as: Option<&str>) -> Vec<i32> {
+fn heirs(schemas: &[&Schema], field: i32, noted_as: &[&str]) -> Vec<i32> {
     let has_it = |schema: &&Schema| schema.field_by_id(field).is_some();
     let added_at = schemas.iter().position(has_it).unwrap_or(0);
     let (with, without): (Vec<_>, Vec<_>) = schemas[added_at..].iter().copied().partition(has_it);
@@ -69,5 +88,5 @@ fn heirs(schemas: &[&Schema], field: i32, declared_as: Option<&str>) -> Vec<i32>
         let named = without.iter().filter_map(|schema| schema.field_id_by_name(name));
         named.filter(|heir| !had_it(heir)).collect_vec()
     };
-    names.chain(declared_as).unique().flat_map(takers).unique().collect()
+    names.chain(noted_as.iter().copied()).unique().flat_map(takers).unique().collect()
 }

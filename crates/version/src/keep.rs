@@ -41,14 +41,6 @@ pub fn kept(table: &Table) -> Vec<Kept> {
     table.refs.iter().filter_map(theirs).collect()
 }
 
-impl Kept {
-    /// Whether `index` serves the snapshot, or will when it is asked for.
-    pub fn is_served_by(&self, index: &Index) -> bool {
-        let snapshot = index.table.metadata.snapshot_by_id(self.snapshot_id);
-        snapshot.is_some_and(|snapshot| index.state.definition.covers(snapshot))
-    }
-}
-
 /// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
 /// id. A name never moves to another snapshot, and asking twice is fine. From now on the name also
 /// keeps the definition that the snapshot is served with.
@@ -87,14 +79,17 @@ pub async fn keep(
 /// it learns of an alter, so it can miss a new tag only if the alter came first.
 async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -> Result<()> {
     let stale = follower.latest().state.bound.get(name).copied().filter(|_| is_new);
+    let stale_note = follower.latest().state.tagged.get(name).copied().filter(|_| is_new);
     follower.refresh().await?;
     loop {
         let base = follower.latest();
         let mut next = base.state.clone();
         next.bound.retain(|bound, entry| bound != name || Some(*entry) != stale);
+        next.tagged.retain(|noted, tagged| noted != name || Some(*tagged) != stale_note);
         let latest = next.pending.as_ref().unwrap_or(&next.definition).id;
-        let version = Versions::load(&next, &base.store).await?.entry(snapshot_id);
-        if let Some(entry) = version.filter(|entry| entry.definition != latest) {
+        let log = Versions::load(&next, &base.store).await?;
+        next.note_tags(&base.table, &log);
+        if let Some(entry) = log.entry(snapshot_id).filter(|entry| entry.definition != latest) {
             next.bind_tags(entry, &base.table);
         }
         if next == base.state || follower.replace(&base, next).await? {

@@ -40,11 +40,12 @@ mod state;
 mod state_file;
 mod store;
 mod strays;
+mod tagged;
 mod tags;
 
 pub use admin::{alter, create, indexed_tables};
 pub use cells::{CellDirectory, Level};
-pub use collect::{Collected, Collector};
+pub use collect::{Collected, Collector, Unpublished};
 pub use definition::{Definition, IndexSpec, is_vector, renewed};
 pub use dropping::{drop_index, finish_drop};
 pub use error::{Error, Result};

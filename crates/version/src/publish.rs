@@ -109,6 +109,7 @@ impl Publisher {
                 return Ok(base.state);
             }
             log.record_ancestry(&mut next, table).await;
+            next.note_tags(table, &log);
             if let Some(entry) = current {
                 if !state.is_defined(entry.definition) {
                     return Err(Error::Outdated("the index was altered"));
@@ -119,6 +120,9 @@ impl Publisher {
                 let is_takeover = entry.definition != state.definition.id;
                 let retained = if is_takeover { log.retained(table) } else { Vec::new() };
                 next.make_current(entry, table, &retained);
+                for definition in [&mut next.definition].into_iter().chain(&mut next.pending) {
+                    definition.note_columns(&table.metadata);
+                }
                 next.error = next.error.take().filter(|error| {
                     error.definition != entry.definition && next.is_defined(error.definition)
                 });
@@ -176,11 +180,12 @@ impl Publisher {
     pub async fn tend(&self) -> Result<()> {
         let base = self.follower.latest();
         let mut next = base.state.clone();
-        next.bound.retain(|name, _| base.state.bound_to(name, &base.table).is_some());
-        if !next.redefining.is_empty() {
+        next.forget_tags(&base.table);
+        if !next.redefining.is_empty() || !next.unnoted_tags(&base.table).is_empty() {
             let log = Versions::load_what_is_left(&mut next, &base.store).await?;
             let versions = base.state.redefining.iter().filter_map(|&id| log.entry(id));
             versions.for_each(|entry| next.bind_tags(entry, &base.table));
+            next.note_tags(&base.table, &log);
         }
         self.forget_superseded(&base, &mut next);
         if !base.has_whole_file() || !self.follower.is_named_in(&base) || next != base.state {
@@ -273,6 +278,7 @@ fn add_entries(
             (*bound, is_bound) = (entry, true);
         }
         let replaced = log.entry(id).filter(|replaced| !is_alike(replaced));
+        is_bound |= replaced.is_some() && state.bind_owed(entry, table);
         let is_latest = Some(entry) == current
             || (Some(id) != served && (replaced.is_none() || state.is_defined(entry.definition)));
         if is_latest {

@@ -78,7 +78,14 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
                     Some(id) if is_tag && !is_our_name(name) && state.redefining.contains(&id) => {
                         Resolution::NotIndexedYet(id)
                     }
-                    Some(id) => exact(state, lineage, id),
+                    Some(id) => match exact(state, lineage, id) {
+                        Resolution::Root(found)
+                            if state.lacked_by(found, name, table).is_some() =>
+                        {
+                            Resolution::NotIndexedYet(id)
+                        }
+                        resolution => resolution,
+                    },
                     None => Resolution::Unknown,
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use iceberg::spec::{NameMapping, Schema, SchemaRef};
+use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
 use lakepin_blocks::{
     ObjectId, ObjectRef, ObjectWriter, Reads, format_being_read, only_in_format_1, since_format_2,
     since_format_4,
@@ -105,6 +105,14 @@ pub struct SnapshotInfo {
     pub sequence_number: i64,
     /// When it was committed, by its writer's clock.
     pub committed_at_ms: i64,
+}
+
+impl SnapshotInfo {
+    /// That of one of a table's snapshots.
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let (id, sequence_number) = (snapshot.snapshot_id(), snapshot.sequence_number());
+        Self { id, sequence_number, committed_at_ms: snapshot.timestamp_ms() }
+    }
 }
 
 /// A segment, with what one version knows of its rows.
@@ -217,11 +225,7 @@ impl Root {
             snapshot.and_then(|snapshot| metadata.schema_by_id(snapshot.schema_id()?));
         Ok(Self {
             definition: definition.id,
-            snapshot: snapshot.map(|snapshot| SnapshotInfo {
-                id: snapshot.snapshot_id(),
-                sequence_number: snapshot.sequence_number(),
-                committed_at_ms: snapshot.timestamp_ms(),
-            }),
+            snapshot: snapshot.map(|snapshot| SnapshotInfo::of(snapshot)),
             ancestors: std::iter::successors(snapshot_id, parent_of)
                 .skip(1)
                 .take(MAX_ANCESTORS)

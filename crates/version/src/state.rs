@@ -1,6 +1,7 @@
 //! The state of an index: its definitions, and which versions exist.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use iceberg::spec::{NameMapping, Schema};
 use lakepin_blocks::{ObjectId, ObjectRef, since_format_4};
@@ -8,6 +9,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Definition;
 use crate::definition::Retired;
 use crate::handover::{Handover, Parked};
 use crate::lag::{Seen, SetAside};
@@ -15,7 +17,7 @@ use crate::lineage::Link;
 use crate::owner::Owner;
 use crate::properties::json;
 use crate::served::Served;
-use crate::{Definition, kept};
+use crate::tagged::Tagged;
 
 /// A published version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,12 +46,23 @@ pub struct ColumnsDigest(u64);
 impl ColumnsDigest {
     /// The digest of a schema's fields and a name mapping.
     pub fn of(schema: &Schema, mapping: Option<&NameMapping>) -> Self {
-        Self(xxh3_64(json(&(schema.as_struct(), mapping)).as_bytes()))
+        Self::of_json(&(schema.as_struct(), mapping))
+    }
+
+    /// The digest of any description of columns.
+    pub fn of_json(description: &impl Serialize) -> Self {
+        Self(xxh3_64(json(description).as_bytes()))
     }
 
     /// That of `table` as it is now, unless its name mapping does not parse.
     pub fn current(table: &Table) -> Option<Self> {
         Some(Self::of(table.metadata.current_schema(), table.name_mapping().ok()?.as_ref()))
+    }
+}
+
+impl fmt::Display for ColumnsDigest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
     }
 }
 
@@ -109,6 +122,9 @@ pub struct IndexState {
     /// The versions that tags keep, although their snapshots were indexed again with another
     /// definition.
     pub(crate) bound: BTreeMap<String, Entry>,
+    /// The definition of each tag, once the index has had more than one.
+    #[serde(default)]
+    pub(crate) tagged: BTreeMap<String, Tagged>,
     /// The snapshots whose files queries may be reading, oldest first.
     #[serde(default)]
     pub(crate) served: Vec<Served>,
@@ -145,6 +161,7 @@ impl IndexState {
             set_aside: None,
             retired: Vec::new(),
             bound: BTreeMap::new(),
+            tagged: BTreeMap::new(),
             served: Vec::new(),
             redefining: BTreeSet::new(),
             recent: BTreeMap::new(),
@@ -179,18 +196,18 @@ impl IndexState {
     }
 
     /// The definition with which to build a version of an older snapshot: that of the `replaced`
-    /// version, or else the one that served when the snapshot was committed.
+    /// version, or else that of its tag, or else the one that served when the snapshot was committed.
     pub fn definition_for(
         &self,
         snapshot: &iceberg::spec::Snapshot,
         replaced: Option<Entry>,
     ) -> &Definition {
-        let mut retired = self.retired.iter();
+        let in_its_time = || self.retired.iter().find(|old| old.served(snapshot));
         let found = match replaced {
-            Some(entry) => retired.find(|old| old.definition.id == entry.definition),
-            None => retired.find(|old| old.served(snapshot)),
+            Some(entry) => self.known(entry.definition),
+            None => self.tagged_definition(snapshot).or_else(|| Some(&in_its_time()?.definition)),
         };
-        found.map_or(&self.definition, |old| &old.definition)
+        found.unwrap_or(&self.definition)
     }
 
     /// A version of the pending definition makes that the one that serves.
@@ -199,6 +216,7 @@ impl IndexState {
             let old = std::mem::replace(&mut self.definition, pending);
             self.retired.retain(|old| {
                 retained.iter().any(|entry| entry.definition == old.definition.id)
+                    || self.tagged.values().any(|tagged| tagged.definition == old.definition.id)
                     || table.metadata.snapshots().any(|snapshot| old.served(snapshot))
             });
             self.retired.push(Retired::new(old, table));
@@ -206,24 +224,8 @@ impl IndexState {
         self.current = Some(entry);
     }
 
-    /// Lets the tags of `entry`'s snapshot keep that version, unless they keep another already.
-    pub(crate) fn bind_tags(&mut self, entry: Entry, table: &Table) {
-        for tag in kept(table).into_iter().filter(|tag| Some(tag.snapshot_id) == entry.snapshot_id)
-        {
-            if self.bound_to(&tag.name, table).is_none() {
-                self.bound.insert(tag.name, entry);
-            }
-        }
-    }
-
     /// Whether it is announced that `entry`'s snapshot gets a version of another definition.
     pub(crate) fn is_redefining(&self, entry: &Entry) -> bool {
         entry.snapshot_id.is_some_and(|id| self.redefining.contains(&id))
-    }
-
-    /// The version that the tag `name` keeps, if it is not its snapshot's latest.
-    pub(crate) fn bound_to(&self, name: &str, table: &Table) -> Option<Entry> {
-        let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
-        self.bound.get(name).copied().filter(|entry| entry.snapshot_id == Some(tag.snapshot_id))
     }
 }

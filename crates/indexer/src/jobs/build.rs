@@ -51,7 +51,12 @@ impl Build {
         let mut drafts: Vec<Draft> = Vec::new();
         while let Some(mut reader) = readers.try_next().await? {
             let file = built.pieces.len();
-            let in_file = |error| Error::Refused(format!("data file {}: {error}", files[file]));
+            let in_file = |error| match error {
+                Error::Refused(cause) => {
+                    Error::Refused(format!("data file {}: {cause}", files[file]))
+                }
+                error => error,
+            };
             while let Some((positions, columns)) = reader.next().await? {
                 let lengths = lengths_of(&context.shape.columns, &columns);
                 let mut taken = 0;

@@ -1,6 +1,7 @@
 //! Walks a table's snapshots by their parents, never by time.
 
 use iceberg::spec::{SnapshotRef, TableMetadata};
+use lakepin_version::SnapshotInfo;
 
 /// `snapshot`, then its ancestors for as far as they are retained.
 pub fn lineage<'a>(
@@ -10,6 +11,23 @@ pub fn lineage<'a>(
     let parent = |child: &&SnapshotRef| metadata.snapshot_by_id(child.parent_snapshot_id()?);
     // A corrupt table's parents may form a circle.
     std::iter::successors(snapshot, parent).take(metadata.snapshots().len())
+}
+
+/// Where a snapshot stands among the table's. Version 1 has no sequence numbers.
+pub fn age_order(snapshot: &SnapshotRef) -> (i64, i64, i64) {
+    (snapshot.sequence_number(), snapshot.timestamp_ms(), snapshot.snapshot_id())
+}
+
+/// Whether the head's line is lost to expiry before it gets back to `snapshot`. It may then descend
+/// from it, which it does not after a rollback.
+pub fn is_cut_off(metadata: &TableMetadata, snapshot: &SnapshotInfo) -> bool {
+    let oldest = lineage(metadata, metadata.current_snapshot()).last();
+    oldest.is_some_and(|oldest| is_after(oldest, snapshot))
+}
+
+/// Whether `one` was committed after `other`.
+pub fn is_after(one: &SnapshotRef, other: &SnapshotInfo) -> bool {
+    age_order(one) > (other.sequence_number, other.committed_at_ms, other.id)
 }
 
 /// The snapshots that lead from `tip` to the head, oldest first. `None` if the head is not known to

@@ -19,7 +19,7 @@ use super::base::{Base, Target};
 use super::publish::Older;
 use crate::Result;
 use crate::machine::Urgency;
-use crate::plan::history::since;
+use crate::plan::history::{age_order, since};
 use crate::plan::shape::Shape;
 use crate::work::File;
 
@@ -63,8 +63,17 @@ impl Planner {
         let (Index { table, mut state, .. }, started) =
             (self.site.follower.latest(), Instant::now());
         let Some(current) = state.current else { return Ok(()) };
-        let Some(coming) = since(&table.metadata, current.snapshot_id) else { return Ok(()) };
-        let coming = coming.iter().map(|snapshot| snapshot.snapshot_id());
+        let coming = match since(&table.metadata, current.snapshot_id) {
+            Some(coming) => coming.iter().map(|snapshot| snapshot.snapshot_id()).collect(),
+            None if self.asked_for().is_empty() => return Ok(()),
+            // The pipeline may be on its way through any snapshot, so only those asked for are built.
+            None => {
+                let (asked_for, head) = (self.asked_for(), table.metadata.current_snapshot_id());
+                let all = table.metadata.snapshots().map(|snapshot| snapshot.snapshot_id());
+                all.filter(|id| !asked_for.contains(id) || Some(*id) == head).collect_vec()
+            }
+        };
+        let coming = coming.into_iter();
         let left_alone: HashSet<i64> = coming.chain(failed_at.keys().copied()).collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
         self.note_narrowed(&table, &state.definition, &versions, checked).await?;
@@ -78,8 +87,15 @@ impl Planner {
         let missing = versions.missing(&table, &state.definition).into_iter().map(|id| (id, None));
         let spoiled = spoiled.into_iter().filter(|entry| *entry != current);
         let spoiled = spoiled.filter_map(|entry| Some((entry.snapshot_id?, Some(entry))));
-        let wanted = missing.chain(spoiled).filter(|(id, _)| !left_alone.contains(id));
-        let wanted = wanted.filter_map(|(id, old)| Some((table.metadata.snapshot_by_id(id)?, old)));
+        let job = |(id, replaced)| {
+            let snapshot = table.metadata.snapshot_by_id(id)?;
+            Some((snapshot, (state.definition_for(snapshot, replaced), replaced)))
+        };
+        let owed = state.owed_to_tags(&table, &versions).into_iter();
+        let owed =
+            owed.filter_map(|(id, it)| Some((table.metadata.snapshot_by_id(id)?, (it, None))));
+        let wanted = missing.chain(spoiled).filter_map(job).chain(owed);
+        let wanted = wanted.filter(|(snapshot, _)| !left_alone.contains(&snapshot.snapshot_id()));
         let named: HashSet<i64> = table.refs.values().map(|found| found.snapshot_id).collect();
         let priority = |one: &SnapshotRef| (named.contains(&one.snapshot_id()), age_order(one));
         let mut wanted = wanted.sorted_by_key(|(snapshot, _)| priority(snapshot)).collect_vec();
@@ -96,9 +112,11 @@ impl Planner {
             let asked = wanted.iter().rposition(|(one, _)| asked_for.contains(&one.snapshot_id()));
             // What a query waits for is handed in at once.
             let next = asked.or(wanted.len().checked_sub(1).filter(|_| !is_awaited));
-            let Some((snapshot, replaced)) = next.map(|at| wanted.remove(at)) else { break };
+            let Some((snapshot, (definition, replaced))) = next.map(|at| wanted.remove(at)) else {
+                break;
+            };
             is_awaited |= asked.is_some();
-            let wanted = (snapshot, replaced);
+            let wanted = (snapshot, definition, replaced);
             let later = whole.partition_point(|entry| {
                 let other = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
                 other.is_none_or(|other| age_order(other) < age_order(snapshot))
@@ -163,7 +181,7 @@ impl Planner {
         self: &Arc<Self>,
         table: &Table,
         state: &IndexState,
-        (snapshot, replaced): (&SnapshotRef, Option<Entry>),
+        (snapshot, definition, replaced): (&SnapshotRef, &Definition, Option<Entry>),
         (at_hand, later, versions): (Option<Base>, Entry, &Versions),
     ) -> Result<Base> {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
@@ -171,7 +189,7 @@ impl Planner {
             Some(entry) => self.read::<Root>(entry.root).await?,
             None => None,
         };
-        let mut definition = state.definition_for(snapshot, replaced).clone();
+        let mut definition = definition.clone();
         if let Some(old) = old.as_ref().filter(|old| old.definition != definition.id) {
             definition = definition.as_in(old);
         }
@@ -186,8 +204,4 @@ impl Planner {
         let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
         self.derive(base, &target, Urgency::Background).await
     }
-}
-
-fn age_order(snapshot: &SnapshotRef) -> (i64, i64, i64) {
-    (snapshot.sequence_number(), snapshot.timestamp_ms(), snapshot.snapshot_id())
 }

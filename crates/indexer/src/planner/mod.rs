@@ -8,6 +8,7 @@ mod alter;
 mod backfill;
 mod base;
 mod chores;
+mod course;
 mod coverer;
 mod dimensions;
 mod keys;

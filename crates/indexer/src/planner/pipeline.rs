@@ -3,18 +3,14 @@
 //! One half turns each new snapshot into a transition and starts to prepare it at once. The other
 //! applies the transitions in order, fits finished merges in between, and hands each version to the
 //! publisher.
-//!
-//! One commit may bring several snapshots, as a transaction or a fast-forward does, and the table
-//! was never in the states between them. So only a snapshot that the planner has itself read as
-//! the head may become the current version.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::try_join_all;
-use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_lake::{Inventory, Manifest, Table};
 use lakepin_version::{Definition, Root};
@@ -25,6 +21,7 @@ use tracing::Instrument;
 
 use super::Planner;
 use super::base::{Base, manifests};
+use super::course::{Course, End, Leg, Stop};
 use super::coverer::Coverer;
 use super::keys::{Head, KeyMerger, Keys};
 use super::merger::Merger;
@@ -36,7 +33,6 @@ use super::version::{PlannedVersion, Sealed};
 use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::contents::Contents;
-use crate::plan::history::since;
 use crate::plan::roster::Roster;
 use crate::plan::shape::Shape;
 use crate::plan::sizes::FRESH_TASK_ROWS;
@@ -51,9 +47,6 @@ const SLOW_TRANSITION_SLOTS: u32 = 8;
 /// While there is no room, as behind a very large commit, one transition for all new snapshots is
 /// still begun this often. Their rows are then built by the time that they are needed.
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
-/// More new snapshots than this are covered by one transition, and the others get their versions
-/// later.
-const MOST_TRANSITIONS_AT_ONCE: usize = 16;
 /// Each run or level takes a version to publish, so a busy table's new segments are gathered for this long.
 const ROUND_PAUSE: Duration = Duration::from_secs(3);
 
@@ -82,19 +75,13 @@ struct Queued {
     _room: Option<OwnedSemaphorePermit>,
 }
 
-enum End {
-    /// The transitions under way still lead to versions that are worth having.
-    AfterQueue,
-    Now,
-}
-
 impl Pipeline {
     /// Runs until the schema changes or the head leaves the line of snapshots that was followed.
     pub async fn run(self, base: Base) -> Result<()> {
         let (queue, queued) = unbounded();
         let latest = watch::Sender::new(base.version.contents.clone());
-        let resumed = base.version.root.snapshot_id().filter(|_| self.resumes);
-        let admitting = self.admit(base.version.keys.clone(), resumed, &latest, queue);
+        let course = Course::new(base.version.root.snapshot, self.resumes);
+        let admitting = self.admit(base.version.keys.clone(), course, &latest, queue);
         let mut applying = std::pin::pin!(self.apply(base.version, base.batches, &latest, queued));
         tokio::select! {
             end = admitting => match end {
@@ -108,71 +95,47 @@ impl Pipeline {
     async fn admit(
         &self,
         keys: Arc<Keys>,
-        mut resumed: Option<i64>,
+        mut course: Course,
         latest: &watch::Sender<Arc<Contents>>,
         queue: UnboundedSender<Queued>,
     ) -> Result<End> {
         let room = Arc::new(Semaphore::new(QUEUE_SLOTS as usize));
         let mut tables = self.planner.site.table.subscribe();
-        let (mut inventory, mut tip) = (latest.borrow().inventory.clone(), None);
+        let mut inventory = latest.borrow().inventory.clone();
         loop {
             _ = timeout(LONGEST_WAIT_FOR_ROOM, room.acquire_many(SLOW_TRANSITION_SLOTS)).await;
             let table = tables.borrow_and_update().clone();
             if !self.shape.is_current(&table) {
                 return Ok(End::AfterQueue);
             }
-            let new = match tip {
-                Some(tip) => match since(&table.metadata, tip) {
-                    None => return Ok(End::Now),
-                    new => new,
-                },
-                None => resumed
-                    .take()
-                    .and_then(|base| since(&table.metadata, Some(base)))
-                    .filter(|new| !new.is_empty()),
+            let is_following = course.is_following();
+            let Leg { stops, passed } = match course.next(&table) {
+                ControlFlow::Continue(leg) => leg,
+                ControlFlow::Break(end) => return Ok(end),
             };
-            let head = table.metadata.current_snapshot().filter(|_| new.is_none());
-            let picks = new.iter().flatten().chain(head).filter_map(Pick::of).collect_vec();
-            let new_ids = new.iter().flatten().map(|snapshot| snapshot.snapshot_id()).collect_vec();
-            // Each transition may be served with the current schema, so the table must have been in
-            // that state. Snapshots from before a schema change get their versions later.
-            let was_so = |snapshot: &SnapshotRef| {
-                snapshot.schema_id() == Some(table.metadata.current_schema_id())
-                    || Some(snapshot.snapshot_id()) == table.metadata.current_snapshot_id()
-            };
-            let snapshots: Vec<_> = match new.filter(|new| new.len() <= MOST_TRANSITIONS_AT_ONCE) {
-                Some(new) => new.into_iter().filter(was_so).map(Some).collect(),
-                None => vec![table.metadata.current_snapshot().cloned()],
-            };
-            let is_following = tip.is_some();
-            // Only a new pipeline indexes the columns that were dropped since a head was written.
-            let is_older = |one: &SnapshotRef| {
-                one.schema_id().is_some_and(|id| id != table.metadata.current_schema_id())
-            };
-            if is_following && snapshots.iter().flatten().any(is_older) {
-                return Ok(End::AfterQueue);
-            }
-            for (snapshot, manifests) in list_all(&table, snapshots, &inventory).await? {
-                let snapshot_id = snapshot.as_ref().map(|snapshot| snapshot.snapshot_id());
+            let passed_ids = passed.iter().map(|snapshot| snapshot.snapshot_id()).collect_vec();
+            for (Stop { snapshot, was_head }, manifests) in
+                list_all(&table, stops, &inventory).await?
+            {
                 let mut transition = Transition::between(&inventory, &table, &manifests).await?;
                 if transition.diff.rows_to_read() > FRESH_TASK_ROWS {
                     // A new pipeline starts from the version that was built on a branch.
-                    if is_following && !self.planner.versions_of(&new_ids).await?.is_empty() {
+                    if is_following && !self.planner.versions_of(&passed_ids).await?.is_empty() {
                         return Ok(End::AfterQueue);
                     }
-                    transition.picks = picks.clone();
+                    transition.picks = passed.iter().filter_map(Pick::of).collect();
                 }
                 let needed =
                     if transition.diff.touches_old_rows() { SLOW_TRANSITION_SLOTS } else { 1 };
-                let is_head = snapshot_id == table.metadata.current_snapshot_id();
                 let has_room =
                     room.available_permits() >= (needed + SLOW_TRANSITION_SLOTS) as usize;
                 // PyIceberg overwrites with two snapshots, of which the second brings rows back.
-                if !is_head && (transition.diff.only_removes_files() || !has_room) {
+                if !was_head && (transition.diff.only_removes_files() || !has_room) {
                     continue;
                 }
-                (inventory, tip) = (transition.target.clone(), Some(snapshot_id));
+                inventory = transition.target.clone();
                 let _room = room.clone().try_acquire_many_owned(needed).ok();
+                let snapshot_id = snapshot.map(|snapshot| snapshot.snapshot_id());
                 let root = Root::new(&table, &self.definition, snapshot_id)?;
                 let tasks =
                     self.planner.tasks(&self.shape, Urgency::Fresh, &root, &latest.borrow());
@@ -182,7 +145,6 @@ impl Pipeline {
                     (keys.clone(), latest.borrow().clone(), tasks.clone());
                 let prepare = async move { transition.prepare(&keys, &recent, &own_tasks).await };
                 let prepared = AbortOnDropHandle::new(tokio::spawn(prepare.in_current_span()));
-                let was_head = is_head;
                 let next = Queued { root, tasks, prepared, removes_files, was_head, _room };
                 queue.unbounded_send(next).ok();
             }
@@ -272,18 +234,18 @@ impl Pipeline {
     }
 }
 
-/// Each of `snapshots` with its manifests. Transitions are made one after another, so the
+/// Each of the `stops` with its manifests. Transitions are made one after another, so the
 /// manifests that they will read are fetched here, all at once.
 async fn list_all(
     table: &Table,
-    snapshots: Vec<Option<SnapshotRef>>,
+    stops: Vec<Stop>,
     known: &Inventory,
-) -> Result<Vec<(Option<SnapshotRef>, Vec<Manifest>)>> {
-    let lists = snapshots.iter().map(|snapshot| manifests(table, snapshot.as_ref()));
+) -> Result<Vec<(Stop, Vec<Manifest>)>> {
+    let lists = stops.iter().map(|stop| manifests(table, stop.snapshot.as_ref()));
     let lists = try_join_all(lists.collect_vec()).await?;
     if lists.len() > 1 {
         let new = lists.iter().flat_map(|list| known.lacking(list)).unique().collect_vec();
         table.entries(&new).await?;
     }
-    Ok(snapshots.into_iter().zip(lists).collect())
+    Ok(stops.into_iter().zip(lists).collect())
 }

@@ -51,7 +51,7 @@ impl Planner {
 
     /// Clean-up lists every object anyway, so it is also what notices lost ones.
     async fn collect(&self, collector: &mut Collector) -> Result<()> {
-        if let Some(collected) = collector.collect(&self.exchange.unpublished_objects()).await? {
+        if let Some(collected) = collector.collect(&self.exchange.unpublished()).await? {
             tracing::debug!(collected.deleted, collected.condemned, "cleaned up");
             self.site.note_damage(collected.lost);
         }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Either;
-use lakepin_blocks::{ObjectId, ObjectRef, from_bytes};
+use lakepin_blocks::{ObjectRef, from_bytes};
+use lakepin_version::Unpublished;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -40,6 +41,7 @@ pub struct Exchange {
     site: Arc<Site>,
     batches: Mutex<Vec<Weak<Batch>>>,
     requests: Semaphore,
+    started_at: Instant,
 }
 
 /// The tasks and objects that one unpublished version is made of. Clean-up spares them for as long
@@ -56,6 +58,8 @@ struct Ledger {
     /// The tasks that may have files.
     tasks: HashSet<TaskName>,
     objects: Vec<ObjectRef>,
+    /// For each task that has not ended, a time before it began.
+    running: Vec<Instant>,
     rows_asked: u64,
     rows_done: u64,
 }
@@ -64,7 +68,7 @@ impl Exchange {
     /// An exchange with no work.
     pub fn new(site: Arc<Site>) -> Arc<Self> {
         let requests = Semaphore::new(PARALLEL_REQUESTS);
-        Arc::new(Self { site, batches: Mutex::default(), requests })
+        Arc::new(Self { site, batches: Mutex::default(), requests, started_at: Instant::now() })
     }
 
     /// Starts a batch. Among those of one urgency, workers prefer the lowest `order`.
@@ -77,10 +81,15 @@ impl Exchange {
         batch
     }
 
-    /// The objects that were written for versions that are not published yet.
-    pub fn unpublished_objects(&self) -> HashSet<ObjectId> {
-        let of_batch = |batch: Arc<Batch>| batch.ledger.lock().objects.clone();
-        self.live_batches().into_iter().flat_map(of_batch).map(|object| object.id).collect()
+    /// The work for versions that are not published yet.
+    pub fn unpublished(&self) -> Unpublished {
+        let mut all = Unpublished::default();
+        for batch in self.live_batches() {
+            let ledger = batch.ledger.lock();
+            all.objects.extend(ledger.objects.iter().map(|object| object.id));
+            all.running_since = ledger.running.iter().copied().chain(all.running_since).min();
+        }
+        all
     }
 
     /// The rows done and the rows asked for, over all unpublished work whose urgency `counts`.
@@ -156,7 +165,16 @@ impl Batch {
         let offer = Offer { demand: task.demand(self.urgency), order: self.order };
         self.ledger.lock().rows_asked += offer.demand.rows;
         let (job, asked_at) = (task.job.kind(), Instant::now());
-        let outcome = self.outcome(task, name, offer).await?;
+        let listing = self.exchange.site.first_listing().await;
+        // A worker may have been at a listed task since before this planner began.
+        let is_listed = listing.tasks.contains_key(&name);
+        let since = if is_listed { self.exchange.started_at } else { asked_at };
+        self.ledger.lock().running.push(since);
+        let _running = scopeguard::guard((), |()| {
+            let running = &mut self.ledger.lock().running;
+            running.iter().position(|other| *other == since).map(|at| running.swap_remove(at));
+        });
+        let outcome = self.outcome(task, name, offer, &listing).await?;
         let (rows, took) = (offer.demand.rows, asked_at.elapsed());
         tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
@@ -171,14 +189,19 @@ impl Batch {
         self.exchange.remove(tasks.into_iter().map(File::Done).collect()).await;
     }
 
-    async fn outcome(&self, task: Task, name: TaskName, mut offer: Offer) -> Result<Outcome> {
+    async fn outcome(
+        &self,
+        task: Task,
+        name: TaskName,
+        mut offer: Offer,
+        listing: &Listing,
+    ) -> Result<Outcome> {
         let site = &self.exchange.site;
-        let listing = site.first_listing().await;
         let found = listing.tasks.get(&name).copied();
         let has_idle_cores = site.machine.load(self.urgency) < FULL_LOAD;
         let is_short =
             task.is_quick(offer.demand) || offer.demand.rows <= FRESH_TASK_ROWS && has_idle_cores;
-        if is_short && found.is_none() && !is_queued(&listing, offer) {
+        if is_short && found.is_none() && !is_queued(listing, offer) {
             // The common case, a commit that this machine has cores for, takes no round trip.
             if let Some(permit) = site.machine.try_admit(site.me, offer.demand) {
                 return self.run_here(task, name, offer, permit).await;

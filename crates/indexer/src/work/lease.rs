@@ -79,7 +79,7 @@ impl Lease<'_> {
                 let heard_at = lease.since.max(listing.pulse.unwrap_or(lease).since);
                 vigil.is_dead(listing.at, heard_at, self.is_needed())
             });
-            if !self.0.hears_catalog() {
+            if !self.0.is_fit_to_plan() {
                 continue;
             }
             let record = self.record();
@@ -116,7 +116,7 @@ impl Lease<'_> {
             }
         };
         let is_due = || {
-            held_at.lock().elapsed() < Pace::SLOW.timeout && self.0.hears_catalog() && is_at_work()
+            held_at.lock().elapsed() < Pace::SLOW.timeout && self.0.is_fit_to_plan() && is_at_work()
         };
         tokio::select! {
             () = renew => {}
@@ -137,8 +137,8 @@ impl Lease<'_> {
         if self.holder().await?.is_some_and(|id| id != self.0.me) {
             return Ok(false);
         }
-        // One that is cut off from the catalog lets the lease run out, in case another is not.
-        if self.0.hears_catalog() {
+        // One that is unfit lets the lease run out, in case another is not.
+        if self.0.is_fit_to_plan() {
             self.0.folder.put(File::Planner, &self.record()).await?;
             if let Some(progress) = progress {
                 progress.write(&self.0.store).await?;

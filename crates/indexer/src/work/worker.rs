@@ -209,9 +209,10 @@ async fn claim_and_run(
         (true, None) => return site.folder.delete(claim).await,
         (false, _) => return Ok(()),
     };
+    let is_alive = || !site.machine.scratch.hangs();
     let outcome = tokio::select! {
         outcome = task.run(site, permit) => outcome,
-        never = Pace::of(offer.demand, &site.folder).beat(&site.folder, claim, || true) => match never {},
+        never = Pace::of(offer.demand, &site.folder).beat(&site.folder, claim, is_alive) => match never {},
     };
     if let Err(error) = &outcome {
         tracing::warn!(task = %name, %error, "a task failed and is left to others");

@@ -10,6 +10,13 @@ use utoipa::ToSchema;
 pub struct Reading {
     /// The schema that named the columns.
     pub schema_id: i32,
+    /// A digest of that schema's columns, since its id may be given out again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub columns: Option<String>,
+    /// A digest of the names by which those columns were found in files without field ids, if the
+    /// table had a name mapping.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name_mapping: Option<String>,
     /// The vector column that was searched.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub vector: Vec<SearchedColumn>,

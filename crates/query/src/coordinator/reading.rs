@@ -13,16 +13,28 @@ pub fn is_as_written(
     version: &Version,
     usual: bool,
 ) -> Result<bool, QueryError> {
-    let Some(Reading { schema_id, .. }) = request.reading else { return Ok(usual) };
-    let id_of = |as_written| version.schema(as_written).schema_id();
-    [usual, !usual].into_iter().find(|it| id_of(*it) == schema_id).ok_or_else(|| {
-        let known = [true, false].map(id_of).into_iter().dedup().join(" or ");
-        let cause = format!(
-            "the table's columns have changed: the query was read with schema {schema_id}, and this \
-             snapshot can now be read only with schema {known}"
-        );
-        bad("reading", cause)
-    })
+    let Some(earlier) = &request.reading else { return Ok(usual) };
+    let (schema_id, now) = (earlier.schema_id, |as_written| version.reading(as_written));
+    let has_id = |as_written: &bool| now(*as_written).schema_id == schema_id;
+    let cause = match [usual, !usual].into_iter().find(has_id) {
+        Some(it) if earlier.columns.is_some() && earlier.columns != now(it).columns => {
+            format!("schema {schema_id}, which the query was read with, now has other ones")
+        }
+        Some(it)
+            if earlier.name_mapping.is_some() && earlier.name_mapping != now(it).name_mapping =>
+        {
+            "the name mapping now finds them by other names in imported files".to_owned()
+        }
+        Some(as_written) => return Ok(as_written),
+        None => {
+            let known = [true, false].map(|it| now(it).schema_id).into_iter().dedup().join(" or ");
+            format!(
+                "the query was read with schema {schema_id}, and this snapshot can now be read only \
+                 with schema {known}"
+            )
+        }
+    };
+    Err(bad("reading", format!("the table's columns have changed: {cause}")))
 }
 
 /// How `plan` reads `request`, unless that differs from the reading which the request names.
@@ -33,7 +45,7 @@ pub fn reading_of(
     as_written: bool,
 ) -> Result<Reading, QueryError> {
     let schema = version.schema(as_written);
-    let mut reading = Reading::of_schema(schema.schema_id());
+    let mut reading = version.reading(as_written).clone();
     if let Ranking::Nearest(vector) | Ranking::Fusion(vector) = &plan.ranking {
         let (field, by) = (vector.column.field, vector.column.metric.to_string());
         reading.vector.push(SearchedColumn { field, by });

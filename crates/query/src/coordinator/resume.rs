@@ -39,7 +39,7 @@ impl Resume {
             Some(SnapshotChoice::Ref(name)) => Some(name),
             _ => None,
         };
-        let reading = Reading::of_schema(version.schema(as_written).schema_id());
+        let reading = version.reading(as_written).clone();
         Self { snapshot_id: version.snapshot_id(), tag, reading, searched: searched(version), now }
     }
 

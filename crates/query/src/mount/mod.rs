@@ -6,6 +6,7 @@ mod mounts;
 mod objects;
 mod parts;
 mod ranges;
+mod reading;
 mod recent;
 mod runs;
 mod store_health;
@@ -35,7 +36,7 @@ pub use objects::Objects;
 pub use parts::{Kind, MountedSegment, Part};
 pub use stripes::CellCoverage;
 
-use crate::api::{ErrorCode, SnapshotName};
+use crate::api::{ErrorCode, Reading, SnapshotName};
 use crate::failure::Result;
 use crate::protocol::{Selection, VersionName};
 use files::file_id;
@@ -57,6 +58,8 @@ pub struct Version {
     /// The segments that have dead rows.
     pub masked: RowSet,
     columns_as_written: Columns,
+    /// With the current schema, and with the snapshot's own.
+    readings: [Reading; 2],
     /// By segment, once its run has been searched here.
     live_rows: Vec<OnceLock<Arc<LiveRows>>>,
     lowest_addresses: OnceCell<Arc<LowestAddresses>>,
@@ -80,6 +83,7 @@ impl Version {
             cells: stripes::Cells::of(&root),
             masked: RowSet::from_sorted(masked.map(|(index, _)| index)),
             columns_as_written: root.columns_in(&root.snapshot_schema),
+            readings: [&root.schema, &root.snapshot_schema].map(|it| reading::of(&root, it)),
             live_rows: vec![OnceLock::new(); root.segments.len()],
             lowest_addresses: OnceCell::new(),
             parts: std::array::from_fn(|kind| Parts::of(&root, Kind::VARIANTS[kind])),
@@ -106,6 +110,11 @@ impl Version {
     /// The snapshot's own schema, or the table's current one.
     pub fn schema(&self, as_written: bool) -> &Schema {
         if as_written { &self.root.snapshot_schema } else { &self.root.schema }
+    }
+
+    /// What every query that is read with that schema has in its reading.
+    pub fn reading(&self, as_written: bool) -> &Reading {
+        &self.readings[usize::from(as_written)]
     }
 
     /// The indexed columns of that schema. A column whose values a later schema changed is indexed

@@ -52,7 +52,7 @@ impl FilterBuilder {
     pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
         let first = self.rows;
         self.rows = u32::try_from(first as usize + array.len())
-            .map_err(|_| BuildError("too many rows for one segment".into()))?;
+            .map_err(|_| BuildError::Values("too many rows for one segment".into()))?;
         let mut arrivals = (first..self.rows).map(Some).collect_vec();
         if let Some(nulls) = array.logical_nulls() {
             let null_rows = arrivals.iter_mut().zip(&nulls).filter(|(_, valid)| !valid);
@@ -65,7 +65,9 @@ impl FilterBuilder {
             _ => self.push_values(array, arrivals.into_iter()),
         };
         let found = array.data_type();
-        pushed.map_err(|cause| BuildError(format!("cannot index {found} as a filter: {cause}")))
+        pushed.map_err(|cause| {
+            BuildError::Values(format!("cannot index {found} as a filter: {cause}"))
+        })
     }
 
     fn push_lists(

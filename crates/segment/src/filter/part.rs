@@ -75,7 +75,8 @@ impl FilterPart {
         self.key_count < LABEL_KEYS
     }
 
-    pub(super) fn null_rows(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
+    /// The rows that are null.
+    pub fn null_rows(&self, reads: &Reads, object: ObjectId) -> Result<RowSet> {
         match self.nulls {
             Some(block) => self.set(reads, object, block),
             None => Ok(RowSet::all(self.null_count.min(self.rows))),

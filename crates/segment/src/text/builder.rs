@@ -61,7 +61,9 @@ impl TextBuilder {
             DataType::Utf8 => self.push_texts(array.as_string::<i32>()),
             DataType::LargeUtf8 => self.push_texts(array.as_string::<i64>()),
             DataType::Utf8View => self.push_texts(array.as_string_view()),
-            other => Err(BuildError(format!("a text column must hold strings, not {other}"))),
+            other => {
+                Err(BuildError::Values(format!("a text column must hold strings, not {other}")))
+            }
         }
     }
 
@@ -82,7 +84,7 @@ impl TextBuilder {
                 *token_count += share.len() as u64;
             }
             if *token_count > MAX_TOKENS {
-                return Err(BuildError(format!(
+                return Err(BuildError::Values(format!(
                     "one segment may hold {MAX_TOKENS} words of a column; lower --max-segment-rows"
                 )));
             }

@@ -355,5 +355,5 @@ fn text_is_found_as_people_type_it() {
 #[test]
 fn a_column_of_numbers_is_refused() {
     let refusal = TextBuilder::default().push(&Int32Array::from(vec![1])).unwrap_err();
-    assert_eq!(refusal.0, "a text column must hold strings, not Int32");
+    assert_eq!(refusal.to_string(), "a text column must hold strings, not Int32");
 }

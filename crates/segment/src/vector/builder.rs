@@ -40,7 +40,10 @@ impl VectorBuilder {
     /// Adds the next rows, from a list of floats or doubles.
     pub fn push(&mut self, array: &dyn Array) -> Result<(), BuildError> {
         let lists = Lists::of(array).ok_or_else(|| {
-            BuildError(format!("vectors are lists of floats or doubles, not {}", array.data_type()))
+            BuildError::Values(format!(
+                "vectors are lists of floats or doubles, not {}",
+                array.data_type()
+            ))
         })?;
         let mut converted = Vec::new();
         for row in 0..array.len() {
@@ -58,13 +61,13 @@ impl VectorBuilder {
         let found = vector.len();
         if found > MAX_DIMENSIONS {
             let message = format!("a vector has {found} dimensions: the most is {MAX_DIMENSIONS}");
-            return Err(BuildError(message));
+            return Err(BuildError::Values(message));
         }
         let encoder = self.encoder.get_or_insert_with(|| Encoder::new(found));
         let expected = encoder.dimensions();
         if found != expected {
             let message = format!("a vector has {found} dimensions, and earlier ones {expected}");
-            return Err(BuildError(message));
+            return Err(BuildError::Values(message));
         }
         encoder.push(vector, scale, self.rows).map_err(spill_error)
     }
@@ -103,5 +106,8 @@ impl VectorBuilder {
 
 pub(super) fn spill_error(error: io::Error) -> BuildError {
     let folder = tempfile::env::temp_dir();
-    BuildError(format!("cannot keep vectors in {} (set TMPDIR): {error}", folder.display()))
+    BuildError::Scratch(format!(
+        "cannot keep vectors in {} (set TMPDIR): {error}",
+        folder.display()
+    ))
 }

@@ -39,12 +39,14 @@ impl Planner {
         let versions = Versions::load_what_is_left(&mut state, &store).await?;
         let skipped = versions.missing(&table, &state.definition).first().copied();
         let is_behind = !state.is_caught_up(&table) || state.pending.is_some();
-        let outcome = if let Some(id) = skipped.filter(|_| !is_behind) {
+        let skipped = skipped
+            .map(|id| (id, state.definition_for(table.metadata.snapshot_by_id(id).unwrap(), None)));
+        let skipped = skipped.or(state.owed_to_tags(&table, &versions).pop());
+        let outcome = if let Some((id, definition)) = skipped.filter(|_| !is_behind) {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.
             let base =
                 versions.retained(&table).first().copied().filter(|_| self.trusts_old_versions);
-            let snapshot = table.metadata.snapshot_by_id(id).unwrap();
-            let root = Root::new(&table, state.definition_for(snapshot, None), Some(id))?;
+            let root = Root::new(&table, definition, Some(id))?;
             let older = [self.fill(root, base, &store).await?];
             self.publisher.publish(Publication { older: &older, ..Publication::default() }).await
         } else if is_behind || merge {

@@ -8,7 +8,6 @@
 
 mod misleading;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,7 +107,7 @@ impl Run {
         };
         let collecting = async {
             loop {
-                let _ = collector.collect(&HashSet::new()).await;
+                let _ = collector.collect(&Default::default()).await;
                 sleep(Duration::from_secs(20)).await;
             }
         };

@@ -98,6 +98,12 @@ impl Keys {
             };
             for (fields, deletes) in deletes.iter().into_group_map_by(fields) {
                 let (kind, shape) = tasks.shape.of_keys(&tasks.planner.site.table(), fields)?;
+                // A compaction may leave a delete listed for longer than the table knows its key.
+                let is_known = kind.fields.iter().all(|it| shape.schema.field_by_id(*it).is_some());
+                let is_reached = |file: &Arc<LiveFile>| deletes.iter().any(|one| one.reaches(file));
+                if !is_known && !target.files().any(is_reached) {
+                    continue;
+                }
                 let tasks = Tasks { shape, ..tasks.clone() };
                 searches.push(self.search(Search {
                     kind,

@@ -1,23 +1,24 @@
 //! The index: whether it keeps up, and whether its files are safe where they lie.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use indicatif::HumanDuration;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_version::{IndexState, IndexStore, Root};
 
+use super::lag::{self, SLOW_LAG};
 use super::{Check, Finding};
 use crate::commands::index::{REBUILDING, progress};
 use crate::commands::shell_word;
 use crate::commands::vectorless::Vectorless;
 
-const SLOW_LAG: Duration = Duration::from_secs(15);
 /// Past this, nodes refuse queries.
 const REFUSED_LAG: Duration = Duration::from_secs(60);
 const USUAL_PERCENT_WITHOUT_VECTOR: u64 = 10;
 
 /// `original` is the indexed table of which `table` is a copy, if it is one.
 pub async fn check(
+    catalog: &Catalog,
     table: &Table,
     state: Option<&IndexState>,
     original: Option<TableName>,
@@ -32,8 +33,9 @@ pub async fn check(
     };
     let store = IndexStore::new(table, &state.definition);
     let is_at_work = progress(&store).await.is_some();
+    let lag = lag::measure(catalog, table, state).await;
     let mut findings =
-        vec![indexer(table, state, is_at_work), location(table, &state.definition.location)];
+        vec![indexer(state, lag, is_at_work), location(table, &state.definition.location)];
     findings.extend(vectors(state, &store).await.unwrap_or_default());
     findings
 }
@@ -73,7 +75,7 @@ async fn vectors(state: &IndexState, store: &IndexStore) -> Option<Vec<Finding>>
     Some(strays.chain(without_vector).collect())
 }
 
-fn indexer(table: &Table, state: &IndexState, is_at_work: bool) -> Finding {
+fn indexer(state: &IndexState, lag: Option<Duration>, is_at_work: bool) -> Finding {
     let check = Check("indexer");
     if let Some(error) = &state.error {
         let remedy = "remove that cause, or `lakepin index alter`. Indexers keep trying";
@@ -84,28 +86,20 @@ fn indexer(table: &Table, state: &IndexState, is_at_work: bool) -> Finding {
     } else {
         "start `lakepin indexer`, or read its log"
     };
-    let Some(current) = state.current else {
+    if state.current.is_none() {
         return check.fault("no version is published yet, so queries are refused", remedy);
-    };
-    let lag = lag(table, current.snapshot_id);
-    let behind = format!("a commit has waited {} for its version", HumanDuration(lag));
-    match lag {
-        _ if lag > REFUSED_LAG => check.fault(behind + ", so queries are refused", remedy),
-        _ if lag > SLOW_LAG => check.warning(behind, remedy),
-        _ if state.needs_rebuild() => check.warning(REBUILDING, remedy),
-        Duration::ZERO => check.ok("the table's head is indexed"),
-        _ => check.ok(behind),
     }
-}
-
-/// How long ago `main` moved on from the `indexed` snapshot, by its writer's clock and this one.
-fn lag(table: &Table, indexed: Option<i64>) -> Duration {
-    let history = table.metadata.history().iter().rev();
-    let first_unindexed = history.take_while(|entry| Some(entry.snapshot_id) != indexed).last();
-    first_unindexed.map_or(Duration::ZERO, |entry| {
-        let moved_at = UNIX_EPOCH + Duration::from_millis(entry.timestamp_ms.max(0) as u64);
-        SystemTime::now().duration_since(moved_at).unwrap_or_default()
-    })
+    let behind =
+        |lag| format!("a commit has waited at least {} for its version", HumanDuration(lag));
+    match lag {
+        Some(lag) if lag > REFUSED_LAG => {
+            check.fault(behind(lag) + ", so queries are refused", remedy)
+        }
+        Some(lag) if lag > SLOW_LAG => check.warning(behind(lag), remedy),
+        _ if state.needs_rebuild() => check.warning(REBUILDING, remedy),
+        None => check.ok("the table's head is indexed"),
+        Some(lag) => check.ok(behind(lag)),
+    }
 }
 
 fn location(table: &Table, location: &str) -> Finding {

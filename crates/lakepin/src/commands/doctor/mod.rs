@@ -3,6 +3,7 @@
 mod catalog;
 mod files;
 mod index;
+mod lag;
 mod rights;
 mod store;
 
@@ -88,7 +89,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let is_copy = original.is_some();
     let latency = store::latency(&table).await;
     let (index, orphans, listing, commits, writes, files, row_fetch) = tokio::join!(
-        index::check(&table, state, original),
+        index::check(&catalog, &table, state, original),
         index::orphans(&catalog, &table),
         rights::listing(&catalog, &table),
         rights::commits(&catalog, &table, state.is_some(), is_copy),

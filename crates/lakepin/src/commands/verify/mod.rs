@@ -8,11 +8,12 @@ mod survey;
 
 use std::io::Write;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
-use lakepin_lake::TableName;
+use lakepin_lake::{Catalog, TableName};
 use lakepin_query::api::{ErrorCode, SnapshotId};
+use lakepin_version::{Index, Versions};
 
 use super::published::Published;
 use super::spinner;
@@ -21,6 +22,7 @@ use crate::settings::Settings;
 use recall::Recall;
 
 const PROMISED_RECALL: f64 = 0.95;
+const MOST_PASSES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,7 +53,7 @@ struct Report {
 
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
-    let index = lakepin_version::Index::load(&catalog, &args.table).await?;
+    let index = Index::load(&catalog, &args.table).await?;
     let unpublished = || ErrorCode::IndexBehind.because("no version is published yet");
     ensure!(index.state.current.is_some(), unpublished());
 
@@ -65,10 +67,12 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         objects,
         bytes,
         mut problems,
-    } = lakepin_indexer::verify(&index).await?;
+        ..
+    } = check(&catalog, index).await?;
     let mut recall = Vec::new();
     if problems.is_empty() && args.queries > 0 {
         progress.set_message("comparing searches with a full scan");
+        let index = Index::load(&catalog, &args.table).await?;
         let version =
             Published::open(&index.table, &index.state).await?.with_context(unpublished)?;
         recall = recall::measure(catalog, &version, args.queries.into(), args.seed).await?;
@@ -83,6 +87,26 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(report.problems.is_empty(), exit::check_failed("the index did not pass"));
     Ok(())
+}
+
+/// Nothing keeps a version while it is checked. So a missing file counts as lost only if the index
+/// still has the version, or if the next one names that file too.
+async fn check(catalog: &Catalog, mut index: Index) -> anyhow::Result<lakepin_indexer::Report> {
+    let mut lost_before = Vec::new();
+    for _ in 0..MOST_PASSES {
+        let (checked, report) = (index.state.current, lakepin_indexer::verify(&index).await?);
+        if report.lost.is_empty() || report.lost.iter().any(|it| lost_before.contains(it)) {
+            return Ok(report);
+        }
+        index = Index::load(catalog, &index.table.name).await?;
+        let versions = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
+        let mut kept = versions.retained(&index.table).into_iter().chain(index.state.current);
+        if kept.any(|entry| Some(entry) == checked) {
+            return Ok(report);
+        }
+        lost_before = report.lost;
+    }
+    bail!("each version was replaced and cleaned up before it had been read: try at a quieter time")
 }
 
 impl Report {

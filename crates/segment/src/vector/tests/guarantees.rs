@@ -207,7 +207,7 @@ fn wrong_columns_are_refused_with_the_cause() {
     let pairs =
         FixedSizeListArray::from_iter_primitive::<Float32Type, _, _>([Some([Some(1.0); 2])], 2);
     builder.push(&pairs).unwrap();
-    let mut cause = |array: &dyn Array| builder.push(array).unwrap_err().0;
+    let mut cause = |array: &dyn Array| builder.push(array).unwrap_err().to_string();
     assert_eq!(cause(&array(&[vec![1.0; 3]])), "a vector has 3 dimensions, and earlier ones 2");
     assert_eq!(
         cause(&Int32Array::from(vec![1])),

@@ -1,5 +1,7 @@
 //! Definitions, and which of them a version has.
 
+use iceberg::spec::TableMetadata;
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -135,4 +137,73 @@ async fn create_names_what_is_wrong() {
     assert_eq!(create(&catalog, &name(), &text("NOTES")).await, Ok(definition));
     assert_eq!(create(&catalog, &name(), &spec(&[])).await, Err(Error::AlreadyIndexed(name())));
     assert_eq!(indexed_tables(&catalog, Duration::ZERO).await.unwrap(), [name()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_was_kept_before_its_version_keeps_its_definition() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let (head, before) = (scene.world.append(), scene.load().1.definition.id);
+    keep(&scene.planner.catalog, &scene.load().0, "paper", Some(head)).await.unwrap();
+    let altered = scene.alter(&["notes"]).await.id;
+    scene.planner.step(false).await.unwrap();
+    assert_eq!(scene.entry(Ref("paper".into())), Err(NotIndexedYet(head)));
+    while scene.planner.step(false).await.unwrap() {}
+    scene.idle(600).await;
+    assert_eq!(scene.entry(Ref("paper".into())).unwrap().definition, before);
+    assert_eq!(scene.entry(Exact(head)).unwrap().definition, altered);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tag_on_the_head_of_an_alter_keeps_the_new_definition_when_the_log_is_lost() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let head = scene.publish_append().await;
+    let altered = scene.alter(&["notes"]).await.id;
+    scene.planner.step(false).await.unwrap();
+    scene.world.tag("paper", head);
+    for _ in 0..10 {
+        scene.publish_append().await;
+    }
+    let (_, state, store) = scene.load();
+    let log = &serde_json::to_value(&state).unwrap()["log"];
+    scene.world.lose(&store.location_of(log[0]["id"].as_str().unwrap().parse().unwrap()));
+    scene.idle(300).await;
+    while scene.planner.step(false).await.unwrap() {}
+    assert_eq!(scene.entry(Ref("paper".into())).unwrap().definition, altered);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_after_a_restore_gets_no_retired_definition() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let backup = scene.world.lake.lock().metadata.clone();
+    scene.publish_append().await;
+    let altered = scene.alter(&["notes"]).await.id;
+    scene.planner.step(false).await.unwrap();
+    let state = scene.load().1;
+    // Snapshots take their times from the wall clock.
+    std::thread::sleep(Duration::from_millis(2));
+    scene.world.restore(backup);
+    let (id, lake) = (scene.world.append(), scene.world.lake.lock());
+    assert_eq!(state.definition_for(lake.metadata.snapshot_by_id(id).unwrap(), None).id, altered);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_stays_indexed_when_the_schemas_that_led_to_it_are_removed() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    for (field, name) in [(1, Some("key")), (1, None), (6, Some("key")), (6, Some("serial"))] {
+        scene.world.set_column(field, name);
+        scene.planner.step(false).await.unwrap();
+    }
+    let filters_without_old_schemas = || {
+        let (table, state, _) = scene.load();
+        let mut json = serde_json::to_value(&*table.metadata).unwrap();
+        json["schemas"] = serde_json::json!([table.metadata.current_schema()]);
+        let cleaned: TableMetadata = serde_json::from_value(json).unwrap();
+        state.definition.columns_in(&cleaned, cleaned.current_schema()).filters
+    };
+    assert_eq!(filters_without_old_schemas(), [6]);
+    scene.world.set_column(6, None);
+    scene.world.set_column(7, Some("serial"));
+    assert_eq!(filters_without_old_schemas(), [7]);
 }

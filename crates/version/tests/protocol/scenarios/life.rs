@@ -80,7 +80,11 @@ async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
         [root.segments[0].segment, root.file_lists[0], files[0].page_map].map(|object| object.id);
     for _ in 0..5 {
         sleep(Duration::from_secs(131)).await;
-        scene.collector.collect(&keep.into()).await.unwrap();
+        scene
+            .collector
+            .collect(&Unpublished { objects: keep.into(), running_since: None })
+            .await
+            .unwrap();
     }
     let publication = Publication { current: Some(&root), replaces, older: &[] };
     scene.planner.publisher.publish(publication).await.unwrap();

@@ -8,7 +8,6 @@ mod recovery;
 mod resolving;
 mod tagging;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -122,7 +121,7 @@ impl Scene {
             sleep(Duration::from_secs(1)).await;
             self.planner.follower.refresh().await.unwrap();
             self.planner.publisher.tend().await.unwrap();
-            let round = self.collector.collect(&HashSet::new()).await.unwrap();
+            let round = self.collector.collect(&Unpublished::default()).await.unwrap();
             lost = round.map_or(lost, |round| round.lost);
         }
         lost

@@ -1,5 +1,7 @@
 //! Checks the served version against the table itself, trusting none of the planner's bookkeeping.
 
+mod rows;
+
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
@@ -11,16 +13,14 @@ use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_cells::Shard;
 use lakepin_directory::Run;
 use lakepin_lake::{LiveFile, Table};
-use lakepin_pages::{Projection, Scan, ScanOptions};
 use lakepin_segment::Segment;
 use lakepin_version::{
-    CellDirectory, FileList, Index, IndexStore, Root, SegmentEntry, report_damage,
+    CellDirectory, FileList, Index, IndexStore, Root, SegmentEntry, Versions, report_damage,
 };
 use parking_lot::Mutex;
-use roaring::RoaringTreemap;
 use serde::Serialize;
 
-use crate::fingerprint::{self, Fingerprint};
+use self::rows::{Comparison, Rows};
 use crate::jobs::Layout;
 use crate::{Error, Result};
 
@@ -44,6 +44,8 @@ pub struct Report {
     pub bytes: u64,
     /// What is wrong, if anything.
     pub problems: Vec<String>,
+    /// The objects that are lost or corrupt. Clean-up also removes those of a replaced version.
+    pub lost: Vec<ObjectId>,
 }
 
 /// Checks every byte of the served version's objects, that every live row of its snapshot is mapped
@@ -55,6 +57,10 @@ pub async fn verify(index: &Index) -> Result<Report> {
         state.current.ok_or_else(|| Error::Refused("no version is published yet".into()))?;
     let report = Mutex::new(Report { snapshot_id: current.snapshot_id, ..Report::default() });
     let check = Check { table, store: store.clone(), report };
+    match Versions::load(state, store).await {
+        Err(error) if error.is_loss() => check.problem(error.to_string()),
+        loaded => drop(loaded?),
+    }
     if let Some(reads) = check.read([current.root]).await? {
         check.version(&Root::open(&reads, current.root)?).await?;
     }
@@ -67,26 +73,6 @@ struct Check<'a> {
     report: Mutex<Report>,
 }
 
-/// The rows of one file, as the segments or the file itself have them.
-#[derive(Default)]
-struct Rows {
-    positions: RoaringTreemap,
-    count: u64,
-    /// Over each row's fingerprint and position, so that rows in the wrong places show.
-    digest: u128,
-    /// Whether any was indexed with a column that is no longer read, which the digest then holds.
-    has_other_columns: bool,
-}
-
-impl Rows {
-    fn add(&mut self, position: u64, fingerprint: Fingerprint) {
-        self.positions.insert(position);
-        self.count += 1;
-        let placed = xxhash_rust::xxh3::xxh3_128_with_seed(&fingerprint.to_le_bytes(), position);
-        self.digest = self.digest.wrapping_add(placed);
-    }
-}
-
 impl Check<'_> {
     async fn version(&self, root: &Root) -> Result<()> {
         let files = match root.snapshot_id() {
@@ -95,28 +81,42 @@ impl Check<'_> {
         };
         self.report.lock().files = files.len();
         self.report.lock().segments = root.segments.len();
+        let id = root.schema.schema_id();
+        let listed = self.table.metadata.schema_by_id(id);
+        if listed.is_some_and(|listed| listed.as_struct() != root.schema.as_struct()) {
+            self.problem(format!("the version has other columns than the table's schema {id}"));
+        }
         self.file_lists(root, &files).await?;
-        let mut fields = root.columns.fields();
-        fields.retain(|field| root.schema.field_by_id(field.abs()).is_some());
-        let mapped = self.segments(root, &fields).await?;
-        let Some(mut mapped) = mapped else { return Ok(()) };
+        let comparison = Arc::new(Comparison::new(self.table, root)?);
+        let Some(mut mapped) = self.segments(root, &comparison).await? else { return Ok(()) };
 
-        let projection = Projection::new(&root.schema, &fields, root.name_mapping.as_ref())?;
-        let scan =
-            |file| tokio::spawn(scan(self.table.clone(), file, projection.clone(), fields.clone()));
+        let scan = |file: LiveFile| {
+            let (table, comparison) = (self.table.clone(), comparison.clone());
+            let indexed = mapped.remove(&file.location).unwrap_or_default();
+            tokio::spawn(async move {
+                let scanned = comparison.scan(&table, &file, &indexed).await;
+                scanned.map(|(live, differing)| (file.location, indexed, live, differing))
+            })
+        };
         let mut scans = stream::iter(files).map(scan).buffered(PARALLEL_FILES);
         while let Some(scanned) = scans.next().await {
-            let (file, live) = scanned??;
+            let (file, indexed, live, differing) = scanned??;
             self.report.lock().rows += live.count;
-            self.compare(&file, &mapped.remove(&file).unwrap_or_default(), &live);
+            if self.is_covered(&file, &indexed, &live) {
+                for values in differing {
+                    self.problem(format!("{file}: {values} differ from those that were indexed"));
+                }
+            }
         }
+        drop(scans);
         for (file, rows) in mapped {
-            self.compare(&file, &rows, &Rows::default());
+            self.is_covered(&file, &rows, &Rows::default());
         }
         Ok(())
     }
 
-    fn compare(&self, file: &str, mapped: &Rows, live: &Rows) {
+    /// Reports the rows that are not `mapped` exactly once.
+    fn is_covered(&self, file: &str, mapped: &Rows, live: &Rows) -> bool {
         let faults = [
             (live.positions.difference_len(&mapped.positions), "live rows are not indexed"),
             (mapped.positions.difference_len(&live.positions), "indexed rows are not live"),
@@ -125,10 +125,7 @@ impl Check<'_> {
         for (rows, fault) in faults.iter().filter(|(rows, _)| *rows > 0) {
             self.problem(format!("{file}: {rows} {fault}"));
         }
-        let is_covered = faults.iter().all(|(rows, _)| *rows == 0);
-        if is_covered && mapped.digest != live.digest && !mapped.has_other_columns {
-            self.problem(format!("{file}: its values differ from those that were indexed"));
-        }
+        faults.iter().all(|(rows, _)| *rows == 0)
     }
 
     async fn file_lists(&self, root: &Root, files: &[LiveFile]) -> Result<()> {
@@ -191,7 +188,7 @@ impl Check<'_> {
     async fn segments(
         &self,
         root: &Root,
-        fields: &[i32],
+        comparison: &Comparison,
     ) -> Result<Option<BTreeMap<Arc<str>, Rows>>> {
         let read = |entry: SegmentEntry| async move {
             self.read(entry.objects()).await.map(|r| (entry, r))
@@ -226,16 +223,7 @@ impl Check<'_> {
             if runs.get(&segment.id()).is_some_and(|(run, at)| !run.agrees_with(*at, &segment)) {
                 self.problem(format!("the directory misstates segment {}", segment.id()));
             }
-            let has_other_columns =
-                !entry.is_format_4 || segment.fields().any(|field| !fields.contains(&field));
-            let rows = layout.spans.iter().flat_map(|span| span.rows());
-            let fingerprints = fingerprint::read(&reads, entry.fingerprints, rows)?;
-            let places = layout.spans.iter().flat_map(|span| span.places());
-            for ((_, (file, position)), fingerprint) in places.zip(fingerprints) {
-                let rows = mapped.entry(layout.files[file as usize].clone()).or_default();
-                rows.add(position, fingerprint);
-                rows.has_other_columns |= has_other_columns;
-            }
+            comparison.add_segment(&reads, (&entry, &segment, &layout), &mut mapped)?;
         }
         Ok(is_whole.then_some(mapped))
     }
@@ -254,6 +242,7 @@ impl Check<'_> {
         match self.store.get_verified(object).await {
             Err(error) if error.is_loss() => {
                 self.problem(error.to_string());
+                self.report.lock().lost.push(object.id);
                 if let Err(error) = report_damage(&self.store, object.id).await {
                     tracing::warn!(%error, "cannot tell the indexers of the damage");
                 }
@@ -266,25 +255,4 @@ impl Check<'_> {
     fn problem(&self, text: String) {
         self.report.lock().problems.push(text);
     }
-}
-
-async fn scan(
-    table: Table,
-    file: LiveFile,
-    projection: Projection,
-    fields: Vec<i32>,
-) -> Result<(Arc<str>, Rows)> {
-    let deleted = table.deleted_positions(&file).await?;
-    let source = table.storage.source(&file.location, file.size)?;
-    let mut scan = Scan::open(&source, &projection, &file.facts, ScanOptions::default()).await?;
-    let (mut rows, mut positions) = (Rows::default(), 0..);
-    while let Some(batch) = scan.next().await? {
-        let fingerprints = fingerprint::of_rows(&fields, batch.columns(), batch.num_rows())?;
-        for (fingerprint, position) in fingerprints.into_iter().zip(&mut positions) {
-            if !deleted.contains(position) {
-                rows.add(position, fingerprint);
-            }
-        }
-    }
-    Ok((file.location, rows))
 }

@@ -1,0 +1,123 @@
+//! The definition that each tag is served with.
+//!
+//! It is written down once the index has more than one, and never derived again: the log can be
+//! lost, and a snapshot's first version may come only after an alter.
+
+use iceberg::spec::Snapshot;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::Table;
+use serde::{Deserialize, Serialize};
+
+use crate::{Definition, Entry, IndexState, Kept, Versions, kept};
+
+/// What a tag stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tagged {
+    pub snapshot_id: i64,
+    pub definition: ObjectId,
+}
+
+impl IndexState {
+    /// The tags whose definitions are yet to be written down.
+    pub(crate) fn unnoted_tags(&self, table: &Table) -> Vec<Kept> {
+        if self.retired.is_empty() && self.pending.is_none() {
+            return Vec::new();
+        }
+        kept(table).into_iter().filter(|tag| self.tagged_as(&tag.name, table).is_none()).collect()
+    }
+
+    /// Writes down the definition that each new tag has, or that its version will be built with.
+    pub(crate) fn note_tags(&mut self, table: &Table, log: &Versions) {
+        for Kept { name, snapshot_id, .. } in self.unnoted_tags(table) {
+            let Some(snapshot) = table.metadata.snapshot_by_id(snapshot_id) else { continue };
+            let definition = match self.bound_to(&name, table).or(log.entry(snapshot_id)) {
+                Some(version) => version.definition,
+                None => self.definition_for(snapshot, None).id,
+            };
+            self.tagged.insert(name, Tagged { snapshot_id, definition });
+        }
+    }
+
+    /// Forgets the tags that have gone or moved.
+    pub(crate) fn forget_tags(&mut self, table: &Table) {
+        let points_at = |name: &String, snapshot_id| {
+            let tag = table.refs.get(name).filter(|found| !found.is_branch());
+            tag.is_some_and(|tag| Some(tag.snapshot_id) == snapshot_id)
+        };
+        self.bound.retain(|name, entry| points_at(name, entry.snapshot_id));
+        self.tagged.retain(|name, tagged| points_at(name, Some(tagged.snapshot_id)));
+    }
+
+    /// The definition of the tag `name`, if `version` of its snapshot has another.
+    pub(crate) fn lacked_by(
+        &self,
+        version: Entry,
+        name: &str,
+        table: &Table,
+    ) -> Option<&Definition> {
+        let tagged =
+            self.tagged_as(name, table).filter(|it| it.definition != version.definition)?;
+        self.known(tagged.definition)
+    }
+
+    /// The snapshots that need a further version, with the definition that a tag has.
+    pub fn owed_to_tags(&self, table: &Table, log: &Versions) -> Vec<(i64, &Definition)> {
+        let unbound = self.tagged.iter().filter(|(name, _)| self.bound_to(name, table).is_none());
+        let mut owed = Vec::new();
+        for (name, &Tagged { snapshot_id, .. }) in unbound {
+            let lacked = log.entry(snapshot_id).and_then(|it| self.lacked_by(it, name, table));
+            owed.extend(lacked.map(|it| (snapshot_id, it)).filter(|it| !owed.contains(it)));
+        }
+        owed
+    }
+
+    /// Lets the tags of `entry`'s snapshot keep that version, unless they keep another already or have
+    /// another definition.
+    pub(crate) fn bind_tags(&mut self, entry: Entry, table: &Table) {
+        for Kept { name, snapshot_id, .. } in kept(table) {
+            if Some(snapshot_id) == entry.snapshot_id
+                && self.bound_to(&name, table).is_none()
+                && self.lacked_by(entry, &name, table).is_none()
+            {
+                self.bound.insert(name, entry);
+            }
+        }
+    }
+
+    /// Lets the tags that wait for `entry` keep it, and says whether there are any.
+    pub(crate) fn bind_owed(&mut self, entry: Entry, table: &Table) -> bool {
+        let is_owed = |name: &&String| {
+            let tagged =
+                self.tagged_as(name, table).map(|it| (Some(it.snapshot_id), it.definition));
+            tagged == Some((entry.snapshot_id, entry.definition))
+                && self.bound_to(name, table).is_none()
+        };
+        let owed: Vec<_> = self.tagged.keys().filter(is_owed).cloned().collect();
+        self.bound.extend(owed.iter().map(|name| (name.clone(), entry)));
+        !owed.is_empty()
+    }
+
+    /// The definition of a tag that `snapshot`'s own version is to serve.
+    pub(crate) fn tagged_definition(&self, snapshot: &Snapshot) -> Option<&Definition> {
+        let mut unbound = self.tagged.iter().filter(|(name, _)| !self.bound.contains_key(*name));
+        let (_, tagged) = unbound.find(|(_, it)| it.snapshot_id == snapshot.snapshot_id())?;
+        self.known(tagged.definition)
+    }
+
+    /// The version that the tag `name` keeps, if it is not its snapshot's latest.
+    pub(crate) fn bound_to(&self, name: &str, table: &Table) -> Option<Entry> {
+        let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
+        self.bound.get(name).copied().filter(|entry| entry.snapshot_id == Some(tag.snapshot_id))
+    }
+
+    fn tagged_as(&self, name: &str, table: &Table) -> Option<Tagged> {
+        let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
+        self.tagged.get(name).copied().filter(|tagged| tagged.snapshot_id == tag.snapshot_id)
+    }
+
+    /// The served or a retired definition. Format 1 kept no retired ones.
+    pub(crate) fn known(&self, id: ObjectId) -> Option<&Definition> {
+        let retired = self.retired.iter().map(|old| &old.definition);
+        retired.chain([&self.definition]).find(|definition| definition.id == id)
+    }
+}

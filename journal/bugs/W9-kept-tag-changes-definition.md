@@ -1,0 +1,18 @@
+# W9: a kept tag silently changed its definition
+
+**Found by** a model tester, on release 0.3.0, in four ways.
+
+## Kept before its version was built, or built again after the log was lost
+
+**How it showed.** A snapshot was kept while the indexer restarted, the index was altered, and the tag then answered with the later definition. A tag on the head of an alter got the earlier definition after the log was lost.
+
+**Cause.** A tag's definition was known only through its snapshot's version. Without one, it was guessed from the snapshot's age, and the head of an alter has had two.
+
+**Fix.** Once an index has a second definition, the state names each tag's own. The publisher writes that down before an alter takes over, and `keep` and the planner do so for later tags. A tag whose snapshot has only a version of another definition
+gets `index_behind` until the indexers have built its own.
+
+**Twins.** Definitions were ordered by sequence numbers, which a restored table gives out again, so a later snapshot could get a retired one. A later time now counts too. An alter before the index's first version still replaces the definition for every tag, since none has served.
+
+**Cost.** About 100 bytes of state for each tag of an altered index. The table's properties hold no copy, so a tag's definition is guessed again if the state file and the log are lost together.
+
+**Tests.** `a_name_that_was_kept_before_its_version_keeps_its_definition` and the two after it, in `crates/version/tests/protocol/scenarios/definitions.rs`.

@@ -1,0 +1,110 @@
+"""`verify` and `doctor` fail an index that answers wrongly or not at all, and no other."""
+
+import json
+import signal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from changes import writer
+from changes.checks import index_folder, index_objects, path_of
+from harness import Lake, Service, eventually
+from harness.archives import TABLE, restore
+from harness.processes import LAKEPIN
+from pyiceberg.types import StringType
+
+ROWS = {
+    "frame_id": [1, 2, 3],
+    "site": ["lab", "lab", "dock"],
+    "tags": [["a"], ["b", "c"], []],
+    "notes": ["cup cup lid", "towel", None],
+    "embedding": [[1.0, 0.0], [0.0, 1.0], [1.0, 1.0]],
+}
+INDEX = ["--vector=embedding", "--text=notes", "--filter=frame_id,site,tags"]
+
+
+@pytest.fixture
+def lake(tmp_path):
+    with Lake(tmp_path) as lake:
+        yield lake
+
+
+def problems(lake):
+    done = lake.lakepin("verify", TABLE, "--json", "--queries=0", check=False)
+    found = json.loads(done.stdout)["problems"]
+    assert done.returncode == (7 if found else 0)
+    return [problem.partition(": ")[2] for problem in found]
+
+
+def test_verify_compares_every_column_after_one_was_removed(lake):
+    table = lake.create_table(TABLE, pa.table(ROWS)[:0])
+    location = f"{table.location()}/rows.parquet"
+
+    def write(**changed):
+        plain = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+        pq.write_table(pa.table(ROWS | changed), path_of(lake, location), **plain)
+
+    write()
+    table.add_files([location])
+    with Service(lake, nodes=0):
+        lake.lakepin("index", "create", TABLE, *INDEX, "--wait")
+        lake.lakepin("index", "alter", TABLE, "--remove=frame_id", "--wait")
+    assert problems(lake) == []
+    for column, values in [
+        ("site", ["lab", "dock", "lab"]),
+        ("tags", [["b"], ["a", "c"], []]),
+        ("notes", ["cup lid lid", "towel", None]),
+        ("embedding", [[1.0, 0.0], [0.0, 1.0], [1.0, -1.0]]),
+    ]:
+        write(**{column: values})
+        (problem,) = problems(lake)
+        assert problem.startswith(f"its values of {column}")
+
+
+@pytest.mark.parametrize("archive", ["format-1", "format-2", "format-3"])
+def test_verify_finds_what_an_earlier_release_indexed_wrongly(lake, archive):
+    restore(lake, Path(__file__).parent / "formats" / "wrong" / f"{archive}.tar.gz")
+    assert problems(lake) != []
+
+
+def test_verify_finds_rows_that_an_earlier_release_swapped(lake):
+    restore(lake, Path(__file__).parent / "formats" / "swapped" / "format-3.tar.gz")
+    assert problems(lake)[0] == "its values of from_bin differ from those that were indexed"
+
+
+def test_verify_takes_no_cleaned_up_version_for_a_damaged_one(lake):
+    table = lake.create_table(TABLE, pa.table(ROWS))
+    Service(lake, nodes=0, LAKEPIN_HOLD_SECONDS="1").index(table, *INDEX)
+    old = set(index_objects(index_folder(lake, table)))
+    lake.store(
+        "faults", [{"fault": "stall", "stall_ms": 2000, "client": "slow", "key": "objects/"}]
+    )
+    verify = lake.start("verify", [LAKEPIN, "verify", TABLE], AWS_ACCESS_KEY_ID="slow")
+    eventually(lambda: lake.store_stats(client="slow", key="objects/")["requests"])
+    verify.send_signal(signal.SIGSTOP)
+    lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
+    eventually(lambda: not any(path.exists() for path in old))
+    lake.store("faults", [])
+    verify.send_signal(signal.SIGCONT)
+    assert verify.wait(timeout=60) == 0
+
+
+def add_a_column(table):
+    table.update_schema().add_column("label", StringType()).commit()
+
+
+def expire_a_commit(table):
+    expired = writer.append(table, pa.table(ROWS))
+    writer.append(table, pa.table(ROWS))
+    table.maintenance.expire_snapshots().by_id(expired).commit()
+
+
+@pytest.mark.parametrize("change", [add_a_column, expire_a_commit])
+def test_doctor_finds_a_stopped_indexer_where_the_table_keeps_no_time(lake, change):
+    table = lake.create_table(TABLE, pa.table(ROWS))
+    with Service(lake, nodes=0):
+        lake.lakepin("index", "create", TABLE, *INDEX, "--wait")
+    change(table.refresh())
+    done = lake.lakepin("doctor", TABLE, "--strict", check=False)
+    assert done.returncode == 7 and "has waited" in done.stdout
