@@ -18,8 +18,11 @@ Options that were rejected:
 - Refusing queries until the rebuild ends. Nearly all old indexes are right, and a large one would be down for an hour.
 
 **Twins.** A rollback or a cherry-pick could have brought an old version back, so neither starts or borrows from one once the head is trusted. A pending `index alter` starts from nothing too.
+A background build was thrown away whenever its handover failed, as when the old pipeline's last publication landed late. It is now kept.
 
-**Cost.** One first indexing for each table, and twice the index's size in the store until clean-up. Nodes are cold once. Until the takeover, the old index may still be wrong, which `index status` and `doctor` say.
+**Cost.** One first indexing for each table, and twice the index's size in the store until clean-up. Nodes are cold once. Until it is built again, a version may still be wrong, which `index status` and `doctor` say.
 Its old segments do not merge, and a compaction indexes their rows again while queries wait.
+
+The tester's script imports a file from outside the table's folder, so it now runs with `LAKEPIN_ALLOW_LOCATION`, as do those of W6 and W10.
 
 **Tests.** `tests/formats/test_wrong_indexes.py`, on wrong indexes that the three earlier releases wrote. `test_stored_formats.py` asserted that an old index gains one segment and no rebuild, and now checks the answers before and after the rebuild.

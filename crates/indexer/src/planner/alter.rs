@@ -41,9 +41,15 @@ impl Planner {
         definition: &Definition,
         handovers: &mpsc::Sender<Handover>,
     ) -> Infallible {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut damaged) = (Backoff::default(), self.site.damaged.subscribe());
+        // It may have taken hours, so it outlasts a failed step or handover, unless it may be damaged.
+        let mut built = None;
         loop {
-            match self.catch_up(definition).await {
+            if damaged.has_changed().unwrap_or(true) {
+                damaged.mark_unchanged();
+                built = None;
+            }
+            match self.catch_up(definition, &mut built).await {
                 Ok(base) => {
                     let (_in_use, ended) = oneshot::channel();
                     let handover = Handover { definition: definition.clone(), base, _in_use };
@@ -64,17 +70,20 @@ impl Planner {
         }
     }
 
-    async fn catch_up(self: &Arc<Self>, definition: &Definition) -> Result<Base> {
-        let mut built = None;
+    async fn catch_up(
+        self: &Arc<Self>,
+        definition: &Definition,
+        built: &mut Option<Base>,
+    ) -> Result<Base> {
         loop {
             let (table, started) = (self.site.table(), Instant::now());
             let target = Target::head(&table, definition).await?;
-            let base = self.base_for_head(&target, built, Urgency::Background).await?;
+            let base = self.base_for_head(&target, built.clone(), Urgency::Background).await?;
             let base = self.derive(base, &target, Urgency::Background).await?;
+            *built = Some(base.clone());
             if started.elapsed() <= HANDOVER_LAG {
                 return Ok(base);
             }
-            built = Some(base);
         }
     }
 }

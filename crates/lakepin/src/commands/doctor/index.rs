@@ -8,7 +8,7 @@ use lakepin_version::{IndexState, IndexStore, Root};
 
 use super::lag::{self, SLOW_LAG};
 use super::{Check, Finding};
-use crate::commands::index::{REBUILDING, progress};
+use crate::commands::index::{REBUILDING, is_rebuilding, progress};
 use crate::commands::shell_word;
 use crate::commands::vectorless::Vectorless;
 
@@ -34,8 +34,11 @@ pub async fn check(
     let store = IndexStore::new(table, &state.definition);
     let is_at_work = progress(&store).await.is_some();
     let lag = lag::measure(catalog, table, state).await;
-    let mut findings =
-        vec![indexer(state, lag, is_at_work), location(table, &state.definition.location)];
+    let is_rebuilding = is_rebuilding(table, state, &store).await;
+    let mut findings = vec![
+        indexer(state, lag, is_at_work, is_rebuilding),
+        location(table, &state.definition.location),
+    ];
     findings.extend(vectors(state, &store).await.unwrap_or_default());
     findings
 }
@@ -75,7 +78,12 @@ async fn vectors(state: &IndexState, store: &IndexStore) -> Option<Vec<Finding>>
     Some(strays.chain(without_vector).collect())
 }
 
-fn indexer(state: &IndexState, lag: Option<Duration>, is_at_work: bool) -> Finding {
+fn indexer(
+    state: &IndexState,
+    lag: Option<Duration>,
+    is_at_work: bool,
+    is_rebuilding: bool,
+) -> Finding {
     let check = Check("indexer");
     if let Some(error) = &state.error {
         let remedy = "remove that cause, or `lakepin index alter`. Indexers keep trying";
@@ -96,7 +104,7 @@ fn indexer(state: &IndexState, lag: Option<Duration>, is_at_work: bool) -> Findi
             check.fault(behind(lag) + ", so queries are refused", remedy)
         }
         Some(lag) if lag > SLOW_LAG => check.warning(behind(lag), remedy),
-        _ if state.needs_rebuild() => check.warning(REBUILDING, remedy),
+        _ if is_rebuilding => check.warning(REBUILDING, remedy),
         None => check.ok("the table's head is indexed"),
         Some(lag) => check.ok(behind(lag)),
     }

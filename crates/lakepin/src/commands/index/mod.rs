@@ -17,7 +17,7 @@ use crate::cli::variable_for;
 use crate::exit::usage;
 use crate::settings::Settings;
 use columns::{ColumnFlags, EditFlags};
-pub use status::{REBUILDING, progress};
+pub use status::{REBUILDING, is_rebuilding, progress};
 
 const UNRECORDED: &str = "the catalog takes no commit from lakepin, so the table does not record the \
     index: give every process the same --index-location, if any, and let expiry spare the snapshots \

@@ -9,13 +9,13 @@ use indicatif::HumanCount;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{IndexStatus, SnapshotId};
 use lakepin_version::Error::NotIndexed;
-use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
+use lakepin_version::{Definition, Index, IndexState, IndexStore, Progress, Root, Versions};
 
 use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
-/// What to say of an index that [`lakepin_version::IndexState::needs_rebuild`].
-pub const REBUILDING: &str = "an earlier release built the index, so rows may be wrong until the indexers have built it again";
+/// What to say of an index that [`is_rebuilding`].
+pub const REBUILDING: &str = "an earlier release built some versions, whose rows may be wrong until the indexers have built them again";
 
 #[derive(serde::Serialize)]
 struct Status {
@@ -25,7 +25,7 @@ struct Status {
     index: IndexStatus,
     /// What replaces `index` once it is built.
     pending: Option<IndexStatus>,
-    /// Whether an earlier release built the served version, which is therefore built again.
+    /// Whether an earlier release built any of its versions, which is therefore built again.
     rebuilding: bool,
     location: String,
     table_snapshot: Option<SnapshotId>,
@@ -77,6 +77,13 @@ pub async fn progress(store: &IndexStore) -> Option<[u64; 2]> {
     amounts.into_iter().find(|[_, rows]| *rows > 0)
 }
 
+/// Whether any version is not trusted yet. The snapshots of a lost log have no version to distrust.
+pub async fn is_rebuilding(table: &Table, state: &IndexState, store: &IndexStore) -> bool {
+    let versions = Versions::load(state, store).await;
+    let older = versions.map(|versions| versions.retained(table)).unwrap_or_default();
+    older.iter().chain(&state.current).any(|entry| !entry.is_trusted)
+}
+
 impl Status {
     async fn of(index: Index) -> anyhow::Result<Self> {
         let Index { ref table, state, store, .. } = index;
@@ -106,7 +113,7 @@ impl Status {
                 Some(_) => "behind",
             },
             index: columns(&state.definition, table, root.as_ref()),
-            rebuilding: state.needs_rebuild(),
+            rebuilding: is_rebuilding(table, &state, &store).await,
             pending: state.pending.map(|pending| columns(&pending, table, root.as_ref())),
             location: state.definition.location,
             table_snapshot: head.map(SnapshotId),
