@@ -14,3 +14,4 @@ minutes of failures, and never beyond an hour.
 **Cost.** An idle node asks the provider 48 times an hour. An outage of the provider of over an hour now stops its tokens.
 
 **Tests.** `a_failed_fetch_does_not_prolong_a_withdrawn_key` and its neighbours in `crates/lakepin/src/http/access/provider.rs`.
+The tester's script was run with its 503 armed at 145 s and not at 160 s, so that it meets the fetch at 150 s.
