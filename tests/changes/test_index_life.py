@@ -148,7 +148,7 @@ def test_a_query_that_outlives_a_drop_reports_no_damage(own_service):
     table = lake.create_table(name, frames(0, 300))
     service.index(table, *FRAME_INDEX)
     folder = index_folder(lake, table)
-    service.indexers[0].kill()
+    service.indexers[0].terminate()
     service.indexers[0].wait()
     reads = {"client": "^node$", "key": "/objects/"}
     lake.store("faults", [reads | {"fault": "stall", "stall_ms": 60_000}])

@@ -13,7 +13,7 @@ from changes.catalogs import (
     stop,
 )
 from changes.checks import check, index_files, index_folder, index_objects, index_status, outcome
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, eventually, frames, known_bug
 
 
 def await_a_look(lake):
@@ -185,3 +185,14 @@ def test_a_table_that_takes_no_commits_keeps_its_index_when_it_moves(own_lake, o
         assert index_folder(lake, table) == folder
         service.start_indexer(0)
         check(service, table)
+
+
+@known_bug("L11")
+def test_a_clone_at_the_same_address_spares_an_index_whose_indexers_are_down(own_service):
+    service = own_service(nodes=1)
+    lake, (_, objects) = service.lake, indexed(service)
+    stop(service.indexers[0])
+    copy_catalog(lake, "catalog", "original")
+    lake.lakepin("index", "drop", NAME)
+    copy_catalog(lake, "original", "catalog")
+    assert are_all_there(objects)

@@ -9,10 +9,11 @@ use crate::definition::parent_of;
 use crate::owner::Owner;
 use crate::properties::DEFINITION;
 use crate::record::commit_guarded;
-use crate::state_file::{Contents, file_in, marker_of};
+use crate::state_file::{Contents, file_in, marker_of, record_in};
 use crate::tags::{guard_post, may_tag, new_guard, tags};
 use crate::{
-    Definition, Error, Follower, Index, IndexSpec, IndexState, Result, Standing, properties,
+    Definition, Error, Follower, Index, IndexSpec, IndexState, IndexStore, Result, Standing,
+    properties,
 };
 
 /// How often a commit is tried before its caller hears of the failure.
@@ -174,10 +175,33 @@ async fn name_in_marker(
         let cause = format!("{name} is a copy of {original}, and the catalog takes no commit");
         return Err(Error::Invalid(format!("{cause}: {remedy}")));
     }
-    let declare = |found: &Contents| found.state.is_none().then(|| Contents::of(state.clone()));
+    // The caller's next try finds an index that has come back, and compares it with the wanted one.
+    let declared = lost_with_marker(catalog, table, &state).await?.unwrap_or_else(|| state.clone());
+    let declare = |found: &Contents| found.state.is_none().then(|| Contents::of(declared.clone()));
     let held = Contents::update(&table.storage_for(&marker), &marker, declare).await?;
     let ours = held.state_of(&state.definition.location).map(|_| state.definition);
     ours.ok_or_else(|| LakeError::Conflict("another index was declared meanwhile".into()).into())
+}
+
+/// The last recorded state of an index of `table` that lies beside the `new` one and was not dropped.
+async fn lost_with_marker(
+    catalog: &Catalog,
+    table: &Table,
+    new: &IndexState,
+) -> Result<Option<IndexState>> {
+    let (parent, _) = new.definition.location.rsplit_once('/').expect("it ends in an id");
+    let storage = table.storage_for(parent);
+    for id in storage.folders_in(parent).await? {
+        let store = IndexStore::at(storage.clone(), &format!("{parent}/{id}"));
+        let (recorded, _) = Contents::read(&storage, &record_in(store.location())).await?;
+        let is_its = |state: &IndexState| state.is_written_for(catalog, table);
+        if let Some(state) = recorded.state_of(store.location()).filter(is_its)
+            && !store.is_dropped().await?
+        {
+            return Ok(Some(state));
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use iceberg::TableUpdate;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Storage, Table, TableName};
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::admin::{MAX_TRIES, guarded, is_worth_another_try, spare_the_original};
@@ -17,6 +18,7 @@ use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, MARK_PREFIX, PREFIX};
 use crate::record::erase;
 use crate::state_file::{Contents, file_in, is_same_index, marker_beside, marker_of};
+use crate::store::LEASE_LIFE;
 use crate::tags::tags;
 use crate::{Error, Index, IndexState, IndexStore, Result, Standing, properties};
 
@@ -110,7 +112,12 @@ async fn remove_reminded(
     let store_of = |folder: &str| IndexStore::at(table.storage_for(folder), folder);
     let is_own = |folder: &&String| is_folder_of(table, folder);
     for folder in reminders(table).map(|(_, folder)| folder).filter(is_own) {
-        bury(catalog, &table.name, &store_of(folder), state).await?;
+        let began = Instant::now();
+        while !bury(catalog, &table.name, &store_of(folder), state).await?
+            && began.elapsed() <= LEASE_LIFE + DROP_NOTICE
+        {
+            tokio::time::sleep(DROP_NOTICE / 8).await;
+        }
     }
     // An indexer at another address may write the tombstone meanwhile.
     tokio::time::sleep(DROP_NOTICE).await;
@@ -141,32 +148,31 @@ pub async fn finish_drop(catalog: &Catalog, name: &TableName, store: &IndexStore
 
 /// Writes the tombstone, if the index's own table has a reminder of it and no other catalog is known
 /// to use it. `last_known` stands in for a state file that is lost.
+///
+/// Returns false if it has to wait for a planner. One of this catalog leaves as soon as it sees the
+/// reminder. One that stays has a table without it, so ours is a clone whose address is the same.
 async fn bury(
     catalog: &Catalog,
     name: &TableName,
     store: &IndexStore,
     last_known: Option<&IndexState>,
-) -> Result<()> {
+) -> Result<bool> {
     let (folder, file) = (store.location(), file_in(store.location()));
-    loop {
-        let (contents, revision) = Contents::read(store.storage(), &file).await?;
-        let is_dropped = contents.has_dropped(folder);
-        let last_known = last_known.filter(|it| is_same_index(&it.definition.location, folder));
-        let state = contents.state_of(folder).or(last_known.cloned());
-        let Some(state) = state.filter(|_| !is_dropped) else { return Ok(()) };
-        let table = match catalog.load(name).await {
-            Err(LakeError::NoSuchTable(_)) => return Ok(()),
-            table => table?,
-        };
-        if !has_given_up(&table, folder) || !is_only_of(catalog, &table, &state).await? {
-            return Ok(());
-        }
-        let tombstone = Contents::tombstone(folder).encode();
-        if store.storage().replace(&file, tombstone, revision.as_ref()).await?.is_some() {
-            return Ok(());
-        }
-        tokio::time::sleep(DROP_NOTICE / 20).await;
+    let (contents, revision) = Contents::read(store.storage(), &file).await?;
+    let is_dropped = contents.has_dropped(folder);
+    let last_known = last_known.filter(|it| is_same_index(&it.definition.location, folder));
+    let state = contents.state_of(folder).or(last_known.cloned());
+    let Some(state) = state.filter(|_| !is_dropped) else { return Ok(true) };
+    let table = match catalog.load(name).await {
+        Err(LakeError::NoSuchTable(_)) => return Ok(true),
+        table => table?,
+    };
+    if !has_given_up(&table, folder) || !is_only_of(catalog, &table, &state).await? {
+        return Ok(true);
     }
+    let tombstone = Contents::tombstone(folder).encode();
+    Ok(!store.is_tended().await?
+        && store.storage().replace(&file, tombstone, revision.as_ref()).await?.is_some())
 }
 
 /// Whether nothing suggests that the index serves another table than `table`, or another catalog.

@@ -16,7 +16,7 @@ use crate::definition::is_folder_of;
 use crate::dropping::{has_given_up, reminders};
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::owner::{Owner, original};
-use crate::state_file::{Contents, earlier_markers, file_in, marker_of};
+use crate::state_file::{Contents, earlier_markers, file_in, marker_of, record_in};
 use crate::tags::wall_clock_ms;
 use crate::{Error, IndexState, IndexStore, Result, Versions, properties};
 
@@ -181,10 +181,7 @@ impl Index {
             |folder: &&String| is_folder_of(&table, folder) && !has_given_up(&table, folder);
         for folder in folders.iter().rev().filter(|_| was_dropped).filter(may_be_its) {
             let (contents, file) = StateFile::read(&table, file_in(folder), false).await?;
-            let is_its = |state: &IndexState| {
-                state.owner.as_ref().is_some_and(|owner| owner.is(&table))
-                    && state.knows(catalog.fingerprint())
-            };
+            let is_its = |state: &IndexState| state.is_written_for(catalog, &table);
             if let Some(state) = contents.state_of(folder).filter(is_its) {
                 return Self::judge(catalog, table, state, file).await;
             }
@@ -465,10 +462,16 @@ impl Follower {
         next.generation = (next.replaced + 1).max(now_ms.unsigned_abs());
         let StateFile { location, revision: before, .. } = &base.file;
         let bytes = Contents::of(next.clone()).encode();
-        let cause = match base.storage().replace(location, bytes, before.as_ref()).await {
+        let cause = match base.storage().replace(location, bytes.clone(), before.as_ref()).await {
             Ok(Some(revision)) => {
                 self.take(before.as_ref(), Some(next), Some(revision));
                 self.has_written.store(true, Relaxed);
+                let record = record_in(base.store.location());
+                if !base.is_recorded()
+                    && let Err(error) = base.store.storage().put(&record, bytes).await
+                {
+                    tracing::warn!(%error, "cannot keep a copy of the index's state");
+                }
                 return Ok(true);
             }
             Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),

@@ -28,10 +28,10 @@ pub(crate) struct Seen {
     updated_ms: i64,
 }
 
-/// The versions of snapshots that left the table without having expired.
+/// The versions that the table had when it went back or took another course.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SetAside {
-    /// When the last of them was added.
+    /// When the first of them was added.
     pub at_ms: i64,
     /// A chunk like those of the log.
     pub chunk: ObjectRef,

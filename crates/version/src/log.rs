@@ -108,23 +108,33 @@ impl Versions {
     }
 
     /// Sets aside in `next` the versions of `base` whose snapshots its table lacks, unless clean-up has
-    /// taken them.
+    /// taken them. A table that has gone back sets aside all, since it may be one of two that take turns.
+    ///
+    /// Those of several occasions lapse together, each after at least half the usual time.
     pub(crate) async fn set_aside(base: &Index, next: &mut IndexState) -> Result<()> {
         let Index { table, state, store, .. } = base;
         let log = Self::load_what_is_left(&mut state.clone(), store).await?;
         let condemned = HashSet::<_>::from_iter(read_list(store, state.condemned).await?);
-        let ids = log.all_chunks().flat_map(|chunk| chunk.entries.keys().copied()).unique();
-        let gone = ids.filter(|&id| table.metadata.snapshot_by_id(id).is_none());
-        let gone =
-            gone.filter_map(|id| log.entry(id)).filter(|it| !condemned.contains(&it.root.id));
+        let earlier = state.set_aside.filter(|it| wall_clock_ms() - it.at_ms < LAPSE_MS / 2);
+        let is_in_doubt =
+            |&id: &i64| state.is_ahead_of(table) || table.metadata.snapshot_by_id(id).is_none();
+        let in_doubt =
+            log.chunks.iter().flat_map(|chunk| chunk.entries.keys().copied()).filter(is_in_doubt);
+        let aside = log
+            .aside
+            .iter()
+            .flat_map(|chunk| chunk.entries.keys().copied())
+            .filter(|_| earlier.is_some());
+        let entries =
+            in_doubt.chain(aside).filter_map(|id| log.entry(id)).chain(log.returned(table));
+        let entries = entries.unique().filter(|it| !condemned.contains(&it.root.id));
         let if_stored = async |it: Entry| Ok(store.exists(it.root.id).await?.then_some(it));
-        let stored = in_parallel(gone.map(if_stored).collect()).await?;
-        let mut entries = stored.into_iter().flatten().collect_vec();
-        if !entries.is_empty() {
-            entries.extend(log.returned(table));
-            let stored: Stored = (entries, Vec::new());
+        let stored = in_parallel(entries.map(if_stored).collect()).await?;
+        let stored: Stored = (stored.into_iter().flatten().collect(), Vec::new());
+        if !stored.0.is_empty() {
             let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
-            next.set_aside = Some(SetAside { at_ms: wall_clock_ms(), chunk });
+            next.set_aside =
+                Some(SetAside { at_ms: earlier.map_or_else(wall_clock_ms, |it| it.at_ms), chunk });
         }
         Ok(())
     }

@@ -63,6 +63,14 @@ impl Owner {
     }
 }
 
+impl IndexState {
+    /// Whether it names just this `table`, and was written from the address of its `catalog`.
+    pub(crate) fn is_written_for(&self, catalog: &Catalog, table: &Table) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.is(table))
+            && self.knows(catalog.fingerprint())
+    }
+}
+
 /// If `table` is only a copy of the table whose index has this `state`, that table's name.
 pub(crate) async fn original(
     catalog: &Catalog,

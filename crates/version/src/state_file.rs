@@ -107,6 +107,11 @@ pub(crate) fn file_in(folder: &str) -> String {
     format!("{folder}/state.json")
 }
 
+/// Where a copy of the state of the index in `folder` lies, if the table's metadata cannot record it.
+pub(crate) fn record_in(folder: &str) -> String {
+    format!("{folder}/record.json")
+}
+
 pub(crate) fn marker_of(catalog: &Catalog, table: &Table) -> Option<String> {
     catalog.marker_of(table.metadata.uuid(), table.metadata.location())
 }

@@ -26,7 +26,7 @@ const PARALLEL_READS: usize = 256;
 const PUT_LIMIT: Duration = Duration::from_secs(120);
 const SMALLEST_UPLOAD_IN_PARTS: usize = Storage::PART_BYTES + 1;
 /// A planner renews its lease at least every 20 s, in every release.
-const LEASE_LIFE_MS: i64 = 45_000;
+pub(crate) const LEASE_LIFE: Duration = Duration::from_secs(45);
 
 /// Reads and writes an index's objects. It is cheap to clone, and worth keeping.
 #[derive(Debug, Clone)]
@@ -149,12 +149,14 @@ impl IndexStore {
         Ok(self.storage.delete_in(&format!("{}/objects", self.location), names).await?)
     }
 
-    /// Whether a planner has renewed its lease lately. A wrong clock makes a newcomer to the index wait
-    /// for longer, or take it while it keeps the other's state.
+    /// Whether a planner has renewed its lease lately. If our clock is not the store's, we wait for
+    /// longer, or go by the other safeguards alone.
     pub(crate) async fn is_tended(&self) -> Result<bool> {
         let files = self.storage.list(&self.work_location()).await?;
         let lease = files.iter().find(|file| file.name == "planner");
-        Ok(lease.is_some_and(|lease| wall_clock_ms() - lease.modified_ms < LEASE_LIFE_MS))
+        Ok(lease.is_some_and(|lease| {
+            wall_clock_ms() - lease.modified_ms < LEASE_LIFE.as_millis() as i64
+        }))
     }
 
     /// Whether the folder has the index's tombstone.
@@ -181,6 +183,7 @@ pub(crate) fn is_own_file(name: &str) -> bool {
     let is_id = |id: &str| id.parse::<ObjectId>().is_ok();
     let (folder, file) = name.split_once('/').unwrap_or(("", name));
     match (folder, &file.split('.').collect::<Vec<_>>()[..]) {
+        ("", ["record", "json"]) => true,
         ("objects", [id]) => is_id(id),
         ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),

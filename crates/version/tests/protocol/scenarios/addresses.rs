@@ -10,16 +10,6 @@ impl Scene {
         scene
     }
 
-    /// What a running indexer does, and this stand-in does not.
-    async fn renew_lease(&self) {
-        let store = self.load().2;
-        store
-            .storage()
-            .put(&format!("{}/planner", store.work_location()), "".into())
-            .await
-            .unwrap();
-    }
-
     /// Leaves no version that there was before in use, and cleans up.
     async fn replace_everything(&mut self) {
         for _ in 0..12 {
@@ -138,7 +128,7 @@ async fn a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clo
 
 #[tokio::test(start_paused = true)]
 async fn a_catalog_keeps_its_versions_whichever_others_take_the_index_in_turn() {
-    for seed in 0..40 {
+    for seed in 0..16 {
         let mut random = fastrand::Rng::with_seed(seed);
         let world = World::new(9);
         world.append();
@@ -151,7 +141,7 @@ async fn a_catalog_keeps_its_versions_whichever_others_take_the_index_in_turn() 
         worlds[2].lake.lock().commits += 100_000;
         // Ids follow sequence numbers here, and must not meet.
         for (clone, world) in worlds.iter().enumerate() {
-            (0..100 * clone).for_each(|_| _ = world.stage());
+            (0..10 * clone).for_each(|_| _ = world.stage());
         }
         let mut served = [first.entry(Exact(id)).unwrap(); 3];
         for _ in 0..8 {

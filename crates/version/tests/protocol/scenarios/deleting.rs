@@ -74,6 +74,28 @@ async fn a_clone_at_the_same_address_that_lacks_commits_deletes_no_version() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_running_planner_keeps_its_files_from_a_clone_at_the_same_address() {
+    let mut real = Scene::indexed(timed_world()).await;
+    let kept = real.publish_append().await;
+    real.publish_append().await;
+    real.idle(5).await;
+    real.renew_lease().await;
+    let version = real.entry(Exact(kept)).unwrap();
+    let dropping = Scene::new(&real.world.with_cloned_catalog());
+    assert_eq!(drop_index(&dropping.planner.catalog, &name()).await.unwrap().len(), 1);
+    real.assert_whole(version).await;
+
+    let mut clone = Scene::new(&real.world.with_cloned_catalog());
+    clone.world.expire();
+    clone.publish_append().await;
+    real.idle(35).await;
+    clone.planner.load().await.unwrap();
+    clone.idle(600).await;
+    assert_eq!(real.entry(Exact(kept)), Ok(version));
+    real.assert_whole(version).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_hides_our_commits_does_not_multiply_them() {
     let mut scene = Scene::indexed(timed_world()).await;
     scene.publish_append().await;
@@ -107,6 +129,11 @@ async fn a_lost_marker_is_written_again() {
     scene.world.lose(&format!("s3://lake/robots/_lakepin/{uuid}.json"));
     scene.idle(2).await;
     assert_eq!(scene.ask(Exact(id)), Ok(id));
+
+    // With no process that knows it, declaring the index again brings it back.
+    let version = scene.entry(Exact(id));
+    scene.world.lose(&format!("s3://lake/robots/_lakepin/{uuid}.json"));
+    assert_eq!(Scene::indexed(scene.world.clone()).await.entry(Exact(id)), version);
 }
 
 #[tokio::test(start_paused = true)]

@@ -127,6 +127,16 @@ impl Scene {
         lost
     }
 
+    /// What a running indexer does, and this stand-in does not.
+    async fn renew_lease(&self) {
+        let store = self.load().2;
+        store
+            .storage()
+            .put(&format!("{}/planner", store.work_location()), "".into())
+            .await
+            .unwrap();
+    }
+
     async fn assert_whole(&self, entry: Entry) {
         let store = self.load().2;
         let root: Root = store.header(entry.root).await.unwrap();
