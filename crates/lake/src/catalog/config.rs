@@ -163,3 +163,26 @@ impl std::fmt::Debug for CatalogConfig {
         f.debug_struct("CatalogConfig").field("name", &self.name).finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_that_choose_another_catalog_change_the_fingerprint() {
+        let of = |uri: &str| CatalogConfig::new(uri).fingerprint();
+        let glue = |region: &str| {
+            let properties = vec![("glue.region".to_owned(), region.to_owned())];
+            CatalogConfig { properties, ..CatalogConfig::new("glue://") }.fingerprint()
+        };
+        let usual = of("postgres://prod:secret@db/lake");
+        assert_eq!(usual, of("postgresql://prod:new@db/lake?sslmode=require&password=newer"));
+        assert_ne!(usual, of("postgres://staging:secret@db/lake"));
+        assert_ne!(usual, of("postgres://prod:secret@db/lake?options=-csearch_path%3Dstaging"));
+        assert_ne!(glue("us-east-1"), glue("us-west-2"));
+
+        let of_format_3 = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(b"db/lake\ndefault\n"));
+        assert!(is_same_address(&of_format_3, &usual));
+        assert!(!is_same_address(&of_format_3, &of("postgres://prod:secret@other/lake")));
+    }
+}

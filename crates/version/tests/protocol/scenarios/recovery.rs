@@ -58,6 +58,26 @@ async fn an_older_state_file_that_is_put_back_is_overtaken() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_older_state_file_yields_to_the_record_and_to_the_writers_clocks() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let store = scene.load().2;
+    let location = format!("{}/state.json", store.location());
+    let backup = store.storage().get(&location).await.unwrap();
+    let altered = scene.alter(&["notes"]).await;
+    scene.publish_append().await;
+    scene.idle(140).await;
+    store.storage().put(&location, backup).await.unwrap();
+    let mut restarted = Scene::new(&scene.world);
+    assert_eq!(restarted.load().1.definition, altered);
+
+    let ahead_ms = restarted.load().0.metadata.last_updated_ms() + 30_000;
+    scene.world.lake.lock().epoch_ms = Some(ahead_ms);
+    restarted.publish_append().await;
+    assert!(restarted.load().1.generation > ahead_ms.unsigned_abs());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
     for step in 0..20 {
         let mut scene = Scene::indexed(World::new(9)).await;
