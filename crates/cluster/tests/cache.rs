@@ -6,7 +6,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::executor::block_on;
 use lakepin_blocks::{Block, Cache, ObjectId, Reads};
 use lakepin_cluster::NodeCache;
 
@@ -78,13 +77,16 @@ fn readers_that_race_eviction_never_get_a_wrong_byte() {
     let dir = tempfile::tempdir().unwrap();
     let cache = NodeCache::open(Some(dir.path()), 0, MIB);
     let objects: Vec<Bytes> = (0..8).map(|object| truth(object, 0..512 * KIB)).collect();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let work = |seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
         for step in 0..20_000 {
             let (object, range) = (rng.u64(..8), random_range(&mut rng, 512 * KIB));
             let expected = objects[object as usize].slice(range.start as usize..range.end as usize);
             let read = match step % 3 {
-                0 => block_on(cache.read_stored(vec![(id(object), range.clone())])).remove(0),
+                0 => {
+                    runtime.block_on(cache.read_stored(vec![(id(object), range.clone())])).remove(0)
+                }
                 _ => cache.stored(id(object), range.clone()),
             };
             match read {

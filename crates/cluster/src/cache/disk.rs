@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::extents::{Extents, Held, Location};
 use super::reading::{self, READERS};
+use super::watchdog::Watchdog;
 use super::writer::{Job, Order, Write, Writer};
 use super::{CacheStats, Direct, PageCache, file};
 
@@ -31,6 +32,7 @@ const KEPT_ONE_IN: u32 = 8;
 pub(super) struct Disk {
     shared: Arc<Shared>,
     page_cache: PageCache,
+    watchdog: Watchdog,
     orders: mpsc::Sender<Order>,
     queue_room: Arc<Semaphore>,
     /// The objects that are never evicted, by who asked for that.
@@ -62,6 +64,7 @@ impl Disk {
         Ok(Self {
             shared,
             page_cache,
+            watchdog: Watchdog::default(),
             orders,
             queue_room,
             claims,
@@ -89,7 +92,8 @@ impl Disk {
     }
 
     pub fn holds(&self, object: ObjectId, range: Range<u64>) -> bool {
-        self.shared.extents.read().locate(object, range, false).is_some()
+        !self.watchdog.is_stuck()
+            && self.shared.extents.read().locate(object, range, false).is_some()
     }
 
     pub fn held(&self, object: ObjectId) -> Held {
@@ -109,20 +113,19 @@ impl Disk {
         self.confirmed(object, range, &location, bytes.into())
     }
 
-    /// Each range of `wave`, if the disk holds it and can read it.
+    /// Each range of `wave`, if the disk holds it and can read it in time.
     pub async fn read_together(&self, wave: Wave) -> Vec<Option<Bytes>> {
         let locate = |(object, range): &(ObjectId, Range<u64>)| {
             self.shared.extents.read().locate(*object, range.clone(), false)
         };
         let locations = wave.iter().map(locate).collect_vec();
         let places = locations.iter().flatten().flat_map(|it| it.places.clone()).collect_vec();
-        let (shared, (sender, read)) = (self.shared.clone(), oneshot::channel());
-        READERS.spawn_blocking(move || {
+        let shared = self.shared.clone();
+        let read = self.watchdog.run(move |is_abandoned| {
             let direct = shared.direct.as_ref().filter(|_| !rand::random_ratio(1, KEPT_ONE_IN));
-            let read = reading::read_together(&shared.file, direct, &places, || sender.is_closed());
-            _ = sender.send(read);
+            reading::read_together(&shared.file, direct, &places, is_abandoned)
         });
-        let (bytes, are_read) = read.await.expect("a read does not panic");
+        let Some((bytes, are_read)) = read.await else { return vec![None; wave.len()] };
         let (mut bytes, mut are_read) = (Bytes::from(bytes), &are_read[..]);
         let take = |((object, range), location): ((_, Range<u64>), Option<Location>)| {
             let location = location?;

@@ -11,6 +11,7 @@ mod holes;
 #[cfg(target_os = "linux")]
 mod page_cache;
 mod reading;
+mod watchdog;
 mod writer;
 
 use std::any::Any;
