@@ -114,6 +114,13 @@ fn schedules_that_once_failed_pass() {
     });
 }
 
+/// Known bug H16. Its other seeds are 629, 1188, 1987, 4761 and 9009.
+#[test]
+#[should_panic(expected = "share failed in the worst 3 s")]
+fn most_queries_are_answered_while_three_of_twelve_nodes_are_in_trouble() {
+    assert_eq!(run(&Schedule::new(3678)).violations(), [""; 0]);
+}
+
 #[test]
 fn a_seed_replays() {
     for schedule in (0..4).map(Schedule::new) {
