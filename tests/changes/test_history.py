@@ -1,12 +1,22 @@
 """Which snapshot a query gets: `at_least`, `exact` and `ref`, through rollbacks and expiry."""
 
+import json
 import re
 from datetime import UTC, datetime
 
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, ids, index_folder, outcome, refusal
-from harness import FRAME_INDEX, eventually, frames
+from changes.checks import (
+    EVERY_ROW,
+    check,
+    check_exact,
+    ids,
+    index_folder,
+    outcome,
+    path_of,
+    refusal,
+)
+from harness import FRAME_INDEX, eventually, frames, known_bug
 from harness.rest import RestCatalog
 from pyiceberg.types import StringType
 
@@ -209,3 +219,52 @@ def test_as_of_does_not_guess_in_a_hole_that_expiry_left_before_a_rollback(own_s
     assert service.search(table, **then)["snapshot"]["id"] == str(undone)
     eventually(lambda: undone in writer.expire(table, undone))
     assert outcome(service, table, **then) == "snapshot_expired"
+
+
+def rolled_back_long_ago(lake, service, name):
+    """A table, a snapshot that a rollback undid, and a time at which that was the head."""
+    short_log = {"write.metadata.previous-versions-max": "3"}
+    table = lake.create_table(name, frames(0, 100), properties=short_log)
+    expired, first = table.metadata.current_snapshot_id, writer.append(table, frames(100, 100))
+    writer.expire(table, expired)
+    service.index(table, *FRAME_INDEX)
+    undone = writer.append(table, frames(200, 100))
+    service.catch_up(table)
+    then = as_of(table.history()[-1].timestamp_ms + 1)
+    roll_back(table, first)
+    for turn in range(10):
+        table.refresh().transaction().set_properties(turn=str(turn)).commit_transaction()
+    return table, undone, then
+
+
+def test_as_of_finds_a_head_from_before_the_metadata_log(lake, service, name):
+    table, undone, then = rolled_back_long_ago(lake, service, name)
+    assert service.search(table, **then)["snapshot"]["id"] == str(undone)
+
+
+def test_at_least_outlasts_a_store_that_refuses_old_metadata_for_a_while(own_service):
+    service = own_service(nodes=1)
+    lake, table = service.lake, service.lake.create_table("robots.frames", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    stop_indexer(service)
+    first = table.metadata.current_snapshot_id
+    *between, _ = (writer.append(table, frames(start, 100)) for start in [100, 200, 300])
+    files = [table.metadata_location, *(it.metadata_file for it in table.metadata.metadata_log)]
+    old = "|".join(file.rpartition("/")[2] for file in files)
+    writer.expire(table, *between)
+    lake.store("faults", [{"fault": "unavailable", "key": old, "client": "^indexer$"}])
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    log = service.folder / "indexer-0.log"
+    eventually(lambda: "cannot index" in log.read_text() or service.status(table)["rows"] == 400)
+    lake.store("faults", [])
+    service.catch_up(table)
+    assert service.search(table, **at_least(first), count=True)["count"] == 400
+
+
+@known_bug("B4")
+def test_as_of_finds_a_head_that_was_rolled_back_once_its_metadata_is_deleted(lake, service, name):
+    table, undone, then = rolled_back_long_ago(lake, service, name)
+    for file in path_of(lake, table.metadata_location).parent.glob("*.metadata.json"):
+        if json.loads(file.read_text()).get("current-snapshot-id") == undone:
+            file.unlink()
+    assert service.search(table, **then)["snapshot"]["id"] == str(undone)

@@ -1,6 +1,7 @@
 """Ordinary events do not stop the service."""
 
 import re
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,6 +26,9 @@ def catalog_readers(rig: Rig) -> set[str]:
 
 
 def watchers(rig: Rig) -> set[str]:
+    # Each node has an address of its own, and a commit shows them that all lead to one catalog.
+    rig.writer.append()
+    rig.catch_up()
     return eventually(lambda: (found := catalog_readers(rig)) and len(found) == 3 and found)
 
 
@@ -94,3 +98,54 @@ def test_a_watcher_that_loses_the_store_is_not_ready_and_holds_nobody_back(rig: 
         rig.catch_up()
         assert all(requests.get(f"{rig.urls[node]}/readyz").ok for node in healthy)
     eventually(lambda: requests.get(f"{rig.urls[lost]}/readyz").ok)
+
+
+def test_a_node_that_starts_without_the_catalog_holds_no_query_up(rig: Rig) -> None:
+    rig.launch(nodes=4, indexers=1, segment_rows=250)
+    with rig.failing("catalog", "node-0", **CATALOG_FAULTS[1]):
+        with faults.killed(rig, "node-0"):
+            pass
+        eventually(lambda: all(rig.members(node) == 4 for node in range(4)))
+        heavy = {"facets": ["model"], "limit": 1000, "deadline_ms": 8000}
+        assert [rig.error_code(1 + turn % 3, **heavy) for turn in range(30)] == [None] * 30
+
+
+def test_named_snapshots_are_found_while_the_catalog_hangs_for_one_watcher(rig: Rig) -> None:
+    rig.launch(nodes=5, indexers=1)
+    request = {"snapshot": {"ref": "release"}, "deadline_ms": 8000}
+    for watcher in watchers(rig):
+        with rig.failing("catalog", watcher, **CATALOG_FAULTS[1]):
+            assert [rig.error_code(node, **request) for node in range(5)] == [None] * 5
+
+
+def test_no_node_takes_the_end_of_an_outage_of_the_store_for_a_fault_of_its_own(rig: Rig) -> None:
+    rig.launch(nodes=3, indexers=1)
+    logs = [rig.folder / f"{node}.log" for node in rig.nodes]
+    # These outages end after a node's own probe has failed, and while it waits for its peers'.
+    for seconds in [5, 6]:
+        rig.processes["store"].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        rig.processes["store"].send_signal(signal.SIGCONT)
+        rig.writer.append()
+        rig.catch_up()
+    assert not all("access to the store changed" in log.read_text() for log in logs)
+
+
+def test_at_least_takes_a_served_descendant_while_a_slow_node_holds_the_newest_back(
+    rig: Rig,
+) -> None:
+    rig.launch(nodes=3, indexers=1, hold_seconds=1)
+    old = rig.writer.head
+    rig.writer.append()
+    between = int(rig.writer.head)
+    rig.writer.append()
+    eventually(lambda: rig.writer.expire(0) or not rig.writer.table.snapshot_by_id(between))
+    with rig.failing("store", "node-2", key="objects/", fault="stall", stall_ms=2500):
+        for _ in range(3):
+            rig.writer.append(files=4)
+            head = rig.writer.head
+            eventually(
+                lambda head=head: rig.error_code(0, snapshot={"exact": head}, limit=0) is None
+            )
+            request = {"snapshot": {"at_least": old}, "limit": 0, "select": [], "deadline_ms": 2000}
+            assert rig.error_code(0, **request) is None

@@ -43,6 +43,12 @@ class Service(Processes):
         flags = [f"--listen={listen}", f"--join={peers}", f"--cache-dir={self.folder}/cache-{node}"]
         self.nodes[node] = self.start(f"node-{node}", [LAKEPIN, "serve", *flags], **variables)
 
+    def restart_node(self, node, **variables):
+        self.nodes[node].kill()
+        self.nodes[node].wait()
+        self.start_node(node, **variables)
+        eventually(lambda: self.http.get(f"{self.urls[node]}/healthz"))
+
     def start_indexer(self, indexer, **variables):
         self.indexers[indexer] = self.start(f"indexer-{indexer}", [LAKEPIN, "indexer"], **variables)
 

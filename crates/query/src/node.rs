@@ -80,7 +80,7 @@ impl Node {
     /// Whether a query for the newest snapshot of this indexed table would be refused now.
     pub fn refuses(&self, table: &str) -> bool {
         let mut named = self.tables.all().into_iter().filter(|it| *it.name == *table);
-        named.any(|table| table.subscribe().borrow().fresh(0).is_none())
+        named.any(|table| table.subscribe().borrow().fresh().is_none())
     }
 
     /// Brings the metrics of the node's lanes up to date, and starts those of new tables.
@@ -109,21 +109,21 @@ impl Node {
             Call::Cancel { id } => Ok(reply(self.books.cancel(&id))),
             Call::Tables => Ok(reply(self.tables.listed_tables()?)),
             Call::Observe { table, known, stand_in } => Ok(reply(
-                self.tables.table_named(&table).await?.report_to_peer(known, stand_in).await,
+                self.tables.table_for_peer(&table).await?.report_to_peer(known, stand_in).await,
             )),
             Call::Served { table, generation } => {
-                self.tables.table_named(&table).await?.serves(generation).await;
+                self.tables.table_for_peer(&table).await?.serves(generation).await;
                 Ok(reply(()))
             }
             Call::Resolve { table, wanted } => {
-                let table = self.tables.table_named(&table).await?;
+                let table = self.tables.table_for_peer(&table).await?;
                 Ok(reply(Box::pin(table.resolve_here(&self.tables, &wanted)).await?))
             }
             Call::Relay { table, object } => {
-                Ok(reply(self.tables.table_named(&table).await?.objects().whole(object).await?))
+                Ok(reply(self.tables.table_for_peer(&table).await?.objects().whole(object).await?))
             }
             Call::ReadsStore { table } => {
-                Ok(reply(self.tables.table_named(&table).await?.can_read_store().await))
+                Ok(reply(self.tables.table_for_peer(&table).await?.can_read_store().await))
             }
             Call::Prepare { version, generation } => {
                 let (table, version) = self.tables.version_named(&version, false).await?;

@@ -251,6 +251,8 @@ pub struct Matching {
     pub except: Vec<RowId>,
     /// The only rows that may match, in ascending order.
     pub among: Option<Vec<RowId>>,
+    /// The data files whose rows are left out, since they cannot be read.
+    pub unread: Vec<Arc<str>>,
 }
 
 impl Matching {
@@ -261,7 +263,8 @@ impl Matching {
             from.iter().take_while(move |row| row.segment == segment)
         });
         let (filter, text, except) = (self.filter.clone(), self.text.clone(), self.except.clone());
-        Self { filter, text, except, among: Some(own.copied().collect()), ..*self }
+        let (among, unread) = (Some(own.copied().collect()), self.unread.clone());
+        Self { filter, text, except, among, unread, ..*self }
     }
 
     /// The text, if no row matches without it.

@@ -4,18 +4,35 @@
 //! the entry before a hole says nothing of the time in it. So an entry answers for the time until
 //! the next one only if something shows that the two were always neighbours.
 
-use iceberg::spec::{SnapshotLog, SnapshotRef, TableMetadata};
+use std::collections::HashSet;
+
+use iceberg::spec::{MetadataLog, SnapshotLog, SnapshotRef, TableMetadata};
 use itertools::Itertools;
 use lakepin_lake::{Error as LakeError, Table};
 
 use crate::{Resolution, Result};
 
-/// The snapshot's id, or why it cannot be told.
-pub(crate) async fn head_at(
-    table: &Table,
-    at_ms: i64,
-) -> Result<std::result::Result<i64, Resolution>> {
-    let (metadata, heads) = (&table.metadata, table.metadata.history());
+/// A snapshot's id, or why it cannot be told.
+type Head = std::result::Result<i64, Resolution>;
+
+pub(crate) async fn head_at(table: &Table, at_ms: i64) -> Result<Head> {
+    let metadata = &table.metadata;
+    let is_cut_off = metadata.history().first().is_some_and(|first| at_ms < first.timestamp_ms)
+        && metadata.snapshots().any(|snapshot| snapshot.timestamp_ms() <= at_ms);
+    // A snapshot that is retained has lost its entry, which a file from just after that time still has.
+    if is_cut_off
+        && let Some((_, Some(next))) = files_around(table, metadata, at_ms).await?
+        && let Some(earlier) = read(table, &next).await?
+        && let Ok(id) = head_in(table, &earlier, at_ms).await?
+    {
+        return Ok(metadata.snapshot_by_id(id).map(|_| id).ok_or(Resolution::Expired));
+    }
+    head_in(table, metadata, at_ms).await
+}
+
+/// The head by one state of the table, which is later than `at_ms`.
+async fn head_in(table: &Table, metadata: &TableMetadata, at_ms: i64) -> Result<Head> {
+    let heads = metadata.history();
     let found = heads.iter().rposition(|entry| entry.timestamp_ms <= at_ms);
     let Some(found) = found else {
         let was_empty = heads.first().is_none_or(|first| is_first_commit(metadata, first));
@@ -23,7 +40,9 @@ pub(crate) async fn head_at(
     };
     let before = &heads[found];
     let is_certain = match heads.get(found + 1) {
-        Some(after) if before.timestamp_ms < at_ms => are_neighbours(table, before, after).await?,
+        Some(after) if before.timestamp_ms < at_ms => {
+            are_neighbours(table, metadata, before, after).await?
+        }
         Some(_) => true,
         None => metadata.current_snapshot_id() == Some(before.snapshot_id),
     };
@@ -36,25 +55,59 @@ fn is_first_commit(table: &TableMetadata, entry: &SnapshotLog) -> bool {
     has_lost_none(table) || table.snapshot_by_id(entry.snapshot_id).is_some_and(is_it)
 }
 
-async fn are_neighbours(table: &Table, before: &SnapshotLog, after: &SnapshotLog) -> Result<bool> {
-    let metadata = &table.metadata;
-    let is_commit_on_it = metadata.snapshot_by_id(after.snapshot_id).is_some_and(|next| {
-        next.parent_snapshot_id() == Some(before.snapshot_id)
-            && next.timestamp_ms() == after.timestamp_ms
-    });
-    if is_commit_on_it || has_lost_none(metadata) {
+async fn are_neighbours(
+    table: &Table,
+    metadata: &TableMetadata,
+    before: &SnapshotLog,
+    after: &SnapshotLog,
+) -> Result<bool> {
+    let next = metadata.snapshot_by_id(after.snapshot_id);
+    let commit = next.filter(|next| next.timestamp_ms() == after.timestamp_ms);
+    let parent = commit.and_then(|commit| commit.parent_snapshot_id());
+    if parent == Some(before.snapshot_id) || has_lost_none(metadata) {
         return Ok(true);
+    }
+    // A commit on another snapshot shows a hole, so no long search is made for its file.
+    let is_old = |first: &MetadataLog| first.timestamp_ms >= after.timestamp_ms;
+    if commit.is_some() && metadata.metadata_log().first().is_none_or(is_old) {
+        return Ok(false);
     }
     // `main` was moved, and may have visited a snapshot that has expired without a trace. Only the
     // metadata file from just before names the head that it left.
-    let mut files = metadata.metadata_log().iter().rev();
-    let Some(file) = files.find(|file| file.timestamp_ms < after.timestamp_ms) else {
+    let Some((file, _)) = files_around(table, metadata, after.timestamp_ms - 1).await? else {
         return Ok(false);
     };
-    match table.earlier_metadata(&file.metadata_file).await {
-        Ok(earlier) => Ok(earlier.history().last() == Some(before)),
-        Err(LakeError::Missing(_)) => Ok(false),
-        Err(error) => Err(error.into()),
+    Ok(read(table, &file).await?.is_some_and(|earlier| earlier.history().last() == Some(before)))
+}
+
+/// The last metadata file of at most `at_ms`, and the next one unless that is `metadata`'s own. A file
+/// names only its latest forerunners, so the oldest of those is asked for more.
+async fn files_around(
+    table: &Table,
+    metadata: &TableMetadata,
+    at_ms: i64,
+) -> Result<Option<(String, Option<String>)>> {
+    let (mut files, mut next) = (metadata.metadata_log().to_vec(), None);
+    // Corrupt metadata may hold a cycle.
+    let mut seen = HashSet::new();
+    loop {
+        while let Some(file) = files.pop() {
+            if file.timestamp_ms <= at_ms {
+                return Ok(Some((file.metadata_file, next)));
+            }
+            next = Some(file.metadata_file);
+        }
+        let Some(oldest) = next.as_ref().filter(|&file| seen.insert(file.clone())) else {
+            return Ok(None);
+        };
+        files = read(table, oldest).await?.map(|it| it.metadata_log().to_vec()).unwrap_or_default();
+    }
+}
+
+async fn read(table: &Table, file: &str) -> Result<Option<TableMetadata>> {
+    match table.earlier_metadata(file).await {
+        Err(LakeError::Missing(_)) => Ok(None),
+        read => Ok(Some(read?)),
     }
 }
 

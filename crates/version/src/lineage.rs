@@ -7,7 +7,7 @@ use iceberg::spec::{Snapshot, TableMetadata};
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::Versions;
+use crate::{Result, Versions};
 
 const PARALLEL_METADATA_READS: usize = 8;
 
@@ -55,8 +55,9 @@ impl Lineage<'_> {
 }
 
 /// The snapshots that `main` has held and that `log` lacks, oldest first. Those that expired
-/// unseen are looked for in the table's earlier metadata files.
-pub(crate) async fn new_links(table: &Table, log: &Versions) -> Vec<Link> {
+/// unseen are looked for in the table's earlier metadata files. A gap that is recorded is final, so
+/// it fails while one of those may still be read.
+pub(crate) async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
     let mut search = Search { log, found: HashMap::new(), wanted: Vec::new() };
     search.add(&table.metadata);
     let files = table.metadata.metadata_log().iter().rev();
@@ -65,13 +66,14 @@ pub(crate) async fn new_links(table: &Table, log: &Versions) -> Vec<Link> {
     while !search.wanted.is_empty() {
         match earlier.next().await {
             Some(Ok(metadata)) => search.add(&metadata),
+            Some(Err(error)) if error.is_transient() => return Err(error.into()),
             Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
             None => break,
         }
     }
     let mut found: Vec<_> = search.found.into_values().collect();
     found.sort_unstable_by_key(|(at_ms, link)| (link.sequence_number, *at_ms, link.id));
-    found.into_iter().map(|(_, link)| link).collect()
+    Ok(found.into_iter().map(|(_, link)| link).collect())
 }
 
 struct Search<'a> {

@@ -164,10 +164,15 @@ impl Versions {
     }
 
     /// Adds the ancestry that `table` shows and the log lacks, to this value and to `state`.
-    pub(crate) async fn record_ancestry(&mut self, state: &mut IndexState, table: &Table) {
-        state.links.extend(new_links(table, self).await);
+    pub(crate) async fn record_ancestry(
+        &mut self,
+        state: &mut IndexState,
+        table: &Table,
+    ) -> Result<()> {
+        state.links.extend(new_links(table, self).await?);
         self.chunks.pop();
         self.chunks.extend(Self::recent(state).chunks);
+        Ok(())
     }
 
     /// The version of a snapshot. Its files are kept only while the table retains the snapshot.

@@ -108,7 +108,7 @@ impl Publisher {
             if entries.iter().any(|entry| state.current == Some(*entry) || log.holds(entry)) {
                 return Ok(base.state);
             }
-            log.record_ancestry(&mut next, table).await;
+            log.record_ancestry(&mut next, table).await?;
             next.note_tags(table, &log);
             if let Some(entry) = current {
                 if !state.is_defined(entry.definition) {

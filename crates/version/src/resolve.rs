@@ -21,6 +21,13 @@ pub enum Wanted {
     Ref(String),
     /// The snapshot that was the head of `main` at this time, in milliseconds since 1970.
     AsOf(i64),
+    /// The current version, if `main` leads through the one snapshot to the other.
+    Line {
+        /// The ancestor.
+        from: i64,
+        /// Its descendant, or itself.
+        to: i64,
+    },
 }
 
 /// What one state of a table says to a request for a snapshot.
@@ -67,6 +74,11 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
         match wanted {
             Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
             Wanted::Exact(id) => exact(state, lineage, *id),
+            Wanted::Line { from, to } => {
+                let main = lineage.line(table.metadata.current_snapshot_id());
+                let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
+                state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
+            }
             Wanted::Ref(name) if let Some(entry) = state.bound_to(name, table) => {
                 Resolution::Root(entry)
             }

@@ -133,6 +133,10 @@ impl Query<'_> {
         if let Some(found) = find(false).await? {
             return Ok(found);
         }
+        // A segment that it would skip must not hold the look-up back.
+        if self.may_skip() {
+            return Ok(find(true).await?.unwrap_or_default());
+        }
         let matching = self.vector_matching(None);
         let holders = self.holders(field, matching.clone()).await;
         // Which segments a search through the directory will visit is not known yet.

@@ -14,12 +14,14 @@ use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_segment::Address;
+use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use tokio::sync::RwLock;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::Progress;
+use super::origin::Origin;
 use super::plan::{Plan, Ranking, bad};
 use super::query::{Query, is_short};
 use super::resume::Resume;
@@ -31,7 +33,8 @@ use crate::api::{
     BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest, parse_body,
     without_panic,
 };
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
+use crate::follow::Table;
 use crate::limits::{self, DEFAULT_HITS};
 use crate::mount::Version;
 use crate::node::Node;
@@ -57,8 +60,12 @@ type Member = (usize, std::result::Result<SearchRequest, QueryError>);
 
 struct Batch {
     node: Arc<Node>,
+    table: Arc<Table>,
+    /// The first version, on which the queries share their work.
     version: Arc<Version>,
     as_written: bool,
+    /// That one, or the one that has taken its place.
+    latest: Mutex<(Arc<Version>, Origin)>,
     now: DateTime<Utc>,
     record: Arc<Record>,
     encoding: Encoding,
@@ -95,8 +102,12 @@ impl Node {
             Resume::new(&version, snapshot, as_written, now.unwrap_or_else(Utc::now))
         });
         let (node, now) = (self.clone(), resume.now);
+        let latest =
+            (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
         let turns = RwLock::default();
-        let batch = Arc::new(Batch { node, version, as_written, now, record, encoding, turns });
+        let batch =
+            Batch { node, table, version, as_written, latest, now, record, encoding, turns };
+        let batch = Arc::new(batch);
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)
             .flat_map(move |queries| batch.clone().answer_all(queries).flatten_stream());
@@ -221,13 +232,24 @@ impl Batch {
         request: &SearchRequest,
         shared: Option<&Shared>,
     ) -> std::result::Result<Bytes, QueryError> {
-        let (start, progress) = (Instant::now(), Progress::default());
+        let (node, start, progress) = (&*self.node, Instant::now(), Progress::default());
         let deadline = deadline_of(request, start)?;
-        let _memory = self.node.admission.reserve_to_plan(request).await;
-        let plan = || self.query(request, &progress, start..deadline);
-        let mut query = self.node.compute(is_short(request), plan).await?;
-        query.shared = shared.filter(|_| query.as_written == self.as_written);
-        let mut answer = query.answer().await.map_err(|failure| failure.for_client(true))?;
+        let _memory = node.admission.reserve_to_plan(request).await;
+        let mut answer = loop {
+            let (version, origin) = self.latest.lock().clone();
+            let (as_written, time) = (origin.as_written, start..deadline);
+            let plan = || Query::new(node, &version, request, as_written, &progress, time);
+            let mut query = node.compute(is_short(request), plan).await?;
+            let is_alike = origin.root == self.version.name.root && query.as_written == as_written;
+            (query.shared, query.has_origin) = (shared.filter(|_| is_alike), true);
+            let successor = match query.answer().await {
+                Err(Failure::IndexLost(lost)) => {
+                    Box::pin(origin.successor(node, &self.table, &lost, deadline)).await
+                }
+                answer => break answer.map_err(|failure| failure.for_client(true))?,
+            };
+            *self.latest.lock() = successor.map_err(|failure| failure.for_client(true))?;
+        };
         if shared.is_some() && !answer.body.skipped.is_empty() {
             return Err(ErrorCode::Overloaded.because("it may be whole without company"));
         }

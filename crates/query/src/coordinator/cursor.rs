@@ -3,15 +3,18 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use chrono::{DateTime, Utc};
-use lakepin_blocks::{ObjectRef, from_bytes, to_bytes};
+use lakepin_blocks::{from_bytes, to_bytes};
 use lakepin_cluster::{Key, TAG_BYTES};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::origin::Origin;
 use crate::api::{ErrorCode, QueryError, SearchRequest};
 use crate::limits;
 use crate::protocol::{Place, Ranked};
 
-const PURPOSE: &[u8] = b"cursor";
+const PURPOSE: &[u8] = b"cursor 2";
+const EARLIER_PURPOSE: &[u8] = b"cursor";
 const FOREIGN: &str =
     "`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request";
 
@@ -19,10 +22,8 @@ const FOREIGN: &str =
 /// how deep they search.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {
-    /// The index version of the first page.
-    pub root: ObjectRef,
-    /// Whether the first page used its snapshot's own schema.
-    pub as_written: bool,
+    /// The index version of the last page.
+    pub origin: Origin,
     /// The last request's `snapshot`, encoded. The next may leave it out, but not ask for another.
     pub snapshot: Vec<u8>,
     pub progress: Progress,
@@ -35,11 +36,13 @@ pub struct Progress {
     pub hits: usize,
     /// The last hit of an exact ranking.
     pub last: Option<Place>,
-    /// Each row or group of an approximate ranking, ascending. A deeper search may find a row that an
+    /// The [`hit_id`] of each hit of an approximate ranking, ascending. A deeper search may find a row that an
     /// earlier page missed, so no score can mark the place. An exact ranking lists its first
     /// groups here.
     #[serde(with = "gaps")]
     pub seen: Vec<u64>,
+    /// The last hit of an exact ranking whose group is in `seen`.
+    pub last_listed: Option<Place>,
     /// The ranks that fusion sums, which the first page fixes.
     pub window: Option<usize>,
     /// What `now()` stands for, which the first page fixes too.
@@ -56,12 +59,19 @@ impl Progress {
         self.seen.len() == self.hits
     }
 
+    /// Whether `seen` will list the groups of a further page of an exact ranking, with so many `hits`.
+    pub fn will_list(&self, hits: usize) -> bool {
+        self.hits.saturating_add(hits) <= limits::HITS
+    }
+
     /// The progress after a further `page` of an exact ranking.
     pub fn passing(&self, page: &[Ranked]) -> Self {
         let hits = self.hits.saturating_add(page.len());
-        let listed = page.iter().filter_map(|row| row.group).filter(|_| hits <= limits::HITS);
+        let listed = page.iter().filter_map(|row| row.group).filter(|_| self.will_list(page.len()));
         let last = page.last().map(|row| &row.place).or(self.last.as_ref()).cloned();
-        Self { hits, last, ..self.seeing(listed) }
+        let seen = self.seeing(listed);
+        let last_listed = if seen.seen.len() == hits { &last } else { &self.last_listed }.clone();
+        Self { hits, last, last_listed, ..seen }
     }
 
     /// The progress after a further page of an approximate ranking.
@@ -69,8 +79,14 @@ impl Progress {
         let mut seen = self.seen.clone();
         seen.extend(ids);
         seen.sort_unstable();
-        Self { hits: seen.len(), last: None, seen, window: self.window, now: self.now }
+        Self { hits: seen.len(), seen, window: self.window, now: self.now, ..Self::default() }
     }
+}
+
+/// What tells a hit from others in every version of its snapshot: its group, or else its address.
+/// The rows of a file get numbers that lie close together, which keeps a cursor short.
+pub fn hit_id(group: Option<u64>, file: &str, position: u64) -> u64 {
+    group.unwrap_or_else(|| xxh3_64(file.as_bytes()).wrapping_add(position))
 }
 
 impl Cursor {
@@ -87,9 +103,16 @@ impl Cursor {
         request: &SearchRequest,
     ) -> Result<Self, QueryError> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim()).unwrap_or_default();
-        (bytes.split_last_chunk::<TAG_BYTES>())
-            .filter(|(body, tag)| key.tag(&[PURPOSE, &ranking(table, request), body]) == **tag)
-            .and_then(|(body, _)| from_bytes::<Self>(body).ok())
+        let signed_for = |purpose| {
+            let (body, tag) = bytes.split_last_chunk::<TAG_BYTES>()?;
+            (key.tag(&[purpose, &ranking(table, request), body]) == *tag).then_some(body)
+        };
+        let body = signed_for(PURPOSE);
+        if body.is_none() && signed_for(EARLIER_PURPOSE).is_some() {
+            let cause = "the cursor is of an earlier release: start again at the first page";
+            return Err(ErrorCode::SnapshotExpired.because(cause));
+        }
+        (body.and_then(|body| from_bytes::<Self>(body).ok()))
             .filter(|cursor| {
                 request.snapshot.is_none() || to_bytes(&request.snapshot) == cursor.snapshot
             })
@@ -127,15 +150,20 @@ mod gaps {
 
 #[cfg(test)]
 mod tests {
-    use lakepin_blocks::ObjectWriter;
+    use lakepin_blocks::{ObjectId, ObjectWriter};
 
     use super::*;
     use crate::api::{SnapshotChoice, SnapshotId};
 
     fn cursor() -> Cursor {
         Cursor {
-            root: ObjectWriter::default().finish(&()).0,
-            as_written: true,
+            origin: Origin {
+                root: ObjectWriter::default().finish(&()).0,
+                as_written: true,
+                snapshot_id: Some(1),
+                tag: None,
+                meaning: ObjectId::derived(1),
+            },
             snapshot: to_bytes(&Some(SnapshotChoice::Exact(SnapshotId(1)))),
             progress: Progress::default().seeing([u64::MAX, 7, 1 << 40]),
         }
@@ -159,6 +187,15 @@ mod tests {
         assert!(Cursor::decode(&text, Key::new(None), "db.t", &request).is_err());
         let is_refused = |cut| Cursor::decode(&text[..cut], key, "db.t", &request).is_err();
         assert!((0..text.len()).all(is_refused));
+    }
+
+    #[test]
+    fn a_cursor_of_an_earlier_release_has_expired() {
+        let (key, request, body) = (Key::new(None), SearchRequest::default(), b"another layout");
+        let tag = key.tag(&[b"cursor", &ranking("db.t", &request), body]);
+        let text = BASE64_URL_SAFE_NO_PAD.encode([&body[..], tag.as_bytes()].concat());
+        let error = Cursor::decode(&text, key, "db.t", &request).unwrap_err();
+        assert_eq!(error.code, ErrorCode::SnapshotExpired);
     }
 
     /// Without a cluster key anyone can sign.

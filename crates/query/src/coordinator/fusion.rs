@@ -10,7 +10,8 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 
 use super::aim::Aim;
-use super::cursor::Progress;
+use super::cursor::{Progress, hit_id};
+use super::nearest;
 use super::query::{Page, Query, Rest, hit};
 use crate::api::Hit;
 use crate::failure::Result;
@@ -62,10 +63,10 @@ impl Query<'_> {
         )?;
 
         let by_vector = (aim.rerank(candidates, &vectors)?.into_iter()).map(|(distance, row)| {
-            Entry { id: row.id(), address: row.address, score: Some(distance) }
+            Entry { id: nearest::id(&row), address: row.address, score: Some(distance) }
         });
-        let by_text = by_text.into_iter().map(|Ranked { row, place, group }| Entry {
-            id: group.unwrap_or(row.into()),
+        let by_text = by_text.into_iter().map(|Ranked { place, group, .. }| Entry {
+            id: hit_id(group, &place.address.file, place.address.position),
             score: place.key.score(),
             address: place.address,
         });

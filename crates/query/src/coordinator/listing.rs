@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lakepin_segment::Address;
 
-use super::cursor::Progress;
+use super::cursor::{Progress, hit_id};
 use crate::protocol::{Near, Nearby, RowId};
 
 /// Rows in the order of their addresses. Its functions name a row by its index.
@@ -119,9 +119,8 @@ impl Listing {
 }
 
 impl Listed {
-    /// What tells it from other hits.
     fn id(&self) -> u64 {
-        self.near.group.unwrap_or(self.near.row.into())
+        hit_id(self.near.group, &self.file, self.near.position)
     }
 
     fn compare(&self, (score, Address { file, position }): (f64, &Address)) -> Ordering {
@@ -163,12 +162,12 @@ mod tests {
             score(&mut listing, &open);
             assert_eq!(listing.within(), within.clone().map(|row| row.2.row).collect_vec());
 
-            let id = |near: &Near| near.group.unwrap_or(near.row.into());
-            let mut progress = Progress::default().seeing([3, 11]);
+            let id = |row: &(f64, Address, Near)| hit_id(row.2.group, &row.1.file, row.1.position);
+            let mut progress = Progress::default().seeing([id(&truth[3]), id(&truth[11])]);
             let expected = within
                 .sorted_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)))
-                .filter(|row| !progress.has_seen(id(&row.2)))
-                .unique_by(|row| id(&row.2));
+                .filter(|row| !progress.has_seen(id(row)))
+                .unique_by(|row| id(row));
             let expected = expected.map(|row| (row.0, row.1.clone())).collect_vec();
             let mut hits: Vec<(f64, Address)> = Vec::new();
             loop {

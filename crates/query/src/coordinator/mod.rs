@@ -15,6 +15,8 @@ mod listing;
 mod nearest;
 mod operating;
 mod ordered;
+mod origin;
+mod partial;
 mod pin;
 mod plan;
 mod query;
@@ -48,6 +50,7 @@ use crate::limits;
 use crate::mount::Version;
 use crate::node::Node;
 use cursor::{Cursor, Progress};
+use origin::{Origin, tag_of};
 use query::{Query, is_short};
 pub(crate) use recall::start_recall_counts;
 pub use within::Listings;
@@ -110,42 +113,44 @@ impl Node {
         let decode = |text| Cursor::decode(text, self.cluster.key(), name, &request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
-        let as_written = cursor.as_ref().map_or(names_snapshot, |cursor| cursor.as_written);
+        let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
         let table =
             timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
-        let for_client = |failure| match failure {
-            // A cursor is bound to its index version, which never comes back.
-            Failure::IndexLost(cause) if cursor.is_some() => {
-                ErrorCode::SnapshotExpired.because(cause)
-            }
-            failure => failure.for_client(names_snapshot),
-        };
-        loop {
-            let pinned = match &cursor {
-                Some(cursor) => {
-                    timeout_at(deadline, table.version(cursor.root)).await.map_err(|_| late())?
-                }
-                None => self.pin(&table, request.snapshot.as_ref(), deadline).await,
-            };
-            let version = pinned.map_err(for_client)?;
-            version.check_confines().map_err(for_client)?;
-            let ticket = self.admit(record, name, &request, deadline).await?;
+        let for_client = |failure: Failure| failure.for_client(names_snapshot);
+        let (request, progress) = (&request, &progress);
+        let run = |version: Arc<Version>, origin: Option<Origin>, encode| async move {
+            version.check_confines()?;
+            let ticket = self.admit(record, name, request, deadline).await?;
             let attempt = Attempt {
                 node: self.clone(),
-                version: version.clone(),
+                version,
                 request: request.clone(),
-                as_written,
-                progress: cursor.as_ref().map(|cursor| cursor.progress.clone()).unwrap_or_default(),
+                as_written: origin.as_ref().map_or(names_snapshot, |it| it.as_written),
+                tag: origin.map_or_else(|| tag_of(&request.snapshot), |it| it.tag),
+                progress: progress.clone().unwrap_or_default(),
                 time: arrived..deadline,
             };
-            let answer = ticket.run(Box::pin(attempt.answer(encode.clone())));
-            let outcome = timeout_at(deadline, answer).await;
-            match outcome.map_err(|_| late())? {
+            let answer = ticket.run(Box::pin(attempt.answer(encode)));
+            let encoded = timeout_at(deadline, answer).await.map_err(|_| late())??;
+            if Instant::now() > deadline { Err(late().into()) } else { Ok(encoded) }
+        };
+        while let Some(last) = origin {
+            let outcome = match timeout_at(deadline, table.version(last.root)).await {
+                Ok(Ok(version)) => run(version, Some(last.clone()), encode.clone()).await,
+                Ok(Err(failure)) => Err(failure),
+                Err(_) => return Err(late()),
+            };
+            let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(for_client) };
+            let successor = Box::pin(last.successor(self, &table, &lost, deadline)).await;
+            origin = Some(successor.map_err(for_client)?.1);
+        }
+        loop {
+            let pinned = self.pin(&table, request.snapshot.as_ref(), deadline).await;
+            let version = pinned.map_err(for_client)?;
+            match run(version.clone(), None, encode.clone()).await {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
-                Err(failure) => return Err(for_client(failure)),
-                Ok(_) if Instant::now() > deadline => return Err(late()),
-                Ok(encoded) => return Ok(encoded),
+                outcome => return outcome.map_err(for_client),
             }
         }
     }
@@ -196,6 +201,7 @@ struct Attempt {
     version: Arc<Version>,
     request: Arc<SearchRequest>,
     as_written: bool,
+    tag: Option<String>,
     progress: Progress,
     time: Range<Instant>,
 }
@@ -205,10 +211,11 @@ impl Attempt {
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
     ) -> Result<T, Failure> {
-        let Self { node, version, request, as_written, progress, time } = self;
+        let Self { node, version, request, as_written, tag, progress, time } = self;
         let memory = node.admission.reserve_to_plan(&request).await;
         let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
-        let query = node.compute(is_short(&request), plan).await?;
+        let mut query = node.compute(is_short(&request), plan).await?;
+        query.tag = tag;
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let answer = query.answer().await?;
         node.recall.offer(&version, &request, as_written, &answer.body);

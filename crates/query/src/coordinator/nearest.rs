@@ -8,6 +8,7 @@ use lakepin_segment::Address;
 use lakepin_segment::vector::{self, Candidate, Request, Search};
 
 use super::aim::Aim;
+use super::cursor::hit_id;
 use super::plan::Ranking;
 use super::query::{Page, Query, Rest, hit};
 use super::rows::Rows;
@@ -57,13 +58,18 @@ impl Aim {
     }
 }
 
+/// Its [`hit_id`].
+pub fn id(Candidate { group, address, .. }: &Candidate) -> u64 {
+    hit_id(*group, &address.file, address.position)
+}
+
 fn nearer((a, x): &(f64, Candidate), (b, y): &(f64, Candidate)) -> Ordering {
     a.total_cmp(b).then_with(|| x.address.cmp(&y.address))
 }
 
 impl Query<'_> {
     pub async fn nearest_page(&self, aim: &Aim) -> Result<Page> {
-        let (Self { progress, plan, .. }, id) = (self, Candidate::id);
+        let Self { progress, plan, .. } = self;
         let returned = progress.hits.min(limits::HITS);
         let limit = plan.limit.min(limits::HITS - returned);
         let mut candidates = self.candidates(aim, returned + limit + 1, plan.distinct_by).await?;

@@ -2,8 +2,8 @@
 //!
 //! A page starts after the last hit of the page before, so it depends on no count of rows that a
 //! partial page could have falsified. With `distinct_by`, a group's later rows lie beyond that hit
-//! too. The cursor lists the first groups that were returned. Past those, the segments are asked
-//! which groups have a row on an earlier page.
+//! too. The cursor lists the first groups that were returned. Past those, pages are whole, and the
+//! segments are asked which groups have a row on one of them.
 
 use foldhash::HashSet;
 use itertools::Itertools;
@@ -11,7 +11,7 @@ use lakepin_segment::RowSet;
 
 use super::query::{Page, Query, Rest, hit};
 use crate::failure::Result;
-use crate::protocol::{GroupChoice, Matching, Order, Ranked, Window};
+use crate::protocol::{GroupChoice, Matching, Order, Place, Ranked, Window};
 
 /// The most groups that one round checks against the earlier pages.
 const GROUPS_A_ROUND: usize = 1 << 17;
@@ -30,7 +30,8 @@ impl Query<'_> {
         let mut ranked = if window.distinct_by.is_none() || progress.has_seen_all() {
             first(window).await?
         } else {
-            first_new_groups(window, order.unwrap_or(&Order::Address), first).await?
+            let order = order.unwrap_or(&Order::Address);
+            first_new_groups(window, &progress.last_listed, order, first).await?
         };
         let more = ranked.len() > limit;
         ranked.truncate(limit);
@@ -57,9 +58,11 @@ impl Query<'_> {
     }
 }
 
-/// The first rows of `window` whose groups have no row before it. `first` ranks any window.
+/// The first rows of `window` whose groups have no row between `last_listed` and its start. `first`
+/// ranks any window.
 async fn first_new_groups<F: Future<Output = Result<Vec<Ranked>>>>(
     mut window: Window,
+    last_listed: &Option<Place>,
     order: &Order,
     first: impl Fn(Window) -> F,
 ) -> Result<Vec<Ranked>> {
@@ -68,9 +71,8 @@ async fn first_new_groups<F: Future<Output = Result<Vec<Ranked>>>>(
         let leaders = first(window.clone()).await?;
         let is_exhausted = leaders.len() < window.depth;
         let groups = leaders.iter().filter_map(|row| row.group).collect_vec();
-        let only = GroupChoice::Only(groups.clone());
-        let best =
-            first(Window { after: None, depth: groups.len(), distinct_by, groups: only }).await?;
+        let (after, only) = (last_listed.clone(), GroupChoice::Only(groups.clone()));
+        let best = first(Window { after, depth: groups.len(), distinct_by, groups: only }).await?;
         let is_earlier =
             |row: &&Ranked| start.as_ref().is_some_and(|at| order.compare(&row.place, at).is_le());
         let returned: HashSet<_> = best.iter().filter(is_earlier).map(|row| row.group).collect();

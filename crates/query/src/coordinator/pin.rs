@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chrono::{DateTime, SubsecRound, Utc};
 use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
-use lakepin_version::{Resolution, Wanted};
-use tokio::time::{Instant, sleep, timeout_at};
+use lakepin_version::{Entry, Resolution, Wanted};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::{ErrorCode, SnapshotChoice};
 use crate::failure::{Failure, Result};
@@ -30,7 +30,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<Arc<Version>> {
         let wanted = match choice {
-            None => return fresh(table, 0, deadline).await,
+            None => return fresh(table, deadline).await,
             Some(SnapshotChoice::AtLeast(id)) => {
                 return Box::pin(self.at_least(table, id.0, deadline)).await;
             }
@@ -40,15 +40,15 @@ impl Node {
                 Wanted::AsOf(past_ms(*time, table.subscribe().borrow().last_commit())?)
             }
         };
-        if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh(0))
+        if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh())
             && version.snapshot_id() == Some(*id)
         {
             return Ok(version.clone());
         }
         let named = async {
             match table.resolve(&self.tables, &wanted).await? {
-                (Resolution::Root(entry), _) => table.version(entry.root).await,
-                (resolution, _) => Err(refusal(table, &wanted, resolution)),
+                Resolution::Root(entry) => table.version(entry.root).await,
+                resolution => Err(refusal(table, &wanted, resolution)),
             }
         };
         let late = |_| {
@@ -68,7 +68,7 @@ impl Node {
         let mut state = table.subscribe();
         let descendant = |state: &State| {
             state
-                .fresh(0)
+                .fresh()
                 .filter(|version| version.descends_from(id) && state.is_on_main(version))
                 .cloned()
         };
@@ -87,18 +87,18 @@ impl Node {
                 let resolution = table.resolve(&self.tables, &wanted).await;
                 (cause, asked_at) = (None, None);
                 match resolution {
-                    Ok((Resolution::Root(entry), generation)) => {
-                        let version = table.version(entry.root).await?;
-                        version.note_ancestor(id);
-                        if fresh(table, generation, deadline).await?.name.root == entry.root {
+                    Ok(Resolution::Root(newest)) => {
+                        let served = self.served_descendant(table, id, newest).await;
+                        if let Some(version) = served {
+                            version.note_ancestor(id);
                             return Ok(version);
                         }
                         continue;
                     }
-                    Ok((resolution @ (Unknown | NotIndexedYet(_) | Aside(_) | Untraced), _)) => {
+                    Ok(resolution @ (Unknown | NotIndexedYet(_) | Aside(_) | Untraced)) => {
                         cause = Some(refusal(table, &wanted, resolution));
                     }
-                    Ok((resolution, _)) => return Err(refusal(table, &wanted, resolution)),
+                    Ok(resolution) => return Err(refusal(table, &wanted, resolution)),
                     Err(failure) => cause = Some(failure),
                 }
                 sleep(RESOLVE_EVERY).await;
@@ -120,9 +120,34 @@ impl Node {
                 );
                 return Err(ErrorCode::CatalogUnavailable.because(message).into());
             }
-            let unserved = || state.borrow().behind(format!("this node does not serve snapshot {id} yet"));
-            Err(cause.unwrap_or_else(|| unserved().into()))
+            Err(cause.unwrap_or_else(|| match &*state.borrow() {
+                state if state.fresh().is_none() => state.staleness().into(),
+                state => state.behind(format!("this node does not serve snapshot {id} yet")).into(),
+            }))
         })
+    }
+
+    /// The served version, if it descends from snapshot `id` as the `newest` one does, or does so in
+    /// a moment. It does not wait for the newest, which one slow owner can hold back for seconds.
+    async fn served_descendant(
+        &self,
+        table: &Arc<Table>,
+        id: i64,
+        newest: Entry,
+    ) -> Option<Arc<Version>> {
+        let mut state = table.subscribe();
+        let served = state.borrow().fresh().cloned();
+        if let Some(served) = served.filter(|it| it.snapshot_id() != newest.snapshot_id)
+            && let Some(to) = served.snapshot_id()
+            && let Ok(Resolution::Root(_)) =
+                table.resolve(&self.tables, &Wanted::Line { from: id, to }).await
+            && state.borrow().fresh().is_some_and(|it| it.name.root == served.name.root)
+        {
+            return Some(served);
+        }
+        let is_newest =
+            |state: &State| state.fresh().is_some_and(|it| it.snapshot_id() == newest.snapshot_id);
+        timeout(RESOLVE_EVERY, state.wait_for(is_newest)).await.ok()?.ok()?.fresh().cloned()
     }
 }
 
@@ -137,14 +162,14 @@ fn past_ms(time: DateTime<Utc>, last_commit: Option<DateTime<Utc>>) -> Result<i6
     Ok(time.timestamp_millis())
 }
 
-/// The served version, once it is at least of `generation` and proved fresh. This waits only while
+/// The served version, once it is proved fresh. This waits only while
 /// that is about to happen.
-async fn fresh(table: &Table, generation: u64, deadline: Instant) -> Result<Arc<Version>> {
+async fn fresh(table: &Table, deadline: Instant) -> Result<Arc<Version>> {
     let mut state = table.subscribe();
     let asked_at = Instant::now();
     loop {
         let until = match &*state.borrow_and_update() {
-            state if let Some(version) = state.fresh(generation) => return Ok(version.clone()),
+            state if let Some(version) = state.fresh() => return Ok(version.clone()),
             state if state.has_fresh_observation() => deadline,
             state if state.is_starting() => deadline.min(asked_at + STARTING_WAIT),
             state => return Err(state.staleness().into()),
@@ -159,12 +184,16 @@ async fn fresh(table: &Table, generation: u64, deadline: Instant) -> Result<Arc<
 fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
     let behind = |what| table.subscribe().borrow().behind(what);
     let name = match wanted {
-        Wanted::AtLeast(id) | Wanted::Exact(id) => format!("snapshot {id}"),
+        Wanted::AtLeast(id) | Wanted::Exact(id) | Wanted::Line { from: id, .. } => {
+            format!("snapshot {id}")
+        }
         Wanted::Ref(tag) => format!("the snapshot of ref `{tag}`"),
         Wanted::AsOf(_) => "the snapshot that was the head at that time".to_owned(),
     };
     Failure::from(match (resolution, wanted) {
-        (Unknown, Wanted::AtLeast(_)) => behind(format!("the catalog does not have {name} yet")),
+        (Unknown, Wanted::AtLeast(_) | Wanted::Line { .. }) => {
+            behind(format!("the catalog does not have {name} yet"))
+        }
         (Unknown, Wanted::Exact(_)) => {
             ErrorCode::NotFound.because(format!("the table has no {name}"))
         }
@@ -191,8 +220,9 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         (Resolution::Abandoned, _) => {
             ErrorCode::SnapshotAbandoned.because(format!("a rollback abandoned {name}"))
         }
-        (Resolution::Expired, Wanted::AsOf(_)) => ErrorCode::SnapshotExpired
-            .because("expiry has removed the table's history around that time"),
+        (Resolution::Expired, Wanted::AsOf(_)) => ErrorCode::SnapshotExpired.because(
+            "the table's history no longer shows a retained snapshot as the head at that time",
+        ),
         (Resolution::Expired, _) => {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }

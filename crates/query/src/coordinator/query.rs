@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::aim::Aim;
 use super::cursor::{Cursor, Progress};
+use super::origin::Origin;
 use super::plan::{Plan, Ranking};
 use super::reading::{is_as_written, reading_of};
 use super::scatter::{Outcome, Resuming, Stage, scatter};
@@ -53,6 +54,10 @@ pub struct Query<'a> {
     pub examples: OnceLock<Vec<Address>>,
     /// The blocks of the directory that it has fetched.
     pub directory_reads: Reads,
+    /// The tag or branch that the first page asked for.
+    pub tag: Option<String>,
+    /// Whether it is a later page or in a batch, and so moves on from a version that is gone.
+    pub has_origin: bool,
     /// Present in a batch.
     pub shared: Option<&'a Shared>,
     /// The only segments in which vectors are ranked, for a sample of recall.
@@ -60,7 +65,7 @@ pub struct Query<'a> {
     /// By stage seed and item, the nodes that have read the store for it.
     readers: Mutex<HashMap<u64, HashMap<u32, NodeId>>>,
     pub(super) trace: Mutex<Trace>,
-    skipped: Mutex<Vec<Skipped>>,
+    pub(super) skipped: Mutex<Vec<Skipped>>,
 }
 
 /// The hits of one page, best first, with their selected columns.
@@ -116,6 +121,8 @@ impl<'a> Query<'a> {
             partial_until: time.end - ENCODING_RESERVE.min((time.end - time.start) / 10),
             examples: OnceLock::new(),
             directory_reads: Reads::new(node.cache.clone()),
+            tag: None,
+            has_origin: request.cursor.is_some(),
             shared: None,
             sampled: None,
             readers: Mutex::default(),
@@ -137,9 +144,10 @@ impl<'a> Query<'a> {
         let window = matches!(self.plan.ranking, Ranking::Fusion(_)).then(|| self.fusion_window());
         let Self { version, request, as_written, .. } = self;
         let cursor = |progress| {
-            let (root, snapshot) = (version.name.root, lakepin_blocks::to_bytes(&request.snapshot));
+            let snapshot = lakepin_blocks::to_bytes(&request.snapshot);
             let progress = Progress { now: self.plan.now, ..progress };
-            let cursor = Cursor { root, as_written, snapshot, progress };
+            let origin = Origin::new(version, as_written, self.tag.clone());
+            let cursor = Cursor { origin, snapshot, progress };
             cursor.encode(self.node.cluster.key(), &version.name.table, request)
         };
         let skipped = self.skipped.into_inner().into_iter();
@@ -168,22 +176,12 @@ impl<'a> Query<'a> {
     async fn page(&self, aim: Option<&Aim>) -> Result<Page> {
         match (&self.plan.ranking, aim) {
             (Ranking::Fusion(_), Some(aim)) => self.fused_page(aim).await,
-            (_, Some(aim)) => self.nearest_page(aim).await,
-            (Ranking::Sorted(order), _) => self.ordered_page(Some(order)).await,
-            _ => self.ordered_page(None).await,
+            (_, Some(aim)) => self.of_readable_rows(|| self.nearest_page(aim)).await,
+            (Ranking::Sorted(order), _) => {
+                self.of_readable_rows(|| self.ordered_page(Some(order))).await
+            }
+            _ => self.of_readable_rows(|| self.ordered_page(None)).await,
         }
-    }
-
-    /// A fused score follows from the ranks of all rows, so leaving any out would falsify it. The same
-    /// holds for what is worked out from all the rows within `max_distance`.
-    pub fn may_skip(&self) -> bool {
-        self.request.allow_partial
-            && !matches!(self.plan.ranking, Ranking::Fusion(_))
-            && !self.needs_all_within()
-    }
-
-    pub fn has_skipped(&self) -> bool {
-        !self.skipped.lock().is_empty()
     }
 
     /// Whether any of its calls so far has waited for the store.
@@ -209,6 +207,8 @@ impl<'a> Query<'a> {
             && matching.text.as_ref().is_none_or(TextQuery::is_cheap)
             && !matching.filter.as_ref().is_some_and(Predicate::scans_keys);
         let grouped = self.plan.distinct_by;
+        let unread = if partial { self.unranked_files() } else { Vec::new() };
+        let matching = Matching { unread, ..matching };
         let step = Arc::new(Step { session, matching, task, grouped, light });
         let stage = Stage {
             name: step.task.name(),
@@ -256,7 +256,7 @@ impl<'a> Query<'a> {
             }
             match reply {
                 Ok(reply) => found.push((items, reply.value)),
-                Err(failure) if stage.partial && failure.is_skippable() => {
+                Err(failure) if stage.partial && self.may_go_on_after(&failure) => {
                     self.skipped
                         .lock()
                         .extend(items.into_iter().map(|item| skip(item, failure.to_string())));

@@ -9,6 +9,7 @@ use lakepin_blocks::{ObjectId, to_bytes};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::origin::tag_of;
 use super::plan::bad;
 use super::reading::is_as_written;
 use crate::api::{ErrorCode, QueryError, Reading, SearchRequest, SnapshotChoice, SnapshotId};
@@ -22,7 +23,7 @@ use crate::node::Node;
 pub struct Resume {
     snapshot_id: Option<i64>,
     /// A kept name also keeps its index's definition, which the snapshot's id does not.
-    tag: Option<String>,
+    pub tag: Option<String>,
     reading: Reading,
     searched: ObjectId,
     pub now: DateTime<Utc>,
@@ -35,11 +36,7 @@ impl Resume {
         as_written: bool,
         now: DateTime<Utc>,
     ) -> Self {
-        let tag = match choice {
-            Some(SnapshotChoice::Ref(name)) => Some(name),
-            _ => None,
-        };
-        let reading = version.reading(as_written).clone();
+        let (tag, reading) = (tag_of(&choice), version.reading(as_written).clone());
         Self { snapshot_id: version.snapshot_id(), tag, reading, searched: searched(version), now }
     }
 

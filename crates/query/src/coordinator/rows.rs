@@ -130,7 +130,11 @@ impl Query<'_> {
             cells: 0,
             light: addresses.len() <= LIGHT_ROWS,
             partial,
-            until: if partial { self.partial_until } else { self.deadline },
+            until: match (partial, self.plan.distinct_by) {
+                (true, Some(_)) => self.half_time(),
+                (true, None) => self.partial_until,
+                (false, _) => self.deadline,
+            },
             seed: fastrand::u64(..),
         };
         let skip = |file, reason| Skipped {

@@ -12,7 +12,7 @@ use lakepin_blocks::{ObjectId, to_bytes};
 use lakepin_segment::RowSet;
 use lakepin_segment::vector::Request;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::aim::Aim;
 use super::cursor::Progress;
@@ -92,13 +92,19 @@ impl Query<'_> {
     }
 
     async fn best_within(&self, aim: &Aim) -> Result<Page> {
+        let exhaustive = Aim { exhaustive: true, ..aim.clone() };
+        let page = |aim| self.of_readable_rows(move || self.nearest_page(aim));
         if !aim.exhaustive && !self.request.is_bulk() {
-            let page = self.nearest_page(aim).await?;
-            if matches!(page.rest, Rest::Next(_)) || self.has_skipped() {
+            // What is skipped may take all the time that it is given.
+            let until = if self.may_skip() { self.half_time() } else { self.deadline };
+            if let Ok(page) = timeout_at(until, page(aim)).await
+                && let page @ Page { rest: Rest::Next(_), .. } = page?
+            {
                 return Ok(page);
             }
+            self.skipped.lock().clear();
         }
-        self.nearest_page(&Aim { exhaustive: true, ..aim.clone() }).await
+        page(&exhaustive).await
     }
 
     async fn listed_page(&self, aim: &Aim, listing: &mut Listing) -> Result<Page> {

@@ -20,6 +20,8 @@ const LIST_EVERY: Duration = Duration::from_secs(2);
 /// The time between the requests with which a catalog that has a quota is searched for new tables.
 /// A query finds its own table at once.
 const SURVEY_SPACING: Duration = Duration::from_secs(15);
+/// How long a peer's call waits for this node to open its table. The look-up goes on after that.
+const PEER_WAIT: Duration = Duration::from_millis(500);
 /// What the watchers of the list of tables are chosen by. No table has this name.
 const LISTING: &str = "";
 
@@ -99,6 +101,17 @@ impl Tables {
         self.openings.share(name, move || tables.clone().open_table(parsed.clone())).await
     }
 
+    /// The same for a peer's call, which does not wait for a catalog that only this node may lack.
+    pub async fn table_for_peer(self: &Arc<Self>, name: &str) -> Result<Arc<Table>> {
+        let cause = match timeout(PEER_WAIT, self.table_named(name)).await {
+            Ok(Err(error)) if error.code != ErrorCode::NotFound => error.message,
+            Ok(found) => return Ok(found?),
+            Err(_) => "the catalog has not answered".to_owned(),
+        };
+        let me = self.peers.cluster.me();
+        Err(Failure::Unanswered(format!("node {me} has yet to open the table: {cause}")))
+    }
+
     async fn open_table(
         self: Arc<Self>,
         name: TableName,
@@ -119,7 +132,7 @@ impl Tables {
         name: &VersionName,
         may_decline: bool,
     ) -> Result<(Arc<Table>, Arc<Version>)> {
-        let table = self.table_named(&name.table).await?;
+        let table = self.table_for_peer(&name.table).await?;
         if may_decline && table.has_missed(name.root) {
             return Err(Failure::Cold(Vec::new()));
         }

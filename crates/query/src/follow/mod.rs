@@ -8,8 +8,10 @@ mod discover;
 mod heads;
 mod observation;
 mod opening;
+mod resolving;
 mod serve;
 mod sleep;
+mod source;
 mod stand_in;
 mod status;
 mod storage_settings;
@@ -29,6 +31,7 @@ use lakepin_lake::Catalog;
 use parking_lot::RwLock;
 
 use self::opening::Openings;
+use self::source::Addresses;
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::Peers;
 use crate::residency::Residency;
@@ -36,6 +39,7 @@ use crate::residency::Residency;
 /// The indexed tables that a node follows, and what it needs to follow them.
 pub struct Tables {
     catalog: Catalog,
+    addresses: Addresses,
     peers: Peers,
     cache: Arc<NodeCache>,
     residency: Residency,
@@ -54,9 +58,10 @@ impl Tables {
         cache: Arc<NodeCache>,
         residency: Residency,
     ) -> Arc<Self> {
-        let (by_name, openings, listed, has_started) = Default::default();
+        let (addresses, by_name, openings, listed, has_started) = Default::default();
         let tables = Arc::new(Self {
             catalog,
+            addresses,
             peers,
             cache,
             residency,

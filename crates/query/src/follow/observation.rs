@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::heads::{Indexed, Proof, Sighting};
+use super::source::Described;
 use crate::api::{SnapshotName, TagStatus};
 
 /// How long a version serves after it was last known to be the head. The promise is 60 s; the rest
@@ -19,6 +20,8 @@ pub const FRESH_FOR: Duration = Duration::from_secs(55);
 pub struct Facts {
     /// Differs for a table or an index that was dropped and made again.
     pub identity: ObjectId,
+    /// Stands for the table's metadata file.
+    pub metadata_file: ObjectId,
     /// Rises with each version.
     pub generation: u64,
     /// The newest version's root.
@@ -51,6 +54,7 @@ pub struct Observation {
 /// An observation for a peer. Its times are ages, in microseconds, at the moment that the peer's call arrived.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
+    pub source: Described,
     facts: Facts,
     read_age_us: i64,
     proof_with_age_us: Option<(Sighting, i64)>,
@@ -58,10 +62,11 @@ pub struct Report {
 
 impl Observation {
     /// Reports to a call that arrived at `asked_at`.
-    pub fn report(self, asked_at: Instant) -> Report {
+    pub fn report(self, asked_at: Instant, source: Described) -> Report {
         let age =
             |at: Instant| (asked_at - at).as_micros() as i64 - (at - asked_at).as_micros() as i64;
         Report {
+            source,
             facts: self.facts,
             read_age_us: age(self.read_at),
             proof_with_age_us: self.proof.map(|(sighting, at)| (sighting, age(at))),
@@ -88,6 +93,11 @@ impl Observation {
 }
 
 impl Report {
+    /// Whether it is of another state of the table or the index than `known`.
+    pub fn is_news_to(&self, known: &Observation) -> bool {
+        (self.facts.metadata_file, self.facts.root) != (known.facts.metadata_file, known.facts.root)
+    }
+
     /// The observation in a reply to a call that left at `sent_at`. The call arrived later than that, so
     /// any delay on the way makes the observation look older, and never newer.
     pub fn observation(self, sent_at: Instant) -> Option<Observation> {
@@ -120,6 +130,7 @@ mod tests {
         let head = Head { snapshot_id: Some(sequence_number), schema_id: 0, columns: None };
         let facts = Facts {
             identity: ObjectId::random(),
+            metadata_file: ObjectId::random(),
             generation: 1,
             root: None,
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),
@@ -138,7 +149,8 @@ mod tests {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
         tokio::time::advance(Duration::from_secs(100)).await;
-        let heard = observation(1, at(12), Some(at(8))).report(at(10)).observation(at(7)).unwrap();
+        let report = observation(1, at(12), Some(at(8))).report(at(10), Described::default());
+        let heard = report.observation(at(7)).unwrap();
         assert_eq!((heard.read_at, heard.proved_at()), (at(9), Some(at(5))));
     }
 

@@ -28,7 +28,7 @@ impl Table {
                     && state.observation.facts.root.is_some()
                     // No read may have shown a snapshot that was the head only briefly. Its version
                     // would be refused, so it does not replace one that can still be served.
-                    && (state.observation.proof.is_some() || state.fresh(0).is_none())
+                    && (state.observation.proof.is_some() || state.fresh().is_none())
             });
             let Ok(observation) = unserved.await.map(|state| state.observation.clone()) else {
                 return;

@@ -29,6 +29,17 @@ pub struct StandIn {
     asked_at: Option<Instant>,
 }
 
+/// What came of asking a peer for its observation.
+pub(super) enum Heard {
+    /// It was taken in. The peer last read the table at this time.
+    ReadAt(Instant),
+    /// The peer may read another catalog, and shows something else than this node knows.
+    Rumour,
+    /// The peer may read another catalog, and shows the same.
+    Echo,
+    Nothing,
+}
+
 impl Table {
     /// Whether peers rely on this node, which then has to read the catalog.
     pub(super) fn is_asked(&self) -> bool {
@@ -47,24 +58,29 @@ impl Table {
     }
 
     /// Asks `peer` for its observation, which it holds back for a while if its newest root is `known`.
-    /// This node offers to stand in if it `has_read` the table itself. Returns when `peer` last read it.
+    /// This node offers to stand in if it `has_read` the table itself.
     pub(super) async fn hear_from(
         &self,
         peers: &Peers,
         peer: NodeId,
         known: Option<ObjectRef>,
         has_read: bool,
-    ) -> Option<Instant> {
+    ) -> Heard {
         let (sent_at, stand_in) = (Instant::now(), has_read.then(|| peers.cluster.me()));
         let call = Call::Observe { table: self.name.clone(), known, stand_in };
         let reply = timeout(OBSERVATION_HELD * 2, peers.call(peer, &call)).await;
-        let (report, stand_in): (Report, Option<NodeId>) = reply.ok()?.ok()?;
-        let observation = report.observation(sent_at)?;
+        let Ok(Ok::<(Report, Option<NodeId>), _>((report, stand_in))) = reply else {
+            return Heard::Nothing;
+        };
+        let is_news = report.is_news_to(&self.state.borrow().observation);
+        let Some(observation) = self.believed(report, sent_at) else {
+            return if is_news { Heard::Rumour } else { Heard::Echo };
+        };
         let read_at = observation.read_at;
         if stand_in.is_some() && !self.is_asked() {
             self.stand_in.lock().node = stand_in;
         }
-        self.accept(observation).then_some(read_at)
+        if self.accept(observation) { Heard::ReadAt(read_at) } else { Heard::Nothing }
     }
 
     /// Answers [`Self::hear_from`], and names the node that stands in.

@@ -63,7 +63,7 @@ impl Table {
             snapshots: facts.snapshots.clone(),
             tags: facts.tags.clone(),
             lag_ms: lag.map(|lag| {
-                if is_head && state.fresh(0).is_some() { 0 } else { lag.as_millis() as u64 }
+                if is_head && state.fresh().is_some() { 0 } else { lag.as_millis() as u64 }
             }),
             rows: root.map_or(0, |root| root.live_rows()),
             segments: root.map_or(0, |root| root.segments.len()),

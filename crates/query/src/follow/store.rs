@@ -26,7 +26,10 @@ impl Table {
             health.doubted().await;
             loop {
                 let is_readable = self.can_read_store().await;
-                let is_cut_off = !is_readable && self.can_a_peer_read_store(peers).await;
+                // The store may have come back for all between this node's probe and its peers'.
+                let is_cut_off = !is_readable
+                    && self.can_a_peer_read_store(peers).await
+                    && timeout(PROBE_EVERY, self.can_read_store()).await != Ok(true);
                 if health.set_cut_off(is_cut_off) {
                     tracing::warn!(table = %self.name, is_cut_off, "this node's access to the store changed");
                 }

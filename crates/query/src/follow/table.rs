@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::observation::{FRESH_FOR, Observation};
 use super::sleep::slept_since;
+use super::source::Source;
 use super::stand_in::StandIn;
 use super::watch::Reader;
 use crate::api::{ErrorCode, QueryError};
@@ -37,6 +38,7 @@ pub struct Table {
     pub(super) state: watch::Sender<State>,
     pub(super) reader: tokio::sync::Mutex<Reader>,
     pub(super) stand_in: Mutex<StandIn>,
+    pub(super) source: Source,
     objects: Arc<Objects>,
     pub share: Arc<Share>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
@@ -83,6 +85,8 @@ impl Table {
             tables.peers.clone(),
         );
         let share = tables.residency.share_of(objects.clone());
+        let (address, file) = (tables.catalog.fingerprint(), observation.facts.metadata_file);
+        let source = Source::new(tables.addresses.clone(), address, file);
         let state = State {
             observation,
             served: None,
@@ -93,7 +97,7 @@ impl Table {
         };
         let (state, reader) = (watch::Sender::new(state), reader.into());
         let (stand_in, versions) = Default::default();
-        Ok(Arc::new(Self { name, state, reader, stand_in, objects, share, versions }))
+        Ok(Arc::new(Self { name, state, reader, stand_in, source, objects, share, versions }))
     }
 
     /// Keeps up with the table until it or its index is dropped.
@@ -179,10 +183,9 @@ impl Table {
 }
 
 impl State {
-    /// The served version, if it is at least of `generation` and was the head recently enough.
-    pub fn fresh(&self, generation: u64) -> Option<&Arc<Version>> {
-        let served =
-            self.served.as_ref().filter(|served| served.generation >= generation && !self.gone)?;
+    /// The served version, if it was the head recently enough.
+    pub fn fresh(&self) -> Option<&Arc<Version>> {
+        let served = self.served.as_ref().filter(|_| !self.gone)?;
         is_fresh(served.proved_at).then_some(&served.version)
     }
 

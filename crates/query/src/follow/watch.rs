@@ -2,12 +2,11 @@
 
 mod reader;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{Progress, Resolution, Wanted, request_version};
+use lakepin_version::Progress;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -15,10 +14,10 @@ pub use self::reader::Reader;
 use self::reader::failure_of;
 use super::Table;
 use super::observation::{Observation, Report};
+use super::stand_in::Heard;
 use crate::api::ErrorCode;
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::follow::Tables;
-use crate::protocol::Call;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -94,18 +93,24 @@ impl Table {
 
     /// Returns false if this node has to read the catalog itself. It tells them if it just `has_read` it.
     async fn hear_from_watcher(&self, tables: &Tables, has_read: bool) -> bool {
+        let mut has_rumour = false;
         for watcher in tables.peers.watchers_to_ask(&self.name) {
             let (sent_at, known) = (Instant::now(), self.state.borrow().observation.facts.root);
-            let read_at = self.hear_from(&tables.peers, watcher, known, has_read).await;
-            if read_at.is_some_and(|at| at.elapsed() < WATCHER_BEHIND) {
-                if self.state.borrow().observation.facts.root == known {
-                    sleep_until(sent_at + READ_EVERY).await;
+            match self.hear_from(&tables.peers, watcher, known, has_read).await {
+                Heard::ReadAt(at) if at.elapsed() < WATCHER_BEHIND => {
+                    if self.state.borrow().observation.facts.root == known {
+                        sleep_until(sent_at + READ_EVERY).await;
+                    }
+                    return true;
                 }
-                return true;
+                Heard::Rumour => has_rumour = true,
+                Heard::Echo => break,
+                _ => {}
             }
         }
         // Silent watchers may only be busy, and every node would turn to the catalog at once.
-        let can_wait = self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
+        let can_wait = !has_rumour
+            && self.state.borrow().observation.read_at.elapsed() < WATCHER_BEHIND
             && !tables.peers.watchers(&self.name).is_empty();
         if can_wait {
             sleep(READ_EVERY).await;
@@ -114,7 +119,7 @@ impl Table {
     }
 
     /// Makes sure that a read of the table has begun after `since`.
-    async fn read_since(&self, tables: &Tables, since: Instant) -> Result<()> {
+    pub(super) async fn read_since(&self, tables: &Tables, since: Instant) -> Result<()> {
         let mut reader = self.reader.lock().await;
         if reader.table_read_at >= since {
             return Ok(());
@@ -128,7 +133,7 @@ impl Table {
         self.take_read(tables, read, has_state)
     }
 
-    async fn read_state(&self, tables: &Tables) -> Result<()> {
+    pub(super) async fn read_state(&self, tables: &Tables) -> Result<()> {
         let (follower, began) = (self.reader.lock().await.follower.clone(), Instant::now());
         let read = match follower.refresh_state().await {
             Ok(has_changed) => Ok(self.reader.lock().await.note_state_read(began, has_changed)),
@@ -143,7 +148,10 @@ impl Table {
         read: Result<Observation>,
         clears_error: bool,
     ) -> Result<()> {
-        let read = read.map(|observation| _ = self.accept(observation));
+        let read = read.map(|observation| {
+            self.source.note_own_read(observation.facts.metadata_file);
+            self.accept(observation);
+        });
         let error = read.clone().err().map(|failure| failure.for_client(false));
         let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
         if gone {
@@ -188,86 +196,16 @@ impl Table {
             state.wait_for(|state| state.observation.facts.root != known),
         )
         .await;
-        state.borrow().observation.clone().report(asked_at)
+        self.report(asked_at)
     }
 
-    /// What the catalog now says of a snapshot, and the generation of the index at that time.
-    pub async fn resolve(
-        self: &Arc<Self>,
-        tables: &Tables,
-        wanted: &Wanted,
-    ) -> Result<(Resolution, u64)> {
-        let (peers, call) =
-            (&tables.peers, Call::Resolve { table: self.name.clone(), wanted: wanted.clone() });
-        let ask = async |peer| {
-            let sent_at = Instant::now();
-            let (resolution, report) =
-                peers.call::<(Resolution, Report)>(peer, &call).await.ok()?;
-            let observation = report.observation(sent_at)?;
-            let generation = observation.facts.generation;
-            self.accept(observation).then_some((resolution, generation))
-        };
-        let watchers = peers.watchers_to_ask(&self.name);
-        for watcher in &watchers {
-            if let Some(resolved) = ask(*watcher).await {
-                return Ok(resolved);
-            }
-        }
-        let failure = match self.resolve_here(tables, wanted).await {
-            Ok((resolution, _)) => {
-                return Ok((resolution, self.state.borrow().observation.facts.generation));
-            }
-            Err(failure) => failure,
-        };
-        for reader in self.other_readers(peers) {
-            if !watchers.contains(&reader)
-                && !peers.cluster.is_suspect(reader)
-                && let Some(resolved) = ask(reader).await
-            {
-                return Ok(resolved);
-            }
-        }
-        Err(failure)
+    pub(super) fn report(&self, asked_at: Instant) -> Report {
+        self.state.borrow().observation.clone().report(asked_at, self.source.describe())
     }
 
-    pub async fn resolve_here(
-        &self,
-        tables: &Tables,
-        wanted: &Wanted,
-    ) -> Result<(Resolution, Report)> {
-        let asked_at = Instant::now();
-        self.read_since(tables, asked_at).await?;
-        let follower = self.reader.lock().await.follower.clone();
-        let resolve = async || {
-            lakepin_version::resolve(&follower.latest(), wanted).await.map_err(Failure::from)
-        };
-        let has_state = !matches!(wanted, Wanted::Ref(name) if !follower.has_state_for(name));
-        // A known version stays right, unless its snapshot is about to get one of another definition.
-        let mut resolution = resolve().await;
-        let is_settled = matches!(resolution, Ok(Resolution::Root(_)))
-            && follower.latest().state.pending.is_none()
-            && has_state;
-        let is_polled = matches!(wanted, Wanted::AtLeast(_)) && resolution.is_ok();
-        if !is_settled && !is_polled {
-            self.read_state(tables).await?;
-            resolution = resolve().await;
-        }
-        if let (Ok(Resolution::NotIndexedYet(id)), false) = (&resolution, is_polled) {
-            self.ask_for_version(*id).await;
-        }
-        Ok((resolution?, self.state.borrow().observation.clone().report(asked_at)))
-    }
-
-    async fn ask_for_version(&self, snapshot_id: i64) {
-        let mut reader = self.reader.lock().await;
-        if !reader.is_time_to_ask_for(snapshot_id) {
-            return;
-        }
-        let store = reader.store.clone();
-        tokio::spawn(async move {
-            if let Err(error) = request_version(&store, snapshot_id).await {
-                tracing::warn!(snapshot_id, %error, "cannot ask the indexers for a version");
-            }
-        });
+    /// The observation in a peer's reply to a call that left at `sent_at`, if the peer is known to
+    /// read this node's catalog.
+    pub(super) fn believed(&self, report: Report, sent_at: Instant) -> Option<Observation> {
+        self.source.is_shared_with(&report.source).then(|| report.observation(sent_at))?
     }
 }

@@ -53,7 +53,7 @@ impl Matches {
         once(matching, || {
             let filter = leaf.step.matching.filter.as_ref();
             let filtered = filter.map(|filter| once(filtered, || mounted.filter(reads, filter)));
-            matching_rows(reads, mounted, leaf, filtered)
+            readable(reads, mounted, leaf, matching_rows(reads, mounted, leaf, filtered)?)
         })
     }
 
@@ -101,11 +101,23 @@ fn among_few(
         let passing = |few| segment.matches_among(reads, few, filter.as_ref(), text.as_ref());
         // While the few are unknown, the postings can still come in the same wave.
         let few = few_of(*index, segment).inspect_err(|_| _ = passing(RowSet::all(segment.rows())));
-        Ok(mounted.live(passing(few?)?))
+        readable(reads, mounted, leaf, mounted.live(passing(few?)?))
     };
     let mut scopes = scopes_of(reads, leaf, leaf.segments.iter().map(of).collect())?;
     narrow(&mut scopes, &leaf.step.matching);
     Ok(scopes)
+}
+
+/// Those of `rows` that lie in none of the files that the query could not read.
+fn readable(reads: &Reads, mounted: &MountedSegment, leaf: &Leaf, rows: RowSet) -> Result<RowSet> {
+    let (row_map, unread) = (&mounted.row_map, &leaf.step.matching.unread);
+    let place_of = |file| Some(row_map.files().binary_search(file).ok()? as u32);
+    let unread: RowSet = unread.iter().filter_map(place_of).collect();
+    if unread.is_empty() {
+        return Ok(rows);
+    }
+    let spans = row_map.spans(reads)?.into_iter().filter(|span| unread.contains(span.file));
+    Ok(rows.and_not(&RowSet::from_sorted(spans.flat_map(|span| span.rows()))))
 }
 
 /// The numbers of those of the ascending `rows` that are in `segment`.

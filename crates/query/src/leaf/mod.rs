@@ -87,11 +87,18 @@ impl Searcher {
     ) -> Result<Bytes> {
         segments.sort_unstable();
         let segments = version.segments(&segments).await?;
-        let matching @ Matching { filter, text, vector, either, except: _, among: _ } =
+        let matching @ Matching { filter, text, vector, either, unread, except: _, among: _ } =
             &step.matching;
         // A session keeps the matching rows, from before the lists of rows narrow them.
-        let session_key =
-            ObjectId::derived((step.session, version.name.root, filter, text, vector, either));
+        let session_key = ObjectId::derived((
+            step.session,
+            version.name.root,
+            filter,
+            text,
+            vector,
+            either,
+            unread,
+        ));
         let leaf = Leaf { searcher: self, objects: &version.objects, session_key, step, segments };
         match &step.task {
             Task::Example { filters, vectors, reads_store } => {

@@ -153,6 +153,7 @@ impl Reader {
             .map(|(name, snapshot)| TagStatus { name: name.clone(), snapshot: name_of(snapshot) });
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &state.definition.location)),
+            metadata_file: ObjectId::derived(&table.metadata_location),
             generation: state.generation,
             root: state.current.map(|entry| entry.root),
             indexed,

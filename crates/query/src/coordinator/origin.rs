@@ -1,0 +1,77 @@
+//! The version on which a cursor or a batch began, and the one that takes its place.
+//!
+//! A merge or a repair gives a snapshot a new version, and clean-up then deletes the one before. Work
+//! that is under way goes on with the new one, since both hold the same rows at the same addresses.
+
+use std::sync::Arc;
+
+use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
+use lakepin_version::ColumnsDigest;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::api::{ErrorCode, SnapshotChoice, SnapshotId};
+use crate::failure::{Failure, Result};
+use crate::follow::Table;
+use crate::mount::Version;
+use crate::node::Node;
+
+/// A version, and what another must share with it to take its place.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    pub root: ObjectRef,
+    /// Whether it is read with its snapshot's own schema.
+    pub as_written: bool,
+    pub snapshot_id: Option<i64>,
+    /// A kept name also keeps its index's definition, which the snapshot's id does not.
+    pub tag: Option<String>,
+    /// Stands for that schema, and for how its columns are found and searched.
+    pub meaning: ObjectId,
+}
+
+impl Origin {
+    pub fn new(version: &Version, as_written: bool, tag: Option<String>) -> Self {
+        let schema =
+            ColumnsDigest::of(version.schema(as_written), version.root.name_mapping.as_ref());
+        let meaning = ObjectId::derived(to_bytes(&(schema, version.columns(as_written))));
+        let (root, snapshot_id) = (version.name.root, version.snapshot_id());
+        Self { root, as_written, snapshot_id, tag, meaning }
+    }
+
+    /// The version to go on with, now that a file of this one is `lost`.
+    pub async fn successor(
+        &self,
+        node: &Node,
+        table: &Arc<Table>,
+        lost: &str,
+        deadline: Instant,
+    ) -> Result<(Arc<Version>, Self)> {
+        let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
+        let mut cause = "the table's columns or its index have changed".to_owned();
+        for choice in self.tag.clone().map(SnapshotChoice::Ref).into_iter().chain(exact) {
+            let version = match node.pin(table, Some(&choice), deadline).await {
+                Err(Failure::Query(error)) if matches!(error.status(), 404 | 410) => {
+                    cause = error.message;
+                    continue;
+                }
+                version => version?,
+            };
+            if version.name.root == self.root {
+                // It is still the snapshot's version, so the indexers will repair it.
+                return Err(Failure::IndexLost(lost.to_owned()));
+            }
+            // After a change of the columns, the snapshot's own schema may be the one that was used.
+            let origins = [self.as_written, !self.as_written].into_iter();
+            let mut origins = origins.map(|it| Self::new(&version, it, self.tag.clone()));
+            let wanted = (self.snapshot_id, self.meaning);
+            if let Some(origin) = origins.find(|it| (it.snapshot_id, it.meaning) == wanted) {
+                return Ok((version, origin));
+            }
+        }
+        Err(ErrorCode::SnapshotExpired.because(format!("{cause}, and {lost}")).into())
+    }
+}
+
+pub fn tag_of(choice: &Option<SnapshotChoice>) -> Option<String> {
+    if let Some(SnapshotChoice::Ref(name)) = choice { Some(name.clone()) } else { None }
+}
