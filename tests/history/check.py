@@ -87,7 +87,7 @@ class Checker:
         for event in read(folder / "events.zst"):
             self.events[event["event"]].append(event)
         [self.launch] = self.events["launch"]
-        self.owed = Owed(self.events, self.launch["indexers"])
+        self.owed = Owed(self.events, self.launch["indexers"], exchanges_in(folder))
         self.choices = Choices(self.timeline, self.archive, self.launch["hold_seconds"])
         self.purges = [
             it["at"] for it in self.events["change"] if it["kind"] == "compact_and_expire"
@@ -173,7 +173,7 @@ class Checker:
             query = {
                 "kind": batch["kinds"][line["index"]],
                 "request": queries[line["index"]] | shared,
-                "pinned": [it["id"] for it in named[:1]],
+                "pinned": True,
             }
             self.judge(self.reply, batch | query | {"status": status, "answer": line}, report)
         return "whole batch"

@@ -8,6 +8,7 @@ from .rig import FULL_HOLD_SECONDS
 FRESH_SECONDS = 60
 # The ways to name one snapshot, which is then served only while the lake retains it.
 NAMING = {"exact", "ref", "as_of"}
+NAMED_WORK_ENDED = "expiry ended a cursor or a batch on a named snapshot"
 STATUSES = {
     "bad_request": 400,
     "not_found": 404,
@@ -97,23 +98,39 @@ class Choices:
                 true = "at_least" in wanted and self.timeline.was_abandoned(
                     wanted["at_least"], done
                 )
-            case "snapshot_expired" if wanted.keys() & NAMING or "original" in exchange:
-                is_paging = "earlier" in exchange or exchange["node"] is None
-                true = self.has_lost(exchange) or (is_paging and self.is_hurried)
-            case "snapshot_expired" if "earlier" in exchange or exchange["kind"] == "export":
-                is_old = done - exchange.get("earlier", exchange)["sent"] > CURSOR_SECONDS
-                require(is_old or self.is_hurried, LASTS, "a cursor ended early")
-                true = self.is_hurried or self.has_lost(exchange)
-            case "snapshot_expired" if "pinned" in exchange:
-                # A batch cannot move to another snapshot, so it lasts as long as a cursor.
-                is_old = done - exchange["sent"] > CURSOR_SECONDS
-                require(is_old or self.is_hurried, LASTS, "a batch ended early")
-                snapshots = exchange["pinned"] or self.named_by(exchange)
-                true = any(self.timeline.has_expired(id, done) for id in snapshots)
+            case "snapshot_expired":
+                true = self.check_expiry(exchange)
             case _:
-                true = code != "snapshot_expired"
+                true = True
         require(true, ERRORS, f"an untrue {code}")
         return code
+
+    def check_expiry(self, exchange):
+        """Whether a `snapshot_expired` is true. It must not end work that is owed its files."""
+        is_named = exchange["request"].get("snapshot", {}).keys() & NAMING or "original" in exchange
+        is_old = exchange["done"] - exchange.get("earlier", exchange)["sent"] > CURSOR_SECONDS
+        may_end = is_old or self.is_hurried
+        if is_named:
+            if not self.has_lost(exchange):
+                return may_end and self.has_other_columns(exchange)
+            is_under_way = "pinned" in exchange or ("earlier" in exchange and not may_end)
+            require(not is_under_way, LASTS, NAMED_WORK_ENDED)
+            return True
+        require("pinned" not in exchange, LASTS, "a batch ended early")
+        if "earlier" not in exchange and exchange["kind"] != "export":
+            return False
+        require(may_end, LASTS, "a cursor ended early")
+        return self.has_lost(exchange) or self.has_other_columns(exchange)
+
+    def has_other_columns(self, exchange):
+        """Whether a cursor's schema was not its snapshot's own, and has been replaced since."""
+        first = exchange.get("earlier") or exchange.get("original")
+        if not first:
+            return False
+        named = first["snapshot"]
+        own = self.timeline.snapshots[named["id"]]["schema_id"]
+        states = self.timeline.between(*span_of(exchange))
+        return named["schema_id"] not in [own, states[-1]["schema_id"]]
 
     def has_lost(self, exchange):
         """Whether expiry has taken the snapshot, or the entry that ends its time as the head."""

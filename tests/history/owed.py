@@ -1,5 +1,7 @@
 """When a node owes its clients an answer, and by when it owes them some reply."""
 
+from math import inf
+
 from .answers import DEADLINES, require
 
 DEFAULT_DEADLINE_MS, WORTH_A_RETRY = 5000, {429, 503, 504}
@@ -26,7 +28,14 @@ def overlapping(spans, exchange):
 
 
 class Owed:
-    def __init__(self, events, indexers):
+    def __init__(self, events, indexers, exchanges):
+        # When each snapshot was first served as the newest.
+        self.served_at = {}
+        for exchange in exchanges:
+            is_plain = not exchange["request"].keys() & {"snapshot", "cursor"}
+            if is_plain and exchange.get("status") == 200 and "snapshot" in exchange["answer"]:
+                id, done = exchange["answer"]["snapshot"]["id"], exchange["done"]
+                self.served_at[id] = min(self.served_at.get(id, done), done)
         self.away, self.indexers = events["away"], indexers
         self.felt = [
             fault | {"end": fault["end"] + min(fault["end"] - fault["start"] + 1, RECOVERY_SECONDS)}
@@ -39,10 +48,14 @@ class Owed:
         return all(span["process"] != f"node-{exchange['node']}" for span in away)
 
     def answer(self, exchange):
-        """A query that names a snapshot or has little time may be refused even in good health."""
-        if "snapshot" in exchange["request"] or deadline_of(exchange) < DEFAULT_DEADLINE_MS / 1000:
-            return False
-        return self.is_well(exchange)
+        """Even in good health, a query may be refused if it has little time, or if it asks for a
+        snapshot that may not be indexed yet. `at_least` one that has been served is owed."""
+        wanted = exchange["request"].get("snapshot")
+        is_indexed = (
+            not wanted or self.served_at.get(wanted.get("at_least"), inf) < exchange["sent"]
+        )
+        has_time = deadline_of(exchange) >= DEFAULT_DEADLINE_MS / 1000
+        return is_indexed and has_time and self.is_well(exchange)
 
     def is_well(self, exchange):
         """Whether the node, all its peers but one, an indexer, the store and the catalog were."""
