@@ -7,6 +7,7 @@
 **Cause.** While the example is read, all segments prefetch their matching rows, and that stage could not be partial. Planning and the matching of one segment are single computations that never look at the time.
 
 **Fix.** A query that may skip does not prefetch. Letting the prefetch skip would have spent the query's time on the bad segment twice.
+In a batch, the wait for memory to plan and the planning of the look-up of examples now end at their deadlines. Long facets count as long to parse.
 
 **Still open.** Planning and matching still run to their end. No fix was tried.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A node compared its own earlier probe of the store with its peers' later ones. And a request for a version did not count as work that waits for a planner.
 
-**Fix.** A node probes once more after a peer has succeeded. A request for a version counts as waiting work, as a report of damage does.
+**Fix.** A node probes once more after a peer has succeeded. The second half is still open.
 
 **Cost.** A node that has really lost the store says so one second later.
 

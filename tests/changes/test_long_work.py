@@ -4,11 +4,14 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import numpy as np
+import pyarrow as pa
 import pytest
 import requests
 from changes import writer
 from changes.checks import ids, index_folder, index_objects, near, outcome, pins
 from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness.frames import vectors, walks
 from harness.service import name_of
 
 SHORT_LIVED = {"nodes": 1, "memory": "0", "disk": "0", "LAKEPIN_HOLD_SECONDS": "1"}
@@ -37,7 +40,7 @@ def lose_segments(service, table):
     for path in objects:
         path.unlink(missing_ok=True)
     service.restart_node(0)
-    eventually(lambda: outcome(service, table, vector=near(1), count=True) == "ok")
+    eventually(lambda: outcome(service, table, filter="frame_id > 5", count=True) == "ok")
 
 
 @pytest.mark.parametrize("snapshot", [None, {"ref": "paper"}], ids=["newest", "kept"])
@@ -53,6 +56,24 @@ def test_a_cursor_goes_on_with_its_snapshots_next_version(own_service, snapshot)
         rest = service.search(table, **request, **more)
         assert (rest["snapshot"], rest["skipped"]) == (first["snapshot"], [])
         assert sorted(ids(first) + ids(rest)) == sorted(whole)
+
+
+@known_bug("B5")
+def test_a_kept_approximate_ranking_stays_the_same(own_service):
+    service, values = own_service(**SHORT_LIVED), walks(3000, np.random.default_rng(0))
+    rows = pa.table({"frame_id": np.arange(len(values)), "embedding": vectors(values)})
+    table = service.lake.create_table("robots.frames", rows)
+    service.index(table, "--vector=embedding", "--filter=frame_id")
+    [file] = writer.locations(table)
+    head = writer.commit(table, [writer.position_deletes(table, file, range(0, 300_000, 50))])
+    table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+    service.catch_up(table)
+    request = {"snapshot": {"ref": "paper"}, "select": ["frame_id"], "limit": 3000}
+    aims = [{"values": aim.tolist()} for aim in values[::7500] + values[::-7500]]
+    before = [ids(service.search(table, vector=aim, **request)) for aim in aims]
+    lose_segments(service, table)
+    for aim, hits in zip(aims, before, strict=True):
+        assert ids(service.search(table, vector=aim, **request)) == hits
 
 
 @contextmanager

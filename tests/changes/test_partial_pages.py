@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 from changes import writer
 from changes.checks import index_folder, index_objects
-from harness import vectors
+from harness.frames import vectors, walks
 
 UNCACHED = {"memory": "0", "disk": "0"}
 
@@ -34,13 +34,7 @@ def with_vectors(first, values):
 
 def test_a_skipped_segment_hides_no_other_row_within_a_distance(own_service):
     service, rng = own_service(nodes=1, **UNCACHED), np.random.default_rng(0)
-    scenes = rng.normal(size=(50, 64))[rng.integers(50, size=6000), None]
-    walks = 0.45 * rng.normal(size=(6000, 1, 64)) + 0.04 * rng.normal(size=(6000, 100, 64)).cumsum(
-        1
-    )
-    values = (scenes + walks).reshape(-1, 64)
-    values /= np.linalg.norm(values, axis=1, keepdims=True)
-    healthy, rest = np.split(values, [590_000])
+    healthy, rest = np.split(walks(6000, rng), [590_000])
     commits = with_vectors(0, healthy), with_vectors(len(healthy), rest)
     table, (*_, segment), _ = of_two_commits(service, *commits, "--vector=v", "--filter=id")
     refuse(service.lake, segment)
@@ -48,7 +42,10 @@ def test_a_skipped_segment_hides_no_other_row_within_a_distance(own_service):
     for _ in range(5):
         query = healthy[rng.integers(len(healthy), size=2)].sum(axis=0)
         distances = 1 - healthy @ query / np.linalg.norm(query)
-        vector = {"values": query.tolist(), "max_distance": np.partition(distances, 3000)[3000]}
+        vector = {
+            "values": query.tolist(),
+            "max_distance": float(np.partition(distances, 3000)[3000]),
+        }
         answer = service.search(table, vector=vector, limit=5000, select=["id"], allow_partial=True)
         assert "next_cursor" not in answer and answer["skipped"]
         within = np.flatnonzero(distances < vector["max_distance"] - 1e-5)

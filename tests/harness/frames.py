@@ -52,6 +52,14 @@ def frames(first, count, dimensions=32, seed=0):
     )
 
 
+def walks(episodes, rng):
+    """Unit vectors that wander through each episode's 100 frames. A search misses a few of them."""
+    scenes = rng.normal(size=(50, 64))[rng.integers(50, size=episodes), None]
+    starts = scenes + 0.45 * rng.normal(size=(episodes, 1, 64))
+    values = (starts + 0.04 * rng.normal(size=(episodes, 100, 64)).cumsum(1)).reshape(-1, 64)
+    return (values / np.linalg.norm(values, axis=1, keepdims=True)).astype(np.float32)
+
+
 def vectors(values):
     """The rows of a matrix, as a column of lists."""
     offsets = np.arange(0, values.size + 1, values.shape[1], dtype=np.int32)

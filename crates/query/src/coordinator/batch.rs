@@ -149,8 +149,10 @@ impl Batch {
         self: Arc<Self>,
         members: Arc<Vec<Member>>,
     ) -> Result<(Examples, Vec<Option<Address>>)> {
+        let time = self.group_time();
         let filters_of = |(_, request): &Member| {
-            let request = request.as_ref().ok().filter(|request| is_short(request))?;
+            let request =
+                request.as_ref().ok().filter(|it| is_short(it) && Instant::now() < time.end)?;
             let plan = Plan::new(request, &self.version, self.as_written, None).ok()?;
             let (Ranking::Nearest(vector) | Ranking::Fusion(vector)) = plan.ranking else {
                 return None;
@@ -161,7 +163,7 @@ impl Batch {
         let plan = || members.iter().map(|it| filters_of(it).unwrap_or_default()).collect_vec();
         let filters = self.node.compute(false, plan).await;
         let (request, progress) = (SearchRequest::default(), Progress::default());
-        let query = self.query(&request, &progress, self.group_time())?;
+        let query = self.query(&request, &progress, time)?;
         let examples = Examples::look_up(&query, filters.iter().flatten()).await?;
         let address =
             |filters: &Vec<_>| Some(examples.picked_by(filters.first()?)?.first()?.address.clone());
@@ -234,7 +236,9 @@ impl Batch {
     ) -> std::result::Result<Bytes, QueryError> {
         let (node, start, progress) = (&*self.node, Instant::now(), Progress::default());
         let deadline = deadline_of(request, start)?;
-        let _memory = node.admission.reserve_to_plan(request).await;
+        let late = |_| ErrorCode::DeadlineExceeded.because("no memory to plan it came in time");
+        let memory = timeout_at(deadline, node.admission.reserve_to_plan(request));
+        let _memory = memory.await.map_err(late)?;
         let mut answer = loop {
             let (version, origin) = self.latest.lock().clone();
             let (as_written, time) = (origin.as_written, start..deadline);

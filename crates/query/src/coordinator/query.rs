@@ -268,15 +268,16 @@ impl<'a> Query<'a> {
     }
 }
 
-/// Whether the request's columns, filter and words are few enough to be quick to parse.
+/// Whether the request's columns, filters, facets and words are few enough to be quick to parse.
 pub fn is_short(request: &SearchRequest) -> bool {
     const FILTER_BYTES: usize = 1024;
     const NAMES: usize = 100;
     const TEXT_BYTES: usize = 256;
     let examples =
         request.vector.iter().flat_map(|vector| vector.like.iter().chain(&vector.unlike));
+    let expressions = request.filter.iter().chain(examples).chain(request.facets.iter().flatten());
     request.select.as_ref().is_none_or(|names| names.len() <= NAMES)
-        && request.filter.iter().chain(examples).map(String::len).sum::<usize>() <= FILTER_BYTES
+        && expressions.map(String::len).sum::<usize>() <= FILTER_BYTES
         && request.text.as_ref().is_none_or(|text| text.query.len() <= TEXT_BYTES)
 }
 
