@@ -6,8 +6,9 @@
 
 **Cause.** A node compared its own earlier probe of the store with its peers' later ones. And a request for a version did not count as work that waits for a planner.
 
-**Fix.** A node probes once more after a peer has succeeded. The second half is still open.
+**Fix.** A node probes once more after a peer has succeeded. A request for a version counts as waiting work, as a report of damage does.
 
 **Cost.** A node that has really lost the store says so one second later.
 
-**Tests.** `test_no_node_takes_the_end_of_an_outage_of_the_store_for_a_fault_of_its_own` in `tests/faults/test_outages.py`.
+**Tests.** `test_no_node_takes_the_end_of_an_outage_of_the_store_for_a_fault_of_its_own` in `tests/faults/test_outages.py`, and
+`test_a_query_for_a_branch_makes_another_indexer_take_over` in `tests/changes/test_history.py`.

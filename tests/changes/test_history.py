@@ -268,3 +268,17 @@ def test_as_of_finds_a_head_that_was_rolled_back_once_its_metadata_is_deleted(la
         if json.loads(file.read_text()).get("current-snapshot-id") == undone:
             file.unlink()
     assert service.search(table, **then)["snapshot"]["id"] == str(undone)
+
+
+def test_a_query_for_a_branch_makes_another_indexer_take_over(own_service):
+    service = own_service(nodes=1)
+    table = service.lake.create_table("robots.frames", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    stop_indexer(service)
+    table.refresh().manage_snapshots().create_branch(
+        table.metadata.current_snapshot_id, "audit"
+    ).commit()
+    table.append(frames(100, 100), branch="audit")
+    service.start_indexer(1)
+    # While nothing waits, a lease lasts 45 s.
+    eventually(lambda: outcome(service, table, snapshot={"ref": "audit"}) == "ok", timeout=30)

@@ -325,7 +325,7 @@ def a_batch_that_expiry_ends(plot):
 @bug("batch", LASTS, "a batch ended early")
 def a_long_batch_that_expiry_ends(plot):
     plot.exchange["done"] += 3600
-    a_batch_that_expiry_ends(plot)
+    plot.answer[1] |= {"error": {"code": "snapshot_expired", "message": "no"}}
 
 
 @bug("later page", ERRORS, "an untrue snapshot_expired")

@@ -150,7 +150,9 @@ impl Lease<'_> {
     /// Whether anything waits for a planner.
     fn is_needed(&self) -> bool {
         let has_work = |listing: &Listing| {
-            !listing.damaged.is_empty() || listing.tasks.values().any(|task| task.offer.is_some())
+            !listing.damaged.is_empty()
+                || !listing.wanted.is_empty()
+                || listing.tasks.values().any(|task| task.offer.is_some())
         };
         self.0.is_behind() || self.0.listing.borrow().as_deref().is_some_and(has_work)
     }

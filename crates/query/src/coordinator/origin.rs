@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use lakepin_blocks::{ObjectId, ObjectRef, to_bytes};
-use lakepin_version::ColumnsDigest;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -31,9 +30,8 @@ pub struct Origin {
 
 impl Origin {
     pub fn new(version: &Version, as_written: bool, tag: Option<String>) -> Self {
-        let schema =
-            ColumnsDigest::of(version.schema(as_written), version.root.name_mapping.as_ref());
-        let meaning = ObjectId::derived(to_bytes(&(schema, version.columns(as_written))));
+        let columns = (version.reading(as_written), version.columns(as_written));
+        let meaning = ObjectId::derived(to_bytes(&columns));
         let (root, snapshot_id) = (version.name.root, version.snapshot_id());
         Self { root, as_written, snapshot_id, tag, meaning }
     }
