@@ -30,10 +30,11 @@ Markers and state files are no longer deleted at all. A late deletion of a marke
 | The state, by the tombstone of a drop | The revision, a reminder of the drop in the index's own table, no other known catalog, a table that has every commit that the index has seen, and no planner that stays | The drop has been confirmed by the catalog already | A clone at another address, or behind the original, or beside a running planner, writes none. See "What remains" |
 | The state, by the tombstone of an orphan | The revision, two complete looks at the catalog 45 s apart, and no change in the folder between them | Any write of the state in between makes it fail. A create that overlaps notices the tombstone and fails | A look that fails ends the command. A table with the same UUID, or one that cannot be read, makes `--force` necessary |
 | The state, by the tombstone of a refused create | The revision of a state that no one has changed | If the commit lands after all, the table names a dropped index, and the marker leads to the real one | A refusal must come three times |
+| The state, by the tombstone of a rival create | The revision of a state that no command has confirmed and no indexer has changed, in a table that does not name it | Its own command confirms it by the same conditional write, so one of them fails | The rival's commit may still land. The table then names a dropped index, and the marker leads to the real one |
 | The marker | Its revision | A late write fails | A running planner writes a lost one again |
 | `record.json` | None: it is a copy | An older copy may stay, as an older record may | It is read only by `index create`, and only without a tombstone |
 | Objects | A new random name | A write that took over 120 s does not count | Checksums |
-| The `lakepin.*` properties, by a drop | The guard, where there can be one | Without a guard it may erase the next index's properties. Its reminder then sends readers to the marker, and the planner records the index again | The tombstone, and not the properties, says that an index is gone |
+| The `lakepin.*` properties, by a drop | The guard, where there can be one | Without a guard it may erase the next index's properties. Its reminder then sends readers to the marker, and the command or the planner records the index again | The tombstone, and not the properties, says that an index is gone |
 
 ## What the list turned up
 
@@ -57,7 +58,7 @@ Markers and state files are no longer deleted at all. A late deletion of a marke
 
 `crates/version/tests/protocol/simulation/misleading.rs` runs two planners, an operator and `index orphans` against a catalog that lags or is restored for up to ten minutes.
 Requests are repeated, land up to 100 s late, or get a wrong 404 or 403. It holds that no whole version of a retained snapshot loses an object or its entry, and that the index catches up.
-A deletion that was decided before a restore is excused, and so is a version that was gone before it. No lie is told twice about one file. 1,000 seeds passed.
+A deletion or a write that was decided before a restore is excused, and so is a version that was gone before it. No lie is told twice about one file. 1,000 seeds passed.
 
 ## What remains
 

@@ -16,3 +16,13 @@ gets `index_behind` until the indexers have built its own.
 **Cost.** About 100 bytes of state for each tag of an altered index. The table's properties hold no copy, so a tag's definition is guessed again if the state file and the log are lost together.
 
 **Tests.** `a_name_that_was_kept_before_its_version_keeps_its_definition` and the two after it, in `crates/version/tests/protocol/scenarios/definitions.rs`.
+
+## An older state file, or a moment of lag
+
+**How it showed.** An older `state.json` was put back, which undid an alter and changed a tag. A catalog that showed the table from before `keep` for 2 s had the tag unbound.
+
+**Cause.** The file was believed although the record was newer. Lag showed only in sequence numbers, which a tag does not raise.
+
+**Fix.** A file that is older than the record counts as lost. Nothing is written for 30 s after the table has gone back, by its metadata log and time ([B10](B10-guard-and-older-table.md)).
+
+**Tests.** `an_older_state_file_yields_to_the_record_and_to_the_writers_clocks` in `crates/version/tests/protocol/scenarios/recovery.rs`, and `test_a_table_of_format_1_is_not_followed_back_at_once`.

@@ -1,5 +1,7 @@
 """A catalog that lags or is restored, and tables that swap names, cost no index its files."""
 
+import json
+
 import pytest
 from changes import writer
 from changes.catalogs import (
@@ -158,7 +160,7 @@ def test_an_indexer_at_the_old_address_only_delays_a_move(own_service):
     lake.lakepin("keep", NAME, "paper")
     state, uri = index_folder(lake, table) / "state.json", copy_catalog(lake, "catalog", "moved")
     lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", f"--catalog={uri}")
-    eventually(lambda: '"handover":null' in state.read_text().partition('"parked"')[0])
+    eventually(lambda: json.loads(state.read_text())["state"]["handover"] is None)
     stop(service.indexers[0])
     moved = own_service(nodes=1, LAKEPIN_CATALOG=uri)
     assert outcome(moved, table, snapshot={"ref": "paper"}) == "ok"

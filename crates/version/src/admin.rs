@@ -5,7 +5,8 @@ use std::time::Duration;
 use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
-use crate::definition::parent_of;
+use crate::definition::{is_folder_of, parent_of};
+use crate::dropping::{has_given_up, remove_files};
 use crate::owner::Owner;
 use crate::properties::DEFINITION;
 use crate::record::commit_guarded;
@@ -38,7 +39,12 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
         let table = catalog.load(name).await?;
         let wanted = Definition::new(catalog, &table, spec)?;
         match Index::find(catalog, table.clone()).await? {
-            Standing::Owns(index) => return accept(catalog, *index, &wanted).await,
+            Standing::Owns(index) => match accept(catalog, *index, &wanted).await {
+                Err(Error::Lake(error)) if is_worth_another_try(&error, tries - denials) => {
+                    continue;
+                }
+                accepted => return accepted,
+            },
             Standing::CopyOf(original) => spare_the_original(catalog, &table, &original)?,
             Standing::Unindexed => {}
         }
@@ -47,6 +53,11 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
         fresh.rest_on(&table);
         let declared = if denials < DENIALS {
             // An earlier try may still land, so every try declares the same index.
+            if let Some(earlier) = &written
+                && IndexStore::new(&table, &earlier.definition).is_dropped().await?
+            {
+                written = None;
+            }
             let state = written.get_or_insert(fresh);
             name_in_table(catalog, &table, state).await.map(|()| state.definition.clone())
         } else {
@@ -86,6 +97,10 @@ async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<
     if index.has_rival() {
         index.require_vacancy().await?;
     }
+    list_in_marker(catalog, &index.table, index.store.location()).await?;
+    if index.is_recorded() {
+        confirm(catalog, &index.table, &index.state).await?;
+    }
     let existing = index.state.pending.as_ref().unwrap_or(&index.state.definition);
     let parent = parent_of(&wanted.location);
     let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
@@ -93,17 +108,18 @@ async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<
     if !is_there || !declared.is_like(&wanted.without_shapes()) {
         return Err(Error::AlreadyIndexed(index.table.name));
     }
-    list_in_marker(catalog, &index.table, &existing.location).await?;
     Ok(existing.clone())
 }
 
-/// Writes the state file, and sets the index's properties. Where the table can have tags, a guard goes
-/// first, so that of two commands that overlap only one succeeds.
+/// Writes the state file, and sets the index's properties. Of two commands that overlap only one may
+/// succeed. A guard ensures that where the table can have one, and else the marker does.
 async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
     let folder = &state.definition.location;
     let (storage, file) = (table.storage_for(folder), file_in(folder));
     // This also finds a location that is unsupported or closed to us.
     storage.replace(&file, Contents::of(state.clone()).encode(), None).await?;
+    list_in_marker(catalog, table, folder).await?;
+    oust_rivals(catalog, table, folder).await?;
     // A copy names the index of its original until now.
     let (inherited, table) = (properties::folder(table), guarded(catalog, table).await?);
     if properties::folder(&table) != inherited {
@@ -115,13 +131,68 @@ async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> 
         updates.extend(next_guard(&table));
     }
     commit_guarded(catalog, &table, updates).await?;
-    if Contents::read(&storage, &file).await?.0.has_dropped(folder) {
-        let name = &table.name;
-        return Err(Error::Invalid(format!(
-            "the new index of {name} was removed: create it again"
-        )));
+    confirm(catalog, &table, state).await
+}
+
+/// Leaves a tombstone on each index that another command has begun to declare in `table`, so that its
+/// commit does no harm if it lands after that of the index in `own`.
+async fn oust_rivals(catalog: &Catalog, table: &Table, own: &str) -> Result<()> {
+    let Some(marker) = marker_of(catalog, table) else { return Ok(()) };
+    let taken = || LakeError::Conflict("another index was declared meanwhile".into());
+    let (listed, _) = Contents::read(&table.storage_for(&marker), &marker).await?;
+    for folder in listed.folders.iter().filter(|it| *it != own && is_folder_of(table, it)) {
+        let (store, file) = (IndexStore::at(table.storage_for(folder), folder), file_in(folder));
+        let (contents, revision) = Contents::read(store.storage(), &file).await?;
+        let is_rival = |state: &IndexState| state.owner.as_ref().is_some_and(|it| it.is(table));
+        let Some(rival) = contents.state_of(folder).filter(is_rival) else { continue };
+        if properties::folder(&catalog.load(&table.name).await?) != properties::folder(table) {
+            return Err(taken().into());
+        }
+        if !rival.is_confirmed() {
+            let tombstone = Contents::tombstone(folder).encode();
+            store
+                .storage()
+                .replace(&file, tombstone, revision.as_ref())
+                .await?
+                .ok_or_else(taken)?;
+            remove_files(&store, table.metadata.uuid()).await?;
+        }
     }
-    list_in_marker(catalog, &table, folder).await
+    Ok(())
+}
+
+/// Puts the index with this `state`, which `table` has named, beyond the reach of its rivals. If a late
+/// commit has taken its properties since, they are set again.
+pub(crate) async fn confirm(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
+    let folder = &state.definition.location;
+    let confirmed = |found: &Contents| {
+        let new = found.state.clone().filter(|state| !state.is_confirmed())?;
+        Some(Contents::of(IndexState { replaced: new.generation, generation: 2, ..new }))
+    };
+    let held = Contents::update(&table.storage_for(folder), &file_in(folder), confirmed).await?;
+    if held.has_dropped(folder) {
+        return Err(LakeError::Conflict("the new index was removed meanwhile".into()).into());
+    }
+    let table = catalog.load(&table.name).await?;
+    let is_erased =
+        properties::folder(&table).as_ref() != Some(folder) && !has_given_up(&table, folder);
+    if is_erased && is_folder_of(&table, folder) && !has_another(catalog, &table, folder).await? {
+        let record = properties::recording(&table, held.state.as_ref().unwrap_or(state), false);
+        catalog.commit(&table, Vec::new(), record).await?;
+    }
+    Ok(())
+}
+
+async fn has_another(catalog: &Catalog, table: &Table, folder: &str) -> Result<bool> {
+    let found = Index::find(catalog, table.clone()).await?;
+    Ok(matches!(found, Standing::Owns(index) if index.store.location() != folder))
+}
+
+impl IndexState {
+    /// Whether a table is known to have named it. Until then it has its first generation.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.generation > 1
+    }
 }
 
 /// Lets running processes find the index in `folder` sooner, and find it at all if a late commit
@@ -164,7 +235,7 @@ async fn name_in_marker(
 ) -> Result<Definition> {
     if let Some(folder) = refused.map(|state| &state.definition.location) {
         let bury = |found: &Contents| {
-            let is_unused = found.state.as_ref().is_some_and(|it| it.generation == 1);
+            let is_unused = found.state.as_ref().is_some_and(|it| !it.is_confirmed());
             is_unused.then(|| Contents::tombstone(folder))
         };
         Contents::update(&table.storage_for(folder), &file_in(folder), bury).await?;

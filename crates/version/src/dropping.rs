@@ -12,7 +12,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Storage, Table, TableName};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::admin::{MAX_TRIES, guarded, is_worth_another_try, spare_the_original};
+use crate::admin::{MAX_TRIES, confirm, guarded, is_worth_another_try, spare_the_original};
 use crate::definition::is_folder_of;
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, MARK_PREFIX, PREFIX};
@@ -38,6 +38,13 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
     };
     let (own, state) = match standing {
         Standing::Owns(index) if index.is_recorded() => {
+            // The marker was read after the table, and may lead to an index that is younger than the call.
+            let named = properties::folder(&table);
+            if named.as_deref() != Some(index.store.location())
+                && properties::folder(&catalog.load(name).await?) != named
+            {
+                return Err(Error::Invalid(format!("{name} has got another index meanwhile")));
+            }
             (Some(index.store.location().to_owned()), Some(index.state))
         }
         Standing::Owns(index) => return drop_unrecorded(catalog, &index).await,
@@ -131,6 +138,13 @@ async fn remove_reminded(
     }
     if staying.is_empty() && properties::folder(table).is_none() {
         removals.extend(properties::marks(table).into_keys());
+    }
+    // If our commit was late, only its reminder still leads to the next index.
+    if properties::folder(table).is_none()
+        && let Standing::Owns(next) = Index::find(catalog, table.clone()).await?
+        && next.is_recorded()
+    {
+        confirm(catalog, table, &next.state).await?;
     }
     if !removals.is_empty() {
         let removal = TableUpdate::RemoveProperties { removals };

@@ -181,7 +181,8 @@ impl Index {
             |folder: &&String| is_folder_of(&table, folder) && !has_given_up(&table, folder);
         for folder in folders.iter().rev().filter(|_| was_dropped).filter(may_be_its) {
             let (contents, file) = StateFile::read(&table, file_in(folder), false).await?;
-            let is_its = |state: &IndexState| state.is_written_for(catalog, &table);
+            let is_its =
+                |state: &IndexState| state.is_confirmed() && state.is_written_for(catalog, &table);
             if let Some(state) = contents.state_of(folder).filter(is_its) {
                 return Self::judge(catalog, table, state, file).await;
             }

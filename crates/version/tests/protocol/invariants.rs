@@ -166,7 +166,9 @@ impl Invariants {
             let is_whole = objects.iter().all(|path| self.world.exists(path));
             require(is_whole, "a version was published with a missing object")?;
         }
-        require(!has_lost, "a retained snapshot lost its version")
+        let lake = self.world.lake.lock();
+        let is_informed = lake.writer_had_seen >= lake.restored_at;
+        require(!has_lost || !is_informed, "a retained snapshot lost its version")
     }
 
     fn check_succession(&self, before: Known, after: &mut Known, table: &Table) -> Verdict {

@@ -145,3 +145,42 @@ async fn a_drop_that_lands_late_spares_the_next_index() {
         assert_eq!(found, Ok(next), "seed {seed}, step {step}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_command_without_a_guard_spares_the_index_that_was_declared_meanwhile() {
+    for (is_drop, step) in
+        [false, true].into_iter().flat_map(|it| (0..24).map(move |step| (it, step)))
+    {
+        let world = World::new(9);
+        let catalog = Process::flawless(&world).catalog();
+        if is_drop {
+            create(&catalog, &name(), &spec(&["id"])).await.unwrap();
+        }
+        let (fates, invariants) = (Fates::new(0), Arc::new(Mutex::new(Invariants::new(&world))));
+        fates.lock().forced.push((step, Fault::Pause));
+        let slow = Process::new(&world, &fates, &invariants).catalog();
+        let slow = async {
+            match is_drop {
+                true => drop_index(&slow, &name()).await.map(drop),
+                false => create(&slow, &name(), &spec(&["id"])).await.map(drop),
+            }
+        };
+        let meanwhile = async {
+            // The slow command has come to its pause by then.
+            sleep(Duration::from_secs(2)).await;
+            if is_drop {
+                drop_index(&catalog, &name()).await.ok();
+            }
+            create(&catalog, &name(), &spec(&["notes"])).await
+        };
+        let (slow, next) = tokio::join!(slow, meanwhile);
+        sleep(Duration::from_secs(600)).await;
+        let found = Index::load(&catalog, &name()).await.map(|index| index.state.definition);
+        match next {
+            // A drop that has yet to read the table names whichever index it finds.
+            Ok(_) if is_drop && step == 0 => {}
+            Ok(next) => assert_eq!(found, Ok(next), "drop {is_drop}, step {step}"),
+            Err(error) => assert!(!is_drop && found.is_ok(), "step {step}: {error}, {slow:?}"),
+        }
+    }
+}
