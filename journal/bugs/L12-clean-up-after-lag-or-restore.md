@@ -9,7 +9,7 @@
 **Fix.** The state names the table that it rests on, and a round runs only on a table that descends from it. When the index follows any other, its versions are set aside for 15 to 30 days.
 A round counts before it deletes, and spares what is needed again.
 
-**Twins.** The log dropped the entries of missing snapshots, which are now kept with what is set aside. One untrue 404 made a root or a chunk count as lost. [The list of all deletions](../what-may-delete.md) has the rest.
+**Twins.** The log dropped the entries of missing snapshots, and the state the definitions of missing tags. Both now stay with what is set aside. One untrue 404 made a root or a chunk count as lost. [The list of all deletions](../what-may-delete.md) has the rest.
 
 **Cost.** Two fields in the state. After a restore, or a lag of over 30 s, expired versions take space for longer.
 

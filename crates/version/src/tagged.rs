@@ -40,9 +40,11 @@ impl IndexState {
 
     /// Forgets the tags that have gone or moved.
     pub(crate) fn forget_tags(&mut self, table: &Table) {
+        // A catalog that has gone back may yet show the tags that it lacks.
+        let may_return = self.set_aside.is_some() || !self.is_continued_by(table);
         let points_at = |name: &String, snapshot_id| {
             let tag = table.refs.get(name).filter(|found| !found.is_branch());
-            tag.is_some_and(|tag| Some(tag.snapshot_id) == snapshot_id)
+            tag.map_or(may_return, |tag| Some(tag.snapshot_id) == snapshot_id)
         };
         self.bound.retain(|name, entry| points_at(name, entry.snapshot_id));
         self.tagged.retain(|name, tagged| points_at(name, Some(tagged.snapshot_id)));

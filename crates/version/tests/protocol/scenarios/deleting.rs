@@ -55,6 +55,24 @@ async fn versions_outlast_a_wrong_backup_however_long_it_stays() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_tag_keeps_its_version_through_a_wrong_backup_that_lacks_it() {
+    let mut scene = Scene::indexed(timed_world()).await;
+    let id = scene.publish_append().await;
+    scene.idle(5).await;
+    let wrong = scene.world.lake.lock().clone();
+    scene.world.tag("paper", id);
+    let version = scene.entry(Ref("paper".into())).unwrap();
+    scene.alter(&["notes"]).await;
+    scene.planner.step(false).await.unwrap();
+    let right = scene.world.lake.lock().clone();
+    scene.world.restore_backup(&wrong);
+    scene.idle(1000).await;
+    scene.world.restore_backup(&right);
+    assert_eq!(scene.entry(Ref("paper".into())), Ok(version));
+    scene.assert_whole(version).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_clone_at_the_same_address_that_lacks_commits_deletes_no_version() {
     let mut real = Scene::indexed(timed_world()).await;
     real.publish_append().await;
