@@ -19,6 +19,7 @@ Options that were rejected:
 
 **Twins.** A rollback or a cherry-pick could have brought an old version back, so neither starts or borrows from one once the head is trusted. A pending `index alter` starts from nothing too.
 A background build was thrown away whenever its handover failed, as when the old pipeline's last publication landed late. It is now kept.
+A second model tester found that the first fix reported the upgrade as done once the head was, while tags were still wrong. The report now counts every retained version.
 
 **Cost.** One first indexing for each table, and twice the index's size in the store until clean-up. Nodes are cold once. Until it is built again, a version may still be wrong, which `index status` and `doctor` say.
 Its old segments do not merge, and a compaction indexes their rows again while queries wait.

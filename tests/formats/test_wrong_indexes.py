@@ -7,6 +7,7 @@ Each archive is written with that release's binary as `TEST_BINARY`:
 One in the folder `swapped` ends after the rewrite, so that no row is missing from its index.
 """
 
+import json
 import sys
 import tempfile
 from contextlib import suppress
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, ids, index_status, path_of
+from changes.checks import EVERY_ROW, check, check_exact, ids, index_folder, index_status, path_of
 from changes.scan import live_rows
 from harness import Lake, Service, eventually
 from harness.archives import TABLE, restore, save
@@ -71,6 +72,16 @@ def test_commits_are_served_while_the_index_is_built_again(tmp_path):
         eventually(lambda: not index_status(lake, table)["rebuilding"])
         eventually(lambda: service.search(table, count=True, limit=0)["count"] == len(rows) + 18)
         lake.lakepin("verify", TABLE)
+
+
+def test_the_upgrade_is_not_done_while_a_kept_snapshot_waits(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES[-1])
+        path_of(lake, table.snapshot_by_name("rewritten").manifest_list).unlink()
+        Service(lake, nodes=0)
+        state = index_folder(lake, table) / "state.json"
+        eventually(lambda: json.loads(state.read_text())["state"]["current"].get("is_trusted"))
+        assert index_status(lake, table)["rebuilding"]
 
 
 def write_archive(path):

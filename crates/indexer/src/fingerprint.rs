@@ -131,7 +131,8 @@ fn list_hasher(array: &dyn Array) -> Result<Hasher<'_>> {
         hash_floats(elements, span.clone()).unwrap_or_else(|| {
             let hashes = span.map(|at| if elements.is_valid(at) { hash_element(at) } else { 0 });
             let hashes: Vec<[u8; 16]> = hashes.map(u128::to_le_bytes).collect();
-            xxh3_128(hashes.as_flattened())
+            // A list of floats may have these very bytes: four zeros have those of one null.
+            !xxh3_128(hashes.as_flattened())
         })
     }))
 }
@@ -185,6 +186,8 @@ mod tests {
             Some(vec![Some(2.0), Some(0.1)]),
             Some(vec![Some(0.1), None]),
             Some(vec![Some(0.1), Some(0.0)]),
+            Some(vec![None]),
+            Some(vec![Some(0.0); 4]),
             Some(vec![]),
             None,
         ]))
