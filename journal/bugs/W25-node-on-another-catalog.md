@@ -13,6 +13,7 @@ Until then it reads the catalog itself, every 5 s and whenever the report differ
 
 **Limits.** A clone whose address is spelled the same, or that is refreshed in place while its nodes run, still passes for the catalog.
 
-**Cost.** Reports are some 300 bytes longer. Nodes with different addresses cannot stand in for each other until they have seen one commit, so the tests that count watchers now make one first.
+**Cost.** Reports are some 300 bytes longer. Nodes with different addresses cannot stand in for each other until they have seen one commit, so the tests that count watchers, and `test_no_isolated_node_answers_from_the_past`, now make one first.
+That test failed without it. Its node, with an address of its own and no commit seen, knows exactly what a node on a clone knows whose catalog is down, so it has to refuse.
 
 **Tests.** `tests/changes/test_mixed_catalogs.py`, and that in `crates/query/src/follow/source.rs`.

@@ -26,6 +26,7 @@ def test_nodes_refuse_without_the_catalog_and_recover(rig):
 
 def test_no_isolated_node_answers_from_the_past(rig):
     rig.launch(nodes=4)
+    rig.show_one_catalog()
     eventually(lambda: all(is_ready(rig, node) for node in range(4)))
     with (
         ThreadPoolExecutor() as threads,

@@ -26,9 +26,7 @@ def catalog_readers(rig: Rig) -> set[str]:
 
 
 def watchers(rig: Rig) -> set[str]:
-    # Each node has an address of its own, and a commit shows them that all lead to one catalog.
-    rig.writer.append()
-    rig.catch_up()
+    rig.show_one_catalog()
     return eventually(lambda: (found := catalog_readers(rig)) and len(found) == 3 and found)
 
 

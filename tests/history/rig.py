@@ -210,6 +210,11 @@ class Rig(ExitStack):
         for node in nodes or range(len(self.nodes)):
             eventually(lambda node=node: serves_head(node), timeout=300, every=0.2)
 
+    def show_one_catalog(self):
+        """Each node has an address of its own. A commit shows that all lead to one catalog."""
+        self.writer.append()
+        self.catch_up()
+
     def members(self, node):
         """The number of nodes that a node holds to be up."""
         lines = requests.get(f"{self.urls[node]}/metrics").text.splitlines()
