@@ -29,7 +29,7 @@ Each kind of catalog must then refuse a commit that rests on an outdated table.
 | Hive without it | The table's lock, for commands only | The lock is kept | A command that is suspended until its lock lapses, or a rename, between its last look and its swap |
 
 Two calls change nothing, and only ask whether a commit would be taken: an `UPDATE` of no row or Glue's entry written back, and the change that Hive always refuses.
-The planner also frees Hive locks, but only those whose agent is lakepin's, whose heartbeat has stopped, and whose holder's swap the metastore would check.
+The planner also frees Hive locks, but only an indexer's whose heartbeat has stopped. The metastore checks that holder's swap, so no writer's commit is at risk.
 
 ## Files in the table's folder
 

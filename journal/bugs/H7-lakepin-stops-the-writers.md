@@ -7,9 +7,12 @@
 | Every writer on Hive failed once a property had over 32,672 characters | Writers copy all properties into the metastore, and ours grew with the columns and the alters | A value of over 4,000 bytes lies in parts, which are named by its hash, so that unguarded commits cannot mix two values | `test_no_property_is_longer_than_a_metastore_can_hold` |
 | An outage of 2 s left the Hive lock | One failed unlock was the last | It is repeated for as long as the process runs | `test_a_hive_lock_is_given_up_once_the_metastore_is_back` |
 | A stalled store kept that lock for 20 s | Only a SQL row had the limit of 4 s | Every lock has it | `test_a_hive_lock_is_given_up_while_the_store_stalls` |
-| A killed indexer left that lock for 300 s | Nobody looked | The planner looks every 6 s, and frees a lock of ours whose heartbeat has not moved. That is safe only where the metastore checks swaps, and only there do indexers lock | `test_an_indexer_frees_the_hive_lock_of_one_that_was_killed` |
+| A killed indexer left that lock for 300 s | Nobody looked | The planner looks every 6 s, and frees an indexer's lock whose heartbeat has not moved. Indexers swap only where the metastore checks that | `test_an_indexer_frees_the_hive_lock_of_one_that_was_killed` |
 | A paused indexer failed every writer of a SQLite catalog | SQLite has no server that ends a lock | A child process holds the lock, for at most 4 s | `test_an_indexer_that_is_paused_under_sqlites_lock_stops_no_writer` |
 | On REST, the release of a pin failed a transaction of 145 s with 400 | The server stamps our commit with the present time, and Java refuses a snapshot that is a minute older | A commit that only tidies is made within 45 s of the newest snapshot, or with the next one's tag | `test_on_rest_a_pin_goes_only_when_no_staged_snapshot_can_be_a_minute_old` |
+
+At first the planner freed commands' locks too. A model tester then lost a confirmed `keep`, whose late swap landed inside a writer's lock and was overwritten. With an old and a new metastore on one database, the same
+tester lost a writer's commit, since that lock was all that held back an unchecked swap. A lock's agent now says whose it is, and a command's is never freed. An indexer's commit can be overwritten in that way, and it then commits again.
 
 Doing without the lock on SQLite would have been simpler. A slow indexer beside a writer that never pauses would then never win a race, and would serve without tags.
 

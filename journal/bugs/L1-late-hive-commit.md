@@ -13,6 +13,8 @@ So lakepin sends a change with a wrong expected pointer and a new partition key.
 tells the two kinds apart. That was run on 2.3.9 and 2.3.10, and read in the source of Hive 4. A server that only imitates Hive and takes the change gets its entry back at once, and no commit from an indexer.
 The verdict belongs to the connection, so a mixed set of metastores or a downgrade cannot mislead it.
 
+A model tester then made a late trial land on a view that had taken the name, since a view's partition keys may change. The trial now also has a key without a name, which the metastore cannot store in any case. A name that is too long for its column was tried first, and Hive 2.3.9 took it.
+
 Commands still commit to an old metastore, since a user asks for each, as with any engine. They check their lock after their last read, renew it while they wait for the reply,
 and leave it to lapse if they never learn the outcome. With locks turned off they refuse. A command that is suspended in the instant before it sends, or a rename in that instant, is the risk that every Iceberg writer has there.
 

@@ -17,7 +17,10 @@ no engine could load the original. On REST the server did the deleting.
 
 Turning the property off in our own commit was rejected, since it is the user's, and the commit that turns it on again deletes the same files. Looking for a table with the same UUID finds no clone.
 
-**What remains.** On REST, `index create` on a copy that cannot be known as one can still make the server delete files from before the original's newest snapshot. No row and no current file is among them.
+**Still open.** A model tester broke the fix in three ways, each on a copy of an unindexed table. A write to the copy moves its newest snapshot past the original's file, and our commits then push that off on REST.
+On any catalog our entries fill the log, so the copy's writer deletes the file sooner than it would alone. And commands that overlap all find room, since REST can assert no metadata file.
+The only complete rule is to make no commit once the log is full. That is every table that has been in use for a while, and they would have no tags and no `keep`. The test that is marked for L4 shows the first way.
+Files from before the original's newest snapshot can go too. The rule also holds back the commit that gives earlier kept tags their endless age, on an idle table whose log is full.
 
 **Cost.** An idle table's log grows by two entries a day on SQL, Glue and Hive. On REST with that property, the guard of an idle table is no longer renewed after about 25 days, and with
 `previous-versions-max` under 10 there may be no room for tags. Each commit there costs one more load.

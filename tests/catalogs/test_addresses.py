@@ -7,12 +7,14 @@ import subprocess
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Event
 
 import pytest
 from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
 from harness.job import behind_rest
 from harness.outside import postgres, program
 from harness.processes import in_background
+from harness.relay import Relay
 
 NAME = "robots.frames"
 
@@ -63,6 +65,27 @@ def test_running_processes_follow_a_sqlite_file_that_is_replaced(own_lake):
     backup.rename(live)
     table.refresh().delete("frame_id < 50")
     eventually(lambda: service.search(table, count=True)["count"] == 50, timeout=30)
+
+
+def test_a_connection_that_goes_silent_between_statements_is_replaced(tmp_path):
+    has_read, is_silent, is_over = Event(), Event(), Event()
+
+    def swallow_the_ping_after_a_read(piece):
+        if has_read.is_set() and not is_silent.is_set() and piece == b"S\0\0\0\4":
+            is_silent.set()
+            is_over.wait(300)
+        if b"iceberg_tables" in piece:
+            has_read.set()
+
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
+        lake.callback(is_over.set)
+        table = lake.create_table(NAME, frames(0, 10))
+        Service(lake, nodes=1).index(table, *FRAME_INDEX)
+        with (relay := Relay(uri)).serving() as relayed:
+            relay.before = swallow_the_ping_after_a_read
+            relayed = relayed.replace("//", "//lake@") + "/postgres"
+            Service(lake, nodes=1, indexers=0, LAKEPIN_CATALOG=relayed).catch_up(table)
+        assert is_silent.is_set()
 
 
 @known_bug("B17")

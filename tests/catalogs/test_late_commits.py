@@ -8,7 +8,7 @@ import pytest
 from harness import FRAME_INDEX, Service, eventually, frames
 from harness.clouds import hive, hive_lake
 from harness.relay import Relay
-from hive_metastore.ttypes import ShowLocksRequest
+from hive_metastore.ttypes import FieldSchema, SerDeInfo, ShowLocksRequest, StorageDescriptor, Table
 
 
 class Gate:
@@ -73,6 +73,25 @@ def test_a_command_keeps_its_lock_while_its_commit_may_land(tmp_path, old_hive):
         assert rows_in(table) == 400 and "lakepin.index" in table.properties
         with lake.catalog._client as client:
             assert not client.show_locks(ShowLocksRequest()).locks
+
+
+def test_a_late_trial_spares_the_view_that_has_taken_the_name(tmp_path, old_hive):
+    with relayed(tmp_path, old_hive, "viewed") as (lake, relay):
+        lake.create_table("viewed.frames", frames(0, 10))
+        columns = StorageDescriptor([FieldSchema("frame_id", "bigint")], serdeInfo=SerDeInfo())
+        view = Table("frames", "viewed", sd=columns, partitionKeys=[], tableType="VIRTUAL_VIEW")
+
+        def put_a_view_in_its_place(piece):
+            if b"lakepin_trial" in piece:
+                relay.before = lambda _piece: None
+                lake.catalog.rename_table("viewed.frames", "viewed.last")
+                with lake.catalog._client as client:
+                    client.create_table(view)
+
+        relay.before = put_a_view_in_its_place
+        lake.lakepin("doctor", "viewed.frames", check=False)
+        with lake.catalog._client as client:
+            assert client.get_table("viewed", "frames").tableType == "VIRTUAL_VIEW"
 
 
 def test_a_late_commit_spares_the_table_that_has_taken_the_name(tmp_path):

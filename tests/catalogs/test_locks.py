@@ -53,9 +53,9 @@ def test_a_hive_lock_is_given_up_while_the_store_stalls(own_lake, metastore):
 def test_an_indexer_frees_the_hive_lock_of_one_that_was_killed(own_lake, metastore):
     metastore.add(table := own_lake.create_table(NAME, frames(0, 10)))
     Service(own_lake, nodes=1).index(table, *FRAME_INDEX)
-    metastore.locks |= {-2: "lakepin-of-the-dead", -1: "Iceberg-of-a-writer"}
-    eventually(lambda: -2 not in metastore.locks, timeout=60)
-    assert -1 in metastore.locks
+    metastore.locks |= {-3: "lakepin-command-1", -2: "Iceberg-1", -1: "lakepin-indexer-1"}
+    eventually(lambda: -1 not in metastore.locks, timeout=60)
+    assert {-3, -2} <= set(metastore.locks)
 
 
 def test_an_indexer_that_is_paused_under_sqlites_lock_stops_no_writer(own_lake):

@@ -3,7 +3,7 @@
 from contextlib import nullcontext
 
 import pytest
-from harness import FRAME_INDEX, frames
+from harness import FRAME_INDEX, frames, known_bug
 from harness.clouds import glue_lake, moto
 from harness.job import behind_rest
 from hive_metastore.ttypes import MetaException
@@ -85,6 +85,15 @@ def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
         assert lake.catalog.load_table(name).metadata_location != table.metadata_location
         for command in [("drop", name), ("create", name, *FRAME_INDEX)] * 2:
             lake.lakepin("index", *command, check=False)
+    assert table.io.new_input(table.metadata_location).exists()
+
+
+@known_bug("L4")
+def test_no_command_on_a_copy_that_was_written_to_takes_the_originals_file(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(2))
+    own_lake.catalog.register_table("robots.copy", table.metadata_location).append(frames(10, 10))
+    with behind_rest(own_lake):
+        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, check=False)
     assert table.io.new_input(table.metadata_location).exists()
 
 

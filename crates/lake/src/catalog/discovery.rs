@@ -96,10 +96,26 @@ impl Search {
             tasks.extend(known.lock().survey(&self.property, spacing));
         }
         self.see_through(tasks, Known::untried).await;
+        self.list_markers().await;
         let probes = |known: &mut Known| known.probes(&self.property);
         let due = known.lock().due();
         self.see_through(due, probes).await;
         Ok(known.lock().indexed(&self.property))
+    }
+
+    /// It only hastens the probes, so a listing that fails is left at that, and a slow one counts for
+    /// a later call.
+    async fn list_markers(&self) {
+        let folders = self.catalog.discovery.known.lock().marker_folders(&self.property);
+        let listings = folders.into_iter().map(|(folder, storage)| {
+            let discovery = self.catalog.discovery.clone();
+            tokio::spawn(async move {
+                if let Ok(files) = storage.files_in(&folder).await {
+                    discovery.known.lock().take_markers(&folder, &files);
+                }
+            })
+        });
+        timeout(PATIENCE / 10, futures::future::join_all(listings)).await.ok();
     }
 
     /// Goes on with a sweep, and repeats what has failed.

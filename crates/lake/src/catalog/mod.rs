@@ -267,7 +267,7 @@ impl Catalog {
         self.backend.stamps_commits()
     }
 
-    /// Frees the locks on `table` that dead or paused processes of ours have left, in the background.
+    /// Frees the locks on `table` that dead or paused indexers have left, in the background.
     /// It is meant to be called often, and makes a request only now and then.
     pub fn free_abandoned_locks(&self, table: &Table) {
         self.backend.free_abandoned_locks(table);

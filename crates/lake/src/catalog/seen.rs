@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::Listed;
 use super::survey::{Errand, Survey};
 use super::tries::Tries;
+use crate::storage::StoredFile;
 use crate::storage::{Home, folder_of};
 use crate::{Result, Revision, Storage, TableName};
 
@@ -18,6 +19,8 @@ use crate::{Result, Revision, Storage, TableName};
 const REVISITS_PER_CALL: usize = 32;
 /// How many markers one call reads.
 const PROBES_PER_CALL: usize = 16;
+/// How many folders of markers one call lists, if reading each marker in turn takes more calls than that.
+const FOLDERS_PER_CALL: usize = 4;
 /// How long a table that only seems to be indexed is left out, if it is not seen to change.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
 
@@ -29,6 +32,8 @@ pub(super) struct Known {
     /// The namespaces that the last sweep has come to, since a catalog may name one twice.
     swept: HashSet<Vec<String>>,
     survey: Survey,
+    /// The folder of markers that was listed last.
+    last_folder: String,
     /// When the last sweep began.
     swept_at: Option<Instant>,
     /// When it was last seen to be under way, with no lapse before.
@@ -71,6 +76,8 @@ pub(super) struct Seen {
     pub refusals: Tries,
     pub visited_at: Option<Instant>,
     pub probed_at: Option<Instant>,
+    /// When the marker was written and its size, as its folder's last listing showed.
+    marker_stamp: Option<(i64, u64)>,
     /// When a metadata file was found to name the index of another table.
     pub passed_over: Option<(Arc<str>, Instant)>,
     /// Whether the last sweep gave a reason to load it again.
@@ -250,6 +257,36 @@ impl Known {
         tasks.extend(visits.map(|name| Task::Run(Errand::Load(name))));
         self.tables.values_mut().for_each(|seen| seen.may_have_changed = false);
         tasks
+    }
+
+    /// The next folders to list for new markers, each with a storage that reaches it.
+    pub fn marker_folders(&mut self, property: &str) -> Vec<(String, Storage)> {
+        let unindexed = self.tables.values().filter(|seen| !seen.has(property));
+        let markers: Vec<_> = unindexed.filter_map(|seen| seen.marker.as_ref()).collect();
+        if markers.len() <= PROBES_PER_CALL * FOLDERS_PER_CALL {
+            return Vec::new();
+        }
+        let folders: BTreeMap<_, _> = (markers.iter())
+            .filter_map(|it| Some((it.location.rsplit_once('/')?.0, &it.storage)))
+            .collect();
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            folders.into_iter().partition(|(folder, _)| **folder <= *self.last_folder);
+        let next = later.into_iter().chain(earlier).take(FOLDERS_PER_CALL);
+        let next: Vec<_> = next.map(|(folder, it)| (folder.to_owned(), it.clone())).collect();
+        self.last_folder = next.last().map(|(folder, _)| folder.clone()).unwrap_or_default();
+        next
+    }
+
+    /// Lets the markers that are new among the `files` of `folder` be read before all others.
+    pub fn take_markers(&mut self, folder: &str, files: &[StoredFile]) {
+        let stamp = |it: &StoredFile| (format!("{folder}/{}", it.name), (it.modified_ms, it.size));
+        let stamps: BTreeMap<_, _> = files.iter().map(stamp).collect();
+        for seen in self.tables.values_mut() {
+            let now = seen.marker.as_ref().and_then(|it| stamps.get(&it.location)).copied();
+            if now.is_some() && now != seen.marker_stamp {
+                (seen.marker_stamp, seen.probed_at) = (now, None);
+            }
+        }
     }
 
     /// Plans the probes that have waited longest.

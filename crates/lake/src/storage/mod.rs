@@ -284,6 +284,19 @@ impl Storage {
         Ok(folders.iter().filter_map(|folder| Some(folder.filename()?.to_owned())).collect())
     }
 
+    /// The files directly in `folder`.
+    pub(crate) async fn files_in(&self, folder: &str) -> Result<Vec<StoredFile>> {
+        let (store, path) = self.resolve(folder)?;
+        let listing = store.list_with_delimiter(Some(&path)).await;
+        let found = listing.map_err(|error| Error::of_store(folder, error))?.objects;
+        let stored = |file: object_store::ObjectMeta| StoredFile {
+            name: file.location.filename().unwrap_or_default().to_owned(),
+            size: file.size,
+            modified_ms: file.last_modified.timestamp_millis(),
+        };
+        Ok(found.into_iter().map(stored).collect())
+    }
+
     /// Removes a file, if it exists.
     pub async fn delete(&self, location: &str) -> Result<()> {
         let (store, path) = self.resolve(location)?;

@@ -457,6 +457,29 @@ async fn markers_show_new_indexes_without_a_listing_of_the_catalog() {
 }
 
 #[tokio::test]
+async fn new_markers_among_many_tables_are_read_first() {
+    let (folder, (_server, config)) = (tempfile::tempdir().unwrap(), start().await);
+    let (writer, mut tables) = (Catalog::connect(&config).await.unwrap(), Vec::new());
+    for number in 0..80 {
+        let creation = creation(format!("{}/t{number}", folder.path().display()));
+        let name = format!("db.t{number:03}").parse().unwrap();
+        tables.push(writer.create_table(&name, creation).await.unwrap());
+    }
+    let catalog = Catalog::connect(&config).await.unwrap();
+    let look = async || catalog.indexed_tables("mark", Duration::from_secs(3600)).await.unwrap();
+    assert_eq!(look().await, []);
+    std::fs::create_dir(folder.path().join("_lakepin")).unwrap();
+    for table in tables.iter().step_by(8) {
+        let marker = writer.marker_of(table.metadata.uuid(), table.metadata.location());
+        std::fs::write(marker.unwrap(), "state").unwrap();
+    }
+    // In turn, these calls would read 48 of the 80 markers.
+    look().await;
+    look().await;
+    assert_eq!(look().await.len(), 10);
+}
+
+#[tokio::test]
 async fn a_namespace_that_fails_hides_no_other_and_is_soon_asked_again() {
     let (server, writer, catalog, tables) = many_tables(|n| format!("n{}.t{n}", n / 4)).await;
     for table in [&tables[3], &tables[7]] {

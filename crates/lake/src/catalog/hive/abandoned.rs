@@ -1,6 +1,7 @@
-//! Frees the locks that a process of ours has left, since it was killed, paused or cut off.
+//! Frees the locks that an indexer has left, since it was killed, paused or cut off.
 //!
-//! That is safe only where the metastore checks each swap, as the lock's holder may yet send one.
+//! Its swap may yet arrive, but the metastore checks that, and an indexer mends a commit of its own
+//! that a writer overwrites. A command's lock is never freed, since neither holds for it.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::calls::Lock;
-use super::pool::{AGENT_PREFIX, Pool};
+use super::pool::{INDEXER, Pool};
 use crate::Result;
 
 /// A lock whose holder has shown no sign of life between two looks is abandoned.
@@ -37,12 +38,10 @@ impl Looks {
     pub fn look(&self, pool: &Pool, table: Place, before: &[Lock]) -> Result<()> {
         let (database, name) = &table;
         let mut ours = pool.repeatable(|hive| hive.locks(database, name))?;
-        ours.retain(|lock| lock.agent.starts_with(AGENT_PREFIX));
+        ours.retain(|lock| lock.agent.starts_with(INDEXER));
         for lock in ours.iter().filter(|lock| before.contains(lock)) {
-            if pool.repeatable(|hive| hive.checks_swaps(database, name))? {
-                pool.repeatable(|hive| hive.unlock(lock.id))?;
-                tracing::warn!(database, name, lock.id, "freed a lock that lakepin had left");
-            }
+            pool.repeatable(|hive| hive.unlock(lock.id))?;
+            tracing::warn!(database, name, lock.id, "freed a lock that an indexer had left");
         }
         self.0.lock().insert(table, (Instant::now(), ours));
         Ok(())

@@ -163,7 +163,9 @@ impl Connection {
         let table = table.ok_or_else(absent)?;
         let keys = table.field(TABLE_PARTITION_KEYS).into_iter().flat_map(Value::items).cloned();
         let new_key = Value::fields([(1, "lakepin_trial".into()), (2, "string".into())]);
-        let keys = Value::list(TType::Struct, keys.chain([new_key]));
+        // A view may have taken the name by then, whose keys can change. But this one cannot be stored.
+        let nameless = Value::fields([(2, "string".into())]);
+        let keys = Value::list(TType::Struct, keys.chain([new_key, nameless]));
         let faulty = table.clone().with_field(TABLE_PARTITION_KEYS, keys);
         let silent = |cause| Error::Catalog(unanswered(cause));
         let checks = match self.alter((database, name), faulty, "no such file").map_err(silent)? {

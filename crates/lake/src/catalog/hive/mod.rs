@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use tokio::time::{sleep, timeout};
 
 use self::abandoned::Looks;
-use self::pool::Pool;
+use self::pool::{COMMAND, INDEXER, Pool};
 use self::thrift::Connection;
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
@@ -130,7 +130,8 @@ impl Pointers for Hive {
             return Ok(());
         }
         let (database, name) = parts(name)?;
-        let request = move |pool: &Pool| pool.request_lock(&database, &name);
+        let role = if self.is_command { COMMAND } else { INDEXER };
+        let request = move |pool: &Pool| pool.request_lock(&database, &name, role);
         let id = match *lock {
             Some(id) => id,
             None => *lock.insert(self.blocking(request).await?),

@@ -8,8 +8,9 @@ use super::calls::unanswered;
 use super::thrift::Connection;
 use crate::{Error, Result};
 
-/// Starts the name of each of our requests for a lock.
-pub const AGENT_PREFIX: &str = "lakepin-";
+/// These start the names of our requests for a lock.
+pub const INDEXER: &str = "lakepin-indexer-";
+pub const COMMAND: &str = "lakepin-command-";
 const MAX_IDLE_CONNECTIONS: usize = 4;
 /// The pauses before each search for a lock whose request got no reply, and may still be under way.
 const LOCK_SEARCH_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
@@ -92,8 +93,8 @@ impl Pool {
 
     /// Asks for a table's lock. If the reply is lost, the lock is looked for, since it would hold up
     /// the table's writers for minutes.
-    pub fn request_lock(&self, database: &str, name: &str) -> Result<i64> {
-        let agent = format!("{AGENT_PREFIX}{}", uuid::Uuid::new_v4());
+    pub fn request_lock(&self, database: &str, name: &str, role: &str) -> Result<i64> {
+        let agent = format!("{role}{}", uuid::Uuid::new_v4());
         let (_, mut borrowed) = self.prepare(|hive| hive.pointer(database, name))?;
         let asked = borrowed.connection.request_lock(database, name, &agent);
         asked.inspect(|_| self.give_back(borrowed)).or_else(|error| {

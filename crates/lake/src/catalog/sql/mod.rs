@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sqlx::{AssertSqlSafe, Pool, Sqlite, Transaction};
+use sqlx::pool::PoolConnection;
+use sqlx::{Pool, Sqlite};
 
 use self::dialects::{Dialect, Row};
 use self::holder::HeldRow;
@@ -18,6 +19,8 @@ use crate::{Error, Result, TableName};
 
 /// Longer than the 5 s for which SQLite waits for another process's lock.
 const STATEMENT_LIMIT: Duration = Duration::from_secs(8);
+/// A connection that is silent for this long on its way back to the pool is closed.
+const PING_LIMIT: Duration = Duration::from_secs(2);
 /// How long a start may wait for what is only a hint.
 const HINT_LIMIT: Duration = Duration::from_secs(1);
 /// Most nodes need a connection only to open a table, and must leave room for the writers.
@@ -148,9 +151,12 @@ impl<D: Dialect> Pointers for Sql<D> {
         }
         let row = self.row_of(name)?;
         let lock = async {
-            let mut transaction = self.for_changes.begin_with(AssertSqlSafe(D::begin())).await?;
-            let rows = D::run(&mut transaction, format!("{TOUCH} {row} RETURNING *")).await?;
-            Ok(LockedRow { transaction, location: pointer_in(rows), row })
+            let mut connection = self.for_changes.acquire().await?;
+            // That also rolls back a transaction that is given up.
+            connection.close_on_drop();
+            let locking = format!("{}; {TOUCH} {row} RETURNING *", D::begin());
+            let rows = D::run(&mut connection, locking).await?;
+            Ok(LockedRow::<D> { connection, location: pointer_in(rows), row })
         };
         Ok(Some(Box::new(in_time(lock, Error::Catalog).await?)))
     }
@@ -185,7 +191,8 @@ impl<D: Dialect> Pointers for Sql<D> {
 }
 
 struct LockedRow<D: Dialect> {
-    transaction: Transaction<'static, D>,
+    /// It is in a transaction.
+    connection: PoolConnection<D>,
     location: Option<String>,
     /// The clause that picks it.
     row: String,
@@ -198,12 +205,12 @@ impl<D: Dialect> Turn for LockedRow<D> {
     }
 
     async fn swap(self: Box<Self>, swap: &mut Swap) -> Result<bool> {
-        let Self { mut transaction, row, .. } = *self;
-        let updating = D::run(&mut transaction, update::<D>(&row, swap));
+        let Self { mut connection, row, .. } = *self;
+        let updating = D::run(&mut connection, update::<D>(&row, swap));
         let changed = in_time(updating, Error::Catalog).await?;
         // Until now, the transaction could only have been rolled back.
         swap.is_sent = true;
-        in_time(transaction.commit(), Error::CommitUnknown).await?;
+        in_time(D::run(&mut connection, "COMMIT".to_owned()), Error::CommitUnknown).await?;
         Ok(!changed.is_empty())
     }
 }
@@ -221,19 +228,24 @@ fn pointer_in(rows: Vec<Row>) -> Option<String> {
     rows.into_iter().find_map(|row| row.table?.location)
 }
 
+/// A connection that is out of its pool.
+struct Lent<D: Dialect>(PoolConnection<D>);
+
+/// The pool would wait without limit for the server to answer a ping, and so lose a place for good.
+impl<D: Dialect> Drop for Lent<D> {
+    fn drop(&mut self) {
+        let returning = self.0.return_to_pool();
+        tokio::spawn(async move { tokio::time::timeout(PING_LIMIT, returning).await.ok() });
+    }
+}
+
 async fn run<D: Dialect>(
     pool: &Pool<D>,
     statement: String,
     failed: fn(String) -> Error,
 ) -> Result<Vec<Row>> {
-    let mut connection = pool.acquire().await.map_err(|cause| blame(cause, failed))?;
-    let running = D::run(&mut connection, statement);
-    let Ok(rows) = tokio::time::timeout(STATEMENT_LIMIT, running).await else {
-        // Back in the pool, it would hold its place for as long as the server stays silent.
-        drop(connection.detach());
-        return Err(silence(failed));
-    };
-    rows.map_err(|cause| blame(cause, failed))
+    let mut lent = Lent(pool.acquire().await.map_err(|cause| blame(cause, failed))?);
+    in_time(D::run(&mut lent.0, statement), failed).await
 }
 
 async fn in_time<T>(
