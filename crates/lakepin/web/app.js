@@ -32,7 +32,8 @@ async function load() {
   const { signal } = (running = new AbortController());
   clearProblem();
   showStatus();
-  document.body.ariaBusy = true;
+  setBusy(true);
+  for (const dialog of [find("#downloading"), find("#keeping")]) dialog.close();
   try {
     const known = remembered.get(history.state?.entry);
     const table = known?.table ?? servedTable();
@@ -45,7 +46,18 @@ async function load() {
     hideResult();
     showProblem(error, { retry: load, newest: searchNewest });
   }
-  document.body.ariaBusy = false;
+  setBusy(false);
+}
+
+/** The result on show is about to go, and a click on it would undo the search that was just sent. */
+function setBusy(isBusy) {
+  document.body.ariaBusy = find("main").ariaDisabled = isBusy;
+}
+
+function ignoreWhileBusy(event) {
+  if (document.body.ariaBusy !== "true") return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 function servedTable() {
@@ -80,6 +92,7 @@ function change(parts = {}) {
 const searchNewest = () => change({ snapshot: "" });
 
 addEventListener("popstate", load);
+find("main").addEventListener("click", ignoreWhileBusy, { capture: true });
 find("[name=table]").onchange = ({ target }) =>
   (location.hash = new URLSearchParams({ table: target.value }));
 find("#query").onsubmit = (event) => (event.preventDefault(), change());

@@ -20,8 +20,7 @@ export function tagOf({ table, request, snapshot }) {
 }
 
 export function asLink(result) {
-  const tag = tagOf(result);
-  const query = result.changed(tag && { snapshot: tag, on: "" });
+  const query = result.changed({ snapshot: tagOf(result) ?? result.snapshot?.id ?? "", on: "" });
   return new URL(toAddress(result.table, query), location).href;
 }
 

@@ -37,7 +37,8 @@ export const counted = (value, noun) => `${number(value)} ${noun}${value === 1 ?
 
 export const milliseconds = (value) => `${value.toFixed(value < 10 ? 1 : 0)} ms`;
 
-export const time = (iso) => `${iso.slice(0, 19).replace("T", " ")} UTC`;
+/** It keeps the milliseconds, so that a snapshot's time picks that snapshot when it is typed in. */
+export const time = (iso) => iso.replace("T", " ").replace("Z", " UTC");
 
 export function bytes(value) {
   const power = Math.min(4, Math.floor(Math.log10(Math.max(value, 1)) / 3));

@@ -4,10 +4,13 @@ import { counted, element, find, number } from "./dom.js";
 import { possibleParts } from "./names.js";
 import { causeOf } from "./problem.js";
 import { examplesOf } from "./request.js";
+import { typeOf } from "./sql.js";
 
 /** The browser holds the whole file in memory. */
 const MAX_HITS = 100_000;
 const PAGE_HITS = 1000;
+/** JSON has strings for some of their values, which are no text. */
+const NUMERIC_TYPE = /^(decimal|float|double|date|time)/;
 
 const dialog = find("#downloading");
 const form = dialog.querySelector("form");
@@ -70,31 +73,35 @@ async function linesOf(result, wanted, line, signal) {
 function formatsFor({ table, hits: [first] }) {
   const columns = Object.keys(first.row);
   const free = (name) => (columns.includes(name) ? free(`_${name}`) : name);
-  const csvLine = (values) => `${values.map(csvCell).join(",")}\n`;
+  const csvLine = (cells) => `${cells.join(",")}\n`;
+  const cellOf = (row, column) => csvCell(row[column], NUMERIC_TYPE.test(typeOf(table, column)));
   const shown = possibleParts(table).filter((column) => columns.includes(column));
   const keys = shown.map((column) => ({
     label: `only ${column}, one a line`,
     suffix: `-${column}.csv`,
-    line: ({ row }) => csvLine([row[column]]),
+    line: ({ row }) => csvLine([cellOf(row, column)]),
   }));
   return [
     {
       label: "CSV",
       suffix: ".csv",
-      header: csvLine([...columns, ...["_score", "_file", "_position"].map(free)]),
+      header: csvLine([...columns, ...["_score", "_file", "_position"].map(free)].map(textCell)),
       line: ({ row, score, file, position }) =>
-        csvLine([...columns.map((column) => row[column]), score, file, position]),
+        csvLine([...columns.map((it) => cellOf(row, it)), score ?? "", textCell(file), position]),
     },
     { label: "JSON Lines", suffix: ".jsonl", line: (hit) => `${toJson(hit)}\n` },
     ...keys,
   ];
 }
 
-/** Text that a spreadsheet would run as a formula gains a leading apostrophe. */
-function csvCell(value) {
+function csvCell(value, isNumeric) {
   if (value === null) return "";
-  if (!["string", "object"].includes(typeof value)) return String(value);
-  const text = typeof value === "string" ? value : toJson(value);
+  if (isNumeric || !["string", "object"].includes(typeof value)) return String(value);
+  return textCell(typeof value === "string" ? value : toJson(value));
+}
+
+/** Text that a spreadsheet would run as a formula gains a leading apostrophe. */
+function textCell(text) {
   const isFormula = /^[=+\-@\t\r]/.test(text);
   return `"${isFormula ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }

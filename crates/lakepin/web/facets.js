@@ -39,7 +39,7 @@ async function fill(holder, result, column, change) {
   const name = identifier(table, column);
   const facets = [isTime ? `date_trunc('day', ${name})` : name];
   const choice = ({ value, count, groups }) => ({
-    label: isTime && value ? value.slice(0, 10) : valueText(value),
+    label: isTime && value ? value.split("T")[0] : valueText(value),
     condition: isTime && value ? onDay(table, column, value) : equality(table, column, value),
     isNull: value === null,
     count,

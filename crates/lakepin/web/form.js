@@ -4,6 +4,7 @@ import { FIELDS, FLAGS } from "./address.js";
 import { element, find, time } from "./dom.js";
 import { ALL_TEXTS, hasVector } from "./request.js";
 import { identifier, typeOf } from "./sql.js";
+import { typedBeforeSignIn } from "./token.js";
 
 const OTHER_SNAPSHOT = "other";
 
@@ -22,7 +23,8 @@ snapshots.addEventListener("change", (event) => {
   event.stopPropagation();
   fields.snapshot.focus();
 });
-for (const box of [fields.vector, fields.text]) box.addEventListener("input", () => offerOrders());
+for (const box of [fields.vector, fields.text]) box.addEventListener("input", offerOrders);
+form.addEventListener("focusout", showUnsent);
 
 /** The query that the form holds now. It names no snapshot but the chosen one. */
 export function fromForm() {
@@ -56,7 +58,7 @@ export function toForm(table, query) {
   fields.filter.title = `Filter columns: ${filter.join(", ")}`;
   for (const name of FIELDS) fields[name].value = query[name];
   for (const name of FLAGS) fields[name].checked = query[name];
-  offerOrders(query.order);
+  offerOrders();
   for (const [box, text] of unsent) box.value = text;
   showUnsent();
 
@@ -72,7 +74,8 @@ export function toForm(table, query) {
 
 /** The boxes whose text was typed since the last search and is not in the `next`, with that text. */
 function unsentTexts(table, next) {
-  if (table.name !== filled?.table.name) return [];
+  if (!filled) return typedBeforeSignIn.map(([name, text]) => [fields[name], text]);
+  if (table.name !== filled.table.name) return [];
   const isUnsent = (box) => [filled.query, next].every((it) => it[box.name] !== box.value.trim());
   return boxes.filter(isUnsent).map((box) => [box, box.value]);
 }
@@ -86,7 +89,11 @@ function showUnsent() {
 /** Keeps the list of snapshots fresh, unless the user is choosing from it. */
 export function refreshSnapshots(table) {
   const isChoosing = [snapshots, fields.snapshot].includes(document.activeElement);
-  if (table.name === filled?.table.name && !isChoosing) offerSnapshots(table);
+  if (table.name !== filled?.table.name || isChoosing) return;
+  // An empty box stands for the newest snapshot, which is true only once that is searched.
+  fields.snapshot.value ||= filled.query.snapshot;
+  offerSnapshots(table);
+  showUnsent();
 }
 
 function offerSnapshots(table) {
@@ -98,9 +105,10 @@ function offerSnapshots(table) {
     options.length ? [element("optgroup", { label }, options)] : [];
   snapshots.replaceChildren(
     option("", "newest"),
-    option(OTHER_SNAPSHOT, "another id or tag, or a time…"),
     ...group("Tags", tags),
     ...group("Recent snapshots", recent),
+    // It takes the focus, so the arrow keys must come to it last.
+    option(OTHER_SNAPSHOT, "another id or tag, or a time…"),
   );
   const chosen = fields.snapshot.value;
   const isListed = !chosen || [...tags, ...recent].some(({ value }) => value === chosen);
@@ -108,8 +116,12 @@ function offerSnapshots(table) {
   fields.snapshot.hidden = isListed;
 }
 
-/** Offers only the orders that go with what is typed: a vector leaves no room for a column. */
-function offerOrders(chosen = fields.order.value) {
+/**
+ * Offers only the orders that go with what is typed: a vector leaves no room for a column. The one
+ * that was searched comes back as soon as it fits again.
+ */
+function offerOrders() {
+  const chosen = filled.query.order;
   const { table, query } = fromForm();
   const byColumn = singleValued(table).flatMap((column) => [
     option(`${identifier(table, column)} DESC`, `${column}, descending`),

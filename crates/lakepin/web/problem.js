@@ -63,7 +63,9 @@ export function clearProblem() {
 /** An error's message, without the API's name for the part that is wrong. */
 export const causeOf = (error) => understand(error).cause;
 
-function understand({ code, message }) {
+function understand({ code, message: whole }) {
+  // That is a place in the request, which the user does not see.
+  const message = whole.replace(/ at line \d+ column \d+$/, "");
   const [meaning, remedy] = CODES[code] ?? [];
   const [, part = "", rest] = message.match(/^([\w.[\]]+): (.*)$/s) ?? [];
   const [, name, label] = BOXES.find(([pattern]) => pattern.test(part)) ?? [];

@@ -68,10 +68,10 @@ function textPart(table, { text, text_column, any_word }) {
 
 /** What is no known tag and looks like a date or a time of day is left to the node to read as a time. */
 function snapshotChoice(table, text) {
+  if (table.tags.some(({ name }) => name === text)) return { ref: text };
   if (/^-?\d{6,}$/.test(text)) return { exact: text };
-  const isTag = table.tags.some(({ name }) => name === text);
-  const isTime = /^\d+[-/.]\d+[-/.]\d+($|[ T])|\d:\d\d|^\d{8}T\d/i.test(text);
-  return isTime && !isTag ? { as_of: text } : text && { ref: text };
+  const isTime = /^\d+[-/.]\d+[-/.]\d+($|[ T])|\d:\d\d|^\d{8}T\d|\d.* \d{4}$/i.test(text);
+  return isTime ? { as_of: text } : text && { ref: text };
 }
 
 function parseValues(json) {

@@ -23,16 +23,26 @@ export function identifier(table, column) {
 /** The condition that `column` is `value`, or holds it if it is a list. */
 export function equality(table, column, value) {
   const name = identifier(table, column);
-  const literal = typeof value === "string" ? `'${value.replaceAll("'", "''")}'` : String(value);
   if (value === null) return `${name} IS NULL`;
-  if (typeOf(table, column)?.startsWith("list<")) return `list_contains(${name}, ${literal})`;
+  const type = typeOf(table, column) ?? "";
+  const literal = literalOf(value, type);
+  if (type.startsWith("list<")) return `list_contains(${name}, ${literal})`;
   if (typeof value === "boolean") return value ? name : `NOT ${name}`;
   return `${name} = ${literal}`;
 }
 
+/** Quoted text takes the column's type, where a number with an exponent would be a double. */
+function literalOf(value, type) {
+  const hex = (byte) => byte.charCodeAt().toString(16).padStart(2, "0");
+  if (/^(list<)?(binary|fixed)/.test(type)) return `x'${[...atob(value)].map(hex).join("")}'`;
+  const text = /^(list<)?(date|timestamp)/.test(type) ? value.replace(/^\+/, "") : String(value);
+  const isQuoted = typeof value === "string" || (typeof value === "number" && text.includes("e"));
+  return isQuoted ? `'${text.replaceAll("'", "''")}'` : text;
+}
+
 /** The condition that a timestamp falls on the day that starts at `start`, an ISO 8601 time. */
 export function onDay(table, column, start) {
-  return `${identifier(table, column)}::DATE = DATE '${start.slice(0, 10)}'`;
+  return `${identifier(table, column)}::DATE = DATE ${literalOf(start.split("T")[0], "date")}`;
 }
 
 /** A typed filter and some conditions, all of which must hold. The filter may end in a comment. */

@@ -6,9 +6,13 @@ import { find } from "./dom.js";
 const TOKEN = "lakepin-token";
 /** What the page must remember while the browser is at the identity provider. */
 const SIGN_IN = "lakepin-sign-in";
+const RETRY_MS = 2000;
 const redirect_uri = location.origin + location.pathname;
 
 export const currentToken = () => sessionStorage.getItem(TOKEN);
+
+/** The names and texts of the boxes that were typed in, and not searched yet. */
+export const typedBeforeSignIn = JSON.parse(sessionStorage.getItem(SIGN_IN))?.typed ?? [];
 
 let signInFailure = await finishSignIn();
 
@@ -20,7 +24,7 @@ export async function askForToken(complaint) {
     dialog.querySelector("p").textContent = signInFailure || complaint || usual;
     signInFailure = null;
     dialog.showModal();
-    offerSignIn(find("#sign-in"));
+    offerSignIn(dialog, find("#sign-in"));
   }
   await closed;
   // A header takes bytes, each as one character.
@@ -29,11 +33,17 @@ export async function askForToken(complaint) {
 }
 
 /** Shows the button if the node has an identity provider. */
-async function offerSignIn(button) {
-  const { url, state, verifier } = await post("web/sign-in", { redirect_uri });
+async function offerSignIn(dialog, button) {
+  const { url, state, verifier, error } = await post("web/sign-in", { redirect_uri });
   button.hidden = !url;
+  if (error && error.code !== "not_found" && dialog.open) {
+    dialog.querySelector("p").textContent = `Signing in has to wait: ${error.message}`;
+    setTimeout(offerSignIn, RETRY_MS, dialog, button);
+  }
   button.onclick = () => {
-    sessionStorage.setItem(SIGN_IN, JSON.stringify({ state, verifier, hash: location.hash }));
+    const typed = [...document.querySelectorAll("#query .unsent")].map((it) => [it.name, it.value]);
+    const started = { state, verifier, hash: location.hash, typed };
+    sessionStorage.setItem(SIGN_IN, JSON.stringify(started));
     location.assign(url);
   };
 }

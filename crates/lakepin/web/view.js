@@ -29,9 +29,12 @@ export function showResult(result, page) {
     clearProblem();
     try {
       const outcome = await work();
-      if (!signal.aborted) then(outcome);
+      if (!signal.aborted) then?.(outcome);
     } catch (error) {
-      if (!signal.aborted) showProblem(error, { retry: () => attempt(work, then), newest });
+      if (signal.aborted) return;
+      // Nothing more can be taken away from a snapshot that is gone.
+      find(".summary .actions").hidden ||= error.code === "snapshot_expired";
+      showProblem(error, { retry: () => attempt(work, then), newest });
     }
   };
   const useMarks = (parts) => (clearMarks(result.table), change(parts));
@@ -50,7 +53,9 @@ export function showResult(result, page) {
     added[0]?.focus({ preventScroll: true });
   };
 
-  find("#more").onclick = () => attempt(() => result.extend(), showMore);
+  find(".summary .actions").hidden = false;
+  // Back and Forward may have brought this result back while its page was on its way.
+  find("#more").onclick = () => attempt(() => result.extend().then(showMore));
   find("#newest").onclick = newest;
   find("#download").onclick = () => offerDownload(result);
   find("#keep").onclick = () => offerToKeep(result);

@@ -190,7 +190,8 @@ impl Binder<'_> {
             Some(path) if resolve_path(&path, self.schema).is_err() => {
                 let name = excerpt(path.join("."));
                 return Err(FilterError(format!(
-                    "there is no column `{name}`; write a string in single quotes: '{name}'"
+                    "there is no column `{name}`; write a string in single quotes: '{name}', \
+                     and a boolean as TRUE or FALSE"
                 )));
             }
             Some(path) => excerpt(path.join(".")),

@@ -1,6 +1,5 @@
 """The web page, in Chromium."""
 
-import base64
 import csv
 import json
 import os
@@ -10,92 +9,17 @@ import signal
 import subprocess
 from datetime import UTC, datetime
 from decimal import Decimal
-from urllib.parse import urlencode
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, LAKEPIN, Refused, Service, eventually, frames, program
+from harness import FRAME_INDEX, LAKEPIN, Refused, Service, eventually, frames
 from harness.processes import Processes
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from pyiceberg.types import StringType
+from web.steps import PIXEL, button, copied, download, expect_hits, shown_ids, values, visit
 
-PIXEL = base64.b64decode("R0lGODlhAQABAIAAAP///wAAACwAAAAAAQABAAACAkQBADs=")
 MARKUP = '<img src=x onerror="alert(1)"><b>Bold</b> cup'
 ODD_ID = 2**63 - 1
-
-expect.set_options(timeout=60_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        quiet = ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
-        yield playwright.chromium.launch(executable_path=program("chromium"), args=quiet)
-
-
-@pytest.fixture
-def page(browser):
-    """A tab that must throw no error, and that the content security policy must not block."""
-    with browser.new_context(permissions=["clipboard-read", "clipboard-write"]) as context:
-        page, errors = context.new_page(), []
-        page.set_default_timeout(60_000)
-        page.on("pageerror", lambda error: errors.append(str(error)))
-        page.on("console", lambda line: "Security Policy" in line.text and errors.append(line.text))
-        yield page
-        assert not errors
-
-
-@pytest.fixture(scope="module")
-def table(lake, service):
-    rows = frames(0, 5000)
-    pictures = pa.array([PIXEL] * len(rows))
-    table = lake.create_table("robots.frames", rows.append_column("thumbnail", pictures))
-    service.index(table, *FRAME_INDEX)
-    return table
-
-
-def values(page, column):
-    """One field of every hit on show."""
-    return (
-        page.locator(".hit dl > div").filter(has=page.get_by_text(column, exact=True)).locator("dd")
-    )
-
-
-def expect_hits(page, service, table, limit=24, **request):
-    """The page comes to show what the node answers to `request`."""
-    answer = service.search(table, limit=limit, count=True, **request)
-    expect(page.locator("#summary")).to_contain_text(f"{answer['count']:,} matching rows")
-    expect(values(page, "frame_id")).to_have_text(
-        [str(h["row"]["frame_id"]) for h in answer["hits"]]
-    )
-
-
-def visit(page, service, table="robots.frames", **query):
-    page.goto(f"{service.urls[0]}/#{urlencode({'table': table} | query, doseq=True)}")
-
-
-def button(page, name):
-    return page.get_by_role("button", name=name, exact=True)
-
-
-def copied(page, name):
-    page.evaluate("navigator.clipboard.writeText('')")
-    button(page, name).click()
-    return eventually(lambda: page.evaluate("navigator.clipboard.readText()"))
-
-
-def shown_ids(page):
-    return [int(text) for text in values(page, "frame_id").all_inner_texts()]
-
-
-def download(page, form, hits=None):
-    button(page, "Download…").click()
-    if hits:
-        page.get_by_label("How many").fill(str(hits))
-    page.get_by_role("dialog").get_by_role("combobox").select_option(form)
-    with page.expect_download() as saved:
-        button(page, "Download").click()
-    return saved.value.path().read_text()
 
 
 def test_from_words_to_similar_frames_and_a_link(page, service, table):
@@ -304,23 +228,6 @@ def test_clicks_and_copies_read_a_renamed_column_as_it_is_on_show(page, lake, se
     expect_hits(page, service, table, filter="force = 2 AND model = 'v7'")
     exec(copied(page, "Copy as Python"), python := {})
     assert python["hits"]["frame_id"].to_pylist() == shown_ids(page) != []
-
-
-def test_a_click_during_a_search_starts_from_what_is_on_show(page, service, table):
-    visit(page, service, text="towel")
-    expect_hits(page, service, table, text={"query": "towel"})
-    held = []
-    page.route(
-        "**/search",
-        lambda call: held.append(call) if "spoon" in call.request.post_data else call.continue_(),
-    )
-    page.get_by_label("Words").fill("spoon")
-    page.keyboard.press("Enter")
-    like = f"frame_id = {shown_ids(page)[2]}"
-    button(page, "More like this").nth(2).click()
-    expect_hits(page, service, table, text={"query": "towel"}, vector={"like": like})
-    expect(page.get_by_label("Words")).to_have_value("towel")
-    assert held
 
 
 def test_marked_hits_become_examples_and_counter_examples(page, service, table):

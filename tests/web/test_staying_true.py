@@ -1,0 +1,173 @@
+"""What the page shows, saves and copies is the search that it names, and no click is lost on it."""
+
+import csv
+import json
+import re
+from decimal import Decimal
+
+import pyarrow as pa
+from harness import FRAME_INDEX, Service, eventually, frames
+from playwright.sync_api import expect
+from web.steps import button, copied, download, expect_hits, shown_ids, visit
+
+
+def hold(page, marker):
+    """The searches that hold `marker`, which wait until they are continued."""
+    held = []
+    page.route(
+        "**/search",
+        lambda call: held.append(call) if marker in call.request.post_data else call.continue_(),
+    )
+    return held
+
+
+def release(page, held):
+    eventually(lambda: page.evaluate("1") and held)
+    page.unroute("**/search")
+
+
+def two_snapshots(lake, service, name):
+    table = lake.create_table(name, frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    first = str(table.current_snapshot().snapshot_id)
+    table.append(frames(100, 50))
+    service.catch_up(table)
+    return first
+
+
+def test_a_click_during_a_search_neither_undoes_it_nor_mixes_with_it(page, service, table):
+    visit(page, service, text="towel")
+    expect_hits(page, service, table, text={"query": "towel"})
+    held = hold(page, "spoon")
+    page.get_by_label("Words").fill("spoon")
+    page.keyboard.press("Enter")
+    button(page, "More like this").nth(2).click(force=True)
+    page.locator("#facets .value", has_text="v7").click(force=True)
+    release(page, held)
+    expect_hits(page, service, table, text={"query": "spoon"})
+    expect(page.get_by_label("Words")).to_have_value("spoon")
+
+
+def test_a_double_click_keeps_the_marks(page, service, table):
+    visit(page, service, vector="frame_id = 7")
+    expect_hits(page, service, table, vector={"like": "frame_id = 7"})
+    like = ["frame_id = 7", f"frame_id = {shown_ids(page)[0]}"]
+    button(page, "Like").first.click()
+    held = hold(page, '"like":[')
+    button(page, "Search with these").dblclick(delay=50)
+    release(page, held)
+    expect(page.locator("#chosen li")).to_have_count(2)
+    expect_hits(page, service, table, vector={"like": like})
+
+
+def test_retyped_words_stay_fused_and_copies_have_the_same_ranking(page, service, table):
+    visit(page, service, vector="frame_id = 7", text="cup", order="fusion", exact="true")
+    for words in ("", "bowl"):
+        page.get_by_label("Words").fill(words)
+    page.keyboard.press("Enter")
+    query = {"vector": {"like": "frame_id = 7"}, "text": {"query": "bowl"}, "exact": True}
+    expect_hits(page, service, table, **query, rank="fusion")
+    saved = [json.loads(line) for line in download(page, "JSON Lines", 500).splitlines()]
+    exec(copied(page, "Copy as Python"), python := {})
+    again = python["table"].search(**python["query"], limit=500).to_arrow()
+    assert again["frame_id"].to_pylist() == [hit["row"]["frame_id"] for hit in saved]
+
+
+def test_back_closes_the_dialog_of_another_search(page, service, table):
+    for word in ("towel", "spoon"):
+        visit(page, service, text=word)
+        expect_hits(page, service, table, text={"query": word})
+    button(page, "Download…").click()
+    page.go_back()
+    expect(page.get_by_role("dialog")).to_be_hidden()
+
+
+def test_a_page_that_arrives_after_back_and_forward_is_shown(page, service, table):
+    for word in ("towel", "spoon"):
+        visit(page, service, text=word)
+        expect_hits(page, service, table, text={"query": word})
+    held = hold(page, "cursor")
+    button(page, "Next page").click()
+    page.go_back()
+    page.go_forward()
+    release(page, held)
+    expect_hits(page, service, table, text={"query": "spoon"}, limit=48)
+
+
+def test_unsent_text_is_marked_once_it_is_left(page, service, table):
+    visit(page, service, vector="frame_id = 7")
+    page.get_by_label("Within distance").fill("0.1")
+    page.keyboard.press("Tab")
+    expect(page.locator("#unsent")).to_be_visible()
+
+
+def test_the_snapshot_box_names_the_snapshot_on_show(page, lake, service):
+    first = two_snapshots(lake, service, "robots.boxed")
+    visit(page, service, "robots.boxed", snapshot=first)
+    page.locator("#snapshots").select_option("other")
+    page.get_by_label("Words").click()
+    expect(page.locator("#snapshots")).to_have_value(first)
+
+    shown_time = re.search(r" of (.*)", page.locator("#summary").inner_text())[1]
+    visit(page, service, "robots.boxed")
+    expect(page.locator("#summary b")).to_have_text("150 matching rows")
+    newest = page.locator("#summary code").inner_text()
+    page.goto(copied(page, "Copy link"))
+    expect(page.locator("#snapshots")).to_have_value(newest)
+    visit(page, service, "robots.boxed", snapshot=shown_time)
+    expect(page.locator("#summary code")).to_have_text(first)
+
+
+def test_a_tag_of_digits_is_a_tag(page, lake, service):
+    first = two_snapshots(lake, service, "robots.dated")
+    lake.lakepin("keep", "robots.dated", "20270106", f"--snapshot={first}")
+    eventually(lambda: service.status("robots.dated")["tags"])
+    visit(page, service, "robots.dated", snapshot="20270106")
+    expect(page.locator("#summary code")).to_have_text(first)
+
+
+def test_nothing_is_offered_of_a_snapshot_that_is_gone(page, service, table):
+    visit(page, service)
+    expect_hits(page, service, table)
+    gone = {"error": {"code": "snapshot_expired", "message": "it has expired"}}
+    page.route("**/search", lambda call: call.fulfill(status=410, json=gone))
+    button(page, "Next page").click()
+    expect(page.get_by_role("alert")).to_contain_text("That snapshot is gone")
+    expect(button(page, "Download…").or_(button(page, "Copy link"))).to_have_count(0)
+
+
+def test_numbers_and_bytes_keep_their_values(page, lake, service):
+    rows = {
+        "price": [Decimal("-1.50"), Decimal("2.00")],
+        "force": pa.array([float("-inf"), 1e21], pa.float32()),
+        "hash": [b"\x00\xff", b"'"],
+    }
+    service.index(lake.create_table("robots.typed", pa.table(rows)), "--filter=force,hash")
+    visit(page, service, "robots.typed")
+    saved, _ = csv.DictReader(download(page, "CSV").splitlines())
+    assert (saved["price"], saved["force"]) == ("-1.50", "-Infinity")
+    for column, place in [("force", 1), ("hash", 0), ("hash", 1)]:
+        page.goto("about:blank")
+        visit(page, service, "robots.typed", facets=column)
+        page.locator("#facets .value").nth(place).click()
+        expect(page.locator("#summary b")).to_have_text("1 matching row")
+
+
+def test_signing_in_outlasts_a_silent_provider_and_keeps_unsent_text(page, lake, table):
+    with Service(lake, nodes=1, indexers=0, LAKEPIN_TOKEN="secret") as guarded:
+        home = f"{guarded.urls[0]}/"
+        replies = [
+            {"status": 503, "json": {"error": {"code": "identity_unavailable", "message": "away"}}},
+            {"json": {"url": f"{home}?state=s&code=c", "state": "s", "verifier": "v"}},
+        ]
+        page.add_init_script("sessionStorage['lakepin-token'] ??= 'secret'")
+        page.route("**/web/sign-in", lambda call: call.fulfill(**replies.pop(0)))
+        page.route("**/web/token", lambda call: call.fulfill(json={"token": "secret"}))
+        visit(page, guarded)
+        page.get_by_label("Words").fill("unsent")
+        page.evaluate("sessionStorage['lakepin-token'] = 'expired'")
+        page.get_by_role("button", name="Sign in with").click()
+        expect(page.get_by_role("dialog")).to_be_hidden()
+        expect(page.locator("#unsent")).to_be_visible()
+        assert page.evaluate("sessionStorage['lakepin-token']") == "secret"
+        expect(page.get_by_label("Words")).to_have_value("unsent")
