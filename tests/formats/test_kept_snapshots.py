@@ -102,6 +102,18 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
         ]
 
 
+def test_a_tag_that_is_older_than_the_index_can_be_kept_again(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = lake.create_table(TABLE, frames(0, 5))
+        first = table.current_snapshot().snapshot_id
+        table.manage_snapshots().create_tag(first, "early").commit()
+        table.append(frames(5, 5))
+        lake.lakepin("index", "create", TABLE, "--filter=frame_id")
+        assert lake.lakepin("keep", TABLE, "other", f"--snapshot={first}", check=False).returncode
+        lake.lakepin("keep", TABLE, "early", f"--snapshot={first}")
+        assert table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1
+
+
 def write_archive(path):
     """There are more versions than the table's properties hold, so the first are in the log."""
     with tempfile.TemporaryDirectory() as folder, Lake(folder) as lake:

@@ -55,7 +55,13 @@ pub async fn keep(
     }
     let follower = Follower::open(catalog, &table.name).await?;
     let index = follower.latest();
-    let (table, snapshot_id) = (&index.table, servable(&index, snapshot_id).await?);
+    let table = &index.table;
+    // A name that outlived an earlier index can still be given its endless age.
+    let named = kept(table).into_iter().find(|tag| tag.name == name).map(|tag| tag.snapshot_id);
+    let snapshot_id = match named.filter(|named| snapshot_id == Some(*named)) {
+        Some(named) => named,
+        None => servable(&index, snapshot_id).await?,
+    };
     if !may_tag(table) {
         return Err(Error::Invalid("in S3 Tables, a tag would stop all expiry".into()));
     }
