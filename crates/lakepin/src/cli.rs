@@ -8,7 +8,7 @@ use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, ArgAction, Args, CommandFactory, FromArgMatches};
 
 use crate::commands::Command;
-use crate::settings::Settings;
+use crate::settings::{COMPLETE_VARIABLE, Settings, setting_variables};
 
 /// Reads the command line, and applies `--env-file` and `--working-dir`. Ends the process on a usage
 /// error. Call it before any thread starts, since it may change the environment.
@@ -18,7 +18,14 @@ pub fn parse() -> anyhow::Result<(Command, Settings)> {
     if let Some(file) = &settings.env_file {
         let unreadable =
             |cause| crate::exit::usage(format!("cannot read {}: {cause}", file.display()));
-        for (name, value) in crate::env_file::read(file).map_err(unreadable)? {
+        let variables = crate::env_file::read(file).map_err(unreadable)?;
+        if variables.iter().any(|(name, _)| name == COMPLETE_VARIABLE) {
+            for (name, _) in setting_variables() {
+                // SAFETY: no other thread runs yet.
+                unsafe { std::env::remove_var(name) };
+            }
+        }
+        for (name, value) in variables {
             // SAFETY: no other thread runs yet.
             unsafe { std::env::set_var(name, value) };
         }

@@ -149,9 +149,21 @@ impl Settings {
     }
 }
 
-/// Whether a variable tells the client of a cloud where to go or who to be.
-pub fn is_cloud_variable(name: &str) -> bool {
-    ["AWS_", "AZURE_", "GOOGLE_", "GCE_", "IDENTITY_"].iter().any(|start| name.starts_with(start))
+/// In an `--env-file`, it says that the file holds every setting, so that no other counts.
+pub const COMPLETE_VARIABLE: &str = "LAKEPIN_SETTINGS_ARE_COMPLETE";
+
+/// The variables of this process that tell it, or a library of its, where to go or who to be.
+pub fn setting_variables() -> Vec<(String, String)> {
+    const STARTS: [&str; 8] =
+        ["LAKEPIN_", "AWS_", "AZURE_", "GOOGLE_", "GCE_", "IDENTITY_", "PG", "SSL_CERT_"];
+    let is_setting = |name: &str| {
+        STARTS.iter().any(|start| name.starts_with(start))
+            || name.to_uppercase().ends_with("_PROXY")
+    };
+    std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
+        .filter(|(name, _)| is_setting(name) && name != crate::process::LIFELINE_VARIABLE)
+        .collect()
 }
 
 /// Reads `host:port`. Of several addresses it prefers IPv4.

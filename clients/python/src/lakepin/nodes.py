@@ -94,10 +94,6 @@ class Node:
         except urllib3.exceptions.SSLError as error:
             if isinstance(error.args[0], ssl.SSLCertVerificationError):
                 raise Error(f"{self.url} has a certificate that is not trusted: {error}") from error
-            if body is not None:
-                # A node that refuses the token closes before the body is sent, and TLS then hides
-                # its reply. A request for the table's status gets that reply, and renews the token.
-                self._open(path.rpartition("/")[0], None, 0, preload_content=True)
             raise
         if reply.status == 401 and (renewed := self._token.renewed(token)) != token:
             reply.drain_conn()

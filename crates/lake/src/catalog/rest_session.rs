@@ -288,7 +288,10 @@ pub(super) fn same_method() -> Policy {
 
 /// A client for a catalog's server, which sends `headers` with every request.
 pub(super) fn http_client(headers: HeaderMap, redirects: Policy) -> Result<Client> {
+    let tls =
+        crate::storage::tls::client_config().map_err(|cause| Error::Config(cause.to_string()))?;
     Client::builder()
+        .use_preconfigured_tls(tls)
         .user_agent(concat!("lakepin/", env!("CARGO_PKG_VERSION")))
         .default_headers(headers)
         .redirect(redirects)

@@ -14,6 +14,7 @@ mod location;
 mod place;
 mod scope;
 pub(crate) mod settings;
+pub(crate) mod tls;
 
 use std::io::Read;
 use std::ops::Range;

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdin, Command};
 
-use crate::settings::is_cloud_variable;
+use crate::settings::setting_variables;
 
 /// How long children have to drain before they are killed.
 const STOP_LIMIT: Duration = Duration::from_secs(8);
@@ -38,10 +38,8 @@ impl Child {
     /// out of reach of the terminal's Ctrl-C.
     pub fn start_apart(args: Vec<String>, log: &Path, dir: &Path) -> anyhow::Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
-        for (name, _) in std::env::vars_os() {
-            if name.to_str().is_some_and(|n| is_cloud_variable(n) || n.starts_with("LAKEPIN_")) {
-                command.env_remove(name);
-            }
+        for (name, _) in setting_variables() {
+            command.env_remove(name);
         }
         command.current_dir(dir).process_group(0);
         Self::spawn(command, args, log)

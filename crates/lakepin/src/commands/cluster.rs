@@ -10,7 +10,7 @@ use tempfile::NamedTempFile;
 use super::children::{self, Child};
 use super::serve::CacheSizes;
 use super::{DEFAULT_ADDRESS, announce, local_address, url_of};
-use crate::settings::{Settings, is_cloud_variable, parse_address};
+use crate::settings::{COMPLETE_VARIABLE, Settings, parse_address, setting_variables};
 use crate::{exit, process};
 
 /// Each node is told of this many, so that any one may be down when it restarts.
@@ -147,11 +147,8 @@ fn claim_directory(dir: &Path) -> anyhow::Result<File> {
 /// Only its owner can read it, and it is removed when dropped.
 fn write_env_file(dir: &Path, settings: &Settings) -> anyhow::Result<NamedTempFile> {
     let mut file = tempfile::Builder::new().prefix("settings-").suffix(".env").tempfile_in(dir)?;
-    let inherited = std::env::vars_os()
-        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
-    for (name, value) in
-        inherited.filter(|(name, _)| is_cloud_variable(name)).chain(settings.variables()?)
-    {
+    let complete = vec![(COMPLETE_VARIABLE.to_owned(), "true".to_owned())];
+    for (name, value) in [complete, setting_variables(), settings.variables()?].concat() {
         crate::env_file::write(&mut file, &name, &value)?;
     }
     Ok(file)

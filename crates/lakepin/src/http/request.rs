@@ -45,7 +45,7 @@ async fn read_body(
     let holder = Priority { client, ..Priority::default() };
     let announced = body.size_hint().exact().unwrap_or(0) as usize;
     let (mut kept, mut reserved_bytes) = (Ok((Vec::new(), Vec::new())), SMALL_REQUEST_BYTES);
-    if (SMALL_REQUEST_BYTES + 1..=MAX_SEARCH_BYTES).contains(&announced) {
+    if (SMALL_REQUEST_BYTES + 1..=MAX_SEARCH_BYTES.min(most_bytes)).contains(&announced) {
         kept = await_memory(holder, announced).await.map(|memory| (Vec::new(), vec![memory]));
         reserved_bytes = announced;
     }
@@ -76,6 +76,11 @@ async fn read_body(
         Err(_) => Err(ErrorCode::BadRequest
             .because(format!("the body took over {BODY_TIME_LIMIT:?} to arrive"))),
     }
+}
+
+/// Reads the body of a request that is refused, so that its sender gets to see why.
+pub(super) async fn discard(body: Body) {
+    let _ = read_body(body, 0, ClientId::default()).await;
 }
 
 /// A body waits unread, which holds its sender back. Refusing it at once would mean reading it all to

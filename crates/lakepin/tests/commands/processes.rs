@@ -35,8 +35,10 @@ async fn a_command_alone_restarts_a_child_and_children_end_with_the_parent() {
     eventually(async || is_closed(port)).await;
 
     let words: Vec<String> = serde_json::from_value(processes[0]["command"].clone()).unwrap();
+    let foreign = [("LAKEPIN_OIDC_ISSUER", "another"), ("LAKEPIN_TLS_CERT", "/nowhere")];
+    let mut command = Command::new(&words[0]);
     let restarted =
-        Process::start(Command::new(&words[0]).args(&words[1..]).env_clear().current_dir("/"));
+        Process::start(command.args(&words[1..]).env_clear().envs(foreign).current_dir("/"));
     assert_eq!(processes[0]["url"], restarted.url());
     until_ready(&client, restarted.url()).await;
     lake.succeed(&["search", TABLE, "--url", restarted.url(), "--token", token]);

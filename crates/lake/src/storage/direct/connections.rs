@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_rustls::rustls::ClientConfig;
 use tower_service::Service;
 
 use crate::storage::http::{CONNECT_LIMIT, IDLE_CONNECTION_LIMIT, READ_SILENCE, is_throttle};
@@ -53,28 +53,14 @@ struct Head {
 }
 
 impl Connections {
-    pub fn new(origin: Uri) -> io::Result<Arc<Self>> {
+    pub fn new(origin: Uri, tls: ClientConfig) -> Arc<Self> {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_LIMIT));
-        #[allow(deprecated, reason = "the other HTTP clients use ring already")]
-        let provider = Arc::new(crypto::ring::default_provider());
-        let tls = if origin.scheme_str() == Some("https") {
-            HttpsConnectorBuilder::new().with_provider_and_native_roots(provider)?
-        } else {
-            let unused = ClientConfig::builder_with_provider(provider);
-            let unused = unused.with_safe_default_protocol_versions().map_err(io::Error::other)?;
-            let unused = unused.with_root_certificates(RootCertStore::empty());
-            HttpsConnectorBuilder::new().with_tls_config(unused.with_no_client_auth())
-        };
+        let tls = HttpsConnectorBuilder::new().with_tls_config(tls);
         let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
-        Ok(Arc::new(Self {
-            origin,
-            connector,
-            idle: Mutex::default(),
-            closing_unused: Once::new(),
-        }))
+        Arc::new(Self { origin, connector, idle: Mutex::default(), closing_unused: Once::new() })
     }
 
     /// Sends a `request` for `range`. Any reply but exactly that range is an error, whose kind is

@@ -4,6 +4,7 @@ mod pace;
 pub(super) mod waits;
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
+use tokio_rustls::rustls::ClientConfig;
 
 pub(super) use self::pace::Pace;
 use super::direct::{Connections, PacedConnections};
@@ -43,23 +45,27 @@ pub(super) struct Transport {
     /// By server.
     direct: Arc<Mutex<HashMap<Uri, Arc<Connections>>>>,
     pace: Arc<Pace>,
+    tls: ClientConfig,
 }
 
 impl Transport {
-    pub fn new() -> reqwest::Result<Self> {
+    pub fn new() -> io::Result<Self> {
+        let tls = super::tls::client_config()?;
         let client = || {
             reqwest::Client::builder()
                 .user_agent(USER_AGENT)
+                .use_preconfigured_tls(tls.clone())
                 .http1_only()
                 .no_gzip()
                 .connect_timeout(CONNECT_LIMIT)
                 .pool_idle_timeout(IDLE_CONNECTION_LIMIT)
         };
         Ok(Self {
-            reads: client().read_timeout(READ_SILENCE).build()?,
-            writes: client().timeout(TOTAL_WRITE_LIMIT).build()?,
+            reads: client().read_timeout(READ_SILENCE).build().map_err(io::Error::other)?,
+            writes: client().timeout(TOTAL_WRITE_LIMIT).build().map_err(io::Error::other)?,
             direct: Arc::default(),
             pace: Arc::default(),
+            tls,
         })
     }
 
@@ -72,7 +78,7 @@ impl Transport {
         let origin: Uri = format!("{scheme}://{host}").parse().ok()?;
         let mut direct = self.direct.lock();
         if !direct.contains_key(&origin) {
-            direct.insert(origin.clone(), Connections::new(origin.clone()).ok()?);
+            direct.insert(origin.clone(), Connections::new(origin.clone(), self.tls.clone()));
         }
         Some(PacedConnections { pool: direct.get(&origin)?.clone(), pace: self.pace.clone() })
     }

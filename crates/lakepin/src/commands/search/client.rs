@@ -6,9 +6,10 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lakepin_lake::TableName;
 use lakepin_query::api::{AnswerBody, ErrorCode, SearchRequest};
-use reqwest::{Certificate, Method, RequestBuilder, Response, Url, header};
+use reqwest::{Method, RequestBuilder, Response, Url, header};
 use serde::Serialize;
 
+use super::trust::trusting;
 use crate::exit;
 use crate::http::ErrorBody;
 use crate::settings::Settings;
@@ -47,11 +48,9 @@ impl Client {
             reqwest::Client::builder().connect_timeout(CONNECT_LIMIT).read_timeout(SILENCE_LIMIT);
         let mut scheme = "http";
         if let Some(file) = &settings.tls_cert {
-            let pem =
-                std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-            http = Certificate::from_pem_bundle(&pem)?
-                .into_iter()
-                .fold(http, |http, one| http.add_root_certificate(one));
+            let tls = trusting(file)
+                .with_context(|| exit::usage(format!("cannot read {}", file.display())))?;
+            http = http.use_preconfigured_tls(tls);
             scheme = "https";
         }
         let url_of = |node: &String| {

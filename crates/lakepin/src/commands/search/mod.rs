@@ -10,6 +10,7 @@ mod query;
 mod record;
 mod repeat;
 mod summary;
+mod trust;
 mod vector_file;
 
 use std::io::{self, Read};

@@ -129,7 +129,7 @@ fn bearer_token(authorization: &str) -> Option<&str> {
 async fn admit(State(access): State<Access>, mut request: Request, next: Next) -> Response {
     let caller = match access.identify(request.headers()).await {
         Ok(caller) => caller,
-        Err(error) => return ErrorBody::from(error).into_response(),
+        Err(error) => return refuse(request, error).await,
     };
     request.extensions_mut().insert(caller.clone());
     let Some(subject) = caller.subject() else { return next.run(request).await };
@@ -144,13 +144,18 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
         Ok(()) => {
             next.run(request).instrument(tracing::span!(Level::WARN, "caller", subject)).await
         }
-        Err(error) => ErrorBody::from(error).into_response(),
+        Err(error) => refuse(request, error).await,
     };
     if let Some(line) = &mut line {
         let id = response.headers().get("x-request-id").and_then(|id| id.to_str().ok());
         (line.status, line.id) = (response.status().as_u16(), id.map(str::to_owned));
     }
     response
+}
+
+async fn refuse(request: Request, error: QueryError) -> Response {
+    super::request::discard(request.into_body()).await;
+    ErrorBody::from(error).into_response()
 }
 
 /// Is logged when it is dropped, so also if the client hangs up before its answer.
