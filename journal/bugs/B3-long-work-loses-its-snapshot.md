@@ -4,7 +4,7 @@
 
 **Cause.** Indexers tag only the snapshots that were the newest within the hold. Nothing tells them what nodes are still reading.
 
-**What was done.** The docs promise both again, and the checker reports both. The short runs of `pytest` let one violation pass by name, that on named snapshots, and `python -m history` fails on it.
+**What was done.** The docs promise both again, and the checker reports both. The short runs of `pytest` let one violation pass by name, that on named snapshots, and `python -m history` fails if it meets it. The run of 420 s with seed 20270106 did not, at 8d3d96c.
 The checker also owes an answer to `at_least` a snapshot that has been served.
 
 **Why it is open.** Only a tag keeps data files from expiry, and nodes make no commits. No fix was built. One was worked out on paper: nodes name what they read in the indexers' folder, and the planner tags it.
