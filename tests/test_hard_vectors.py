@@ -139,3 +139,16 @@ def test_recall_holds_whatever_the_scales(lake, service, reshape, metric, segmen
         hits = service.search(table, vector={"values": query.tolist()}, select=["id"])["hits"]
         found += len({hit["row"]["id"] for hit in hits} & set(np.argpartition(scores, 10)[:10]))
     assert found >= 0.95 * 10 * len(queries)
+
+
+def test_long_vectors_with_one_reading_that_is_mere_noise(lake, service):
+    """The reading makes every cell far wider than its rows lie from their nearest."""
+    rng, rows, dimensions = np.random.default_rng(6), 300_000, 256
+    starts = rng.standard_normal((20, dimensions), np.float32)[rng.integers(20, size=rows // 200)]
+    starts += 0.6 * rng.standard_normal(starts.shape, np.float32)
+    values = starts.repeat(200, axis=0) + 0.3 * rng.standard_normal((rows, dimensions), np.float32)
+    values[:, 0] = 1000 * rng.random(rows)
+    table = indexed(lake, service, "gauge", values, "--metric=l2", "--max-segment-rows=7500")
+    eventually(lambda: service.status(table)["uncovered_segments"] <= 1)
+    asks = [Ask(like=row) for row in rng.choice(rows, 60).tolist()]
+    assert ExactSearch(values, "l2").mean_recall(service, table, asks) >= 0.95

@@ -124,7 +124,10 @@ impl Scan<'_> {
             standing: self.standing(),
             origin: ranking.origin,
             unit: tree.space.unit,
-            spread: tree.habits.spread,
+            spread: match ranking.probe.terms.is_dot {
+                true => tree.habits.spread,
+                false => tree.habits.spread.seen_from(from_centre),
+            },
             blur: match ranking.probe.terms.is_dot {
                 true => f64::NEG_INFINITY,
                 false => tree.habits.spread.blur(from_centre),

@@ -59,6 +59,13 @@ impl Moments {
         self.sum_of_squares += sum_of_squares;
     }
 
+    /// How far a `point` lies from the mean of those rows.
+    pub(super) fn distance_to(&self, point: &[f32]) -> f64 {
+        let gaps =
+            self.sum.iter().zip(point).map(|(sum, value)| sum / self.rows - f64::from(*value));
+        gaps.map(|gap| gap * gap).sum::<f64>().sqrt()
+    }
+
     /// How those rows lie.
     pub fn spread(&self) -> Spread {
         let squared_length = self.sum_of_squares / self.rows;
@@ -79,6 +86,13 @@ impl Spread {
     /// A segment's own centre may be as far from the query as another row.
     pub fn blur(self, from_centre: f64) -> f64 {
         BLUR_REACH * CENTROID_ROUNDING * from_centre.max(self.squared_distance.sqrt())
+    }
+
+    /// The spread as a query sees it that lies so far `from_centre`. From the middle of the table, where the
+    /// mean of unrelated rows lies, all rows are near, and being near then sets none of them apart.
+    pub fn seen_from(self, from_centre: f64) -> Self {
+        let squared_distance = self.squared_distance.min((2.0 * from_centre).powi(2));
+        Self { squared_distance, ..self }
     }
 
     /// Whether best rows whose last has the key `cut` are weak.

@@ -18,6 +18,9 @@ const OUTLYING_FACTOR: f32 = 2.0;
 /// Rows have drifted out, and not jumped, if the steps to them are within this share of their radius,
 /// in squares.
 const SMOOTH_STEP: f32 = 0.25;
+/// A row that is no further out than most of its segment's must also be at this many times the median of its
+/// cell. Tight cells, such as those of short vectors among long ones, have outliers too.
+const TIGHT_FACTOR: f32 = 2.5;
 /// At this many times the median of its cell, it drags the centroid away from all the other rows.
 const WILD_FACTOR: f32 = 16.0;
 
@@ -107,7 +110,7 @@ impl Cell {
 
 /// Squared radii that decide without a look at the row's own cell.
 struct Limits {
-    /// Up to here a row is like most, even in a cell whose other rows are all the same.
+    /// Up to here a row is like most, unless its own cell is much tighter.
     ordinary: f32,
     outlying: f32,
 }
@@ -124,10 +127,11 @@ impl Limits {
 
     fn are_exceeded(&self, squared_radius: f32, of_cell: &[f32]) -> bool {
         let middle = median(of_cell.to_vec());
-        if squared_radius <= self.ordinary {
-            return squared_radius > WILD_FACTOR * middle;
-        }
         let deviation = median(of_cell.iter().map(|other| (other - middle).abs()).collect());
-        squared_radius > self.outlying.min(middle + OUTLYING_DEVIATIONS * deviation)
+        let of_cell = middle + OUTLYING_DEVIATIONS * deviation;
+        if squared_radius <= self.ordinary {
+            return squared_radius > of_cell.max(TIGHT_FACTOR * middle).min(WILD_FACTOR * middle);
+        }
+        squared_radius > self.outlying.min(of_cell)
     }
 }

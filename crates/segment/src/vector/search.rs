@@ -14,11 +14,12 @@
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
+use super::Metric;
 use super::candidate::Candidate;
 use super::coverage::{Coverage, MILLISECOND};
 use super::glance::Glance;
 use super::list::{Ranking, merged};
-use super::moments::Standing;
+use super::moments::{Moments, Spread, Standing};
 use super::ranking::Ranked;
 use super::rounds::{CellId, Found, Request, Round, Yield};
 use super::stopping::{Evidence, GROWTH, Verdict, judge};
@@ -186,7 +187,7 @@ impl Search {
                 .reduce(|a, b| a + b),
             standing: listings.iter().map(|it| it.standing).fold(self.ranking.standing, Ord::max),
             effort: open.effort,
-            spread: listings.first().map_or_else(|| open.moments.spread(), |it| it.spread),
+            spread: listings.first().map_or_else(|| self.spread_of(&open.moments), |it| it.spread),
             open: (!by_directory).then_some(open.segments),
             ..Ranking::default()
         };
@@ -333,6 +334,14 @@ impl Search {
         self.keys.extend(next.iter().map(|(key, cell, _)| (*cell, Some(*key))));
         self.ranking.surrounding.retain(|cell| !self.keys.contains_key(cell));
         next.into_iter().map(|(_, cell, _)| cell).collect()
+    }
+
+    /// How rows with these `moments` lie, as the query sees them. Under dot it has no place among them.
+    fn spread_of(&self, moments: &Moments) -> Spread {
+        match self.request.metric {
+            Metric::Dot => moments.spread(),
+            _ => moments.spread().seen_from(moments.distance_to(&self.request.rotated())),
+        }
     }
 
     fn has_weak_hits(&self) -> bool {

@@ -30,7 +30,7 @@ pub struct Listing {
     pub is_complete: bool,
     /// How the query stands to the stripe's rows.
     pub standing: Standing,
-    /// How the table's rows lie.
+    /// How the table's rows lie, as the query sees them.
     pub spread: Spread,
     /// Below this key, as segments measure it, the centroids' rounding may have changed the order.
     pub blur: f64,

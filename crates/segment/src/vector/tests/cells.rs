@@ -37,3 +37,18 @@ fn a_cell_is_one_stream_or_one_odd_frame_in_any_order_of_arrival() {
         assert!(cells.len() < most, "turns of {frames_a_turn}: {} cells", cells.len());
     }
 }
+
+/// Their radius is ordinary for the segment, as it is for short vectors among long ones.
+#[test]
+fn an_odd_frame_of_a_tight_stream_gets_its_own_cell_among_wide_streams() {
+    let (mut rng, mut rows) = (Rng::with_seed(2), Vec::new());
+    for stream in 0..200 {
+        let (start, noise) = (bell(&mut rng, 128, 1.0), if stream % 10 == 0 { 0.05 } else { 0.2 });
+        rows.extend((0..FRAMES).map(|_| plus(&start, &bell(&mut rng, 128, noise))));
+    }
+    let odd = (0..20).map(|number| number * 10 * FRAMES + 40).collect_vec();
+    odd.iter().for_each(|&row| rows[row] = plus(&rows[row], &bell(&mut rng, 128, 0.1)));
+    let cells = cells_of(&rows, &(0..rows.len()).collect_vec());
+    assert!(odd.iter().all(|&row| cells.contains(&vec![row])));
+    assert!(cells.len() < 250, "{}", cells.len());
+}

@@ -170,6 +170,32 @@ fn faint_events_in_shuffled_rows_are_found_for_a_third_of_a_scan() {
     assert!(recall >= 0.97, "{recall}");
 }
 
+/// Whether a closer look has scanned the best row's cell, even if an earlier scan had it too.
+fn was_looked_at_closely(outcome: &Outcome) -> bool {
+    outcome.rounds.iter().any(|round| match round {
+        Round::Scan { cells, is_close, .. } => {
+            *is_close && cells.contains(&outcome.candidates[0].cell)
+        }
+        Round::ScanAll => true,
+        Round::Rank { .. } => false,
+    })
+}
+
+#[test]
+fn a_query_in_the_middle_of_the_table_gets_a_closer_look() {
+    let mut rng = Rng::with_seed(19);
+    let rows = walks(&mut rng, 240_000, 64);
+    let table = Table::new(Metric::L2, &rows, 80_000);
+    let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
+    for _ in 0..10 {
+        let sum = (0..20).fold(vec![0.0; 64], |sum, _| plus(&sum, rng.choice(&rows).unwrap()));
+        let mean = sum.iter().map(|value| value / 20.0).collect_vec();
+        let ask = Ask { budget, ..table.ask(&mean, 10) };
+        assert!(was_looked_at_closely(&table.search(&ask, &matches)));
+        assert!(table.recall(&mean, &ask, &matches) >= 0.9);
+    }
+}
+
 /// The directory's coverage says that the table has a billion rows.
 #[test]
 fn weak_hits_get_their_closer_look_on_a_table_of_any_size() {
@@ -187,8 +213,7 @@ fn weak_hits_get_their_closer_look_on_a_table_of_any_size() {
     let matches = table.filter(|_| true);
     let recall_of = |query: Vec<f32>| {
         let ask = Ask { budget: BUDGET, guess: Some(f64::INFINITY), ..table.ask(&query, 10) };
-        let mut rounds = table.search(&ask, &matches).rounds.into_iter();
-        assert!(rounds.any(|round| matches!(round, Round::Rank { by_entries: true, .. })));
+        assert!(was_looked_at_closely(&table.search(&ask, &matches)));
         table.recall(&query, &ask, &matches)
     };
     let prompts = events.iter().map(|event| event.iter().map(|it| 5.0 * it).collect());
