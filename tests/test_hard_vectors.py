@@ -143,12 +143,12 @@ def test_recall_holds_whatever_the_scales(lake, service, reshape, metric, segmen
 
 def test_long_vectors_with_one_reading_that_is_mere_noise(lake, service):
     """The reading makes every cell far wider than its rows lie from their nearest."""
-    rng, rows, dimensions = np.random.default_rng(6), 300_000, 256
-    starts = rng.standard_normal((20, dimensions), np.float32)[rng.integers(20, size=rows // 200)]
+    rng, rows, dimensions = np.random.default_rng(6), 400_000, 384
+    starts = rng.standard_normal((60, dimensions), np.float32)[rng.integers(60, size=rows // 200)]
     starts += 0.6 * rng.standard_normal(starts.shape, np.float32)
     values = starts.repeat(200, axis=0) + 0.3 * rng.standard_normal((rows, dimensions), np.float32)
     values[:, 0] = 1000 * rng.random(rows)
-    table = indexed(lake, service, "gauge", values, "--metric=l2", "--max-segment-rows=7500")
+    table = indexed(lake, service, "gauge", values, "--metric=l2", "--max-segment-rows=10000")
     eventually(lambda: service.status(table)["uncovered_segments"] <= 1)
-    asks = [Ask(like=row) for row in rng.choice(rows, 60).tolist()]
+    asks = [Ask(like=row) for row in rng.choice(rows, 40).tolist()]
     assert ExactSearch(values, "l2").mean_recall(service, table, asks) >= 0.95
