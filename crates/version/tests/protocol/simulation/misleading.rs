@@ -10,12 +10,26 @@ const DEFAULT_SEEDS: &str = "0 96";
 const BUSY: Duration = Duration::from_secs(1200);
 
 impl Run {
-    async fn mislead(self) {
+    /// If it `recedes`, a replica goes back to an earlier table, and does not just stop.
+    async fn mislead(self, recedes: bool) {
         let (world, mut random) = (&self.world, self.random());
         while Instant::now() < self.quiet_at {
             sleep(Duration::from_secs(random.u64(..200))).await;
             let longest_s = if random.bool() { 40 } else { 600 };
             let length = Duration::from_secs(random.u64(..longest_s));
+            if recedes {
+                let earlier = world.lake.lock().clone();
+                sleep(Duration::from_secs(random.u64(..longest_s))).await;
+                if random.bool() {
+                    *world.replica.lock() = Some(earlier);
+                    sleep(length).await;
+                    world.catch_up();
+                } else {
+                    world.restore_backup(&earlier);
+                    self.invariants.lock().after_commit();
+                }
+                continue;
+            }
             if random.bool() {
                 world.lag();
                 sleep(length).await;
@@ -43,7 +57,7 @@ impl Run {
     }
 }
 
-async fn play(seed: u64) -> Vec<String> {
+async fn play(seed: u64, recedes: bool) -> Vec<String> {
     let world = World::new(if seed.is_multiple_of(3) { 2 } else { 30 });
     {
         let mut lake = world.lake.lock();
@@ -65,7 +79,7 @@ async fn play(seed: u64) -> Vec<String> {
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().restarted_planner());
     tokio::spawn(run.clone().remove_orphans());
-    tokio::join!(run.engines(), run.clone().mislead());
+    tokio::join!(run.engines(), run.clone().mislead(recedes));
     {
         let mut fates = run.fates.lock();
         (fates.rate, fates.mischief) = (0.0, 0.0);
@@ -83,13 +97,23 @@ async fn play(seed: u64) -> Vec<String> {
 
 #[test]
 fn no_lag_restore_or_wrong_reply_costs_a_needed_file() {
-    let seeds = std::env::var("LAKEPIN_MISLED").unwrap_or(DEFAULT_SEEDS.into());
+    check(DEFAULT_SEEDS, false);
+}
+
+#[test]
+#[ignore = "L20: about three seeds in a thousand fail"]
+fn a_replica_that_goes_back_for_minutes_costs_no_needed_file() {
+    check("0 1000", true);
+}
+
+fn check(default_seeds: &str, recedes: bool) {
+    let seeds = std::env::var("LAKEPIN_MISLED").unwrap_or(default_seeds.into());
     let (first, end) = seeds.split_once(' ').unwrap();
     let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();
     let failure = |seed| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let violations =
-            runtime.enable_time().start_paused(true).build().unwrap().block_on(play(seed));
+            runtime.enable_time().start_paused(true).build().unwrap().block_on(play(seed, recedes));
         violations.first().map(|violation| format!("seed {seed}: {violation}"))
     };
     let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
