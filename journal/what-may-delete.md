@@ -66,3 +66,14 @@ A deletion or a write that was decided before a restore is excused, and so is a 
 - A clone whose address is spelled exactly like the original's can drop the index or clean up its versions while none of the original's indexers runs. [L11](bugs/L11-clone-harms-the-index.md) says why that cannot be fixed.
 - A catalog that hides a table for over 45 s, in a complete listing and while no indexer works on it, makes `index orphans --delete` remove its index.
 - A `CREATE OR REPLACE` that began before a table's first `index create` removes the index's properties. The files stay, but the index must be created again.
+- An indexer that is told that its table is gone gives up its lease. So a quiet folder is no evidence against a catalog that tells the indexers and the command the same lie.
+
+## Tests that changed with the rules
+
+| Test | Change | Why |
+|---|---|---|
+| `a_catalog_that_is_restored_elsewhere_goes_on_and_withstands_its_own_clones` | The stale catalog is refused only while a planner holds the lease | Refusing it always was H13. `a_catalog_keeps_its_versions_whichever_others_take_the_index_in_turn` holds that the displaced catalog loses nothing |
+| `test_kept_snapshots_outlive_an_upgrade` | It ends the handover by editing the state | Clean-up now spares every object of formats 1 and 2 for 30 days, so the test would otherwise see it delete nothing |
+| `test_the_index_of_a_purged_table_is_named_and_removed_and_no_other` | It adds `--watch-seconds=0` to `doctor`'s remedy | The remedy waits 45 s. No test runs it as printed, though the tester's script for L10 does |
+
+The tester's script for a restore from before a relocation was run with `--allow-location`, which a relocated table now needs.
