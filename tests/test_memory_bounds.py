@@ -1,0 +1,136 @@
+"""Ordinary work on long values takes memory in proportion to what it needs at once."""
+
+import json
+import random
+import re
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import requests
+from harness import Lake, Service, eventually, known_bug
+
+NO_STATISTICS = {"write.metadata.metrics.default": "none"}
+
+
+@pytest.fixture
+def service(tmp_path):
+    """A new node and a new lake, so that the peak of memory is one test's."""
+    with Lake(tmp_path) as lake:
+        yield Service(lake, nodes=1, memory="16MiB", disk="64MiB")
+
+
+def table_of_one_file(lake, rows):
+    table = lake.create_table("robots.frames", rows.slice(0, 0), properties=NO_STATISTICS)
+    location = f"{table.location()}/rows.parquet"
+    with table.io.new_output(location).create() as file:
+        pq.write_table(rows, file, compression="zstd", write_statistics=["id"])
+    table.add_files([location])
+    return table
+
+
+def peak_mib(service):
+    status = Path(f"/proc/{service.nodes[0].pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+
+
+def reserved_mib(service):
+    metrics = service.http.get(f"{service.urls[0]}/metrics").text
+    found = re.search(r"^lakepin_query_memory_bytes (\d+)", metrics, re.M)
+    return int(found[1]) >> 20 if found else 0
+
+
+def unread_reply(service, route, request):
+    url = f"{service.urls[0]}/v1/tables/robots.frames/{route}"
+    return requests.post(url, data=json.dumps(request), stream=True, timeout=100)
+
+
+def watch(seconds):
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        yield time.sleep(0.1)
+
+
+@known_bug("H1")
+def test_a_long_text_that_repeats_is_not_expanded_for_the_cache(service):
+    text = random.Random(0).randbytes(10_000).hex()
+    rows = pa.table({"id": range(20_000), "config": pa.chunked_array([[text] * 500] * 40)})
+    table = table_of_one_file(service.lake, rows)
+    service.index(table, "--filter=id")
+    [hit] = service.search(table, filter="id = 7", select=["config"])["hits"]
+    assert hit["row"]["config"] == text
+    for _ in watch(60):
+        assert peak_mib(service) < 300
+
+
+@known_bug("H1")
+def test_an_idle_node_stops_copying_a_column_that_outgrows_its_disk(service):
+    texts = pa.array([random.Random(0).randbytes(350).hex()] * 1000)
+    rows = pa.table({"id": range(200_000), "config": pa.chunked_array([texts] * 200)})
+    service.index(table_of_one_file(service.lake, rows), "--filter=id")
+    before = service.lake.store_stats(key="rows.parquet")["requests"]
+    for _ in watch(120):
+        assert service.lake.store_stats(key="rows.parquet")["requests"] - before <= 8
+
+
+@known_bug("H10")
+def test_long_texts_after_nulls_are_indexed(service):
+    logs = [pa.nulls(300, pa.string())] + [pa.array(["x" * 140_000] * 100)] * 80
+    rows = pa.table({"id": range(8300), "log": pa.chunked_array(logs)})
+    table = table_of_one_file(service.lake, rows)
+    service.lake.lakepin("index", "create", "robots.frames", "--filter=id,log")
+
+    def is_indexed():
+        assert "unreadable" not in (service.folder / "indexer-0.log").read_text()
+        url = f"{service.urls[0]}/v1/tables/robots.frames/search"
+        request = {"count": True, "select": []}
+        return service.http.post(url, json=request).json().get("count") == len(rows)
+
+    eventually(is_indexed, every=0.5)
+    assert service.search(table, filter="log IS NULL", count=True, select=[])["count"] == 300
+
+
+@known_bug("H8")
+def test_a_batch_of_frames_reserves_what_it_holds_for_its_reader(service):
+    pictures = [random.Random(row).randbytes(300_000) for row in range(100)]
+    table = service.lake.create_table(
+        "robots.frames", pa.table({"id": range(100), "jpeg": pictures})
+    )
+    service.index(table, "--filter=id")
+    queries = [{"filter": f"id = {number % 100}", "select": ["jpeg"]} for number in range(3000)]
+    queries = [query | {"deadline_ms": 60_000} for query in queries]
+    most_reserved, before = 0, peak_mib(service)
+    with unread_reply(service, "batch", {"queries": queries}):
+        for _ in watch(60):
+            most_reserved = max(most_reserved, reserved_mib(service))
+            assert peak_mib(service) - before < most_reserved + 200
+
+
+@known_bug("H15")
+def test_one_client_holds_three_quarters_of_the_memory_for_queries_at_most(service):
+    notes = [random.Random(row).randbytes(10_000).hex() for row in range(2000)]
+    table = service.lake.create_table(
+        "robots.frames", pa.table({"id": range(2000), "notes": notes})
+    )
+    service.index(table, "--filter=id")
+    bulk, heavy, light = {"limit": 2000, "priority": "bulk"}, {"limit": 1001}, {"limit": 400}
+    with ExitStack() as replies:
+        for query in [bulk] * 10 + [heavy] * 6 + [light] * 6:
+            replies.enter_context(unread_reply(service, "search", query | {"deadline_ms": 60_000}))
+            assert reserved_mib(service) <= 1152
+
+
+@known_bug("H17")
+def test_a_page_of_lists_of_pictures_is_read_in_bounded_memory(service):
+    pictures = [random.Random(row).randbytes(15_000).hex().encode() for row in range(9000)]
+    cameras = pa.ListArray.from_arrays(range(0, 9001, 3), pa.array(pictures))
+    rows = pa.table({"id": range(3000), "cameras": cameras})
+    table = service.lake.create_table("robots.frames", rows)
+    service.index(table, "--filter=id")
+    before = peak_mib(service)
+    for row in (7, 2500):
+        assert service.search(table, filter=f"id = {row}", select=["cameras"])["hits"]
+    assert peak_mib(service) - before < 200
