@@ -14,6 +14,10 @@
 | Raw bytes in a footer's metadata | A footer that does not parse is read again with blank notes |
 | A character that was cut | Its bytes read as U+FFFD, as Spark shows them |
 
+Long texts after nulls had another cause. A scan sized each batch by the last one alone, up to 8,192 rows, and called a batch of over 1 GiB malformed. Strings and lists are now decoded
+16 rows at a time, and a batch ends at 8 MiB. That costs a call for every 16 rows, which was not measured. Sixteen rows that together exceed 1 GiB are still refused.
+`test_long_texts_after_nulls_are_indexed` in `tests/test_memory_bounds.py` shows it.
+
 **Twins.** A footer's keys and its writer's name can hold raw bytes too. A manifest may also refer to a plain fixed type by name.
 
 **Cost.** Such metadata and footers are parsed twice. Two keys that differ only in bytes that are not UTF-8 count as equal.

@@ -48,10 +48,11 @@ pub(super) fn take_up(file: &File, file_bytes: u64) -> io::Result<(Range<u64>, S
     let pages = file_bytes / PAGE_BYTES;
     let list_pages = (HEADER_BYTES + pages * MAX_SAVED_EXTENT_BYTES).div_ceil(PAGE_BYTES);
     let space = list_pages.min(pages) * PAGE_BYTES..pages * PAGE_BYTES;
-    let saved = read_saved(file);
+    // The list must not outlive this run. A full disk may refuse that write, but lets a file be emptied.
+    let saved =
+        read_saved(file).filter(|_| file.write_all_at(&[0; HEADER_BYTES as usize], 0).is_ok());
     let kept_bytes = if saved.is_some() { file.metadata()?.len().min(file_bytes) } else { 0 };
     file.set_len(kept_bytes)?;
-    file.write_all_at(&[0; HEADER_BYTES as usize], 0)?;
     Ok((space, saved.unwrap_or_default()))
 }
 

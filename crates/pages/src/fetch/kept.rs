@@ -19,6 +19,8 @@ use crate::map::Pages;
 /// A piece holds about this many bytes before compression.
 const PIECE_BYTES: usize = 2048;
 const MAX_PIECE_ROWS: usize = 1024;
+/// A page that a dictionary makes longer than this is not cut, but read from its file each time.
+const MAX_COPIED_BYTES: u64 = 16 << 20;
 /// The rows that are read to estimate their size.
 const SAMPLED_ROWS: u32 = 256;
 /// Keeping a page costs about four times what decoding it does, and on a full disk it also pushes
@@ -66,6 +68,11 @@ impl Shelf {
 
     /// Keeps the `rows` rows that start in the first of `pages`.
     pub fn keep_page(&self, id: ObjectId, leaf: Leaf, pages: &[Cursor], rows: u32) -> Parsed<()> {
+        if pages.iter().map(Cursor::copied_bytes).sum::<u64>() > MAX_COPIED_BYTES {
+            // A directory with no pieces misses every row, and keeps warming from trying again.
+            self.keep(id, &Pieces { rows_each: u32::MAX, bounds: Vec::new() }, &[]);
+            return Ok(());
+        }
         let mut piece = Cells::default();
         let sampled = rows.min(SAMPLED_ROWS);
         read_rows(leaf, pages, 0..sampled, &mut piece)?;

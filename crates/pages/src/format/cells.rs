@@ -59,6 +59,11 @@ impl Cursor {
         Self { runs: Arc::new(runs), next_run: 0, used: 0, values }
     }
 
+    /// See [`Values::copied_bytes`].
+    pub fn copied_bytes(&self) -> u64 {
+        self.values.copied_bytes()
+    }
+
     /// Moves on until `rows` rows have started and the next one is about to, or the page ends.
     /// Returns the number of rows that started.
     fn read(&mut self, leaf: &Leaf, rows: u32, mut out: Option<&mut Cells>) -> Parsed<u32> {

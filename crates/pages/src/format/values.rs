@@ -89,6 +89,14 @@ impl Values {
         }
     }
 
+    /// The bytes that the page's strings take once each has been copied from the dictionary.
+    pub fn copied_bytes(&self) -> u64 {
+        let Self::Indexed { dictionary, indices, .. } = self else { return 0 };
+        let entries = indices.iter().map(|&index| index as usize);
+        let bounds = entries.filter_map(|index| dictionary.bounds.get(index..index + 2));
+        bounds.map(|bounds| u64::from(bounds[1] - bounds[0])).sum()
+    }
+
     /// Moves past `count` values of `width` bytes, or of any length, and appends them to `out`.
     pub fn read(
         &mut self,

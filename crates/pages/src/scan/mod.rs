@@ -31,6 +31,10 @@ use walk::ChunkWalk;
 const BATCH_BYTES: usize = 1 << 20;
 const FIRST_BATCH_ROWS: u32 = 256;
 const MAX_BATCH_ROWS: u32 = 8192;
+/// A batch ends early with this many bytes, as its rows may be much longer than the last one's.
+const MAX_BATCH_BYTES: usize = 8 * BATCH_BYTES;
+/// Rows of strings or lists are decoded this many at a time, between looks at the batch's size.
+const STEP_ROWS: u32 = 16;
 /// Decoded batches that may wait for the caller.
 const QUEUED_BATCHES: usize = 4;
 
@@ -230,9 +234,12 @@ impl Decoder {
         let (first_row, group_rows) = (group.first_row, group.rows);
         let wanted = within(&self.work.wanted, group.positions());
         let decoded = if wanted.is_empty() { 0 } else { self.work.plan.leaves.len() };
-        let (mut walks, mut readers) = (Vec::new(), Vec::new());
+        let (mut walks, mut readers, mut step) = (Vec::new(), Vec::new(), MAX_BATCH_ROWS);
         for (slot, &(leaf, ref stretch)) in self.work.walked[index].iter().enumerate() {
             let (chunk, leaf) = (&group.chunks[leaf], self.work.layout.schema.leaves[leaf]);
+            if slot < decoded && (leaf.width().is_none() || leaf.max_repetition > 0) {
+                step = STEP_ROWS;
+            }
             walks.push(
                 ChunkWalk::new(leaf, chunk, group_rows, slot < decoded)
                     .with_recipes(self.work.maps_pages && chunk.is_wide)
@@ -249,12 +256,21 @@ impl Decoder {
         let (mut start, mut room) = (starts.max().unwrap_or(0), vec![0; decoded]);
         while start < last && !(walks.is_empty() && start >= wanted.end) {
             let stop = [wanted.start, wanted.end].into_iter().find(|&stop| stop > start);
-            let end = stop.unwrap_or(last).min(start.saturating_add(self.batch_rows));
-            let rows = if wanted.contains(&start) { start..end } else { end..end };
+            let mut end = stop.unwrap_or(last).min(start.saturating_add(self.batch_rows));
+            let first = if wanted.contains(&start) { start } else { end };
             let mut cells: Vec<_> = room.iter().map(|&bytes| Cells::with_capacity(bytes)).collect();
-            for ((walk, reader), out) in walks.iter_mut().zip(&mut readers).zip(&mut cells) {
-                reader.read(rows.clone(), out, || walk.next_page(&mut self.reads))?;
+            let mut rows = first..first;
+            loop {
+                let next = rows.end..end.min(rows.end.saturating_add(step));
+                for ((walk, reader), out) in walks.iter_mut().zip(&mut readers).zip(&mut cells) {
+                    reader.read(next.clone(), out, || walk.next_page(&mut self.reads))?;
+                }
+                rows.end = next.end;
+                if rows.end == end || value_bytes(&cells) >= MAX_BATCH_BYTES {
+                    break;
+                }
             }
+            end = rows.end;
             walks[decoded..].iter_mut().try_for_each(|walk| walk.pass(end, &mut self.reads))?;
             // The next batch is much like this one, and growing it would copy it.
             room = cells.iter().map(|cells| cells.values.len()).collect();
@@ -275,7 +291,7 @@ impl Decoder {
         if rows.is_empty() {
             return if self.batches.is_closed() { Err(dropped()) } else { Ok(()) };
         }
-        let row_bytes = cells.iter().map(|cells| cells.values.len()).sum::<usize>() / rows.len();
+        let row_bytes = value_bytes(&cells) / rows.len();
         self.batch_rows = ((BATCH_BYTES / row_bytes.max(1)) as u32).clamp(1, MAX_BATCH_ROWS);
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let positions = rows.map(|row| first_row + u64::from(row));
@@ -283,6 +299,10 @@ impl Decoder {
         let batch = RecordBatch::try_new_with_options(self.work.schema.clone(), columns, &options)?;
         self.batches.blocking_send(batch).map_err(|_| dropped())
     }
+}
+
+fn value_bytes(cells: &[Cells]) -> usize {
+    cells.iter().map(|cells| cells.values.len()).sum()
 }
 
 /// The `wanted` positions that lie in a `group`, counted from its start.

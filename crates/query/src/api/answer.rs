@@ -237,9 +237,11 @@ impl Answer {
             fields.push(Field::new(name, column.data_type().clone(), true).into());
             columns.push(column);
         }
-        let body = serde_json::to_value(&self.body).map_err(unwritable)?;
-        let others = body.as_object().into_iter().flatten().filter(|(name, _)| *name != "hits");
-        let metadata = others.map(|(name, value)| (name.clone(), value.to_string())).collect();
+        // The fields stay text, as a tree of JSON values takes 600 bytes for each value of a facet.
+        let body = serde_json::to_string(&self.body).map_err(unwritable)?;
+        let body: BTreeMap<String, &RawValue> = serde_json::from_str(&body).map_err(unwritable)?;
+        let others = body.into_iter().filter(|(name, _)| name != "hits");
+        let metadata = others.map(|(name, value)| (name, value.get().to_owned())).collect();
         let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
         let batch = RecordBatch::try_new(schema, columns).map_err(unwritable)?;
         let bytes = arrow_stream(&batch).map_err(unwritable)?;
