@@ -110,7 +110,9 @@ async fn outside_catalogs_conform() {
     let (nested, flat) = ("inner.clips", "inner_clips");
     for (kind, inner) in [("POSTGRES", nested), ("REST", nested), ("GLUE", flat), ("HIVE", flat)] {
         let Ok(uri) = std::env::var(format!("LAKEPIN_TEST_{kind}")) else { continue };
-        let config = CatalogConfig { create: true, is_command: true, ..CatalogConfig::new(uri) };
+        // That metastore lacks HIVE-26882, so only a command commits to it.
+        let is_command = kind == "HIVE";
+        let config = CatalogConfig { create: true, is_command, ..CatalogConfig::new(uri) };
         conforms(&Catalog::connect(&config).await.unwrap(), inner).await;
     }
 }
