@@ -1,5 +1,6 @@
 """A table's writer cannot have files served that are not the table's."""
 
+import pyarrow.parquet as pq
 import pytest
 from harness import FRAME_INDEX, Lake, Refused, Service, eventually, frames, free_ports, known_bug
 from pyiceberg.table.update import SetLocationUpdate
@@ -122,3 +123,58 @@ def test_a_copy_under_a_tables_old_name_is_not_taken_for_the_original(lake):
     copy = lake.catalog.register_table("robots.pay", pay.metadata_location)
     index_without_limits(lake, copy)
     assert refusal(with_policy(lake, nodes=1, indexers=0), copy)
+
+
+def test_a_copy_that_has_moved_has_no_claim_on_the_originals_files(lake):
+    pay = lake.create_table("people.pay", frames(0, 30))
+    lake.catalog.create_namespace("robots")
+    copy = lake.catalog.register_table("robots.mine", pay.metadata_location)
+    lake.catalog.commit_table(
+        copy, (), (SetLocationUpdate(location="s3://lake/tables/robots/mine"),)
+    )
+    copy.refresh().transaction().set_properties(moved="yes").commit_transaction()
+    index_without_limits(lake, copy, pay)
+    service = with_policy(lake, nodes=1, indexers=0, LAKEPIN_ALLOW_LOCATION="s3://lake")
+    assert getattr(refusal(service, copy), "code", None) == "forbidden"
+    assert refusal(service, pay) is None
+
+
+@known_bug("S11")
+def test_a_path_for_metadata_does_not_widen_a_tables_folder(lake):
+    table = lake.create_table("robots.frames", frames(0, 30))
+    with table.io.new_output(private := "s3://lake/private/pay.parquet").create() as file:
+        pq.write_table(frames(30, 30), file)
+    path = {"write.metadata.path": "s3://lake/metadata"}
+    table.transaction().set_properties(path).commit_transaction()
+    table.add_files([private])
+    lake.environment["LAKEPIN_INDEX_LOCATION"] = "s3://lake/indexes"
+    index_without_limits(lake, table)
+    assert refusal(Service(lake, nodes=1, indexers=0), table)
+
+
+@known_bug("H28")
+def test_a_namesake_elsewhere_does_not_shut_a_table(lake):
+    ours = lake.create_table("robots.pay", frames(0, 30), location="s3://lake/open/people/pay")
+    lake.create_table("people.pay", frames(0, 30))
+    index_without_limits(lake, ours)
+    assert refusal(with_policy(lake, nodes=1, indexers=0), ours) is None
+
+
+@known_bug("H29")
+def test_another_teams_property_does_not_shut_a_table(lake):
+    pay = lake.create_table("people.pay", frames(0, 30))
+    path = {"write.data.path": f"{pay.location()}/data"}
+    lake.create_table("robots.frames", frames(0, 0), properties=path)
+    index_without_limits(lake, pay)
+    assert refusal(with_policy(lake, nodes=1, indexers=0), pay) is None
+
+
+@known_bug("H30")
+def test_under_a_policy_a_moved_table_keeps_its_index(lake):
+    table = lake.create_table("robots.moved", frames(0, 30))
+    index_without_limits(lake, table)
+    earlier = table.location()
+    lake.catalog.commit_table(table, (), (SetLocationUpdate(location="s3://lake/second/moved"),))
+    table.refresh().transaction().set_properties(moved="yes").commit_transaction()
+    service = with_policy(lake, nodes=1, indexers=0, LAKEPIN_ALLOW_LOCATION=earlier)
+    eventually(lambda: refusal(service, table) is None, timeout=15)

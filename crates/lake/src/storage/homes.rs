@@ -94,9 +94,11 @@ impl Neighbourhood {
             // The name outlasts a move, of which the table's metadata keeps no trace for long.
             let named = around.iter().filter(|it| is_named_after(it, &other.table));
             let known = other.folders.iter().filter(|(theirs, _)| overlaps(theirs)).cloned();
-            let folders: BTreeSet<_> =
+            let mut folders: BTreeSet<_> =
                 named.map(|it| (it.clone(), Layout::Table)).chain(known).collect();
-            if !folders.is_empty() && !is_our_copy && !readers(table, &other.table) {
+            // The name speaks only for this folder. A copy that has moved has no claim elsewhere.
+            folders.retain(|(theirs, _)| !(is_our_copy && folder.holds(theirs)));
+            if !folders.is_empty() && !readers(table, &other.table) {
                 for (folder, layout) in folders {
                     rivals.entry(folder).or_default().push((other.table.clone(), layout));
                 }
