@@ -76,8 +76,9 @@ def test_a_planner_that_resumes_undoes_what_another_published(own_lake, own_serv
     eventually(lambda: service.search(table, count=True)["count"] == 10, timeout=40)
 
 
+@pytest.mark.parametrize("takes_guard", [False, True])
 def test_the_index_advances_beside_a_writer_that_expires_all_but_the_head(
-    own_lake, own_service, name
+    own_lake, own_service, name, takes_guard
 ):
     service = own_service(nodes=1, LAKEPIN_COMMIT_GAP_MS="1000")
     table = own_lake.create_table(name, frames(0, 10))
@@ -97,5 +98,22 @@ def test_the_index_advances_beside_a_writer_that_expires_all_but_the_head(
         return len(counts) > 2
 
     eventually(has_advanced_twice, timeout=50)
+
+    def has_taken_a_new_guard():
+        """As an expiry does that was planned just before the guard moved."""
+        has_advanced_twice()
+        for ref, found in table.refresh().refs().items():
+            if ref.startswith("lakepin-head-") and found.snapshot_id != served():
+                with suppress(CommitFailedException):
+                    return table.manage_snapshots().remove_tag(ref).commit() or True
+        return False
+
+    def served():
+        return int(service.status(table)["snapshot"]["id"])
+
+    if takes_guard:
+        eventually(has_taken_a_new_guard, timeout=50)
+        counts.clear()
+        eventually(has_advanced_twice, timeout=30)
     own_lake.store("faults", [])
     check(service, table, [EVERY_ROW])

@@ -66,7 +66,9 @@ impl Pins {
         // The head's version comes next, unless the indexers have yet to reach the guard.
         let current = index.served().1.map(|served| served.snapshot_id);
         let has_reached = |guard: &Tag| guard.is_guard && Some(guard.snapshot_id) == current;
-        let coming = tags.iter().any(has_reached).then_some(post);
+        // An expiry that raced with our commit may have taken the guard, and then no head would last.
+        let is_unguarded = !tags.iter().any(|tag| tag.is_guard);
+        let coming = (is_unguarded || tags.iter().any(has_reached)).then_some(post);
         self.wanted.is_some_and(|next| !self.allow(index, next))
             || owed(index, &tags).chain(coming).any(|id| !is_kept(table, id, &tagged))
     }
