@@ -5,6 +5,7 @@ import csv
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness import known_bug
 from pyiceberg.types import StringType
 
 NO_METRICS = {"write.metadata.metrics.default": "none"}
@@ -58,6 +59,32 @@ def test_far_times_are_values_in_every_format(lake, service, indexed):
     shell = ["search", ".".join(table.name()), f"--url={service.urls[0]}", "--format=csv"]
     (row,) = csv.DictReader(lake.lakepin(*shell).stdout.splitlines())
     assert row.items() >= times.items()
+
+
+@pytest.fixture
+def open_ended(service, indexed):
+    """Gives the rows that a filter matches, of one in 1970 and one at DuckDB's `infinity`."""
+    table = indexed(
+        until=pa.array([0, 2**63 - 1], pa.timestamp("us", "UTC")),
+        day=pa.array([0, 2**31 - 1], pa.date32()),
+    )
+    return lambda sql: [row["id"] for row in rows_of(service, table, filter=sql)]
+
+
+def test_infinity_is_the_largest_value_of_its_type(open_ended):
+    for column in ("until", "day"):
+        assert open_ended(f"{column} = 'infinity'") == [1]
+        assert open_ended(f"{column} < 'infinity'") == [0]
+
+
+@known_bug("W28")
+def test_infinity_stays_infinite_in_another_type(open_ended):
+    assert open_ended("until::DATE = 'infinity'") == [1]
+
+
+@known_bug("B24")
+def test_a_filter_takes_a_far_date_as_an_answer_writes_it(open_ended):
+    assert open_ended("day = '5881580-07-11'") == [1]
 
 
 def test_a_character_that_was_cut_costs_only_itself(service, indexed):

@@ -14,6 +14,8 @@
 
 **Twins.** Strings with no mark between them hid their tokens too. So did `VALUES` in the place of `SELECT`, and a list as a snapshot's id. An error no longer quotes more than 1,000 bytes.
 
-**Cost.** A pattern with `_` can take the product of its length and the value's in the worst case. Nodes send each other patterns in a new form. After a comment, marks inside strings count towards the limit.
+A tester of the fix found two faults in it, both mended: `_` after `%` was walked again from every character, and `DATE'…'` made all later strings count as marks.
+
+**Cost.** A pattern with `_` between letters can take the product of its length and the value's in the worst case. Nodes send each other patterns in a new form. After a comment, marks inside strings count towards the limit.
 
 **Tests.** `tests/test_costly_requests.py`, and the property tests in `filter/pattern.rs` and `filter/sql/size.rs`.

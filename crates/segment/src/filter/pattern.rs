@@ -24,6 +24,11 @@ struct Stretch(Vec<(usize, String)>);
 
 impl Pattern {
     pub fn new(pieces: &[Piece]) -> Self {
+        // `%_` means `_%`, and in that order no character is passed over twice.
+        let mut pieces = pieces.to_vec();
+        for marks in pieces.split_mut(|piece| matches!(piece, Piece::Char(_))) {
+            marks.sort_by_key(|piece| *piece == Piece::AnyText);
+        }
         let mut stretches = pieces.split(|piece| *piece == Piece::AnyText).map(Stretch::new);
         Self { first: stretches.next().unwrap_or_default(), later: stretches.collect() }
     }
@@ -105,6 +110,12 @@ mod tests {
             }
             (Some(_), None) => false,
         }
+    }
+
+    #[test]
+    fn a_search_starts_with_text() {
+        let (any, one, a) = (Piece::AnyText, Piece::AnyChar, Piece::Char('a'));
+        assert_eq!(Pattern::new(&[any, one, one, a, any]), Pattern::new(&[one, one, any, a, any]));
     }
 
     #[test]

@@ -36,7 +36,7 @@ fn marks(sql: &str) -> usize {
             (None, '-', '-') | (None, '/', '*') | (None, _, '$' | '`' | '&') => {
                 return marks + all_marks(&sql[at..]);
             }
-            (None, _, '\'' | '"') if follows_word && !matches!(last, 'x' | 'X') => {
+            (None, _, '\'' | '"') if follows_word && may_be_prefix(&sql[..at]) => {
                 return marks + all_marks(&sql[at..]);
             }
             (None, _, '\'' | '"') => {
@@ -44,11 +44,19 @@ fn marks(sql: &str) -> usize {
                 marks += usize::from(follows_word || matches!(last, '\'' | '"') && last != next);
                 quote = Some(next);
             }
+            // `1L2L` is two numbers.
+            (None, 'L', '0'..='9') => marks += 1,
             _ => marks += usize::from(!next.is_alphanumeric() || matches!(last, '\'' | '"')),
         }
         last = next;
     }
     marks
+}
+
+/// Whether the word that ends `text` could make the next string one of a rare kind, as `E` does.
+fn may_be_prefix(text: &str) -> bool {
+    let letters = text.bytes().rev().take_while(u8::is_ascii_alphabetic).take(4).count();
+    letters < 4 && !text.ends_with(['x', 'X'])
 }
 
 fn all_marks(text: &str) -> usize {
@@ -64,15 +72,19 @@ mod tests {
 
     #[test]
     fn no_text_hides_its_tokens() {
-        let parts = ["'", "\"", "--", "\n", "/*", "*/", "$$", "\\", "e", "x", "u&", "1", " ", "`"];
+        let parts = [
+            "'", "\"", "--", "\n", "/*", "*/", "$$", "\\", "e", "x", "u&", "1", " ", "`", "date",
+            "L",
+        ];
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..20_000 {
             let mut text =
-                || String::from_iter((0..rng.usize(..6)).map(|_| parts[rng.usize(..14)]));
+                || String::from_iter((0..rng.usize(..6)).map(|_| parts[rng.usize(..parts.len())]));
             let sql = text() + &text().repeat(50) + &text();
             let tokens = Tokenizer::new(&DuckDbDialect, &sql).tokenize().unwrap_or_default();
             assert!(tokens.len() <= 3 * marks(&sql) + 3, "{sql}");
         }
         assert_eq!(marks(r#""a b" IN ('c, d','it''s')"#), 5);
+        assert_eq!(marks("DATE'2027-01-06' 'a/b/c'"), 2);
     }
 }

@@ -8,17 +8,15 @@ use chrono_tz::{TZ_VARIANTS, Tz};
 use crate::filter::calendar::midnight;
 use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
 
-/// Beyond every date that Iceberg can hold.
-const INFINITY: i128 = NANOS_PER_DAY << 32;
-
 /// The start of the day that `text` names. A time of day after it is dropped.
 pub(super) fn date(text: &str) -> Option<i128> {
-    special(text).or_else(|| Some(Written::parse(text)?.day))
+    special(text, i128::from(i32::MAX) * NANOS_PER_DAY).or_else(|| Some(Written::parse(text)?.day))
 }
 
 /// The instant that `text` names. Unless the type is `zoned`, an offset or zone is dropped.
 pub(super) fn timestamp(text: &str, nanos: bool, zoned: bool) -> Option<i128> {
-    special(text).or_else(|| {
+    let tick = if nanos { 1 } else { NANOS_PER_MICRO };
+    special(text, i128::from(i64::MAX) * tick).or_else(|| {
         let Written { day, time, zone } = Written::parse(text)?;
         let local = day + if nanos { time } else { time - time % NANOS_PER_MICRO };
         let offset = offset_seconds(zone, local)?;
@@ -35,8 +33,9 @@ pub(super) fn time(mut text: &str) -> Option<i128> {
     Some(time - time % NANOS_PER_MICRO)
 }
 
-fn special(text: &str) -> Option<i128> {
-    let words = [("infinity", INFINITY), ("-infinity", -INFINITY), ("epoch", 0)];
+/// DuckDB stores `infinity` as the `largest` value of its type.
+fn special(text: &str, largest: i128) -> Option<i128> {
+    let words = [("infinity", largest), ("-infinity", -largest), ("epoch", 0)];
     words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, nanos)| nanos)
 }
 
