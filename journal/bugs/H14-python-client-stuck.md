@@ -9,7 +9,7 @@
 **Fix.** The client drops its bound whenever that is refused for good. Answers and the status have an `index_id`, by which it knows another table under the same name. Only ids and sequence numbers prove an order, and otherwise it asks the node. A batch tries every node once, however late it is.
 Asking for the snapshot with `exact` needed no new field, but could not tell another table from a node on a lagging catalog.
 
-**Twins.** A node must now be fresh before its later snapshot makes the client forget.
+**Twins.** A tester of the fix made the client go back, with a lagging node of 0.3.0 or a writer's slow clock. The client now forgets only once the node's catalog also says that it lacks the snapshot.
 
 **Cost.** A new field in answers and in the status. In format 1, a search with `at_least` may take three more requests. A paused node still costs a batch 62 s.
 

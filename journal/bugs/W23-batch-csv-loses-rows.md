@@ -8,7 +8,7 @@
 
 **Fix.** Both are refused, with the line. A title has at most five lines, and none with an id in a key's place. A cell that spans lines must end at its closing quote.
 
-**Twins.** Python's reader had the same fault with quotes.
+**Twins.** Python's reader had the same fault with quotes. A tester of the fix still lost rows with a time as the key, or a quoted comma before it. A title now has no cell that starts with a digit, and the shell prints each line that it passes over.
 
 **Cost.** None.
 

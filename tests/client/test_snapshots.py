@@ -133,3 +133,21 @@ def test_format_1_is_not_ordered_by_its_writers_clocks(lake, service):
         slow = added.model_copy(update={"snapshot": added.snapshot.model_copy(update=earlier)})
         transaction._updates = (slow, *others)
     assert rows(handle, at_least=table) == rows(handle) == 107
+
+
+def test_a_lagging_node_with_a_later_time_does_not_take_it_back(service, table, monkeypatch):
+    handle, post = handle_on(service.urls, table, timeout_s=2), lakepin.nodes.Attempt.post
+    lagging = service.status(table)
+    lagging["snapshot"]["committed_at"] = "2999-01-01T00:00:00Z"
+    table.append(frames(100, 100))
+    assert rows(handle, at_least=table) == 200
+
+    def behind(attempt, path, request):
+        if "snapshot" in request:
+            raise lakepin.IndexBehind("not yet")
+        return post(attempt, path, request | {"snapshot": {"exact": lagging["snapshot"]["id"]}})
+
+    monkeypatch.setattr(lakepin.nodes.Attempt, "post", behind)
+    monkeypatch.setattr(lakepin.nodes.Attempt, "get", lambda *_: lagging | {"lag_ms": 0})
+    with pytest.raises(lakepin.IndexBehind):
+        rows(handle)

@@ -249,22 +249,30 @@ class Table:
                     raise
                 self._seen.discard(seen)
             except IndexBehind:
-                if not (seen and self._has_left(seen, attempt.get(self._path))):
+                if not (seen and self._has_left(attempt, seen)):
                     raise
                 self._seen.clear()
             else:
                 self._seen.add(result.snapshot, result.index_id, after=seen)
                 return result
 
-    def _has_left(self, seen: Snapshot, status: dict[str, Any]) -> bool:
+    def _has_left(self, attempt: Attempt, seen: Snapshot) -> bool:
         """Whether a node that has not come to `seen` never will.
 
         Another table has taken the name, or the catalog was restored and the table has gone on.
         """
+        status = attempt.get(self._path)
         served = snapshots.parse(status["snapshot"])
         has_gone_on = served is not None and served.committed_at > seen.committed_at
-        is_another = status.get("index_id") != self._seen.index_id
-        return status["lag_ms"] == 0 and (is_another or has_gone_on)
+        is_another = status.get("index_id") not in (None, self._seen.index_id)
+        if not (is_another or has_gone_on):
+            return False
+        # A node that only lags may show either. Its catalog must also say that it lacks `seen`.
+        try:
+            self._post(attempt, PROBE | {"snapshot": {"exact": str(seen.snapshot_id)}})
+        except NotFound:
+            return True
+        return False
 
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         answer = attempt.post(f"{self._path}/search", request)

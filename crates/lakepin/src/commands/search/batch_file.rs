@@ -163,8 +163,10 @@ fn title_lines(text: &str, keys: &[String]) -> anyhow::Result<usize> {
         return Ok(0);
     };
     let is_id = |cell: &str| cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(' ');
-    let is_row =
-        |line: &&str| places.iter().all(|&place| cells(line).nth(place).is_some_and(is_id));
+    let is_row = |line: &&str| {
+        places.iter().all(|&place| cells(line).nth(place).is_some_and(is_id))
+            || cells(line).any(|cell| cell.starts_with(|c: char| c.is_ascii_digit()))
+    };
     let is_filled = |line: &&str| cells(line).any(|cell| !cell.is_empty());
     let title = text.lines().take(header).filter(is_filled).collect_vec();
     ensure!(
@@ -172,6 +174,8 @@ fn title_lines(text: &str, keys: &[String]) -> anyhow::Result<usize> {
         "line {} names the columns, but rows stand above it: move it to the top, or remove it",
         header + 1
     );
+    // A key of letters alone cannot be told from a title, so none is left out in silence.
+    title.iter().for_each(|line| eprintln!("passed over as a title: {line:?}"));
     Ok(header)
 }
 
@@ -220,6 +224,8 @@ mod tests {
             ("a,b\n7,8\n", &["id"], "only: a, b"),
             ("id\n1,234\n", &[], "line 2 has more cells"),
             ("7\nid\n8\n", &["id"], "line 2 names the columns"),
+            ("2027-01-06 10:00\nat\n", &["at"], "line 2 names the columns"),
+            ("\"a, b\",7\nnote,id\n", &["id"], "line 2 names the columns"),
             ("a\nb\nc\nd\ne\nf\nid\n", &["id"], "line 7 names the columns"),
             ("id\tnote\n7\t\"a\n8\tb\n", &["id"], "line 2 opens a quote"),
             ("id\tnote\n7\t\"a\n8\t\"b\n9\tc\n", &["id"], "line 2 opens a quote"),
