@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options that were tried
 at which it was written, even where its design is current. [The docs](../README.md#docs) describe today's product, and [the glossary](../docs/glossary.md) defines the terms.
 
 [bugs/](bugs) has one entry for each bug since release 0.3.0, by its id: `L` is lost data, `S` security, `W` a wrong answer, `H` a crash, hang or outage, and `B` another broken promise.
+[cost-of-0.4.0](cost-of-0.4.0.md) has what their fixes cost together.
 
 ## Vector search
 

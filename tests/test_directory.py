@@ -117,7 +117,9 @@ def test_explain_counts_the_calls_and_the_cpu_time_of_each_stage(service, table)
     stages = explain["stages"]
     assert any(stage["nodes"] > 1 for stage in stages)
     for stage in stages:
-        assert stage["calls"] >= stage["nodes"] - 1 and stage["cpu_ms"] > 0
+        assert stage["calls"] >= stage["nodes"] - 1
+        # A stage may have nothing to ask of any node.
+        assert (stage["cpu_ms"] > 0) == (stage["nodes"] > 0)
         assert (stage["call_bytes"] > 0) == (stage["calls"] > 0)
     assert explain["calls"] == sum(stage["calls"] for stage in stages)
     coordinating, answering = (

@@ -7,4 +7,4 @@
 **Cause.** Not established. By then the index had taken the lag for a restore, and set its versions aside. In seed 830 the deleted root had been published after that.
 So what is set aside once probably does not cover the versions that are built while the lag lasts.
 
-**Test.** `a_replica_that_goes_back_for_minutes_costs_no_needed_file` in `crates/version/tests/protocol/simulation/misleading.rs`. It is ignored, since any change of the protocol moves the failing seeds.
+**Test.** `a_replica_that_goes_back_for_minutes_costs_no_needed_file` in `crates/version/tests/protocol/simulation/misleading.rs`. It runs those three seeds and must fail. Any change of the protocol may move them, so look for others before you take its passing for a fix.
