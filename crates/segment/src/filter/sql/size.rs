@@ -44,9 +44,7 @@ fn marks(sql: &str) -> usize {
                 marks += usize::from(follows_word || matches!(last, '\'' | '"') && last != next);
                 quote = Some(next);
             }
-            // `1L2L` is two numbers.
-            (None, 'L', '0'..='9') => marks += 1,
-            _ => marks += usize::from(!next.is_alphanumeric() || matches!(last, '\'' | '"')),
+            _ => marks += usize::from(is_mark(last, next) || matches!(last, '\'' | '"')),
         }
         last = next;
     }
@@ -60,7 +58,13 @@ fn may_be_prefix(text: &str) -> bool {
 }
 
 fn all_marks(text: &str) -> usize {
-    text.chars().filter(|letter| !letter.is_alphanumeric()).count()
+    let lasts = [' '].into_iter().chain(text.chars());
+    lasts.zip(text.chars()).filter(|&(last, next)| is_mark(last, next)).count()
+}
+
+/// `1L2L` is two numbers with nothing between them.
+fn is_mark(last: char, next: char) -> bool {
+    !next.is_alphanumeric() || (last == 'L' && next.is_ascii_digit())
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-# W29: nodes with crowded disks once read the index again and again
+# B25: nodes with crowded disks once read the index again and again
 
 **Open.** It was seen once, has not been reproduced, and its cause is unknown.
 
