@@ -5,7 +5,6 @@ import csv
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import known_bug
 from pyiceberg.types import StringType
 
 NO_METRICS = {"write.metadata.metrics.default": "none"}
@@ -77,13 +76,12 @@ def test_infinity_is_the_largest_value_of_its_type(open_ended):
         assert open_ended(f"{column} < 'infinity'") == [0]
 
 
-@known_bug("W28")
 def test_infinity_stays_infinite_in_another_type(open_ended):
     assert open_ended("until::DATE = 'infinity'") == [1]
 
 
-@known_bug("B24")
 def test_a_filter_takes_a_far_date_as_an_answer_writes_it(open_ended):
+    assert open_ended("day = '+5881580-07-11'") == [1]
     assert open_ended("day = '5881580-07-11'") == [1]
 
 

@@ -1,9 +1,54 @@
 //! Arithmetic on instants, which are nanoseconds since 1970 in UTC.
 
-use chrono::{DateTime, Datelike, Months, NaiveDate};
+use chrono::{DateTime, Datelike, NaiveDate, TimeDelta};
 use serde::{Deserialize, Serialize};
 
 use super::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
+
+/// DuckDB stores `infinity` as the largest value of its type, and `-infinity` as the negative of that.
+pub(super) const INFINITE_DATE: i128 = i32::MAX as i128 * NANOS_PER_DAY;
+pub(super) const INFINITE_MICROS: i128 = i64::MAX as i128 * NANOS_PER_MICRO;
+pub(super) const INFINITE_NANOS: i128 = i64::MAX as i128;
+/// The infinity of computed times, which may lie beyond those that their type can store.
+pub(super) const INFINITY: i128 = 1 << 120;
+
+/// The calendar repeats itself after this many years, or days.
+const YEARS_PER_CYCLE: i128 = 400;
+const DAYS_PER_CYCLE: i128 = 146_097;
+
+/// A function of instants.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Step {
+    Truncate(TimeUnit),
+    Add(Interval),
+}
+
+impl Step {
+    /// Its value for `instant`, which stays infinite if it is as far out as `infinity`.
+    pub fn apply(self, instant: i128, infinity: i128) -> i128 {
+        match self {
+            _ if instant.saturating_abs() >= infinity => instant.signum() * INFINITY,
+            Self::Truncate(unit) => unit.floor(instant),
+            Self::Add(interval) => interval.after(instant),
+        }
+    }
+
+    /// Months end early at a short month's last day, so adding them can swap two times of day.
+    pub fn keeps_order(self) -> bool {
+        !matches!(self, Self::Add(interval) if interval.months != 0)
+    }
+
+    /// The first instant whose value is not below `value`, for a step that keeps the order.
+    pub fn first_reaching(self, value: i128, infinity: i128) -> i128 {
+        let finite = match self {
+            _ if value <= -INFINITY => return i128::MIN,
+            _ if value > INFINITY => return i128::MAX,
+            Self::Truncate(unit) => unit.ceiling(value),
+            Self::Add(interval) => interval.negated().after(value),
+        };
+        finite.clamp(1 - infinity, infinity)
+    }
+}
 
 /// A unit of `date_trunc`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, strum::EnumString)]
@@ -24,23 +69,19 @@ pub(super) enum TimeUnit {
 }
 
 impl TimeUnit {
-    /// The start of the period that holds `instant`. One beyond the calendar stays as it is.
-    pub fn floor(self, instant: i128) -> i128 {
+    /// The start of the period that holds `instant`.
+    fn floor(self, instant: i128) -> i128 {
         const FIRST_MONDAY: i128 = 4 * NANOS_PER_DAY;
         let Interval { months, nanos } = self.length();
         if months == 0 {
             return instant.saturating_sub(instant.saturating_sub(FIRST_MONDAY).rem_euclid(nanos));
         }
-        let first_day = date_of(instant).and_then(|date| {
-            let month = date.year() * 12 + date.month0() as i32;
-            let month = month - month.rem_euclid(months);
-            NaiveDate::from_ymd_opt(month.div_euclid(12), month.rem_euclid(12) as u32 + 1, 1)
-        });
-        first_day.map_or(instant, midnight)
+        let month = Day::of(instant).months();
+        start_of_month(month - month.rem_euclid(months.into()))
     }
 
     /// The first start of a period that is not before `instant`.
-    pub fn ceiling(self, instant: i128) -> i128 {
+    fn ceiling(self, instant: i128) -> i128 {
         match self.floor(instant) {
             start if start == instant => start,
             start => self.length().after(start),
@@ -79,26 +120,49 @@ impl Interval {
     }
 
     /// `instant` plus this. Months come first, and end at the month's last day if it is too short.
-    pub fn after(self, instant: i128) -> i128 {
-        let months = Months::new(self.months.unsigned_abs());
-        let date = date_of(instant).filter(|_| self.months != 0);
-        let moved = date.map(|date| {
-            let moved = match self.months {
-                ..0 => date.checked_sub_months(months).unwrap_or(NaiveDate::MIN),
-                _ => date.checked_add_months(months).unwrap_or(NaiveDate::MAX),
-            };
-            midnight(moved) + instant.rem_euclid(NANOS_PER_DAY)
-        });
-        moved.unwrap_or(instant).saturating_add(self.nanos)
+    fn after(self, instant: i128) -> i128 {
+        if self.months == 0 {
+            return instant.saturating_add(self.nanos);
+        }
+        let date = Day::of(instant);
+        let month = date.months() + i128::from(self.months);
+        let day = start_of_month(month) + i128::from(date.day - 1) * NANOS_PER_DAY;
+        let last_day = start_of_month(month + 1) - NANOS_PER_DAY;
+        (day.min(last_day) + instant.rem_euclid(NANOS_PER_DAY)).saturating_add(self.nanos)
     }
 }
 
-fn date_of(instant: i128) -> Option<NaiveDate> {
-    let seconds = i64::try_from(instant.div_euclid(NANOS_PER_SECOND)).ok()?;
-    Some(DateTime::from_timestamp(seconds, 0)?.date_naive())
+/// A date of any year. A table can hold some that Chrono cannot, so Chrono sees only one cycle.
+pub(super) struct Day {
+    pub year: i128,
+    pub month: u32,
+    pub day: u32,
 }
 
-/// The instant at which `date` starts.
-pub(super) fn midnight(date: NaiveDate) -> i128 {
-    i128::from((date - DateTime::UNIX_EPOCH.date_naive()).num_days()) * NANOS_PER_DAY
+impl Day {
+    pub fn of(instant: i128) -> Self {
+        let days = instant.div_euclid(NANOS_PER_DAY);
+        let alike = DateTime::UNIX_EPOCH + TimeDelta::days(days.rem_euclid(DAYS_PER_CYCLE) as i64);
+        let year = i128::from(alike.year()) + YEARS_PER_CYCLE * days.div_euclid(DAYS_PER_CYCLE);
+        Self { year, month: alike.month(), day: alike.day() }
+    }
+
+    /// The instant at which it starts, if there is such a day.
+    pub fn midnight(&self) -> Option<i128> {
+        let year = self.year.rem_euclid(YEARS_PER_CYCLE) as i32;
+        let days = NaiveDate::from_ymd_opt(year, self.month, self.day)?.to_epoch_days();
+        let cycles = self.year.div_euclid(YEARS_PER_CYCLE);
+        Some((i128::from(days) + cycles * DAYS_PER_CYCLE) * NANOS_PER_DAY)
+    }
+
+    /// The whole months since the start of the year 0.
+    fn months(&self) -> i128 {
+        self.year * 12 + i128::from(self.month - 1)
+    }
+}
+
+fn start_of_month(months: i128) -> i128 {
+    let first =
+        Day { year: months.div_euclid(12), month: months.rem_euclid(12) as u32 + 1, day: 1 };
+    first.midnight().expect("every month has a first day")
 }

@@ -6,7 +6,7 @@
 use lakepin_blocks::to_bytes;
 use serde::{Deserialize, Serialize};
 
-use super::calendar::{Interval, TimeUnit};
+use super::calendar::Step;
 use super::key::{Key, KeyRef};
 use super::pattern::Pattern;
 use super::predicate::Condition;
@@ -31,8 +31,11 @@ pub(super) enum Function {
     Lower,
     Upper,
     Remainder(i128),
-    Truncate(TimeUnit),
-    Add(Interval),
+    /// A function of a date or a timestamp, whose infinity lies at `infinity`.
+    Time {
+        step: Step,
+        infinity: i128,
+    },
 }
 
 impl Expression {
@@ -50,6 +53,10 @@ impl Expression {
     pub(super) fn value(&self, key: KeyRef<'_>) -> Key {
         let Some((first, others)) = self.functions.split_first() else { return key.owned() };
         others.iter().fold(first.apply(key), |key, function| function.apply(key.as_ref()))
+    }
+
+    pub(super) fn is_computed_time(&self) -> bool {
+        matches!(self.functions.last(), Some(Function::Time { .. }))
     }
 
     pub(super) fn is_of_map(&self) -> bool {
@@ -133,30 +140,25 @@ impl Function {
                 };
                 Key::Number(remainder.unwrap_or(0))
             }
-            (Self::Truncate(unit), Key::Number(instant)) => Key::Number(unit.floor(instant)),
-            (Self::Add(interval), Key::Number(instant)) => Key::Number(interval.after(instant)),
+            (Self::Time { step, infinity }, Key::Number(instant)) => {
+                Key::Number(step.apply(instant, *infinity))
+            }
             _ => key.owned(),
         }
     }
 
     /// The keys that it maps into `values`, if it keeps the order of keys.
     fn preimage(&self, values: &KeyRanges) -> Option<KeyRanges> {
-        let of_instants = |first_reaching: &dyn Fn(i128) -> i128| {
-            values.moved(None, |edge| match edge {
-                Key::Number(instant) if *edge != Key::LEAST => {
-                    Key::Number(first_reaching(*instant))
-                }
-                _ => edge.clone(),
-            })
-        };
         match self {
             Self::Entry { prefix, .. } => Some(values.moved(Key::after_prefix(prefix), |edge| {
                 let value = if *edge == Key::LEAST { Key::Bytes(&[][..]) } else { edge.as_ref() };
                 entry_key(prefix, value)
             })),
-            Self::Truncate(unit) => Some(of_instants(&|instant| unit.ceiling(instant))),
-            Self::Add(interval) if interval.months == 0 => {
-                Some(of_instants(&|instant| interval.negated().after(instant)))
+            Self::Time { step, infinity } if step.keeps_order() => {
+                Some(values.moved(None, |edge| match edge {
+                    Key::Number(value) => Key::Number(step.first_reaching(*value, *infinity)),
+                    Key::Bytes(_) => edge.clone(),
+                }))
             }
             _ => None,
         }

@@ -1,21 +1,15 @@
 //! Dates and times in ISO 8601, from nanoseconds. A table can hold some that Chrono cannot, such as
 //! the largest long, which many writers use for "no end".
 
-use chrono::{DateTime, Datelike, TimeDelta};
-
+use super::calendar::Day;
 use super::key::{NANOS_PER_DAY, NANOS_PER_SECOND};
-
-/// The calendar repeats itself after 400 years.
-const DAYS_PER_CYCLE: i128 = 146_097;
 
 /// A year outside 0 to 9999 has a sign.
 pub(super) fn date(instant: i128) -> String {
-    let days = instant.div_euclid(NANOS_PER_DAY);
-    let alike = DateTime::UNIX_EPOCH + TimeDelta::days(days.rem_euclid(DAYS_PER_CYCLE) as i64);
-    let (month, day) = (alike.month(), alike.day());
-    match i128::from(alike.year()) + 400 * days.div_euclid(DAYS_PER_CYCLE) {
-        year @ 0..=9999 => format!("{year:04}-{month:02}-{day:02}"),
-        year => format!("{year:+05}-{month:02}-{day:02}"),
+    let Day { year, month, day } = Day::of(instant);
+    match year {
+        0..=9999 => format!("{year:04}-{month:02}-{day:02}"),
+        _ => format!("{year:+05}-{month:02}-{day:02}"),
     }
 }
 
@@ -38,6 +32,8 @@ pub(super) fn timestamp(instant: i128) -> String {
 
 #[cfg(test)]
 mod tests {
+    use chrono::DateTime;
+
     use super::*;
 
     #[test]

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::calendar::{INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY};
 use super::iso;
 
 pub(super) const NANOS_PER_MICRO: i128 = 1_000;
@@ -104,6 +105,8 @@ pub(super) fn float_of_rank(rank: i128) -> f64 {
 }
 
 fn number_to_json(number: i128, kind: &PrimitiveType) -> Option<Value> {
+    let is_infinite = number.saturating_abs() == INFINITY;
+    let stored = |infinity| if is_infinite { number.signum() * infinity } else { number };
     Some(match kind {
         PrimitiveType::Boolean => (number != 0).into(),
         PrimitiveType::Float => float_to_json((float_of_rank(number) as f32).to_string()),
@@ -115,12 +118,12 @@ fn number_to_json(number: i128, kind: &PrimitiveType) -> Option<Value> {
             let (whole, fraction) = digits.split_at(digits.len() - scale);
             format!("{sign}{whole}.{fraction}").into()
         }
-        PrimitiveType::Date => iso::date(number).into(),
+        PrimitiveType::Date => iso::date(stored(INFINITE_DATE)).into(),
         PrimitiveType::Time => iso::time(number).into(),
-        PrimitiveType::Timestamp | PrimitiveType::TimestampNs => iso::timestamp(number).into(),
-        PrimitiveType::Timestamptz | PrimitiveType::TimestamptzNs => {
-            (iso::timestamp(number) + "Z").into()
-        }
+        PrimitiveType::Timestamp => iso::timestamp(stored(INFINITE_MICROS)).into(),
+        PrimitiveType::TimestampNs => iso::timestamp(stored(INFINITE_NANOS)).into(),
+        PrimitiveType::Timestamptz => (iso::timestamp(stored(INFINITE_MICROS)) + "Z").into(),
+        PrimitiveType::TimestamptzNs => (iso::timestamp(stored(INFINITE_NANOS)) + "Z").into(),
         _ => i64::try_from(number).ok()?.into(),
     })
 }

@@ -55,6 +55,11 @@ impl Table {
         let rows = ROWS.lines().map(|line| {
             let mut row: serde_json::Value = serde_json::from_str(line).unwrap();
             row["id"] = row["id"].as_str().map(|id| id.replace('-', "")).into();
+            for (name, value) in row.as_object_mut().unwrap() {
+                let largest = if name.starts_with("day") { i32::MAX.into() } else { i64::MAX };
+                let stored = value.to_string().replace("\"infinity\"", &largest.to_string());
+                *value = stored.replace("\"-infinity\"", &(-largest).to_string()).parse().unwrap();
+            }
             row.to_string()
         });
         let rows = rows.collect_vec().join("\n");
@@ -152,6 +157,19 @@ fn other_spellings_mean_the_same() {
 }
 
 #[test]
+fn the_calendar_reaches_as_far_as_a_column_does() {
+    let table = Table::new();
+    for sql in [
+        "date_trunc('month', DATE '+5000001-03-17') = DATE '5000001-03-01'",
+        "date_trunc('century', TIMESTAMP '-280001-03-17 12:00') = '-280100-01-01'",
+        "DATE '5000000-01-31' + INTERVAL 1 MONTH = DATE '5000000-02-29'",
+        "TIMESTAMP '262000-01-01' + INTERVAL 1000 YEAR = '263000-01-01'",
+    ] {
+        assert_eq!(table.rows(sql), table.rows("TRUE"), "{sql}");
+    }
+}
+
+#[test]
 fn now_is_the_time_that_the_query_is_given() {
     let table = Table::new();
     let indexed = table.parts.keys().copied().collect_vec();
@@ -176,8 +194,9 @@ fn a_facet_counts_the_rows_that_a_filter_for_its_value_finds() {
     let table = Table::new();
     let times =
         ["date_trunc('week', zoned)", "date_trunc('month', day)", "nanos::DATE", "seen['a']::DATE"];
-    for sql in times.into_iter().chain(["lower(model)", "small % 2", "labels['a']", "readings[1]"])
-    {
+    let far = ["day", "zoned", "(nanos + INTERVAL 1 MONTH)", "date_trunc('day', zoned_nanos)"];
+    let times = times.into_iter().chain(far);
+    for sql in times.chain(["lower(model)", "small % 2", "labels['a']", "readings[1]"]) {
         let facets = table.facets(sql);
         assert_eq!(
             facets.iter().map(|(_, rows)| rows).sum::<u64>(),
@@ -332,9 +351,15 @@ fn keys_show_as_rows_do() {
         ("big", "-9223372036854775808 -1 0 1"),
         ("single", r#""-Infinity" -2.5 0.0 0.0008028549 0.015434501 0.1 0.3"#),
         ("price", r#""-2.50" "0.00" "0.10""#),
-        ("days", r#""1969-12-31" "1970-01-01""#),
-        ("timestamp", r#""1969-12-31T23:59:59.999999" "1970-01-01T00:00:00""#),
-        ("zoned_nanos", r#""1969-12-31T23:59:59.999999Z" "1969-12-31T23:59:59.999999999Z""#),
+        ("days", r#""-5877641-06-24" "1969-12-31" "1970-01-01""#),
+        (
+            "timestamp",
+            r#""-290308-12-21T19:59:05.224193" "1969-12-31T23:59:59.999999" "1970-01-01T00:00:00""#,
+        ),
+        (
+            "zoned_nanos",
+            r#""1677-09-21T00:12:43.145224193Z" "1969-12-31T23:59:59.999999Z" "1969-12-31T23:59:59.999999999Z""#,
+        ),
         ("time", r#""00:00:00" "12:00:00" "12:00:00.000001""#),
         ("id", r#""00000000-0000-0000-0000-00000000000a""#),
         ("blob", r#""" "YQ==" "YQA=""#),

@@ -14,7 +14,9 @@ from pathlib import Path
 import duckdb
 
 ROWS = 24
+INFINITE = ["infinity", "-infinity"]
 INSTANTS = [
+    *INFINITE,
     "1969-12-31 23:59:59.999999",
     "1970-01-01 00:00:00",
     "2025-02-28 15:00:00",
@@ -25,6 +27,7 @@ INSTANTS = [
     "2025-11-02 05:30:00",
     "2025-11-02 06:30:00",
 ]
+DAYS = [*INFINITE, "1969-12-31", "1970-01-01", "2025-02-28", "2025-03-01"]
 NANOS = [*INSTANTS, "2025-03-01 00:00:00.000000001", "1969-12-31 23:59:59.999999999"]
 FLOATS = ["0", "-0.0", "0.1", "0.3", "-2.5", "1", "16777216", "NaN", "inf", "-inf", "0.71234566"]
 FLOATS += ["0.0008028549152229672", "0.015434501"]
@@ -47,7 +50,7 @@ QUOTED_INSTANTS = [
     *(f"'{instant}'" for instant in NANOS),
     *("'2025-03-01'", "'2025-3-1'", "'2025/03/01'", "'2025-02-28 24:00:00'", "'2025-03-01 9:00'"),
     *("'2025-03-01T00:00:00Z'", "'2025-03-01T09:00:00+09:00'", "'2025-02-28 19:00:00-0500'"),
-    *("'2025-03-01 09:00:00 Asia/Tokyo'", "'2025-03-01 00:00:00 UTC'", "'epoch'", "'infinity'"),
+    *("'2025-03-01 09:00:00 Asia/Tokyo'", "'2025-03-01 00:00:00 UTC'", "'epoch'"),
     *("'2025-03-09 02:30:00 America/New_York'", "'2025-11-02 01:30:00 America/New_York'"),
 ]
 TYPES = ["", "", "DATE ", "TIMESTAMP ", "TIMESTAMPTZ ", "TIMESTAMP WITH TIME ZONE "]
@@ -79,7 +82,7 @@ SCALARS: dict[str, tuple[str, list[str], list[str]]] = {
     "wide": ("DOUBLE", [*FLOATS, "0.30000000000000004", "0.12345678901234568", "1e30"], REALS),
     "price": ("DECIMAL(9,2)", ["0", "1.25", "1.26", "-2.5", "0.1", "0.3", "1"], NUMBERS),
     "huge": ("DECIMAL(38,10)", ["0.1", "1.254", "-1.5", "1", *WIDE], NUMBERS),
-    "day": ("DATE", ["1969-12-31", "1970-01-01", "2025-02-28", "2025-03-01"], TEMPORAL),
+    "day": ("DATE", DAYS, TEMPORAL),
     "timestamp": ("TIMESTAMP", INSTANTS, TEMPORAL),
     "zoned": ("TIMESTAMPTZ", INSTANTS, TEMPORAL),
     "nanos": ("TIMESTAMP_NS", NANOS, TEMPORAL),

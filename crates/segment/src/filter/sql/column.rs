@@ -35,7 +35,8 @@ impl FilterColumn {
         let shown = match self.kind {
             _ if matches!(self.shape, Shape::Map { .. }) => return Err(self.is_a_map()),
             Kind::Date => PrimitiveType::Date,
-            Kind::Timestamp { zoned: false, .. } => PrimitiveType::Timestamp,
+            Kind::Timestamp { nanos: false, zoned: false } => PrimitiveType::Timestamp,
+            Kind::Timestamp { nanos: false, zoned: true } => PrimitiveType::Timestamptz,
             _ => self.scalar,
         };
         Ok((self.expression, shown.into()))

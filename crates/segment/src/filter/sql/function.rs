@@ -15,7 +15,7 @@ use super::bind::{Binder, bare};
 use super::literal::{Kind, Literal};
 use super::operand::Operand;
 use super::unsupported;
-use crate::filter::calendar::{Interval, TimeUnit};
+use crate::filter::calendar::{Interval, Step, TimeUnit};
 use crate::filter::expression::Function;
 use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO};
 use crate::filter::{FilterError, Key};
@@ -106,7 +106,7 @@ impl Binder<'_> {
         };
         let subject = self.scalar_at(subject, depth + 1)?;
         let add = |interval: Interval| {
-            Function::Add(if *operator == Minus { interval.negated() } else { interval })
+            Step::Add(if *operator == Minus { interval.negated() } else { interval })
         };
         if let Some(text) = interval_text(amount) {
             let kind = match subject.kind() {
@@ -117,7 +117,7 @@ impl Binder<'_> {
             };
             let remedy = "write one such as INTERVAL 7 DAY or INTERVAL '1 hour 30 minutes'";
             let interval = interval(&text).ok_or_else(|| unsupported(amount, remedy))?;
-            return Ok(Some(subject.applying(add(interval), kind)));
+            return Ok(Some(subject.stepping(add(interval), kind)));
         }
         let Operand::Literal(Literal::Typed(Kind::Exact { scale: 0 }, Key::Number(number))) =
             self.operand_at(amount, depth + 1)?
@@ -134,9 +134,9 @@ impl Binder<'_> {
                 let divisor = number.saturating_mul(10i128.saturating_pow(scale));
                 Some(subject.applying(Function::Remainder(divisor), kind))
             }
-            (Plus | Minus, Some(Kind::Date)) => {
-                let days = Interval { months: 0, nanos: number.saturating_mul(NANOS_PER_DAY) };
-                Some(subject.applying(add(days), Kind::Date))
+            (Plus | Minus, Some(Kind::Date)) if i32::try_from(number).is_ok() => {
+                let days = Interval { months: 0, nanos: number * NANOS_PER_DAY };
+                Some(subject.stepping(add(days), Kind::Date))
             }
             _ => None,
         })
@@ -154,12 +154,12 @@ fn truncated(time: Operand, unit: TimeUnit) -> Option<Operand> {
         // DuckDB first rounds these to the nearest microsecond.
         Kind::Timestamp { nanos: true, .. } => {
             let half = Interval { months: 0, nanos: NANOS_PER_MICRO / 2 };
-            (time.applying(Function::Add(half), TIMESTAMP), TIMESTAMP)
+            (time.stepping(Step::Add(half), TIMESTAMP), TIMESTAMP)
         }
         Kind::Timestamp { .. } | Kind::Date => (time, TIMESTAMP),
         _ => return None,
     };
-    Some(time.applying(Function::Truncate(unit), kind))
+    Some(time.stepping(Step::Truncate(unit), kind))
 }
 
 /// An interval's amounts and units, as in `7 DAY`, if `expr` is one.

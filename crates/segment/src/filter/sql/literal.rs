@@ -9,6 +9,7 @@ use sqlparser::ast::{DataType, TimezoneInfo, Value};
 use super::number::{self, Exact};
 use super::temporal;
 use crate::filter::Key;
+use crate::filter::calendar::{INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS, INFINITY};
 use crate::filter::key::{float_of_rank, float_rank};
 
 /// A type, as far as comparisons tell types apart.
@@ -163,6 +164,26 @@ impl Kind {
             }
             Self::Binary => return unescaped(text).map(Key::Bytes),
         }))
+    }
+
+    /// The value that a column of this type stores for an infinite time.
+    pub fn infinity(self) -> Option<i128> {
+        match self {
+            Self::Date => Some(INFINITE_DATE),
+            Self::Timestamp { nanos: false, .. } => Some(INFINITE_MICROS),
+            Self::Timestamp { nanos: true, .. } => Some(INFINITE_NANOS),
+            _ => None,
+        }
+    }
+
+    /// A literal's `key` of this type, among times whose infinity lies at `infinity`.
+    pub fn with_infinity(self, key: Key, infinity: i128) -> Key {
+        match (self.infinity(), key) {
+            (Some(own), Key::Number(time)) if [own, INFINITY].contains(&time.saturating_abs()) => {
+                Key::Number(time.signum() * infinity)
+            }
+            (_, key) => key,
+        }
     }
 
     /// The keys of this type that equal `value` when both are cast to `common`.

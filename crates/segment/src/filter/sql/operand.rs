@@ -11,6 +11,7 @@ use super::function::{ARITHMETIC, as_date};
 use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::unsupported;
+use crate::filter::calendar::{INFINITY, Step};
 use crate::filter::columns::resolve_path;
 use crate::filter::expression::{Expression, Function};
 use crate::filter::predicate::Condition;
@@ -70,6 +71,25 @@ impl Operand {
         self.with_kind(kind)
     }
 
+    /// The value of `step` for this date or timestamp, which is of type `kind`.
+    pub fn stepping(mut self, step: Step, kind: Kind) -> Self {
+        if let Self::Literal(Literal::Typed(own, key)) = &mut self {
+            *key = own.with_infinity(key.clone(), INFINITY);
+        }
+        let infinity = self.infinity();
+        self.applying(Function::Time { step, infinity }, kind)
+    }
+
+    /// Where its infinity lies, if it is a date or a timestamp.
+    fn infinity(&self) -> i128 {
+        match self {
+            Self::Column(column) if !column.expression.is_computed_time() => {
+                column.kind.infinity().unwrap_or(INFINITY)
+            }
+            _ => INFINITY,
+        }
+    }
+
     pub fn with_kind(mut self, new: Kind) -> Self {
         if let Self::Column(FilterColumn { kind, .. }) | Self::Literal(Literal::Typed(kind, _)) =
             &mut self
@@ -93,9 +113,10 @@ impl Operand {
         let common = kinds.try_fold(first, |common, kind| {
             common.common_with(kind).ok_or_else(|| self.mismatch(first, &kind.to_string()))
         })?;
-        let typed = |literal: &Literal| {
+        let typed = |literal: &Literal| -> Result<_, FilterError> {
             let unreadable = |text| self.mismatch(common, &format!("'{}'", excerpt(text)));
-            literal.typed(common).map_err(unreadable)
+            let value = literal.typed(common).map_err(unreadable)?;
+            Ok(value.map(|(kind, key)| (kind, kind.with_infinity(key, self.infinity()))))
         };
         let (subject, kind) = match self {
             Self::Column(column) if column.shape == Shape::List => {

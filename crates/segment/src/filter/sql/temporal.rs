@@ -2,21 +2,20 @@
 //!
 //! Chrono's and Arrow's parsers differ from it in what they take and in what they make of offsets.
 
-use chrono::{DateTime, NaiveDate, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Offset, TimeDelta, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
 
-use crate::filter::calendar::midnight;
+use crate::filter::calendar::{Day, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS};
 use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
 
 /// The start of the day that `text` names. A time of day after it is dropped.
 pub(super) fn date(text: &str) -> Option<i128> {
-    special(text, i128::from(i32::MAX) * NANOS_PER_DAY).or_else(|| Some(Written::parse(text)?.day))
+    special(text, INFINITE_DATE).or_else(|| Some(Written::parse(text)?.day))
 }
 
 /// The instant that `text` names. Unless the type is `zoned`, an offset or zone is dropped.
 pub(super) fn timestamp(text: &str, nanos: bool, zoned: bool) -> Option<i128> {
-    let tick = if nanos { 1 } else { NANOS_PER_MICRO };
-    special(text, i128::from(i64::MAX) * tick).or_else(|| {
+    special(text, if nanos { INFINITE_NANOS } else { INFINITE_MICROS }).or_else(|| {
         let Written { day, time, zone } = Written::parse(text)?;
         let local = day + if nanos { time } else { time - time % NANOS_PER_MICRO };
         let offset = offset_seconds(zone, local)?;
@@ -33,9 +32,8 @@ pub(super) fn time(mut text: &str) -> Option<i128> {
     Some(time - time % NANOS_PER_MICRO)
 }
 
-/// DuckDB stores `infinity` as the `largest` value of its type.
-fn special(text: &str, largest: i128) -> Option<i128> {
-    let words = [("infinity", largest), ("-infinity", -largest), ("epoch", 0)];
+fn special(text: &str, infinity: i128) -> Option<i128> {
+    let words = [("infinity", infinity), ("-infinity", -infinity), ("epoch", 0)];
     words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, nanos)| nanos)
 }
 
@@ -48,13 +46,12 @@ struct Written<'a> {
 
 impl<'a> Written<'a> {
     fn parse(mut text: &'a str) -> Option<Self> {
-        let sign = if take_mark(&mut text, &['-']).is_some() { -1 } else { 1 };
-        let year = sign * take_number(&mut text, 2..=6)? as i32;
+        let sign = if take_mark(&mut text, &['-', '+']) == Some('-') { -1 } else { 1 };
+        let year = sign * i128::from(take_number(&mut text, 2..=7)?);
         let separator = take_mark(&mut text, &['-', '/'])?;
         let month = take_number(&mut text, 1..=2)?;
         take_mark(&mut text, &[separator])?;
-        let date = NaiveDate::from_ymd_opt(year, month, take_number(&mut text, 1..=2)?)?;
-        let day = midnight(date);
+        let day = Day { year, month, day: take_number(&mut text, 1..=2)? }.midnight()?;
         if text.is_empty() {
             return Some(Self { day, time: 0, zone: text });
         }
