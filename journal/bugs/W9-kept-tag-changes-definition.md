@@ -13,7 +13,7 @@ gets `index_behind` until the indexers have built its own.
 
 **Twins.** Definitions were ordered by sequence numbers, which a restored table gives out again, so a later snapshot could get a retired one. A later time now counts too. An alter before the index's first version still replaces the definition for every tag, since none has served.
 
-**Cost.** About 100 bytes of state for each tag of an altered index. The table's properties hold no copy, so a tag's definition is guessed again if the state file and the log are lost together.
+**Cost.** About 100 bytes of state for each tag of an altered index. The table's properties held no copy until [W29](W29-tag-after-a-lost-folder.md).
 
 **Tests.** `a_name_that_was_kept_before_its_version_keeps_its_definition` and the two after it, in `crates/version/tests/protocol/scenarios/definitions.rs`.
 

@@ -4,8 +4,9 @@ import json
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from changes import writer
-from changes.checks import ids, index_status, path_of
+from changes.checks import ids, index_status, outcome, path_of
 from harness import eventually
 from pyiceberg.schema import Schema
 from pyiceberg.table.update import AddSchemaUpdate, SetCurrentSchemaUpdate
@@ -72,21 +73,40 @@ def test_clean_up_spares_what_a_long_task_has_written(own_lake, own_service, nam
     assert service.search(table, count=True)["count"] == 499
 
 
+@pytest.mark.parametrize("work", ["commit", "alter"])
 def test_a_planner_without_a_temporary_folder_leaves_the_work_to_another(
-    own_lake, own_service, name
+    own_lake, own_service, name, work
 ):
     def rows(count):
         values = np.random.default_rng(count).random(count * 2048, np.float32)
         offsets = np.arange(count + 1, dtype=np.int32) * 2048
-        return pa.table({"embedding": pa.ListArray.from_arrays(offsets, values)})
+        return pa.table(
+            {"id": range(count), "embedding": pa.ListArray.from_arrays(offsets, values)}
+        )
 
     service = own_service(nodes=0, TMPDIR=str(own_lake.folder / "missing"))
     table = own_lake.create_table(name, rows(1))
-    service.index(table, "--vector=embedding")
+    service.index(table, "--filter=id" if work == "alter" else "--vector=embedding")
     service.start_indexer(1, TMPDIR=str(own_lake.folder))
     # Over 100 MiB of vectors go through the disk.
     writer.commit(
         table, [writer.data_file(table, rows(13_000), compression="none", use_dictionary=False)]
     )
     eventually(lambda: is_indexed(own_lake, table), timeout=90, every=0.5)
+    if work == "alter":
+        own_lake.lakepin("index", "alter", name, "--vector=embedding")
+        eventually(lambda: index_status(own_lake, table)["index"]["vector"], timeout=90, every=0.5)
     assert "cannot keep vectors" in (service.folder / "indexer-0.log").read_text()
+
+
+def test_a_branch_is_served_soon_after_the_store_has_failed_its_build(own_lake, own_service, name):
+    service, table = own_service(nodes=1), own_lake.create_table(name, pa.table({"id": [1]}))
+    service.index(table, "--filter=id")
+    head = table.refresh().current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(head, "trial").commit()
+    own_lake.store("faults", [{"fault": "unavailable", "client": "indexer", "key": "parquet$"}])
+    table.append(pa.table({"id": [2]}), branch="trial")
+    log = service.folder / "indexer-0.log"
+    eventually(lambda: "cannot index a snapshot" in log.read_text(), timeout=60)
+    own_lake.store("faults", [])
+    eventually(lambda: outcome(service, table, snapshot={"ref": "trial"}) == "ok", timeout=30)

@@ -12,9 +12,12 @@ pub enum Error {
     /// The table cannot be indexed correctly as it is.
     #[error("{0}")]
     Refused(String),
-    /// The store, the catalog or this machine's disk failed, or a file is gone. It may pass by itself.
+    /// The store or the catalog failed, or a file is gone. It may pass by itself.
     #[error("{0}")]
     Unavailable(String),
+    /// This machine's temporary folder failed, so another indexer may do better.
+    #[error("{0}")]
+    Scratch(String),
     /// The table or its index changed under the plan, which must be made again.
     #[error("{0}")]
     Outdated(String),
@@ -68,7 +71,7 @@ impl From<BuildError> for Error {
     fn from(error: BuildError) -> Self {
         match error {
             BuildError::Values(cause) => Self::Refused(cause),
-            BuildError::Scratch(cause) => Self::Unavailable(cause),
+            BuildError::Scratch(cause) => Self::Scratch(cause),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Which columns an index covers, and how.
 
+use iceberg::spec::Schema;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -45,10 +46,38 @@ impl Columns {
         }
     }
 
+    /// These, with those of `earlier` whose fields `schema` lacks. Both keep their order, since a query
+    /// that names no column searches the first that its schema has.
+    pub fn with_dropped(&self, earlier: &Self, schema: &Schema) -> Self {
+        Self {
+            vectors: interleaved(&self.vectors, &earlier.vectors, schema, |column| column.field),
+            texts: interleaved(&self.texts, &earlier.texts, schema, |column| column.field),
+            filters: interleaved(&self.filters, &earlier.filters, schema, |field| *field),
+        }
+    }
+
     /// Each indexed field once: vectors, then texts, then filters.
     pub fn fields(&self) -> Vec<i32> {
         let vectors = self.vectors.iter().map(|column| column.field);
         let texts = self.texts.iter().map(|column| column.field);
         vectors.chain(texts).chain(self.filters.iter().copied()).unique().collect()
     }
+}
+
+/// Puts each `earlier` column that `schema` lacks in front of those that followed it.
+fn interleaved<T: Copy>(
+    present: &[T],
+    earlier: &[T],
+    schema: &Schema,
+    field: fn(&T) -> i32,
+) -> Vec<T> {
+    let (mut all, mut at) = (present.to_vec(), present.len());
+    for column in earlier.iter().rev() {
+        match all.iter().position(|other| field(other) == field(column)) {
+            Some(found) => at = at.min(found),
+            None if schema.field_by_id(field(column).abs()).is_none() => all.insert(at, *column),
+            None => {}
+        }
+    }
+    all
 }

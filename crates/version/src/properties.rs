@@ -15,6 +15,7 @@ use crate::definition::{Retired, is_folder_of};
 use crate::lineage::Link;
 use crate::owner::Owner;
 use crate::state_file::STATE_FORMAT;
+use crate::tagged::Tagged;
 use crate::{Definition, Entry, Error, IndexState, Result, parts};
 
 pub(crate) const PREFIX: &str = "lakepin.";
@@ -44,6 +45,8 @@ struct Head {
     retired: Vec<Retired>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     bound: BTreeMap<String, Entry>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    tagged: BTreeMap<String, Tagged>,
     /// Only format 1 recorded it.
     #[serde(skip_serializing)]
     condemned: Option<ObjectRef>,
@@ -92,6 +95,7 @@ pub(crate) fn recorded(table: &Table) -> Result<Option<IndexState>> {
         log: head.log,
         retired: head.retired,
         bound: head.bound,
+        tagged: head.tagged,
         condemned: head.condemned,
         ..IndexState::new(definition)
     };
@@ -112,7 +116,7 @@ pub(crate) fn records_the_gist(table: &Table, state: &IndexState) -> bool {
     let gist = |state: &IndexState| {
         let current = state.current.map(|entry| (entry.snapshot_id, entry.definition));
         let pending = state.pending.as_ref().map(|pending| pending.id);
-        (current, pending, state.owner.clone(), state.bound.clone())
+        (current, pending, state.owner.clone(), state.bound.clone(), state.tagged.clone())
     };
     recorded(table).ok().flatten().is_some_and(|recorded| gist(&recorded) == gist(state))
 }
@@ -134,6 +138,7 @@ pub(crate) fn of(state: &IndexState) -> Properties {
         log: state.log.clone(),
         retired: state.retired.clone(),
         bound: state.bound.clone(),
+        tagged: state.tagged.clone(),
         condemned: None,
     };
     let versions = state.recent.iter().map(|(id, it)| (format!("{VERSION_PREFIX}{id}"), json(it)));

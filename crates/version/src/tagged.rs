@@ -1,14 +1,16 @@
 //! The definition that each tag is served with.
 //!
 //! It is written down once the index has more than one, and never derived again: the log can be
-//! lost, and a snapshot's first version may come only after an alter.
+//! lost, and a snapshot's first version may come only after an alter. The table's record holds it
+//! too, so it outlasts the state file, and comes back with the tag when the catalog is restored.
 
 use iceberg::spec::Snapshot;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::{Definition, Entry, IndexState, Kept, Versions, kept};
+use crate::definition::Retired;
+use crate::{Definition, Entry, IndexState, Kept, Versions, kept, properties};
 
 /// What a tag stands for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,32 @@ impl IndexState {
                 Some(version) => version.definition,
                 None => self.definition_for(snapshot, None).id,
             };
+            self.tagged.insert(name, Tagged { snapshot_id, definition });
+        }
+    }
+
+    /// If `table` was restored, takes from its record the definitions of the tags that have come back.
+    pub(crate) fn recall_tags(&mut self, table: &Table) {
+        let forgotten = self.unnoted_tags(table);
+        if forgotten.is_empty() || self.is_continued_by(table) {
+            return;
+        }
+        let Ok(Some(record)) = properties::recorded(table) else { return };
+        if record.definition.location != self.definition.location {
+            return;
+        }
+        for Kept { name, snapshot_id, .. } in forgotten {
+            let noted = record.tagged_as(&name, table).map(|it| it.definition);
+            let bound = self.bound_to(&name, table).or(record.bound_to(&name, table));
+            let only = record.retired.is_empty().then_some(record.definition.id);
+            let Some(definition) = bound.map(|it| it.definition).or(noted).or(only) else {
+                continue;
+            };
+            if self.known(definition).is_none() {
+                let served = Retired::new(record.definition.clone(), table);
+                let mut all = record.retired.iter().cloned().chain([served]);
+                self.retired.splice(..0, all.find(|old| old.definition.id == definition));
+            }
             self.tagged.insert(name, Tagged { snapshot_id, definition });
         }
     }

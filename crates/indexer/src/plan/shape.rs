@@ -57,13 +57,10 @@ impl Shape {
 
     /// This shape with those of the `earlier` columns that have been dropped.
     pub fn with_dropped(&self, table: &Table, earlier: &Columns) -> Result<Arc<Self>> {
-        let dropped = earlier.only(|field| self.schema.field_by_id(field.abs()).is_none());
-        let mut shape = self.clone();
-        if !dropped.fields().is_empty() {
+        let columns = self.columns.with_dropped(earlier, &self.schema);
+        let mut shape = Self { columns, ..self.clone() };
+        if shape.columns != self.columns {
             shape.schema = Arc::new(table.with_dropped_columns(&self.schema)?);
-            shape.columns.vectors.extend(dropped.vectors);
-            shape.columns.texts.extend(dropped.texts);
-            shape.columns.filters.extend(dropped.filters);
         }
         Ok(Arc::new(shape))
     }

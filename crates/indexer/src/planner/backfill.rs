@@ -6,10 +6,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::spec::SnapshotRef;
+use iceberg::spec::{Schema, SnapshotRef};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
+use lakepin_segment::Columns;
 use lakepin_version::{Definition, Entry, Index, IndexState, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,19 +18,19 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Planner;
 use super::base::{Base, Target};
 use super::publish::Older;
-use crate::Result;
 use crate::machine::Urgency;
 use crate::plan::history::{age_order, since};
-use crate::plan::shape::Shape;
+use crate::plan::shape::{Shape, is_same_schema};
 use crate::work::File;
+use crate::{Error, Result};
 
 /// The least pause between rounds.
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
-/// The longest, while the table does not change.
+/// The longest, while the table does not change. A query can ask for another try after as long.
 const IDLE_PAUSE: Duration = Duration::from_secs(5);
 /// A round hands in what it has once it has taken this long.
 const ROUND_TIME: Duration = Duration::from_secs(5);
-/// How long a snapshot that could not be indexed is left alone.
+/// How long a snapshot that could not be indexed is left alone, unless a query asks for it.
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 impl Planner {
@@ -47,7 +48,9 @@ impl Planner {
                 _ = timeout(IDLE_PAUSE, tables.changed()) => {}
                 _ = async { listings.wait_for(|it| it.as_ref().is_some_and(|it| !it.wanted.is_empty())).await.map(drop) } => {}
             }
-            failed_at.retain(|_, at| at.elapsed() < RETRY_PAUSE);
+            let asked_for = self.asked_for();
+            let pause = |id: &i64| if asked_for.contains(id) { IDLE_PAUSE } else { RETRY_PAUSE };
+            failed_at.retain(|id, at| at.elapsed() < pause(id));
             if let Err(error) = self.backfill_round(&mut failed_at, &mut checked, &output).await {
                 tracing::warn!(%error, "cannot look for snapshots that lack a version");
             }
@@ -166,9 +169,8 @@ impl Planner {
                 && !checked.contains(&entry.root.id)
             {
                 let root = self.read::<Root>(entry.root).await?;
-                let held = root.map(|root| root.columns_in(schema).fields());
-                let wanted = definition.columns_in(&table.metadata, schema).fields();
-                if held.is_some_and(|held| wanted.iter().any(|field| !held.contains(field))) {
+                let wanted = definition.columns_in(&table.metadata, schema);
+                if root.is_some_and(|root| lacks_any(&root, schema, &wanted)) {
                     self.spoiled_roots.lock().insert(entry.root.id);
                 }
                 checked.insert(entry.root.id);
@@ -193,15 +195,49 @@ impl Planner {
         if let Some(old) = old.as_ref().filter(|old| old.definition != definition.id) {
             definition = definition.as_in(old);
         }
-        let mut shape =
-            Shape::new(table, &definition, schema.unwrap_or(table.metadata.current_schema()))?;
-        // A repair leaves the values of imported files as the version has served them.
-        if let Some(old) = old {
-            Arc::make_mut(&mut shape).name_mapping = old.name_mapping;
-        }
-        let mut target = Target::new(table, &definition, shape, Some(snapshot)).await?;
+        let schema = schema.unwrap_or(table.metadata.current_schema());
+        let shape_of = |schema| {
+            let mut shape = Shape::new(table, &definition, schema)?;
+            // A repair leaves the values of imported files as the version has served them.
+            if let Some(old) = &old {
+                Arc::make_mut(&mut shape).name_mapping.clone_from(&old.name_mapping);
+            }
+            Ok::<_, Error>(shape)
+        };
+        let as_written = shape_of(schema)?;
+        let mut target =
+            Target::new(table, &definition, as_written.clone(), Some(snapshot)).await?;
         target.takes_untrusted = state.needs_rebuild();
-        let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
-        self.derive(base, &target, Urgency::Background).await
+        let build = async |shape, at_hand| {
+            let mut target = target.clone();
+            target.shape = shape;
+            let base = self.choose_base(&target, at_hand, Some(later), versions).await?;
+            self.derive(base, &target, Urgency::Background).await
+        };
+
+        // Answers were also read with the later schema that the version had, and can be repeated.
+        let listed = || table.metadata.schema_by_id(replaced?.schema_id);
+        let served = old.as_ref().map(|old| &old.schema).or_else(listed);
+        let Some(served) = served.filter(|served| !is_same_schema(served, schema)) else {
+            return build(as_written, at_hand).await;
+        };
+        let served = shape_of(served)?;
+        let wide = served.with_dropped(table, &as_written.columns)?;
+        let at_hand = if wide.columns == served.columns {
+            at_hand
+        } else {
+            Some(build(wide, at_hand).await?)
+        };
+        let base = build(served, at_hand).await?;
+        if lacks_any(&base.version.root, schema, &as_written.columns) {
+            return build(as_written, Some(base)).await;
+        }
+        Ok(base)
     }
+}
+
+/// Whether `root` lacks one of the `columns` as `schema` reads them.
+fn lacks_any(root: &Root, schema: &Schema, columns: &Columns) -> bool {
+    let held = root.columns_in(schema).fields();
+    columns.fields().iter().any(|field| !held.contains(field))
 }

@@ -81,6 +81,7 @@ impl Planner {
         let (backfilled, older) = mpsc::channel(1);
         tokio::select! {
             () = self.serve(handovers, older) => {}
+            () = self.give_up_without_scratch() => {}
             never = self.alter(altered) => match never {},
             never = self.backfill(backfilled) => match never {},
             never = self.upkeep() => match never {},

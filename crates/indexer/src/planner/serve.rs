@@ -16,8 +16,8 @@ use crate::machine::Urgency;
 use crate::plan::shape::Shape;
 use crate::{Error, Result};
 
-/// After this many failures of the store or the catalog in a row, they are recorded
-/// and the planner steps down.
+/// After this many failures of the store or the catalog in a row, or of the temporary folder in any
+/// kind of work, they are recorded and the planner steps down.
 const MOST_FAILURES: u32 = 4;
 
 /// A definition that is built anew up to a recent snapshot, and is to be served from now on.
@@ -71,6 +71,13 @@ impl Planner {
             }
             backoff.wait().await;
         }
+    }
+
+    /// Returns when this machine's temporary folder keeps failing.
+    pub(super) async fn give_up_without_scratch(&self) {
+        let error = self.exchange.scratch_fails(MOST_FAILURES as usize).await;
+        let state = self.site.state();
+        self.record(state.upcoming().unwrap_or(&state.definition).id, &error).await;
     }
 
     /// Records why a definition cannot be built.

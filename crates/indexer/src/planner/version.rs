@@ -69,10 +69,7 @@ impl PlannedVersion {
             && root.name_mapping == self.root.name_mapping
         {
             let as_written = self.root.columns_in(&root.snapshot_schema);
-            let dropped = as_written.only(|field| root.schema.field_by_id(field.abs()).is_none());
-            root.columns.vectors.extend(dropped.vectors);
-            root.columns.texts.extend(dropped.texts);
-            root.columns.filters.extend(dropped.filters);
+            root.columns = root.columns.with_dropped(&as_written, &root.schema);
         }
         (self.root, self.contents) = (root, Arc::new(contents));
     }

@@ -12,17 +12,17 @@ use lakepin_blocks::{ObjectRef, from_bytes};
 use lakepin_version::Unpublished;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use super::crowd::GONE_AFTER;
 use super::folder::{File, Listing, Offer, TaskName, TaskState};
 use super::pace::Pace;
-use crate::Result;
 use crate::jobs::{Outcome, Task};
 use crate::machine::{Permit, Urgency};
 use crate::plan::sizes::FRESH_TASK_ROWS;
 use crate::site::Site;
+use crate::{Error, Result};
 
 /// How long a task that this planner has not asked for stays on offer. A planner that starts over
 /// must have time to ask again.
@@ -42,6 +42,8 @@ pub struct Exchange {
     batches: Mutex<Vec<Weak<Batch>>>,
     requests: Semaphore,
     started_at: Instant,
+    /// The failures of the temporary folder in the tasks that the planner has run itself.
+    scratch_failures: watch::Sender<Vec<Error>>,
 }
 
 /// The tasks and objects that one unpublished version is made of. Clean-up spares them for as long
@@ -68,7 +70,15 @@ impl Exchange {
     /// An exchange with no work.
     pub fn new(site: Arc<Site>) -> Arc<Self> {
         let requests = Semaphore::new(PARALLEL_REQUESTS);
-        Arc::new(Self { site, batches: Mutex::default(), requests, started_at: Instant::now() })
+        let (batches, scratch_failures) = Default::default();
+        Arc::new(Self { site, batches, requests, started_at: Instant::now(), scratch_failures })
+    }
+
+    /// Waits until this machine's temporary folder has failed over `most` tasks, and tells how.
+    pub async fn scratch_fails(&self, most: usize) -> Error {
+        let mut failures = self.scratch_failures.subscribe();
+        let failures = failures.wait_for(|all| all.len() > most).await;
+        failures.expect("we hold the sender")[most].clone()
     }
 
     /// Starts a batch. Among those of one urgency, workers prefer the lowest `order`.
@@ -247,7 +257,11 @@ impl Batch {
         permit: Permit,
     ) -> Result<Outcome> {
         let site = &self.exchange.site;
-        let outcome = task.run(site, permit).await?;
+        let outcome = task.run(site, permit).await;
+        if let Err(error @ Error::Scratch(_)) = &outcome {
+            self.exchange.scratch_failures.send_modify(|all| all.push(error.clone()));
+        }
+        let outcome = outcome?;
         if offer.demand.is_busy() {
             self.ledger.lock().tasks.insert(name);
             site.folder.put(File::Done(name), &Some(&outcome)).await?;

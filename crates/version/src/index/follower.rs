@@ -179,6 +179,7 @@ impl Follower {
             } else if index.state.parked.is_some() {
                 index.choose_state(index.state.clone());
             }
+            index.state.recall_tags(&index.table);
         });
         Ok(true)
     }

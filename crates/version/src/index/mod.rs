@@ -133,6 +133,7 @@ impl Index {
             Some(kept) => (kept, Some(Arc::new(stored))),
             None => (stored, None),
         };
+        self.state.recall_tags(&self.table);
     }
 
     /// Whether `table` has an index of its own. The state that comes with it may be newer than `table`.

@@ -1,0 +1,105 @@
+"""A kept snapshot is read as it was, whatever later happens to its table and its index."""
+
+import shutil
+
+import pyarrow as pa
+import pytest
+from changes import writer
+from changes.catalogs import NAME, await_record, copy_catalog, stop
+from changes.checks import ids, index_folder, index_objects, outcome
+from harness import eventually
+from pyiceberg.types import StringType
+
+PAPER = {"ref": "paper"}
+
+
+def rows(first):
+    return pa.table({"id": [first, first + 1], "notes": ["two towels", "one towel"]})
+
+
+def indexed(service):
+    table = service.lake.create_table(NAME, rows(0))
+    service.index(table, "--text=notes", "--filter=id")
+    return table
+
+
+def towels(service, table):
+    """There are two with stemming, and one without."""
+    request = {"text": {"query": "towels"}, "count": True, "snapshot": PAPER}
+    eventually(lambda: outcome(service, table, **request) == "ok", timeout=90)
+    return service.search(table, **request)["count"]
+
+
+def commit(service, table, first):
+    writer.append(table, rows(first))
+    service.catch_up(table)
+
+
+def test_a_tag_keeps_its_definition_when_the_whole_folder_is_lost(own_service):
+    service = own_service(nodes=1, memory="0", disk="0")
+    lake, table = service.lake, indexed(service)
+    lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
+    lake.lakepin("keep", NAME, "paper")
+    # The record lists only the latest versions.
+    for first in range(2, 26, 2):
+        commit(service, table, first)
+    await_record(lake, table)
+    assert towels(service, table) == 2
+    folder = index_folder(lake, table)
+    stop(service.indexers[0])
+    shutil.rmtree(folder)
+    service.restart_node(0)
+    service.start_indexer(0)
+    assert towels(service, table) == 2
+
+
+@pytest.mark.parametrize("backup", ["before the alter", "after the alter"])
+def test_a_tag_that_a_restore_brings_back_has_its_definition(own_service, backup):
+    service = own_service(nodes=1)
+    lake, table = service.lake, indexed(service)
+    lake.lakepin("keep", NAME, "paper")
+    await_record(lake, table)
+    copy_catalog(lake, "catalog", "before the alter")
+    lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
+    await_record(lake, table)
+    copy_catalog(lake, "catalog", "after the alter")
+    lake.lakepin("keep", NAME, "paper", "--release")
+    commit(service, table, 2)
+    eventually(lambda: "paper" not in (index_folder(lake, table) / "state.json").read_text())
+    copy_catalog(lake, backup, "catalog")
+    service.restart_node(0)
+    assert towels(service, table) == 1
+
+
+@pytest.mark.parametrize("change", ["add", "drop"])
+def test_a_repair_keeps_the_later_schema_that_answers_were_read_with(own_service, change):
+    service = own_service(nodes=1, memory="0", disk="0")
+    lake, table = service.lake, indexed(service)
+    with table.refresh().update_schema() as update:
+        update.add_column("label", StringType()) if change == "add" else update.delete_column("id")
+    service.catch_up(table)
+    first = service.search(table, text={"query": "towel"})
+    lake.lakepin("keep", NAME, "paper")
+    lost = index_objects(index_folder(lake, table))
+    table.refresh().append(rows(2).select(["notes"]))
+    service.catch_up(table)
+    for path in lost:
+        path.unlink(missing_ok=True)
+    service.restart_node(0)
+    assert towels(service, table) == 1
+    again = service.search(table, text={"query": "towel"}, snapshot=PAPER, reading=first["reading"])
+    assert [hit["row"] for hit in again["hits"]] == [hit["row"] for hit in first["hits"]]
+    assert outcome(service, table, filter="id = 1", snapshot=PAPER) == "ok"
+
+
+def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(lake, service, name):
+    vectors = pa.array([[1, 0], [0, 1]], pa.list_(pa.float32()))
+    columns = {"old": vectors, "new": vectors[::-1], "said": ["a", "b"], "meant": ["b", "a"]}
+    table = lake.create_table(name, pa.table({"frame_id": [0, 1], **columns}))
+    service.index(table, "--vector=old,new", "--text=said,meant")
+    lake.lakepin("keep", name, "paper")
+    table.refresh().update_schema().delete_column("old").delete_column("said").commit()
+    service.catch_up(table)
+    for request in ({"vector": {"values": [1, 0]}}, {"text": {"query": "a"}}):
+        assert ids(service.search(table, **request, limit=1)) == [1]
+        assert ids(service.search(table, **request, limit=1, snapshot=PAPER)) == [0]
