@@ -92,13 +92,20 @@ def test_a_repair_keeps_the_later_schema_that_answers_were_read_with(own_service
     assert outcome(service, table, filter="id = 1", snapshot=PAPER) == "ok"
 
 
-def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(lake, service, name):
+@pytest.mark.parametrize("is_mapped", [False, True], ids=["plain", "with a name mapping"])
+def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
+    lake, service, name, is_mapped
+):
     vectors = pa.array([[1, 0], [0, 1]], pa.list_(pa.float32()))
     columns = {"old": vectors, "new": vectors[::-1], "said": ["a", "b"], "meant": ["b", "a"]}
     table = lake.create_table(name, pa.table({"frame_id": [0, 1], **columns}))
+    if is_mapped:
+        mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
+        table.transaction().set_properties(mapping).commit_transaction()
     service.index(table, "--vector=old,new", "--text=said,meant")
     lake.lakepin("keep", name, "paper")
-    table.refresh().update_schema().delete_column("old").delete_column("said").commit()
+    with table.refresh().update_schema() as update:
+        update.delete_column("old").delete_column("said").add_column("label", StringType())
     service.catch_up(table)
     for request in ({"vector": {"values": [1, 0]}}, {"text": {"query": "a"}}):
         assert ids(service.search(table, **request, limit=1)) == [1]
