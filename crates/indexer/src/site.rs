@@ -61,6 +61,8 @@ pub struct Site {
     pub damaged: watch::Sender<HashSet<ObjectId>>,
     /// Whether this indexer holds the lease.
     pub is_planner: AtomicBool,
+    /// Whether it does, and its commits to the catalog do not get through.
+    pub is_stalled: AtomicBool,
     heard_catalog_at: Mutex<Instant>,
     /// The generation of the state when `table` was last sent, and when that was.
     announced: Mutex<(u64, Instant)>,
@@ -100,6 +102,7 @@ impl Site {
             look_now: Notify::new(),
             damaged: watch::Sender::default(),
             is_planner: AtomicBool::new(false),
+            is_stalled: AtomicBool::new(false),
             heard_catalog_at: Mutex::new(Instant::now()),
             announced: Mutex::new((state.generation, Instant::now())),
             follower,
@@ -186,9 +189,11 @@ impl Site {
         }
     }
 
-    /// Whether this indexer would notice a commit, and would not hang in indexing it.
+    /// Whether this indexer would notice a commit, and would not hang in indexing or tagging it.
     pub fn is_fit_to_plan(&self) -> bool {
-        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE && !self.machine.scratch.hangs()
+        self.heard_catalog_at.lock().elapsed() < CATALOG_SILENCE
+            && !self.machine.scratch.hangs()
+            && !(self.is_stalled.load(Ordering::Relaxed) && self.is_behind())
     }
 
     /// Whether the served version is not yet that of the head, the schema and the latest

@@ -23,6 +23,8 @@ use crate::{IndexerConfig, Result};
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the requests with which a catalog that has a quota is searched for new tables.
 const SURVEY_SPACING: Duration = Duration::from_secs(2);
+/// A planner that has stepped down leaves the lease alone until the others have listed the folder.
+const OTHERS_TURN: Duration = Duration::from_secs(2);
 /// How long a store that does not answer may hold up a shutdown.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -126,7 +128,7 @@ async fn plan_in_turn(site: &Arc<Site>) -> Infallible {
         if gave_up {
             // Another indexer may reach what this one cannot.
             lease.release().await.ok();
-            backoff.wait().await;
+            tokio::join!(backoff.wait(), sleep(OTHERS_TURN));
         }
     }
 }

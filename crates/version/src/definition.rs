@@ -82,6 +82,11 @@ impl Retired {
         Self { definition, until: Since::of(&table.metadata) }
     }
 
+    /// One of which it is only known that it came before the others.
+    pub fn first(definition: Definition) -> Self {
+        Self { until: definition.since, definition }
+    }
+
     /// Whether `snapshot` was committed before the definition was replaced.
     pub fn served(&self, snapshot: &Snapshot) -> bool {
         self.definition.covers(snapshot) && !self.until.precedes(snapshot)

@@ -27,6 +27,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(300);
 /// Versions stop waiting once our commits have lost their races for a quarter of the hold, to at
 /// least this many others.
 const SETBACKS: u32 = 5;
+/// A third of the bound on staleness.
+const LONGEST_STALL: Duration = Duration::from_secs(20);
 /// A denial counts once it has come this often in a row, each time for a table that was read anew.
 const DENIALS: u32 = 2;
 
@@ -147,6 +149,15 @@ impl Pace {
                 Some(LakeError::Conflict(_)) => trial.setbacks >= SETBACKS && is_long,
                 _ => false,
             }
+        })
+    }
+
+    /// Whether our commits have hung, or failed without a verdict, for so long that another process
+    /// must try if the index is to stay fresh.
+    pub fn is_stalled(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| {
+            !matches!(trial.last_error, Some(LakeError::Denied(_) | LakeError::Conflict(_)))
+                && trial.since.elapsed() >= LONGEST_STALL
         })
     }
 

@@ -73,6 +73,11 @@ impl Publisher {
             && !self.recorder.holds_up(&index, root.snapshot_id())
     }
 
+    /// Whether this process has long been unable to get a commit through to the catalog.
+    pub fn is_stalled(&self) -> bool {
+        self.recorder.is_stalled()
+    }
+
     /// Asks for the tags that `root` waits for. It returns after a moment, or when there is news.
     pub async fn ask_for_tags(&self, root: &Root) {
         let mut news = self.follower.subscribe();
@@ -128,6 +133,7 @@ impl Publisher {
                 });
             }
             next.redefining.clear();
+            publication.older.iter().for_each(|root| next.remember_definition_of(root));
             let (added, redefined) = add_entries(&mut next, table, &log, older, current);
             if added.is_empty() {
                 return Ok(base.state);
@@ -268,7 +274,10 @@ fn add_entries(
         let Some(id) = retained else { continue };
         // Format 1 kept no retired definitions, so its versions are repaired with the present one.
         let known = state.retired.iter().map(|old| old.definition.id).collect_vec();
-        let is_forgotten = |id| Some(entry) != current && id != serving && !known.contains(&id);
+        // That is only for a lost root, and not when the snapshot's later version is built again.
+        let is_rebuilt = |old: Entry| old.definition == entry.definition && !old.is_trusted;
+        let may_stand_in = Some(entry) != current && !log.entry(id).is_some_and(is_rebuilt);
+        let is_forgotten = |id| may_stand_in && id != serving && !known.contains(&id);
         let is_alike = |other: &Entry| {
             other.snapshot_id == Some(id)
                 && (other.definition == entry.definition || is_forgotten(other.definition))

@@ -135,6 +135,10 @@ impl Recorder {
         books.takes_tags(index) && !is_hopeless && !books.pins.allow(index, next)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.books.lock().pace.is_stalled()
+    }
+
     /// Has the tags for a version of `next` set as soon as it is our turn, and does not wait for that.
     pub fn ask_for(self: &Arc<Self>, next: Option<i64>) {
         self.books.lock().pins.wanted = Some(next);

@@ -10,7 +10,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::definition::Retired;
-use crate::{Definition, Entry, IndexState, Kept, Versions, kept, properties};
+use crate::{Definition, Entry, IndexState, Kept, Root, Versions, kept, properties};
 
 /// What a tag stands for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +143,14 @@ impl IndexState {
     fn tagged_as(&self, name: &str, table: &Table) -> Option<Tagged> {
         let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
         self.tagged.get(name).copied().filter(|tagged| tagged.snapshot_id == tag.snapshot_id)
+    }
+
+    /// Takes a definition that format 1 has forgotten from a `root` that a tag keeps.
+    pub(crate) fn remember_definition_of(&mut self, root: &Root) {
+        let is_bound = self.bound.values().any(|entry| entry.definition == root.definition);
+        if is_bound && self.known(root.definition).is_none() {
+            self.retired.insert(0, Retired::first(self.definition.as_in(root)));
+        }
     }
 
     /// The served or a retired definition. Format 1 kept no retired ones.

@@ -82,6 +82,7 @@ impl Planner {
         tokio::select! {
             () = self.serve(handovers, older) => {}
             () = self.give_up_without_scratch() => {}
+            never = self.report_stalls() => match never {},
             never = self.alter(altered) => match never {},
             never = self.backfill(backfilled) => match never {},
             never = self.upkeep() => match never {},

@@ -1,12 +1,16 @@
 //! Keeps the served definition fresh: starts the pipeline, publishes what comes out of it, and
 //! starts it again whenever it ends.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 use lakepin_version::{Definition, Index, IndexerError, Versions};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 
 use super::base::{Base, Target};
 use super::pipeline::Pipeline;
@@ -19,6 +23,9 @@ use crate::{Error, Result};
 /// After this many failures of the store or the catalog in a row, or of the temporary folder in any
 /// kind of work, they are recorded and the planner steps down.
 const MOST_FAILURES: u32 = 4;
+/// Failures that take long, as when reads hang, must not last until the index is stale.
+const LONGEST_FAILING: Duration = Duration::from_secs(15);
+const STALL_POLL: Duration = Duration::from_secs(1);
 
 /// A definition that is built anew up to a recent snapshot, and is to be served from now on.
 pub struct Handover {
@@ -39,7 +46,7 @@ impl Planner {
     ) {
         let served = || self.site.state().current;
         let (mut backoff, mut handover) = (Backoff::default(), None);
-        let mut is_first_try = true;
+        let (mut is_first_try, mut failing_since) = (true, None);
         loop {
             let resumes = std::mem::take(&mut is_first_try);
             let (before, mut damaged) = (served(), self.site.damaged.subscribe());
@@ -52,11 +59,12 @@ impl Planner {
                 }
             };
             if result.is_ok() || served() != before {
-                backoff = Backoff::default();
+                (backoff, failing_since) = (Backoff::default(), None);
             }
             let Err(error) = result else { continue };
-            let steps_down =
-                matches!(error, Error::Unavailable(_)) && backoff.failures >= MOST_FAILURES;
+            let steps_down = matches!(error, Error::Unavailable(_))
+                && (failing_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_FAILING
+                    || backoff.failures >= MOST_FAILURES);
             if let Error::Outdated(reason) = &error {
                 tracing::info!(reason, "planning again");
             } else {
@@ -78,6 +86,15 @@ impl Planner {
         let error = self.exchange.scratch_fails(MOST_FAILURES as usize).await;
         let state = self.site.state();
         self.record(state.upcoming().unwrap_or(&state.definition).id, &error).await;
+    }
+
+    /// Keeps telling the lease whether our commits get through.
+    pub(super) async fn report_stalls(&self) -> Infallible {
+        let flag = scopeguard::guard(&self.site.is_stalled, |flag| flag.store(false, Relaxed));
+        loop {
+            flag.store(self.publisher.is_stalled(), Relaxed);
+            sleep(STALL_POLL).await;
+        }
     }
 
     /// Records why a definition cannot be built.
