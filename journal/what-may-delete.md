@@ -58,11 +58,10 @@ Markers and state files are no longer deleted at all. A late deletion of a marke
 
 `crates/version/tests/protocol/simulation/misleading.rs` runs two planners, an operator and `index orphans` against a catalog that lags or is restored for up to ten minutes.
 Requests are repeated, land up to 100 s late, or get a wrong 404 or 403. It holds that no whole version of a retained snapshot loses an object or its entry, and that the index catches up.
-A deletion or a write that was decided before a restore is excused, and so is a version that was gone before it. No lie is told twice about one file. 1,000 seeds passed.
+A deletion or a write that was decided before a restore is excused, and so is a version that was gone before it. No lie is told twice about one file. 1,000 seeds passed, and 2,000 with a replica that [goes back](bugs/L20-replica-goes-back-for-minutes.md).
 
 ## What remains
 
-- The replica of that simulation only stops. One that goes back for minutes still costs a version in three seeds of 1,000 ([L20](bugs/L20-replica-goes-back-for-minutes.md)).
 - A clone whose address is spelled exactly like the original's can drop the index or clean up its versions while none of the original's indexers runs. [L11](bugs/L11-clone-harms-the-index.md) says why that cannot be fixed.
 - A catalog that hides a table for over 45 s, in a complete listing and while no indexer works on it, makes `index orphans --delete` remove its index.
 - A `CREATE OR REPLACE` that began before a table's first `index create` removes the index's properties. The files stay, but the index must be created again.

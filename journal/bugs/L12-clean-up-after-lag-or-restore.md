@@ -11,7 +11,7 @@ A round counts before it deletes, and spares what is needed again.
 
 **Twins.** The log dropped the entries of missing snapshots, and the state the definitions of missing tags. Both now stay with what is set aside. One untrue 404 made a root or a chunk count as lost. [The list of all deletions](../what-may-delete.md) has the rest.
 
-A replica that stays back for minutes can still cost a version: [L20](L20-replica-goes-back-for-minutes.md) is open.
+A replica that stays back for minutes could still cost a version, which is [L20](L20-replica-goes-back-for-minutes.md).
 
 **Cost.** Two fields in the state. After a restore, or a lag of over 30 s, expired versions take space for longer.
 

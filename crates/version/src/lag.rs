@@ -44,12 +44,17 @@ impl Seen {
     }
 
     /// Whether `table` is this state, or logs it as an earlier one. Some catalogs spell a file in two
-    /// ways, so its time also counts.
+    /// ways, so its time counts if the folder differs. Otherwise it does not: all our commits on top of
+    /// one state have the same.
     fn is_known_to(&self, table: &Table) -> bool {
         let log = table.metadata.metadata_log().iter();
         let mut states = (log.map(|entry| (&*entry.metadata_file, entry.timestamp_ms)))
             .chain([(&*table.metadata_location, table.metadata.last_updated_ms())]);
-        states.any(|(file, updated_ms)| file == self.file || updated_ms == self.updated_ms)
+        let folder = |file| str::rsplit_once(file, '/').map(|(folder, _)| folder);
+        let is_spelled_alike = |file| folder(file).is_some_and(|it| Some(it) == folder(&self.file));
+        states.any(|(file, updated_ms)| {
+            file == self.file || (updated_ms == self.updated_ms && !is_spelled_alike(file))
+        })
     }
 
     /// Whether `table` lacks this state, although it remembers an earlier time.

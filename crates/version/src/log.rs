@@ -229,7 +229,10 @@ impl Versions {
             links = [&last.links[..], &links].concat();
             state.log.pop();
         }
-        entries.retain(|&id, _| table.metadata.snapshot_by_id(id).is_some());
+        // The snapshot may come back, and must not find the version that this one has replaced.
+        let earlier = &self.chunks[..state.log.len()];
+        let hides_another = |id| earlier.iter().any(|chunk| chunk.entries.contains_key(&id));
+        entries.retain(|&id, _| table.metadata.snapshot_by_id(id).is_some() || hides_another(id));
         links.drain(..links.len().saturating_sub(MAX_LINKS));
         let stored: Stored = (entries.into_values().collect(), links);
         let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;

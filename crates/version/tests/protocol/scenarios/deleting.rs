@@ -55,6 +55,70 @@ async fn versions_outlast_a_wrong_backup_however_long_it_stays() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_catalog_that_goes_back_uncovers_no_version_that_a_merge_has_replaced() {
+    // With one of these, the first version lies in a chunk that is too large for the next to swallow.
+    for commits in 20..30 {
+        let mut scene = Scene::indexed(timed_world()).await;
+        let mut id = scene.publish_append().await;
+        scene.idle(5).await;
+        let earlier = scene.world.lake.lock().clone();
+        for _ in 0..commits {
+            id = scene.publish_append().await;
+        }
+        assert!(scene.planner.step(true).await.unwrap());
+        let (merged, right) = (scene.entry(Exact(id)).unwrap(), scene.world.lake.lock().clone());
+        scene.world.restore_backup(&earlier);
+        scene.idle(31).await;
+        for _ in 0..9 {
+            scene.publish_append().await;
+        }
+        scene.idle(300).await;
+        scene.world.restore_backup(&right);
+        assert_eq!(scene.entry(Exact(id)), Ok(merged));
+        scene.assert_whole(merged).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_commits_with_one_time_are_not_taken_for_each_other() {
+    let mut real = Scene::indexed(timed_world()).await;
+    let kept = real.publish_append().await;
+    real.publish_append().await;
+    real.idle(5).await;
+    // On a catalog of pointers, each commit of ours is 1 ms after the last, wherever it is made.
+    let cloned = real.world.with_cloned_catalog();
+    cloned.lake.lock().epoch_ms.iter_mut().for_each(|epoch_ms| *epoch_ms -= 1000);
+    real.world.tag("paper", kept);
+    real.planner.step(true).await.unwrap();
+    let version = real.entry(Ref("paper".into())).unwrap();
+    cloned.remove_refs(|name| name != "main");
+    cloned.expire();
+    Scene::new(&cloned).idle(600).await;
+    real.assert_whole(version).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clone_that_lacks_commits_cannot_drop_an_index_that_is_in_its_marker() {
+    let world = timed_world();
+    world.lake.lock().manner = Manner::ReadOnly;
+    let mut real = Scene::indexed(world).await;
+    real.publish_append().await;
+    let cloned = real.world.with_cloned_catalog();
+    let later = real.publish_append().await;
+    let version = real.entry(Exact(later)).unwrap();
+    let refusal = drop_index(&Scene::new(&cloned).planner.catalog, &name()).await.unwrap_err();
+    assert!(refusal.to_string().contains("lacks commits"));
+    assert_eq!(real.entry(Exact(later)), Ok(version));
+    real.assert_whole(version).await;
+
+    // If it was a restore, an indexer settles that.
+    let mut restored = Scene::new(&cloned);
+    restored.idle(35).await;
+    drop_index(&restored.planner.catalog, &name()).await.unwrap();
+    assert_eq!(restored.stored(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tag_keeps_its_version_through_a_wrong_backup_that_lacks_it() {
     let mut scene = Scene::indexed(timed_world()).await;
     let id = scene.publish_append().await;

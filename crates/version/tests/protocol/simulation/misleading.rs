@@ -100,11 +100,9 @@ fn no_lag_restore_or_wrong_reply_costs_a_needed_file() {
     check(DEFAULT_SEEDS, false);
 }
 
-/// The known issue L20. About three seeds in a thousand fail, and any change of the protocol moves them.
 #[test]
-#[should_panic = "seed"]
 fn a_replica_that_goes_back_for_minutes_costs_no_needed_file() {
-    ["99 100", "177 178", "830 831"].into_iter().for_each(|seeds| check(seeds, true));
+    check(DEFAULT_SEEDS, true);
 }
 
 fn check(default_seeds: &str, recedes: bool) {
