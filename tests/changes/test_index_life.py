@@ -50,6 +50,23 @@ def test_the_old_definition_serves_until_the_altered_one_is_built(own_service):
     check_exact(service, table, first)
 
 
+def test_an_altered_index_takes_over_although_each_commit_is_slow_to_index(own_service):
+    service = own_service(nodes=0)
+    lake, name = service.lake, "robots.frames"
+    table = lake.create_table(name, frames(0, 10))
+    lake.lakepin("index", "create", name, "--filter=model", "--wait")
+    slow = {"fault": "stall", "stall_ms": 2600, "key": "parquet$", "client": "^indexer$"}
+    lake.store("faults", [slow])
+    lake.lakepin("index", "alter", name, "--add-filter=video_uri")
+
+    def has_taken_over():
+        writer.append(table, frames(0, 1))
+        time.sleep(1)
+        return index_status(lake, table)["pending"] is None
+
+    eventually(has_taken_over, timeout=180)
+
+
 def test_dropping_an_index_leaves_the_table_as_it_was(lake, service, name):
     table = lake.create_table(name, frames(0, 300))
     properties = dict(table.properties)

@@ -13,6 +13,7 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from changes import writer
 from changes.checks import EVERY_ROW, check, check_exact, ids, index_folder, index_status, path_of
@@ -72,6 +73,20 @@ def test_commits_are_served_while_the_index_is_built_again(tmp_path):
         eventually(lambda: not index_status(lake, table)["rebuilding"])
         eventually(lambda: service.search(table, count=True, limit=0)["count"] == len(rows) + 18)
         lake.lakepin("verify", TABLE)
+
+
+def test_an_alter_that_cannot_be_built_does_not_hold_up_the_repair(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES[-1])
+        row = trips()[:1].append_column("huge", pa.array([[1.0] * 70_000], pa.list_(pa.float32())))
+        with table.update_schema() as schema:
+            schema.union_by_name(row.schema)
+        writer.append(table, row)
+        lake.lakepin("index", "alter", TABLE, "--add-vector=huge")
+        Service(lake, nodes=0)
+        eventually(lambda: not index_status(lake, table)["rebuilding"])
+        status = index_status(lake, table)
+        assert status["pending"] and "70000 dimensions" in status["error"]
 
 
 def test_the_upgrade_is_not_done_while_a_kept_snapshot_waits(tmp_path):

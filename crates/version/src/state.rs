@@ -186,8 +186,12 @@ impl IndexState {
     }
 
     /// The definition that is built in the background, to take over from the current version.
+    /// A pending one that cannot be built does not hold up a rebuild.
     pub fn upcoming(&self) -> Option<&Definition> {
-        self.pending.as_ref().or(self.needs_rebuild().then_some(&self.definition))
+        let has_failed = |id| self.error.as_ref().is_some_and(|error| error.definition == id);
+        let pending = self.pending.as_ref();
+        let rebuilt = self.needs_rebuild().then_some(&self.definition);
+        pending.filter(|pending| !has_failed(pending.id)).or(rebuilt).or(pending)
     }
 
     /// Whether `id` is that of the served or the pending definition.

@@ -19,6 +19,9 @@ use crate::{Error, Result};
 /// The new definition takes over once catching up with the head took no longer than this, which is
 /// then about the most that freshness suffers.
 const HANDOVER_LAG: Duration = Duration::from_secs(5);
+/// Beside a writer whose commits are slow to index, catching up never gets that quick. So it also
+/// takes over after this many rounds that were hardly quicker than the one before.
+const FUTILE_ROUNDS: u32 = 3;
 
 impl Planner {
     /// Builds each upcoming definition, and hands it to the pipeline.
@@ -75,15 +78,19 @@ impl Planner {
         definition: &Definition,
         built: &mut Option<Base>,
     ) -> Result<Base> {
+        let (mut before, mut futile_rounds) = (Duration::MAX, 0);
         loop {
             let (table, started) = (self.site.table(), Instant::now());
             let target = Target::head(&table, definition).await?;
             let base = self.base_for_head(&target, built.clone(), Urgency::Background).await?;
             let base = self.derive(base, &target, Urgency::Background).await?;
             *built = Some(base.clone());
-            if started.elapsed() <= HANDOVER_LAG {
+            let took = started.elapsed();
+            futile_rounds += u32::from(took > before - before / 10);
+            if took <= HANDOVER_LAG || futile_rounds == FUTILE_ROUNDS {
                 return Ok(base);
             }
+            before = took;
         }
     }
 }
