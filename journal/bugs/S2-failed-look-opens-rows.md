@@ -16,7 +16,7 @@ in just such a folder, so we did not.
 A typed 403, a store's refusal and a missing metadata file are answers. Most large catalogs hold such tables for good, and closing on them would rule a policy out. Such a table
 keeps the folder that a listing gives and the one that is named after it.
 
-**Twins.** A node that was paused for longer than its knowledge lasts starts over as a new one does. A metastore that fails for single tables in the middle of a listing still leaves them out, with a warning.
+**Twins.** A node that was paused for longer than its knowledge lasts starts over as a new one does. A metastore that fails for single tables is [L23](L23-hive-listing-drops-a-table.md).
 
 **Cost.** Under a policy, a namespace or a new table that keeps failing stops the tables of other teams, and a node takes up no table until its first sweep has tried everything once.
 

@@ -9,6 +9,8 @@ import pytest
 from changes.catalogs import NAME, ReadOnly, are_all_there, copy_catalog, indexed, stop
 from changes.checks import check, index_files, index_folder, index_objects
 from harness import FRAME_INDEX, eventually, frames
+from harness.metastore import Metastore
+from hive_metastore.ttypes import MetaException
 from pyiceberg.catalog import load_catalog
 
 PARENT = "s3://lake/tables/robots/_lakepin"
@@ -55,6 +57,28 @@ def test_a_renamed_table_that_loads_slowly_or_not_at_all_keeps_its_index(own_ser
     done = delete_orphans(lake, PARENT, "--force", check=False)
     assert are_all_there(objects)
     assert done.returncode == 0 or "cannot tell" in done.stderr
+
+
+def test_a_renamed_table_that_a_metastore_fails_to_show_keeps_its_index(own_lake):
+    lake, metastore = own_lake, Metastore()
+    metastore.get_all_databases = lambda: ["robots"]
+    metastore.add(table := lake.create_table(NAME, frames(0, 10)))
+    metastore.add(lake.create_table("robots.other", frames(0, 10)))
+    with metastore.serving() as uri:
+        lake.environment["LAKEPIN_CATALOG"] = uri
+        lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+        state, show = index_folder(lake, table) / "state.json", metastore.get_table_req
+
+        def show_or_fail(request):
+            if request.tblName == "broken":
+                raise MetaException("the table is corrupt")
+            return show(request)
+
+        # It has been renamed to `broken`.
+        del metastore.tables["frames"]
+        metastore.get_table_req = show_or_fail
+        done = delete_orphans(lake, PARENT, check=False)
+    assert "state" in json.loads(state.read_text()) and "cannot tell" in done.stderr
 
 
 def test_an_index_that_another_catalog_works_on_stays_even_with_force(own_service):

@@ -234,6 +234,7 @@ async fn bad_settings_are_refused_without_quoting_secrets() {
         ("sqlite:///no/such.db", "four slashes"),
         ("mysql://u:hush@127.0.0.1/db", "sqlite:///"),
         ("postgres://u:hush@127.0.0.1:x/db", "port"),
+        ("postgres://u:hush@/db?host=127.0.0.1&host=127.0.0.2", "several hosts"),
     ] {
         let config = CatalogConfig { token: Some("hush".into()), ..CatalogConfig::new(uri) };
         let error = Catalog::connect(&config).await.err().unwrap().to_string();

@@ -8,7 +8,7 @@ use thrift::protocol::TType;
 use super::thrift::{Connection, Reply, Value};
 use crate::catalog::Listed;
 use crate::catalog::metastore::{self, POINTER};
-use crate::{Error, Properties, Result};
+use crate::{Error, Properties, Result, TableName};
 
 const TABLE_NAME: i16 = 1;
 const TABLE_PARTITION_KEYS: i16 = 8;
@@ -109,7 +109,15 @@ impl Connection {
                 Reply::Exception(..) if batch.len() > 1 => {
                     batches.extend(batch.chunks(batch.len().div_ceil(2)))
                 }
-                Reply::Exception(_, message) => refusals.push(message),
+                Reply::Exception(_, message) => {
+                    // It may be an Iceberg table, and must not pass for one that is gone.
+                    let name = batch[0].text().unwrap_or_default().to_owned();
+                    if self.pointer(database, &name) != Ok(None) {
+                        let name = TableName { namespace: vec![database.into()], name };
+                        listed.push(Listed { name, location: None });
+                    }
+                    refusals.push(message);
+                }
             }
         }
         match refusals.pop() {

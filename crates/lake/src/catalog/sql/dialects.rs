@@ -52,6 +52,11 @@ pub trait Dialect: Database {
 impl Dialect for Postgres {
     fn options(config: &CatalogConfig) -> Result<PgConnectOptions> {
         let rest = config.uri.split_once("://").map_or("", |(_, rest)| rest);
+        // The parser would take the last, which may be a standby that shows an old table.
+        let parameters = rest.split_once('?').map_or("", |(_, query)| query).split('&');
+        if parameters.filter(|parameter| parameter.starts_with("host=")).count() > 1 {
+            return Err(bad_uri("it has several hosts: give one that leads to the primary"));
+        }
         let parse = || PgConnectOptions::from_str(&format!("postgres://{rest}"));
         // The parser logs each parameter that it ignores with its value, such as `sslpassword`.
         let options = with_default(NoSubscriber::default(), parse).map_err(bad_uri)?;
