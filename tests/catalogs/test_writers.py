@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pyarrow as pa
 import pytest
-from changes.checks import pins
+from changes.checks import outcome, pins
 from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from harness.job import behind_rest
 from history.rig import FAKETIME, remove_faketime_files
@@ -23,7 +23,10 @@ def test_no_property_is_longer_than_a_metastore_can_hold(own_lake):
     own_lake.lakepin("index", "alter", NAME, "--add-filter", columns[0], "--wait")
     assert max(len(value.encode()) for value in table.refresh().properties.values()) <= 4000
     service.catch_up(table)
-    assert service.search(table, filter=f'"{columns[0]}" = 1', count=True)["count"] == 2
+    by_new_column = {"filter": f'"{columns[0]}" = 1', "count": True}
+    # A node may serve the old definition for some seconds after `--wait`.
+    eventually(lambda: outcome(service, table, **by_new_column) == "ok")
+    assert service.search(table, **by_new_column)["count"] == 2
     own_lake.lakepin("index", "drop", NAME)
     assert not any(key.startswith("lakepin") for key in table.refresh().properties)
 
