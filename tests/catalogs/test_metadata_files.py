@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 
 import pytest
+from changes.catalogs import copy_catalog
 from harness import FRAME_INDEX, frames, known_bug
 from harness.clouds import glue_lake, moto
 from harness.job import behind_rest
@@ -25,6 +26,12 @@ def files_of(table):
 
 def missing_from(table):
     return [file for file in files_of(table) if not table.io.new_input(file).exists()]
+
+
+def as_in_a_clone(lake, table):
+    """A copy of `table`, in a catalog that does not have the original."""
+    lake.catalog.drop_table(table.name())
+    return lake.catalog.register_table("robots.copy", table.metadata_location)
 
 
 def stored_files(lake):
@@ -74,10 +81,9 @@ def test_a_commit_that_is_denied_leaves_no_file(tmp_path):
 @pytest.mark.parametrize("kept", [1, 3])
 @pytest.mark.parametrize("is_rest", [False, True], ids=["sql", "rest"])
 def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
-    """The original has no index, so as in a cloned catalog, nothing shows which is the copy."""
     lake, name = own_lake, "robots.copy"
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(kept))
-    lake.catalog.register_table(name, table.metadata_location)
+    as_in_a_clone(lake, table)
     with behind_rest(lake) if is_rest else nullcontext():
         lake.lakepin("doctor", name)
         assert not missing_from(table)
@@ -88,21 +94,51 @@ def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
     assert table.io.new_input(table.metadata_location).exists()
 
 
-@known_bug("L4")
 def test_no_command_on_a_copy_that_was_written_to_takes_the_originals_file(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(2))
-    own_lake.catalog.register_table("robots.copy", table.metadata_location).append(frames(10, 10))
+    copy = own_lake.catalog.register_table("robots.copy", table.metadata_location)
+    copy.append(frames(10, 10))
     with behind_rest(own_lake):
+        refused = own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, check=False)
+        assert table.io.new_input(table.metadata_location).exists()
+        assert f"that {NAME} points at" in refused.stderr
+        # Once the original has a file of its own, the two share only their past.
+        table.append(frames(20, 10))
+        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX)
+    assert "lakepin.index" in copy.refresh().properties and len(table.scan().to_arrow()) == 20
+
+
+@pytest.mark.parametrize("is_rest", [False, pytest.param(True, marks=known_bug("L4"))])
+def test_no_command_on_a_clone_that_is_written_to_takes_the_originals_file(own_lake, is_rest):
+    """The two writes alone would leave it in the log."""
+    table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(2))
+    (copy := as_in_a_clone(own_lake, table)).append(frames(10, 10))
+    with behind_rest(own_lake) if is_rest else nullcontext():
+        own_lake.lakepin("doctor", "robots.copy")
         own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, check=False)
+    copy.refresh().append(frames(20, 10))
     assert table.io.new_input(table.metadata_location).exists()
+
+
+@pytest.mark.parametrize("command", ["drop", "alter"])
+def test_a_command_at_a_clones_address_leaves_its_writer_no_file_to_delete(own_lake, command):
+    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    file, uri = table.refresh().metadata_location, copy_catalog(lake, "catalog", "clone")
+    flags = ["--add-filter=video_uri"] if command == "alter" else []
+    lake.lakepin("index", command, NAME, *flags, f"--catalog={uri}")
+    copy_catalog(lake, "clone", "catalog")
+    table.refresh().append(frames(10, 10))
+    assert table.io.new_input(file).exists()
 
 
 def test_a_writer_deletes_our_files_with_its_own(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
+    earlier = stored_files(own_lake)
     own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
     table.refresh().append(frames(10, 10))
-    assert stored_files(own_lake) == {file.rpartition("/")[2] for file in files_of(table)}
-    assert len(stored_files(own_lake)) == 2
+    logged = {file.rpartition("/")[2] for file in files_of(table)}
+    assert stored_files(own_lake) == earlier | logged and len(logged) == 2
 
 
 def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):

@@ -6,7 +6,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import Lake
+from harness import Lake, frames
 from harness.archives import TABLE, restore
 
 ALTER = ["index", "alter", TABLE, "--add-filter=video_uri"]
@@ -39,6 +39,27 @@ def test_nothing_changes_while_an_old_planner_of_an_unknown_catalog_is_at_work(l
     assert (files_in(folder), table.refresh().metadata_location) == (files, metadata)
     assert "stays" in lake.lakepin("index", "drop", TABLE, "--force").stdout
     assert files_in(folder) == files
+
+
+def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
+    table, folder = restored(lake, 3)
+    lake.create_table("robots.other", frames(0, 10))
+    lake.lakepin("index", "create", "robots.other", "--filter=model")
+    (other,) = lake.objects.rglob("other-*/*/state.json")
+    server, _ = json.loads(other.read_text())["state"]["owner"]["catalog"].split("-")
+    stored = json.loads((folder / "state.json").read_text())
+    stored["state"]["owner"]["catalog"] = server
+    # With a second definition, `keep` would note which one the tag has.
+    stored["state"]["pending"] = stored["state"]["definition"]
+    (folder / "state.json").write_text(json.dumps(stored))
+    (folder / "work").mkdir(exist_ok=True)
+    (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
+    files = files_in(folder)
+    lake.lakepin("keep", TABLE, "paper")
+    assert "Upgrade or stop them" in lake.lakepin(*ALTER, check=False).stderr
+    assert files_in(folder) == files and "paper" in table.refresh().refs()
+    (folder / "work" / "planner").unlink()
+    lake.lakepin(*ALTER)
 
 
 def test_the_first_change_stops_an_indexer_that_reads_only_the_properties(lake):

@@ -18,7 +18,7 @@ mod table;
 
 pub use catalog::{
     Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, hold_lock,
-    is_same_address,
+    is_same_address, names_only_a_server,
 };
 pub use error::{Error, Result};
 pub use name::TableName;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 
+use crate::copies::{spare_its_twins, spare_the_original};
 use crate::definition::{is_folder_of, parent_of};
 use crate::dropping::{has_given_up, remove_files};
 use crate::owner::Owner;
@@ -46,6 +47,7 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
                 accepted => return accepted,
             },
             Standing::CopyOf(original) => spare_the_original(catalog, &table, &original)?,
+            Standing::Unindexed if tries == 1 => spare_its_twins(catalog, &table).await?,
             Standing::Unindexed => {}
         }
         let mut fresh = IndexState::new(wanted);
@@ -76,22 +78,6 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
     unreachable!("the tries are counted")
 }
 
-/// Fails if a commit to `copy` would make the catalog delete files of its `original`.
-pub(crate) fn spare_the_original(
-    catalog: &Catalog,
-    copy: &Table,
-    original: &TableName,
-) -> Result<()> {
-    if !catalog.commits_delete_files(copy) {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!(
-        "{} is a copy of {original}, whose metadata files a commit would make the catalog delete: \
-         set write.metadata.delete-after-commit.enabled to false on the copy",
-        copy.name
-    )))
-}
-
 /// The definition of the existing `index`, if it is as `wanted`.
 async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<Definition> {
     if index.has_rival() {
@@ -120,6 +106,7 @@ async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> 
     storage.replace(&file, Contents::of(state.clone()).encode(), None).await?;
     list_in_marker(catalog, table, folder).await?;
     oust_rivals(catalog, table, folder).await?;
+    catalog.forget_earlier_files(table).await?;
     // A copy names the index of its original until now.
     let (inherited, table) = (properties::folder(table), guarded(catalog, table).await?);
     if properties::folder(&table) != inherited {

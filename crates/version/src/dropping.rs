@@ -12,7 +12,8 @@ use lakepin_lake::{Catalog, Error as LakeError, Storage, Table, TableName};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::admin::{MAX_TRIES, confirm, guarded, is_worth_another_try, spare_the_original};
+use crate::admin::{MAX_TRIES, confirm, guarded, is_worth_another_try};
+use crate::copies::spare_the_original;
 use crate::definition::is_folder_of;
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, MARK_PREFIX, PREFIX};
@@ -45,6 +46,9 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
             {
                 return Err(Error::Invalid(format!("{name} has got another index meanwhile")));
             }
+            if !index.state.knows(catalog.fingerprint()) {
+                catalog.forget_earlier_files(&table).await?;
+            }
             (Some(index.store.location().to_owned()), Some(index.state))
         }
         Standing::Owns(index) => return drop_unrecorded(catalog, &index).await,
@@ -53,6 +57,7 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
         }
         Standing::CopyOf(original) => {
             spare_the_original(catalog, &table, &original)?;
+            catalog.forget_earlier_files(&table).await?;
             (None, None)
         }
         Standing::Unindexed => {
@@ -199,14 +204,25 @@ async fn is_only_of(catalog: &Catalog, table: &Table, state: &IndexState) -> Res
 
 /// Drops an index whose state is in its table's marker.
 async fn drop_unrecorded(catalog: &Catalog, index: &Index) -> Result<Vec<String>> {
-    let (table, folder) = (&index.table, index.store.location());
-    let (marker, address) = (index.file(), catalog.fingerprint());
+    let (folder, marker, address) = (index.store.location(), index.file(), catalog.fingerprint());
+    let storage = index.table.storage_for(marker);
+    let (before, _) = Contents::read(&storage, marker).await?;
+    // It is read after the state, so it has every commit unless the catalog has gone back.
+    let table = &catalog.load(&index.table.name).await?;
+    let is_behind = |it: IndexState| it.is_only_for(address, table) && !it.is_continued_by(table);
+    if before.state_of(folder).is_some_and(is_behind) {
+        return Err(Error::Invalid(format!(
+            "{} lacks commits that its index has seen, so this catalog may lag or be a clone: if it \
+             was restored, let an indexer catch up first",
+            table.name
+        )));
+    }
     let bury = |found: &Contents| match found.clone().state_of(folder)? {
         state if state.is_only_for(address, table) => Some(Contents::tombstone(folder)),
         state if state.disowned.contains(address) => None,
         state => Some(state.without(address)).filter(|it| !it.knows(address)).map(Contents::of),
     };
-    let left = Contents::update(&table.storage_for(marker), marker, bury).await?;
+    let left = Contents::update(&storage, marker, bury).await?;
     if let Some(state) = left.state_of(folder) {
         let cause = "has passed to another catalog address: drop it there";
         return match state.disowns(address, table) {

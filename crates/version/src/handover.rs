@@ -17,7 +17,7 @@ use std::collections::HashSet;
 use iceberg::TableUpdate;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
-use lakepin_lake::{Catalog, Error as LakeError, Table, is_same_address};
+use lakepin_lake::{Catalog, Error as LakeError, Table, is_same_address, names_only_a_server};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{has_guard, next_guard};
@@ -220,11 +220,13 @@ impl Index {
         is_indexer: bool,
     ) -> Result<()> {
         let address = catalog.fingerprint();
-        // An earlier release, whose catalog may be another, could not read what we write.
-        if self.has_rival() || (!self.state.knows(address) && self.state.seen.is_none()) {
+        // An earlier release could not read what we write. Only an indexer of its own catalog may stop it.
+        let may_upgrade = self.state.knows(address) && !catalog.is_command();
+        if self.has_rival() || (self.state.seen.is_none() && !may_upgrade) {
             self.require_vacancy().await?;
         }
         next.addresses.extend(self.state.owner.iter().map(|owner| owner.catalog.clone()));
+        next.addresses.retain(|earlier| !names_only_a_server(earlier));
         if !self.state.knows(address) {
             let mark = self.mark(catalog).await?;
             let has_versions = self.state.current.is_some();
@@ -267,14 +269,16 @@ impl Index {
         let mark = format!("{MARK_PREFIX}{}", ObjectId::random());
         let mut updates =
             vec![TableUpdate::SetProperties { updates: [(mark.clone(), address.into())].into() }];
-        let marked = if self.state.owner.is_some() {
-            catalog.commit(table, Vec::new(), updates).await
-        } else {
+        let marked = async {
+            catalog.forget_earlier_files(table).await?;
+            if self.state.owner.is_some() {
+                return catalog.commit(table, Vec::new(), updates).await;
+            }
             updates.extend(properties::recording(table, &self.state, has_guard(table)));
             updates.extend(next_guard(table).filter(|_| has_guard(table)));
             commit_guarded(catalog, table, updates).await
         };
-        match marked {
+        match marked.await {
             Err(LakeError::Denied(_)) => Ok(None),
             marked => Ok(marked.map(|_| Some(mark))?),
         }

@@ -94,7 +94,10 @@ async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -
         next.tagged.retain(|noted, tagged| noted != name || Some(*tagged) != stale_note);
         let latest = next.pending.as_ref().unwrap_or(&next.definition).id;
         let log = Versions::load(&next, &base.store).await?;
-        next.note_tags(&base.table, &log);
+        // The planner that upgrades an earlier format notes all tags.
+        if base.state.seen.is_some() {
+            next.note_tags(&base.table, &log);
+        }
         if let Some(entry) = log.entry(snapshot_id).filter(|entry| entry.definition != latest) {
             next.bind_tags(entry, &base.table);
         }

@@ -12,6 +12,7 @@ mod as_of;
 mod cells;
 mod census;
 mod collect;
+mod copies;
 mod definition;
 mod dropping;
 mod error;

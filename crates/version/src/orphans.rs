@@ -131,8 +131,9 @@ impl Orphan {
 /// Those of the `suspects` that no table has. Any table may, since it may have been renamed.
 async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>> {
     let living = suspects.iter().filter(|suspect| !suspect.source.is_dropped);
+    let uuids = living.map(|suspect| suspect.uuid).collect();
     let (tables, has_gaps) =
-        tables_with(catalog, living.map(|suspect| suspect.uuid).collect()).await?;
+        tables_with(catalog, uuids, "cannot tell which indexes are in use").await?;
     let mut orphans = Vec::new();
     for mut suspect in suspects {
         let tables: Vec<_> =
@@ -145,8 +146,13 @@ async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>>
     Ok(orphans)
 }
 
-/// The tables with one of the `uuids`, and whether there are others that we can never read.
-async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Table>, bool)> {
+/// The tables with one of the `uuids`, and whether there are others that we can never read. If one
+/// cannot be read for now, it fails with the `doubt` that this leaves.
+pub(crate) async fn tables_with(
+    catalog: &Catalog,
+    uuids: HashSet<Uuid>,
+    doubt: &str,
+) -> Result<(Vec<Table>, bool)> {
     if uuids.is_empty() {
         return Ok(Default::default());
     }
@@ -163,11 +169,10 @@ async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Tab
     let may_pass =
         |gap: &&LakeError| gap.is_transient() || matches!(gap, LakeError::NoSuchTable(_));
     if let Some(gap) = gaps.iter().find(may_pass) {
-        let cause = format!("cannot tell which indexes are in use: {gap}");
-        return Err(LakeError::Catalog(cause).into());
+        return Err(LakeError::Catalog(format!("{doubt}: {gap}")).into());
     }
     for error in &gaps {
-        tracing::warn!(%error, "a table that cannot be read may use one of the indexes");
+        tracing::warn!(%error, "a table cannot be read, and is left out");
     }
     Ok((tables, !gaps.is_empty()))
 }

@@ -27,7 +27,7 @@ use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
 use sqlx::{Postgres, Sqlite};
 
-pub use self::config::{CatalogConfig, is_same_address};
+pub use self::config::{CatalogConfig, is_same_address, names_only_a_server};
 use self::discovery::{Discovery, Search};
 use self::pointer::PointerCatalog;
 use self::sql::Sql;
@@ -107,6 +107,11 @@ pub trait Backend: Send + Sync {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<Loaded>;
+
+    /// Makes a commit that only empties the table's metadata log, unless a server keeps that.
+    async fn restart_log(&self, _: &TableName, _: &[TableRequirement]) -> Result<()> {
+        Ok(())
+    }
 
     /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
     async fn checks_commits(&self, _: &TableName) -> Result<bool> {
@@ -230,6 +235,11 @@ impl Catalog {
         &self.fingerprint
     }
 
+    /// See [`CatalogConfig::is_command`].
+    pub fn is_command(&self) -> bool {
+        self.is_command
+    }
+
     /// Whether both names are equal, or differ only in a way that this catalog ignores.
     pub async fn are_spellings_of_one_name(&self, a: &TableName, b: &TableName) -> Result<bool> {
         if a == b || !a.to_string().eq_ignore_ascii_case(&b.to_string()) {
@@ -258,7 +268,18 @@ impl Catalog {
     /// Whether our commits to `table` make the catalog's server delete its oldest metadata files,
     /// which a copy shares with its original.
     pub fn commits_delete_files(&self, table: &Table) -> bool {
-        !self.has_races() && metadata_log::deletes_files(&table.metadata)
+        !self.has_races() && table.deletes_metadata_files()
+    }
+
+    /// Comes before our first commit to a table that may be a copy. If its writers delete the files that
+    /// leave its metadata log, and it is we who write the metadata, it forgets all earlier files.
+    /// Otherwise our commits would bring the original's current file nearer to its deletion.
+    pub async fn forget_earlier_files(&self, table: &Table) -> Result<()> {
+        if !table.deletes_metadata_files() {
+            return Ok(());
+        }
+        let same_table = [TableRequirement::UuidMatch { uuid: table.metadata.uuid() }];
+        self.await_commit(self.backend.restart_log(&table.name, &same_table)).await
     }
 
     /// Whether its server gives our commits the present time. It then refuses a writer's snapshot that
@@ -352,15 +373,18 @@ impl Catalog {
         let name = &table.name;
         let is_write = updates.iter().any(|it| matches!(it, TableUpdate::AddSnapshot { .. }));
         if self.commits_delete_files(table) && !is_write {
-            metadata_log::check_room(&self.load_exactly(name).await?.metadata, self.is_command)?;
+            metadata_log::check_room(&self.load_exactly(name).await?, self.is_command)?;
         }
         let commit = self.backend.commit(name, self.known(name), &requirements, &updates);
-        // A command that gave up would exit, and so stop renewing a lock that it may hold.
-        let loaded = match self.is_command {
+        self.remember(name, self.await_commit(commit).await?).await
+    }
+
+    /// A command that gave up would exit, and so stop renewing a lock that it may hold.
+    async fn await_commit<T>(&self, commit: impl Future<Output = Result<T>>) -> Result<T> {
+        match self.is_command {
             true => commit.await,
             false => limited(commit, Error::CommitUnknown).await,
-        };
-        self.remember(name, loaded?).await
+        }
     }
 
     /// Creates a table, and its namespace if need be. The name in `creation` is ignored.

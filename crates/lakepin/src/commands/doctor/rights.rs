@@ -62,8 +62,8 @@ pub async fn commits(
         Err(error) => Some(refusal(error)),
         _ if is_copy => Some(check.ok("not tried, since the table is a copy")),
         // It may be a copy all the same, whose original needs those files.
-        _ if catalog.commits_delete_files(table) => {
-            Some(check.ok("not tried, since each makes the catalog delete an old metadata file"))
+        _ if table.deletes_metadata_files() => {
+            Some(check.ok("not tried, since each gets an old metadata file deleted"))
         }
         Ok(true) => Some(trial(catalog, table).await),
     }

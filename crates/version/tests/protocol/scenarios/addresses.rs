@@ -182,3 +182,20 @@ async fn an_alter_from_another_address_outlives_a_look_that_lacks_its_mark() {
     drop_index(&second.planner.catalog, &name()).await.unwrap();
     assert_eq!(second.stored(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_index_of_format_3_ceases_to_know_every_address_on_its_server() {
+    let (world, server) = (World::new(9), "0123456789abcdef");
+    world.append();
+    let of_format_3 = Process::flawless(&world).catalog().with_fingerprint(server);
+    create(&of_format_3, &name(), &spec(&["id"])).await.unwrap();
+    let mut real = Scene::claiming(&world, &format!("{server}-real")).await;
+    let id = real.publish_append().await;
+    real.idle(5).await;
+    let version = real.entry(Exact(id)).unwrap();
+    let clone = Scene::at(&world.with_cloned_catalog(), &format!("{server}-staging"));
+    clone.alter(&["notes"]).await;
+    assert_eq!(real.load().1.pending, None);
+    drop_index(&clone.planner.catalog, &name()).await.unwrap();
+    real.assert_whole(version).await;
+}
