@@ -9,6 +9,8 @@
 **Fix.** A planner whose commits have got no verdict for 20 s is unfit while the index is behind. It goes on trying, but lets its lease run out, so a lone indexer loses nothing.
 Failures that have lasted 15 s count like five, and a planner that steps down leaves the lease alone for 2 s.
 
+**Twin.** The test's single hung read did not fail for 75 s. Each hedge that timed out was replaced by another, and only the latest one's failure counted. A failed try now ends the hedging.
+
 **Cost.** A lone indexer resumes up to 2 s later after it has stepped down. While nobody can commit, the planning changes hands about every 20 s.
 
 **Test.** `tests/changes/test_unfit_planners.py`.

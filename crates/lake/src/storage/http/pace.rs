@@ -70,7 +70,9 @@ impl Pace {
         let numbered = async |number: usize, sent| (number, Box::pin(sent).await);
         let (mut tries, mut latest) = (FuturesUnordered::from_iter([numbered(0, first)]), 0);
         loop {
-            if tries.len() < MOST_TRIES_AT_ONCE && self.0.lock().pay_for_hedge() {
+            // A failed try is not replaced, or the latest would never get the time to fail.
+            let has_failed = tries.len() <= latest;
+            if !has_failed && tries.len() < MOST_TRIES_AT_ONCE && self.0.lock().pay_for_hedge() {
                 metrics::counter!("lakepin_store_hedges_total").increment(1);
                 latest += 1;
                 tries.push(numbered(latest, Box::pin(send())));
