@@ -112,6 +112,41 @@ def test_a_duplicate_stays_if_the_frame_that_stood_for_it_is_gone(small):
     assert column(table) == [0, 2]
 
 
+@pytest.mark.parametrize("gone", ["frame_id = 1", "frame_id < 2"])
+def test_a_duplicate_stays_if_that_frame_goes_just_before_the_commit(
+    lake, small, monkeypatch, gone
+):
+    table, handle = small(np.eye(2))
+    table.append(table.scan("frame_id = 1").to_arrow().set_column(0, "frame_id", pa.array([2])))
+    handle.search(at_least=table)
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+
+    def after_a_writer(*arguments):
+        monkeypatch.undo()
+        lake.catalog.load_table(table.name()).delete(gone)
+        return lake.catalog.commit_table(*arguments)
+
+    monkeypatch.setattr(lake.catalog, "commit_table", after_a_writer)
+    with pytest.raises(RuntimeError, match="count them again"):
+        recipes.drop_duplicates(table, found)
+    assert column(table.refresh())[-1:] == [2]
+
+
+def test_duplicates_are_dropped_beside_a_writer_that_appends(lake, small, monkeypatch):
+    table, handle = small(np.eye(2)[[0, 1, 1]])
+    found = recipes.near_duplicates(handle, "frame_id >= 0", 0.01)
+    new = table.scan("frame_id = 0").to_arrow().set_column(0, "frame_id", pa.array([3]))
+
+    def after_a_writer(*arguments):
+        monkeypatch.undo()
+        lake.catalog.load_table(table.name()).append(new)
+        return lake.catalog.commit_table(*arguments)
+
+    monkeypatch.setattr(lake.catalog, "commit_table", after_a_writer)
+    recipes.drop_duplicates(table, found)
+    assert column(table.refresh()) == [0, 1, 3]
+
+
 def test_only_the_counted_rows_are_dropped(small):
     ids, models = [0, 1, 1, 2], ["v7", "v7", "v6", "v7"]
     table, handle = small(np.eye(2)[[0, 0, 0, 1]], frame_id=ids, model=models)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import pyarrow as pa
+from pyiceberg.exceptions import ValidationException
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.io.pyarrow import ArrowScan
 from pyiceberg.table import FileScanTask
@@ -90,19 +91,21 @@ def drop_duplicates(table: IcebergTable, found: Duplicates) -> None:
             filter=where, select=["frame_id"], snapshot=head, limit=10_000
         ):
             live |= {address(hit): hit["frame_id"] for hit in page.to_list()}
+    changed = "the rows have changed since they were counted: count them again"
     if not (found.dropped | found.staying).items() <= live.items():
-        raise RuntimeError("the rows have changed since they were counted: count them again")
+        raise RuntimeError(changed)
     spared = defaultdict[str, list[int]](list)
-    for (file, position), frame in live.items():
-        if frame in found and (file, position) not in found.dropped:
+    for file, position in live:
+        if (file, position) not in found.dropped:
             spared[file].append(position)
     reader = ArrowScan(table.metadata, table.io, table.schema(), AlwaysTrue())
-    files = {task.file.file_path: task.file for task in table.scan(any_of(found)).plan_files()}
+    files = {task.file.file_path: task.file for task in table.scan(any_of(ids)).plan_files()}
     rows = [reader.to_table([FileScanTask(files[file])]).take(at) for file, at in spared.items()]
-    if rows:
-        table.overwrite(pa.concat_tables(rows, promote_options="permissive"), any_of(found))
-    else:
-        table.delete(any_of(found))
+    try:
+        # A commit is checked only against the rows that it replaces, so those that stay are too.
+        table.overwrite(pa.concat_tables(rows, promote_options="permissive"), any_of(ids))
+    except ValidationException as cause:
+        raise RuntimeError(changed) from cause
     # From here on, this client's answers lack the deleted rows.
     found.frames.search(at_least=table, limit=0, select=[])
 
