@@ -95,3 +95,10 @@ def test_a_paused_node_and_a_killed_one_fail_no_call(service, table):
             service.nodes[0].send_signal(signal.SIGCONT)
             service.nodes[1].kill()
     assert found == list(range(2000))
+
+
+def test_an_error_shows_no_password():
+    client = lakepin.Client(f"http://ada:hu@sh@127.0.0.1:{free_ports()}", timeout_s=0)
+    with pytest.raises(lakepin.Unreachable, match="^http://127.0.0.1:") as raised:
+        client.tables()
+    assert "sh@" not in str(raised.value)

@@ -1,10 +1,10 @@
 """The Python client reads its own writes, and never goes back."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
-from harness import FRAME_INDEX, Service, frames
+from harness import FRAME_INDEX, Service, eventually, frames
 from pyiceberg.table.update import RemoveSnapshotRefUpdate
 
 import lakepin
@@ -79,6 +79,19 @@ def test_it_follows_a_table_that_was_made_again(lake, service, table):
     lake.catalog.drop_table(table.name())
     service.index(lake.create_table(handle.name, frames(0, 7)), *FRAME_INDEX)
     assert rows(handle) == 7
+
+
+def test_it_follows_a_new_table_although_the_wait_takes_all_its_time(lake, service, table):
+    handle = handle_on(service.urls, table, timeout_s=3)
+    assert eventually(lambda: rows_if_in_time(handle)) == 100
+    lake.catalog.drop_table(table.name())
+    service.index(lake.create_table(handle.name, frames(0, 7)), *FRAME_INDEX)
+    assert eventually(lambda: rows_if_in_time(handle), timeout=40) == 7
+
+
+def rows_if_in_time(handle):
+    with suppress(lakepin.TemporaryError):
+        return rows(handle)
 
 
 def test_a_write_that_is_never_indexed_is_a_typed_error(service, table):

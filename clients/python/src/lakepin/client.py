@@ -249,6 +249,8 @@ class Table:
                     raise
                 self._seen.discard(seen)
             except IndexBehind:
+                # The wait for `seen` may have taken all the time, and would in every later call.
+                attempt = attempt.prolonged()
                 if not (seen and self._has_left(attempt, seen)):
                     raise
                 self._seen.clear()

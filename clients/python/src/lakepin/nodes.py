@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -36,7 +37,9 @@ class Node:
 
     def __init__(self, url: str, token: Token, ca_file: str | None) -> None:
         scheme = "https" if ca_file else "http"
-        self.url = (url if "://" in url else f"{scheme}://{url}").rstrip("/")
+        url = url if "://" in url else f"{scheme}://{url}"
+        # A user and a password are never sent, and errors show the URL.
+        self.url = re.sub("://[^/]*@", "://", url, count=1).rstrip("/")
         self.avoid_until = 0.0
         address = urllib3.util.parse_url(self.url)
         self._prefix = address.path or ""
@@ -119,6 +122,10 @@ class Attempt:
         deadline_ms = min(self._left_ms(), request.get("deadline_ms", DEFAULT_DEADLINE_MS))
         body = encode(request | {"deadline_ms": deadline_ms})
         return self.node.call(path, body.encode(), deadline_ms / 1e3)
+
+    def prolonged(self) -> "Attempt":
+        """This turn, with the time for a few short requests even if the call's is up."""
+        return Attempt(self.node, max(self.ends_at, time.monotonic() + GRACE_S))
 
     def _left_ms(self) -> int:
         return max(1, int((self.ends_at - time.monotonic()) * 1e3))
