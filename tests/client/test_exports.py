@@ -158,6 +158,17 @@ def test_an_export_through_a_link_appears_only_when_whole(handle, shell, tmp_pat
     assert link.is_symlink() and len(pq.read_table(file)) == 8
 
 
+@pytest.mark.parametrize("mode", [0o600, 0o666, 0o440])
+def test_an_export_keeps_the_permissions_of_the_file_that_it_replaces(
+    handle, shell, tmp_path, mode
+):
+    (file := tmp_path / "hits.parquet").touch()
+    file.chmod(mode)
+    for export in lambda: handle.export(file, limit=1), lambda: shell("--limit=1", "-o", file):
+        export()
+        assert file.stat().st_mode & 0o777 == mode
+
+
 def test_an_export_reaches_a_file_that_the_caller_holds_open(shell, tmp_path):
     with (tmp_path / "log").open("a+") as log:
         print("earlier", file=log, flush=True)

@@ -2,8 +2,10 @@
 
 import json
 import os
+import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -92,6 +94,8 @@ def write(
     unfinished, rows = Path(f"{destination}.{uuid4().hex}.tmp"), 0
     written = Digest(expected is not None and expected.has_scores)
     try:
+        # The rows are no more open while they are written than in the file that they replace.
+        unfinished.touch(0o600 if destination.exists() else 0o666)
         with (
             pyarrow.parquet.ParquetWriter(unfinished, schema, compression="zstd") as writer,
             ThreadPoolExecutor(1) as reader,
@@ -115,6 +119,9 @@ def write(
             )
         with unfinished.open("r+b") as whole:
             os.fsync(whole)
+        # There may be no such file, and some file systems have no permissions.
+        with suppress(OSError):
+            shutil.copymode(destination, unfinished)
         unfinished.replace(destination)
     finally:
         unfinished.unlink(missing_ok=True)

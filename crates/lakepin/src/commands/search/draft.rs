@@ -32,10 +32,14 @@ impl Draft {
             }
             destination = destination.with_file_name(target);
         }
-        let permissions = existing.map_or(Permissions::from_mode(0o666), |it| it.permissions());
+        let kept = existing.map(|it| it.permissions());
         let mut options = tempfile::Builder::new();
-        options.prefix(".lakepin-").permissions(permissions);
+        options
+            .prefix(".lakepin-")
+            .permissions(kept.clone().unwrap_or(Permissions::from_mode(0o666)));
         let file = options.tempfile_in(destination.parent().unwrap_or(&destination))?;
+        // The umask has narrowed them. Some file systems have none to set.
+        kept.and_then(|kept| file.as_file().set_permissions(kept).ok());
         Ok((file.as_file().try_clone()?, Some(Self { file, destination })))
     }
 
