@@ -89,6 +89,16 @@ def test_both_filters_hold(table, handle, shell):
     assert len(batch[1]) == len(table.scan("reviewed = true").to_arrow())
 
 
+@pytest.mark.parametrize("own", ["frame_id = 1) OR (frame_id = 2", "model = '(') OR (frame_id > 0"])
+def test_no_filter_undoes_the_other(handle, shell, own):
+    code, said, _ = shell(["{}", json.dumps({"filter": own})], "--filter=frame_id = 3")
+    assert code == 6 and "line 2: filter" in said
+    with pytest.raises(lakepin.BadRequest, match="filter"):
+        handle.batch([{"filter": own}], filter="frame_id = 3")
+    quoted = "\"model\" <> ')' /* ) */ -- )"
+    assert len(handle.batch([{"filter": quoted}], filter="frame_id = 3")[0]) == 1
+
+
 def test_an_id_that_is_not_exact_is_refused(handle, shell, tmp_path):
     lines = ["frame_id", "7.0", "81.723", "81.000", "1.2E+2", " 7 "]
     code, said, hits = shell(lines, "--limit=1", name="ids.csv")

@@ -1,6 +1,7 @@
 """The arguments of a search, and the request that they make."""
 
 import json
+import re
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import Any, Literal, Protocol, TypedDict, cast
@@ -121,9 +122,23 @@ def within(shared: Query, own: Query) -> Query:
     """A batch's query. Its `own` arguments go before the `shared` ones, but both filters hold."""
     query: Any = {**shared, **{name: value for name, value in own.items() if value is not None}}
     if shared.get("filter") and own.get("filter"):
-        # A line break ends any comment.
-        query["filter"] = f"({shared['filter']}\n) AND ({own['filter']}\n)"
+        query["filter"] = f"{_enclosed(shared['filter'])} AND {_enclosed(own['filter'])}"
     return cast(Query, query)
+
+
+def _enclosed(condition: Any) -> str:
+    """`condition` in parentheses. One such as `a) OR (b` would undo what it is joined with."""
+    depth = 0
+    for mark in re.findall(
+        r"""'[^']*'|"[^"]*"|--[^\n]*|/\*.*?\*/|[()]""", str(condition), re.DOTALL
+    ):
+        depth += {"(": 1, ")": -1}.get(mark, 0)
+        if depth < 0:
+            raise BadRequest(
+                f"filter: it closes a parenthesis that is not open: {condition!s:.200}"
+            )
+    # A line break ends any comment.
+    return f"({condition}\n)"
 
 
 def query_for(request: dict[str, Any]) -> Query:

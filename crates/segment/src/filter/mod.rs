@@ -37,7 +37,7 @@ pub use outline::{Extent, KeySet, Test};
 pub use part::FilterPart;
 pub use pick::Pick;
 pub use predicate::Predicate;
-pub use sql::{Now, parsing_bytes};
+pub use sql::{Now, check_syntax, parsing_bytes};
 pub use values::Column;
 
 /// Why a filter or a column's name is refused. The message names the part and the remedy.

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use itertools::Itertools;
 use lakepin_query::api::{SearchRequest, VectorSearch};
+use lakepin_segment::filter::check_syntax;
 
 use super::query::Query;
 use super::vector_file;
@@ -41,8 +42,14 @@ pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Re
 fn with_flags(mut query: SearchRequest, flags: &Query) -> anyhow::Result<SearchRequest> {
     let own = query.filter.take();
     let mut query = flags.applied_to(query)?;
-    let filters = query.filter.take().into_iter().chain(own);
-    query.filter = filters.reduce(|shared, own| format!("({shared}\n) AND ({own}\n)"));
+    query.filter = match (query.filter.take(), own) {
+        (Some(shared), Some(own)) => {
+            // Such a one as `a) OR (b` would undo the other. Alone, it gets the node's refusal.
+            let broken = [&shared, &own].into_iter().find(|it| check_syntax(it).is_err());
+            Some(broken.cloned().unwrap_or_else(|| format!("({shared}\n) AND ({own}\n)")))
+        }
+        (shared, own) => own.or(shared),
+    };
     Ok(query)
 }
 

@@ -81,6 +81,11 @@ impl Expression {
     }
 }
 
+/// Fails unless `sql` is one whole expression, which keeps its meaning as a part of another.
+pub fn check_syntax(sql: &str) -> Result<(), FilterError> {
+    parsed(sql, |_, _| Ok(()))
+}
+
 /// What `bind` makes of the one expression in `sql`.
 fn parsed<T>(
     sql: &str,
