@@ -171,3 +171,24 @@ def test_signing_in_outlasts_a_silent_provider_and_keeps_unsent_text(page, lake,
         expect(page.locator("#unsent")).to_be_visible()
         assert page.evaluate("sessionStorage['lakepin-token']") == "secret"
         expect(page.get_by_label("Words")).to_have_value("unsent")
+
+
+def test_a_copy_names_no_tag_that_has_another_index(page, lake, service):
+    table = lake.create_table("robots.altered", frames(0, 100))
+    service.index(table, "--vector=embedding", "--text=notes", "--filter=frame_id")
+    lake.lakepin("keep", "robots.altered", "before")
+    lake.lakepin("index", "alter", "robots.altered", "--metric=l2", "--add-filter=model", "--wait")
+    eventually(lambda: "model" in service.status(table)["index"]["filter"])
+    eventually(lambda: service.status(table)["tags"])
+    for query in {"filter": "model <> 'v0'"}, {"vector": "frame_id = 7"}:
+        page.goto("about:blank")
+        with page.expect_response(lambda it: '"ref":"before"' in (it.request.post_data or "")):
+            visit(page, service, "robots.altered", **query)
+        expect(page.locator(".hit")).to_have_count(24)
+        exec(copied(page, "Copy as Python"), python := {})
+        assert python["hits"]["frame_id"].to_pylist() == shown_ids(page)
+        assert "before" not in copied(page, "Copy link")
+
+    lake.lakepin("keep", "robots.altered", "after")
+    expect(button(page, "Keep snapshot…")).to_be_hidden()
+    assert "snapshot=after" in copied(page, "Copy link")

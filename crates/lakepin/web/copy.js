@@ -13,11 +13,14 @@ const PYTHON_NAMES = {
   snapshot: { exact: "snapshot" },
 };
 
-/** The name of a tag that keeps the result's snapshot, if there is one. */
-export function tagOf({ table, request, snapshot }) {
+/** The names of the tags that keep the result's snapshot. */
+export function tagsOn({ table, snapshot }) {
   const tags = (tableNamed(table.name)?.tags ?? []).filter((it) => it.snapshot.id === snapshot?.id);
-  return (tags.find(({ name }) => name === request.snapshot?.ref) ?? tags[0])?.name;
+  return tags.map(({ name }) => name);
 }
+
+/** One of those that is known to give the same result, if there is one. */
+export const tagOf = (result) => tagsOn(result).find((name) => result.holdsFor(name));
 
 export function asLink(result) {
   const query = result.changed({ snapshot: tagOf(result) ?? result.snapshot?.id ?? "", on: "" });

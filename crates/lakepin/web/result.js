@@ -12,6 +12,8 @@ const RANKED_HITS = 10_000;
 export class Result {
   #answers = new Map();
   #names = new Map();
+  /** By tag, whether it reads the request alike, or nothing while that is being asked. */
+  #tags = new Map();
   #first;
 
   static async of(table, query, signal) {
@@ -31,6 +33,29 @@ export class Result {
     Object.assign(this, { table, query, ...answer });
     this.request = answer.now ? { ...request, now: answer.now } : request;
     this.#first = sent;
+    if (sent.snapshot?.ref) this.#tags.set(sent.snapshot.ref, true);
+  }
+
+  /** Whether the tag `name` is known to give this result. */
+  holdsFor(name) {
+    return this.#tags.get(name) === true;
+  }
+
+  /** Looks for such a tag among `names`. A tag keeps the index definition of its own time. */
+  async tryTags(names) {
+    for (const name of names) {
+      if (names.some((it) => this.holdsFor(it))) return;
+      if (this.#tags.has(name)) continue;
+      this.#tags.set(name, undefined);
+      const trial = { ...this.request, snapshot: { ref: name }, reading: this.reading, limit: 0 };
+      try {
+        const { snapshot } = await search(this.table.name, trial);
+        this.#tags.set(name, snapshot?.id === this.snapshot.id);
+      } catch (error) {
+        if (error.code === "bad_request") this.#tags.set(name, false);
+        else this.#tags.delete(name);
+      }
+    }
   }
 
   /** A filter that picks only `hit`. */

@@ -1,7 +1,7 @@
 // Shows a result, and ties the buttons around it to that result.
 
 import { showChosen, showExamples } from "./chosen.js";
-import { asCurl, asLink, asPython, copy, offerToKeep, tagOf } from "./copy.js";
+import { asCurl, asLink, asPython, copy, offerToKeep, tagOf, tagsOn } from "./copy.js";
 import { counted, element, find, number, time } from "./dom.js";
 import { offerDownload } from "./download.js";
 import { showExplain } from "./explain.js";
@@ -95,7 +95,12 @@ export function noteNewest() {
   if (!shown) return;
   const newest = tableNamed(shown.table.name)?.snapshot;
   find("#newest").hidden = !(newest?.sequence_number > (shown.snapshot?.sequence_number ?? -1));
-  find("#keep").hidden = !shown.snapshot || Boolean(tagOf(shown));
+  showKeep();
+  shown.tryTags(tagsOn(shown)).then(showKeep);
+}
+
+function showKeep() {
+  find("#keep").hidden = !shown?.snapshot || Boolean(tagOf(shown));
 }
 
 function showSummary({ query, count, groups, snapshot, hits }) {
