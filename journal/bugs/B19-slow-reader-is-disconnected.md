@@ -1,0 +1,23 @@
+# B19: a client that reads slowly is disconnected (open)
+
+**Found by** a model tester.
+
+**How it shows.** A client that reads a long batch at under about 2 kB a second is cut off after 65 s.
+
+**Cause.** The node disconnects a client that takes no byte for 65 s, since its answer holds memory. But the client's kernel announces room only once most of its buffer is free, and says nothing of the reads before that.
+
+**What was tried.** We sent without end to readers on loopback, and noted each second how many bytes they had acknowledged, for 200 s.
+
+| The reader | First sign of reading | With segments of 1,400 bytes |
+|---|---|---|
+| Stopped | None | None |
+| 300 bytes a second | None | 9 kB after 24 s, and then none |
+| 1 kB a second | After 129 s | 9 kB after 7 s, and the next after 136 s |
+| 2 kB a second | After 65 s, and every 55 s from then on | Gaps of up to 64 s |
+
+So counting the progress ourselves, in place of `TCP_USER_TIMEOUT`, sees no more, and nor do smaller segments.
+
+**Why it is open.** For 65 s a slow reader and a stopped one send the node the same packets, so it cannot drop the one in that time and keep the other. A longer limit only lowers the speed at which
+this happens, and lets stopped clients hold memory for longer. The answer lacks its `done` line, so the loss is never silent, and `resume` gets the rest.
+
+**Test.** `test_a_batch_that_is_read_slowly_arrives_whole` in `tests/test_slow_readers.py`, which must fail.
