@@ -284,8 +284,8 @@ def test_no_folder_or_earlier_index_shows_another_teams_rows(tmp_path, settings,
         refuses_every_route(service, token("ada", groups=["robotics"]), ours)
         done = lake.lakepin("doctor", "robots.t", "--json", check=False)
         assert done.returncode == 7 and "--allow-location" in done.stdout
-        # Nothing tells which of two unrelated tables in one folder was there first.
-        assert search(service, "hush", "people.pay").ok == (folder != "people/pay")
+        # Nothing tells which of two tables in one folder was there first.
+        assert search(service, "hush", "people.pay").ok == (folder not in ("people/pay", None))
 
 
 def test_a_table_in_the_parent_folder_of_another_is_not_indexed_with_its_files(lake, service):

@@ -114,7 +114,6 @@ def test_every_node_learns_that_a_table_has_passed_to_another_team(lake):
         assert eventually(lambda node=node: refusal(service, copy, node)).code == "forbidden"
 
 
-@known_bug("S9")
 def test_a_copy_under_a_tables_old_name_is_not_taken_for_the_original(lake):
     lake.create_table("robots.pay", frames(0, 30))
     lake.catalog.create_namespace("people")
@@ -122,7 +121,9 @@ def test_a_copy_under_a_tables_old_name_is_not_taken_for_the_original(lake):
     pay.append(frames(30, 30))
     copy = lake.catalog.register_table("robots.pay", pay.metadata_location)
     index_without_limits(lake, copy)
-    assert refusal(with_policy(lake, nodes=1, indexers=0), copy)
+    service = with_policy(lake, nodes=1, indexers=0)
+    assert getattr(refusal(service, copy), "code", None) == "forbidden"
+    assert "another table's" in service.status(copy)["error"]
 
 
 def test_a_copy_that_has_moved_has_no_claim_on_the_originals_files(lake):
@@ -136,10 +137,19 @@ def test_a_copy_that_has_moved_has_no_claim_on_the_originals_files(lake):
     index_without_limits(lake, copy, pay)
     service = with_policy(lake, nodes=1, indexers=0, LAKEPIN_ALLOW_LOCATION="s3://lake")
     assert getattr(refusal(service, copy), "code", None) == "forbidden"
-    assert refusal(service, pay) is None
+    # Nothing tells this from a table that has changed hands and moved, so the operator must say.
+    assert getattr(refusal(service, pay), "code", None) == "forbidden"
+    rule = '[[allow]]\ngroups = ["people"]\ntables = ["robots.mine"]\n'
+    (lake.folder / "policy.toml").write_text(POLICY + rule)
+    eventually(lambda: refusal(service, pay) is None)
+    assert getattr(refusal(service, copy), "code", None) == "forbidden"
 
 
-@known_bug("S11")
+def move(lake, table, location):
+    lake.catalog.commit_table(table, (), (SetLocationUpdate(location=location),))
+    table.refresh().transaction().set_properties(moved="yes").commit_transaction()
+
+
 def test_a_path_for_metadata_does_not_widen_a_tables_folder(lake):
     table = lake.create_table("robots.frames", frames(0, 30))
     with table.io.new_output(private := "s3://lake/private/pay.parquet").create() as file:
@@ -152,7 +162,31 @@ def test_a_path_for_metadata_does_not_widen_a_tables_folder(lake):
     assert refusal(Service(lake, nodes=1, indexers=0), table)
 
 
-@known_bug("H28")
+def test_no_commit_to_an_indexed_table_gets_other_files_served(lake):
+    pay = lake.create_table("people.pay", frames(0, 30))
+    with pay.io.new_output(private := "s3://lake/private/pay.parquet").create() as file:
+        pq.write_table(frames(30, 30), file)
+    wide, aside, pointer, honest = tables = [
+        lake.create_table(f"robots.{name}", frames(0, 0))
+        for name in ("wide", "aside", "pointer", "honest")
+    ]
+    lake.environment["LAKEPIN_INDEX_LOCATION"] = "s3://lake/indexes"
+    index_without_limits(lake, *tables)
+    for table, location in (wide, "s3://lake"), (aside, "s3://lake/private"):
+        move(lake, table, location)
+        table.add_files([private])
+    path = {"write.metadata.path": f"{pay.location()}/metadata"}
+    pointer.refresh().transaction().set_properties(path).commit_transaction()
+    borrow_a_file(pointer, pay)
+    move(lake, honest, "s3://lake/anywhere")
+    honest.append(frames(0, 30))
+    index_without_limits(lake, *tables)
+
+    service = Service(lake, nodes=1, indexers=0)
+    codes = [getattr(refusal(service, it), "code", None) for it in tables]
+    assert codes == ["forbidden"] * 3 + [None]
+
+
 def test_a_namesake_elsewhere_does_not_shut_a_table(lake):
     ours = lake.create_table("robots.pay", frames(0, 30), location="s3://lake/open/people/pay")
     lake.create_table("people.pay", frames(0, 30))
@@ -160,21 +194,56 @@ def test_a_namesake_elsewhere_does_not_shut_a_table(lake):
     assert refusal(with_policy(lake, nodes=1, indexers=0), ours) is None
 
 
-@known_bug("H29")
+def test_a_namesake_keeps_the_files_that_a_forgotten_move_has_left_behind(lake):
+    short = {"write.metadata.previous-versions-max": "1"}
+    pay = lake.create_table("people.pay", frames(0, 30), properties=short)
+    thief = lake.create_table("robots.thief", frames(0, 0), location=pay.location())
+    borrow_a_file(thief, pay)
+    first = pay.current_snapshot().snapshot_id
+    move(lake, pay, "s3://lake/second/pay")
+    pay.append(frames(30, 30))
+    pay.maintenance.expire_snapshots().by_id(first).commit()
+    assert thief.location() not in pay.metadata.model_dump_json()
+    index_without_limits(lake, thief)
+    service = with_policy(lake, nodes=1, indexers=0, LAKEPIN_ALLOW_LOCATION="s3://lake")
+    assert getattr(refusal(service, thief), "code", None) == "forbidden"
+
+
 def test_another_teams_property_does_not_shut_a_table(lake):
     pay = lake.create_table("people.pay", frames(0, 30))
     path = {"write.data.path": f"{pay.location()}/data"}
-    lake.create_table("robots.frames", frames(0, 0), properties=path)
+    stray = lake.create_table("robots.frames", frames(0, 0), properties=path)
+    index_without_limits(lake, pay)
+    service = with_policy(lake, nodes=1, indexers=0)
+    assert refusal(service, pay) is None
+
+    # From its first file on, the table could be reading the other's.
+    stray.append(frames(30, 30))
+    assert eventually(lambda: refusal(service, pay)).code == "forbidden"
+
+
+@known_bug("H29")
+def test_another_teams_files_in_its_folder_do_not_shut_a_table(lake):
+    pay = lake.create_table("people.pay", frames(0, 30))
+    path = {"write.data.path": f"{pay.location()}/data"}
+    lake.create_table("robots.frames", frames(30, 30), properties=path)
     index_without_limits(lake, pay)
     assert refusal(with_policy(lake, nodes=1, indexers=0), pay) is None
 
 
-@known_bug("H30")
 def test_under_a_policy_a_moved_table_keeps_its_index(lake):
     table = lake.create_table("robots.moved", frames(0, 30))
     index_without_limits(lake, table)
     earlier = table.location()
-    lake.catalog.commit_table(table, (), (SetLocationUpdate(location="s3://lake/second/moved"),))
-    table.refresh().transaction().set_properties(moved="yes").commit_transaction()
+    move(lake, table, "s3://lake/second/moved")
     service = with_policy(lake, nodes=1, indexers=0, LAKEPIN_ALLOW_LOCATION=earlier)
     eventually(lambda: refusal(service, table) is None, timeout=15)
+
+
+def test_under_a_policy_a_table_with_a_path_for_metadata_can_be_indexed(lake):
+    path = {"write.metadata.path": "s3://lake/meta/frames"}
+    table = lake.create_table("robots.frames", frames(0, 30), properties=path)
+    lake.environment["LAKEPIN_ALLOW_LOCATION"] = f"{table.location()}/data"
+    service = with_policy(lake, nodes=1)
+    service.index(table, "--filter=frame_id")
+    assert refusal(service, table) is None

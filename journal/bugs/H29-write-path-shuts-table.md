@@ -1,4 +1,4 @@
-# H29: one team's property shuts another's table
+# H29: one team can shut another's table (open in part)
 
 **Found by** a model that tested the fixes of S1 to S8.
 
@@ -6,6 +6,17 @@
 
 **Cause.** Since the fix of S4 a write path is a claim, and of two equal claims neither holds.
 
-**Still open.** No fix has been tried. The rule stays, because the hole that it closes is worse.
+**Fixed part.** A write path into a folder that is named after another table counts only once the manifests list a file there, as for H28. So the property alone shuts nothing.
+The cost is that the first file that is written there is guarded only from the next look on, after about 15 s.
 
-**Test.** `test_another_teams_property_does_not_shut_a_table` in `tests/test_confinement.py`, which must fail.
+**Still open.** A team that does list a file there, or creates or registers a table in that folder, shuts the table. So does a write path alone, if the folder is not named after its table.
+Each of these states is also what a thief leaves who puts its table around the other's files, so serving the table serves the thief.
+
+| Option | Why not |
+|---|---|
+| The table after which the folder is named wins | After a rename that name is the old team's, which is S9 |
+| Refuse only the files that both tables list | Each new file of the other table would be open until the next look, and a team could still list one of the victim's |
+
+The operator can end it with a rule that lets the victim's readers search the other table.
+
+**Tests.** `test_another_teams_property_does_not_shut_a_table` in `tests/test_confinement.py` passes, and `test_another_teams_files_in_its_folder_do_not_shut_a_table` must fail.

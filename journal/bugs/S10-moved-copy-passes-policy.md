@@ -8,7 +8,7 @@
 
 **Fix.** The name sets aside only the claims on that one folder.
 
-**Twins.** S9 comes from the same rule, and is open.
+**Twins.** S9 came from the same rule, and its fix removed the rule.
 
 **Cost.** An original whose copy names the same write path outside that folder is refused there.
 

@@ -12,7 +12,7 @@ Index folders give no rows. An allowed folder sets aside only the claims of the 
 
 Reading every table's manifests would be exact, but costs each node the whole lake's metadata.
 
-**Twins.** S8, and S9, which is open. An `--allow-location` around the tables, which S1 makes a common setting, lifted the policy as the `--index-location` did.
+**Twins.** S8 and S9. An `--allow-location` around the tables, which S1 makes a common setting, lifted the policy as the `--index-location` did.
 
 These remain, and the docs say so: files that no folder in a table's metadata leads to, and a link that is swapped between the check and the read.
 

@@ -218,7 +218,7 @@ impl Search {
             .map_err(|cause| Error::unreadable(&loaded.location, cause))?;
         let location = location.unwrap_or_default();
         let marker = table_uuid.and_then(|id| catalog.marker_of(id, &location));
-        let storage = catalog.storages.for_marker(table_uuid, &location, &loaded);
+        let storage = catalog.storages.for_marker((name, table_uuid), &location, &loaded);
         let home = catalog.storages.needs_homes().then(|| homes::of(name, &loaded)).transpose()?;
         catalog.discovery.update(name, |seen| {
             seen.home = home;

@@ -11,6 +11,7 @@ use uuid::Uuid;
 
 use super::discovery::Search;
 use super::seen::Debt;
+use super::vacancies::Vacancies;
 use super::{Catalog, Loaded};
 use crate::storage::{Home, folder_of};
 use crate::{Error, Result, TableName};
@@ -30,6 +31,7 @@ pub(super) struct Learning {
     sweeping: Mutex<()>,
     /// The tables whose homes were unknown when the others were last published.
     unknown: Mutex<Vec<TableName>>,
+    vacancies: Mutex<Vacancies>,
     following: std::sync::OnceLock<()>,
 }
 
@@ -89,6 +91,12 @@ impl Catalog {
                 tracing::warn!(table = %first, others, "{consequence} until this one can be read");
             }
         }
+        let storages = self.storages.clone();
+        let doubting = move || (storages.doubts(&neighbours.homes), neighbours);
+        let Ok((doubts, mut neighbours)) = tokio::task::spawn_blocking(doubting).await else {
+            return;
+        };
+        neighbours.vacant = self.homes.vacancies.lock().await.among(doubts, self).await;
         let storages = self.storages.clone();
         let _fails_only_at_shutdown =
             tokio::task::spawn_blocking(move || storages.set_neighbours(neighbours)).await;

@@ -16,6 +16,7 @@ mod seen;
 mod sql;
 mod survey;
 mod tries;
+mod vacancies;
 
 use std::collections::HashMap;
 use std::sync::Arc;

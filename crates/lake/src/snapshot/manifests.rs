@@ -48,6 +48,23 @@ impl Table {
         stream::iter(reads).buffered(PARALLEL_READS).try_collect().await
     }
 
+    /// Whether `manifest` lists a data file or a delete file whose location `is_wanted`. Nothing of it
+    /// stays in memory.
+    pub(crate) async fn lists_any(
+        &self,
+        manifest: Manifest,
+        is_wanted: impl Fn(&str) -> bool + Send + 'static,
+    ) -> Result<bool> {
+        let (location, table) = (manifest.location.clone(), self.metadata.clone());
+        let bytes = self.storage.get(&location).await?;
+        let search = move || {
+            let Entries { files, deletes, .. } = live_entries(&bytes, &manifest, &table)?;
+            Ok(files.iter().any(|(file, _)| is_wanted(&file.location))
+                || deletes.iter().any(|delete| is_wanted(&delete.file.location)))
+        };
+        parse(&location, search).await
+    }
+
     async fn entries_of(&self, manifest: &Manifest) -> Result<Arc<Entries>> {
         let location = &manifest.location;
         let read = async {

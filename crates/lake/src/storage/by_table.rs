@@ -1,6 +1,6 @@
 //! One storage for all states of a table, so that new settings reach whoever holds an older state.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 
 use iceberg::spec::TableMetadata;
@@ -10,21 +10,11 @@ use uuid::Uuid;
 
 use super::Storage;
 use super::access::Access;
-use super::homes::{Home, Readers};
+use super::homes::{Doubt, Home, Neighbourhood, Neighbours, Readers};
 use super::scope::{Allowed, Folders, Scope};
 use crate::{Loaded, TableName};
 
 type InUse = HashMap<(TableName, Uuid), Weak<RwLock<Access>>>;
-
-/// Where a catalog's tables lie, as far as that is known.
-#[derive(Default)]
-pub(crate) struct Neighbours {
-    pub homes: Vec<Home>,
-    /// The tables that could lie anywhere.
-    pub unknown: Vec<TableName>,
-    /// Until when no other table need be reckoned with.
-    pub valid_until: Option<Instant>,
-}
 
 /// The storages of one catalog's tables, for as long as anything uses them.
 #[derive(Default)]
@@ -45,14 +35,24 @@ impl TableStorages {
         self.readers.is_some()
     }
 
+    /// The doubts about `homes` that matter to the tables in use.
+    pub fn doubts(&self, homes: &[Home]) -> BTreeSet<Doubt> {
+        let in_use = self.in_use.lock().clone();
+        let doubts = in_use.into_iter().filter_map(|((name, _), access)| {
+            let folder = access.upgrade()?.read().scope.as_ref()?.folders.place();
+            Some(Neighbourhood::doubts(&name, &folder, homes, self.readers.as_ref()?))
+        });
+        doubts.flatten().collect()
+    }
+
     /// Confines every table anew, by `neighbours` and by the policy as it is now.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
         *self.neighbours.lock() = Arc::new(neighbours);
         let in_use = self.in_use.lock().clone();
-        for ((name, uuid), access) in in_use {
+        for ((name, _), access) in in_use {
             let Some(access) = access.upgrade() else { continue };
             let Some(old) = access.read().scope.clone() else { continue };
-            let (new, assured_until) = self.scope(old.folders.clone(), &name, uuid);
+            let (new, assured_until) = self.scope(old.folders.clone(), &name);
             let mut access = access.write();
             // A load may have shown other folders meanwhile.
             if access.scope.as_ref() == Some(&old) {
@@ -63,24 +63,35 @@ impl TableStorages {
     }
 
     /// The scope of a table, and until when it is assured.
-    fn scope(&self, folders: Folders, name: &TableName, uuid: Uuid) -> (Scope, Option<Instant>) {
+    fn scope(&self, folders: Folders, name: &TableName) -> (Scope, Option<Instant>) {
         let Some(readers) = &self.readers else {
             return (Scope { folders, neighbourhood: None }, None);
         };
-        let Neighbours { homes, unknown, valid_until } = &*self.neighbours.lock().clone();
-        let is_sure = unknown.iter().all(|other| other == name || readers(name, other));
-        (folders.among((name, uuid), homes, readers), valid_until.filter(|_| is_sure))
+        let neighbours = self.neighbours.lock().clone();
+        let is_sure = neighbours.unknown.iter().all(|other| other == name || readers(name, other));
+        (folders.among(name, &neighbours, readers), neighbours.valid_until.filter(|_| is_sure))
     }
 
-    /// The folders of the table that was `loaded`, whose metadata gives `uuid` and `location`.
-    fn folders(&self, uuid: Option<Uuid>, location: &str, loaded: &Loaded) -> Folders {
+    /// The folders of the `table` that was `loaded`, whose metadata gives that UUID and `location`.
+    fn folders(
+        &self,
+        table: (&TableName, Option<Uuid>),
+        location: &str,
+        loaded: &Loaded,
+    ) -> Folders {
         let access = loaded.storage.access.read();
-        Folders::new(&loaded.metadata_file(location), uuid, access.prefixes(), &self.allowed)
+        let metadata_file = loaded.metadata_file(location);
+        Folders::new(table, &metadata_file, location, access.prefixes(), &self.allowed)
     }
 
-    /// The storage that came with `loaded`, for the marker of the table at `location`.
-    pub fn for_marker(&self, uuid: Option<Uuid>, location: &str, loaded: &Loaded) -> Storage {
-        let scope = Scope { folders: self.folders(uuid, location, loaded), neighbourhood: None };
+    /// The storage that came with `loaded`, for the marker of the `table` at `location`.
+    pub fn for_marker(
+        &self,
+        table: (&TableName, Option<Uuid>),
+        location: &str,
+        loaded: &Loaded,
+    ) -> Storage {
+        let scope = Scope { folders: self.folders(table, location, loaded), neighbourhood: None };
         let access = loaded.storage.access.read().clone().confined(Arc::new(scope));
         loaded.storage.with_access(access).preferring_own_credentials()
     }
@@ -88,7 +99,7 @@ impl TableStorages {
     /// The table's storage. From now on it has the settings that came with `loaded`, and on top of
     /// them those that a table may have.
     pub fn update(&self, name: &TableName, table: &TableMetadata, loaded: &Loaded) -> Storage {
-        let folders = self.folders(Some(table.uuid()), table.location(), loaded);
+        let folders = self.folders((name, Some(table.uuid())), table.location(), loaded);
         let mut newest = loaded.storage.access.read().with_table_properties(table.properties());
         let (mut in_use, key) = (self.in_use.lock(), (name.clone(), table.uuid()));
         let access = in_use.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -101,7 +112,7 @@ impl TableStorages {
         (newest.scope, newest.assured_until) = match &known.scope {
             Some(scope) if scope.folders == folders => (known.scope.clone(), known.assured_until),
             _ => {
-                let (scope, assured_until) = self.scope(folders, name, table.uuid());
+                let (scope, assured_until) = self.scope(folders, name);
                 (Some(Arc::new(scope)), assured_until)
             }
         };

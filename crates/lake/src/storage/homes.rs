@@ -2,12 +2,16 @@
 //!
 //! Whoever creates a table chooses its folder, and may choose one around, inside or equal to
 //! another table's. Where tables have different readers, a folder alone therefore grants nothing.
+//! Nor does its name, or a shared UUID: a table that was renamed looks just like a copy of the one
+//! that has taken its old name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use uuid::Uuid;
 
+use super::own_folder::{DATA, is_named_after};
 use super::place::Place;
 use crate::TableName;
 
@@ -15,9 +19,34 @@ use crate::TableName;
 pub type Readers = Arc<dyn Fn(&TableName, &TableName) -> bool + Send + Sync>;
 
 /// The folders within its own in which Iceberg puts a table's files.
-const STANDARD_FOLDERS: [&str; 2] = ["data", "metadata"];
-/// The name that stands for all tables of a namespace that has not been listed.
-pub(crate) const ANY_TABLE: &str = "*";
+const STANDARD_FOLDERS: [&str; 2] = [DATA, "metadata"];
+
+/// Where a catalog's tables lie, as far as that is known.
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    pub homes: Vec<Home>,
+    /// The folders in which a table was found to have no files.
+    pub vacant: BTreeSet<Doubt>,
+    /// The tables that could lie anywhere.
+    pub unknown: Vec<TableName>,
+    /// Until when no other table need be reckoned with.
+    pub valid_until: Option<Instant>,
+}
+
+/// A folder that counts as a table's only until its manifests show that it has no files there.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Doubt {
+    pub table: TableName,
+    pub uuid: Uuid,
+    folder: Place,
+}
+
+impl Doubt {
+    /// Whether the file at `location` lies in the folder.
+    pub fn is_about(&self, location: &str) -> bool {
+        Place::parse(location).is_some_and(|file| self.folder.holds(&file))
+    }
+}
 
 /// Where a table is known to have files.
 #[derive(Debug, Clone)]
@@ -64,6 +93,25 @@ impl Home {
     pub fn add_write_path(&mut self, folder: &str) {
         self.folders.extend(Place::parse(folder).map(|folder| (folder, Layout::Free)));
     }
+
+    /// Those of `folders` that only their name ties to this table. The name outlasts a move, of
+    /// which the table's metadata keeps no trace for long.
+    fn namesakes(&self, folders: &[Place]) -> impl Iterator<Item = (Place, Layout)> {
+        let named = folders.iter().filter(|it| is_named_after(it, &self.table));
+        named.map(|it| (it.clone(), Layout::Table)).filter(|it| !self.folders.contains(it))
+    }
+
+    /// The folders in which this table is unlikely to have files, and which would shut the `other`,
+    /// whose own folder is the last of those `around` it.
+    fn doubts(&self, other: &TableName, around: &[Place]) -> Vec<((Place, Layout), Doubt)> {
+        let (Some(uuid), Some(theirs)) = (self.uuid, around.last()) else { return Vec::new() };
+        let is_astray = |(path, layout): &&(Place, Layout)| {
+            *layout == Layout::Free && theirs.holds(path) && is_named_after(theirs, other)
+        };
+        let folders = self.namesakes(around).chain(self.folders.iter().filter(is_astray).cloned());
+        let doubt = |folder| Doubt { table: self.table.clone(), uuid, folder };
+        folders.map(|it| (it.clone(), doubt(it.0))).collect()
+    }
 }
 
 /// One table, and the folders near its own of tables that some of its readers may not see.
@@ -77,27 +125,23 @@ pub(super) struct Neighbourhood {
 impl Neighbourhood {
     /// Of the `table` at `folder`, which reaches the folders in `reach`.
     pub fn new(
-        (table, uuid): (&TableName, Uuid),
+        table: &TableName,
         folder: Place,
         reach: &[Place],
-        homes: &[Home],
+        Neighbours { homes, vacant, .. }: &Neighbours,
         readers: &Readers,
     ) -> Self {
         let mut rivals = BTreeMap::<_, Vec<_>>::new();
         let overlaps = |theirs: &Place| reach.iter().any(|it| it.holds(theirs) || theirs.holds(it));
         let around: Vec<_> = folder.folders().collect();
         for other in homes.iter().filter(|other| other.table != *table) {
-            // A copy that was registered from this table names this table's folders too.
-            let is_our_copy = other.uuid == Some(uuid)
-                && is_named_after(&folder, table)
-                && !is_named_after(&folder, &other.table);
-            // The name outlasts a move, of which the table's metadata keeps no trace for long.
-            let named = around.iter().filter(|it| is_named_after(it, &other.table));
-            let known = other.folders.iter().filter(|(theirs, _)| overlaps(theirs)).cloned();
-            let mut folders: BTreeSet<_> =
-                named.map(|it| (it.clone(), Layout::Table)).chain(known).collect();
-            // The name speaks only for this folder. A copy that has moved has no claim elsewhere.
-            folders.retain(|(theirs, _)| !(is_our_copy && folder.holds(theirs)));
+            let mut folders: BTreeSet<_> = other.namesakes(&around).collect();
+            folders.extend(other.folders.iter().filter(|(theirs, _)| overlaps(theirs)).cloned());
+            for (theirs, doubt) in other.doubts(table, &around) {
+                if vacant.contains(&doubt) {
+                    folders.remove(&theirs);
+                }
+            }
             if !folders.is_empty() && !readers(table, &other.table) {
                 for (folder, layout) in folders {
                     rivals.entry(folder).or_default().push((other.table.clone(), layout));
@@ -105,6 +149,19 @@ impl Neighbourhood {
             }
         }
         Self { table: table.clone(), folder, rivals }
+    }
+
+    /// What would have to be settled for the `table` at `folder`.
+    pub fn doubts(
+        table: &TableName,
+        folder: &Place,
+        homes: &[Home],
+        readers: &Readers,
+    ) -> Vec<Doubt> {
+        let around: Vec<_> = folder.folders().collect();
+        let others = homes.iter().filter(|other| other.table != *table);
+        let doubts = others.flat_map(|other| other.doubts(table, &around)).map(|(_, doubt)| doubt);
+        doubts.filter(|doubt| !readers(table, &doubt.table)).collect()
     }
 
     /// The table that `file` may belong to instead. Of two equal claims neither holds. An `allowed`
@@ -136,26 +193,4 @@ fn claim(folder: &Place, file: &Place) -> Claim {
         Some(_) => Claim::Nested,
         None => Claim::Inside,
     }
-}
-
-/// Whether `folder` is one that a catalog would choose for `table`.
-fn is_named_after(folder: &Place, TableName { namespace, name }: &TableName) -> bool {
-    let mut outwards = folder.parts().rev();
-    // Some catalogs add a random suffix.
-    let is_suffix =
-        |rest: &str| rest.strip_prefix('-').is_some_and(|id| Uuid::try_parse(id).is_ok());
-    let has_name = outwards.next().is_some_and(|own| {
-        name == ANY_TABLE || own.strip_prefix(name).is_some_and(|it| it.is_empty() || is_suffix(it))
-    });
-    let is_parent =
-        |parent: &str| parent.strip_suffix(".db").unwrap_or(parent) == namespace.join(".");
-    has_name
-        && (outwards.clone().next().is_some_and(is_parent)
-            || outwards.take(namespace.len()).eq(namespace.iter().rev()))
-}
-
-/// The folder whose `metadata/` holds `metadata_file`.
-pub(crate) fn folder_of(metadata_file: &str) -> &str {
-    let holder = metadata_file.rsplit_once('/').map_or(".", |(folder, _)| folder);
-    holder.strip_suffix("/metadata").unwrap_or(holder)
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use uuid::Uuid;
 
-use super::homes::{Home, Neighbourhood, Readers, folder_of};
+use super::homes::{Neighbourhood, Neighbours, Readers};
 use super::location::Location;
+use super::own_folder::{OwnFolder, folder_of};
 use super::place::Place;
 use crate::{Error, Result, TableName};
 
@@ -64,16 +65,17 @@ pub(super) struct Scope {
 /// Each is without links.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Folders {
-    /// The one whose `metadata/` holds the file that the catalog names.
-    own: Option<Location>,
+    own: Option<OwnFolder>,
     /// Those that the catalog vends credentials for.
     vended: Vec<Location>,
     allowed: Vec<Location>,
     /// Tables may lie under these too, so they give no rows.
     indexes: Vec<Location>,
-    /// The table's UUID, if its index may be any folder in its own bucket that is named so. An
-    /// `--index-location` then needs to be given only once.
+    /// The table's UUID, which the name of its index's folder holds.
     index_name: Option<String>,
+    /// If not, a folder of that name need not lie in a `_lakepin`, so that an `--index-location` in
+    /// the table's bucket needs to be given only once.
+    is_strict: bool,
 }
 
 /// Where a table's files may lie, as of one moment. Equal ones judge alike.
@@ -109,19 +111,20 @@ const REMEDY: &str =
 
 impl Folders {
     /// Those of the table whose `metadata_file` the catalog names, and for which it has `vended`
-    /// credentials.
+    /// credentials. That file gives its `uuid` and its `location`.
     pub fn new<'a>(
+        (table, uuid): (&TableName, Option<Uuid>),
         metadata_file: &str,
-        uuid: Option<Uuid>,
+        location: &str,
         vended: impl Iterator<Item = &'a str>,
         allowed: &Allowed,
     ) -> Self {
         let parse = |folder: &str| Some(Location::parse(folder).ok()?.without_links());
-        let table = folder_of(metadata_file);
-        let beside = indexes_beside(table).and_then(|folder| parse(&folder));
+        let beside = indexes_beside(folder_of(metadata_file)).and_then(|folder| parse(&folder));
         Self {
-            own: parse(table),
-            index_name: uuid.filter(|_| !allowed.is_strict).map(|uuid| uuid.to_string()),
+            own: OwnFolder::new(table, metadata_file, location),
+            index_name: uuid.map(|uuid| uuid.to_string()),
+            is_strict: allowed.is_strict,
             vended: vended.filter(|prefix| prefix.contains("://")).filter_map(parse).collect(),
             allowed: allowed.folders.iter().map(Location::without_links).collect(),
             indexes: allowed
@@ -133,22 +136,52 @@ impl Folders {
         }
     }
 
-    fn for_rows(&self) -> impl Iterator<Item = &Location> {
-        self.own.iter().chain(&self.vended).chain(&self.allowed)
+    fn own(&self) -> Option<&Location> {
+        self.own.as_ref().map(|own| &own.folder)
     }
 
+    /// Those that the catalog or the operator has given.
+    fn given(&self) -> impl Iterator<Item = &Location> {
+        self.vended.iter().chain(&self.allowed)
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Location> {
+        self.own().into_iter().chain(self.given())
+    }
+
+    fn reach(&self, file: &Location, purpose: Purpose) -> bool {
+        let is_own = |own: &OwnFolder| match purpose {
+            Purpose::Rows => own.gives_rows_of(file),
+            Purpose::Other => file.is_within(&own.folder),
+        };
+        self.own.as_ref().is_some_and(is_own) || self.given().any(|folder| file.is_within(folder))
+    }
+
+    /// An index stays where it was created, so it is known by its name and not by where the table is.
     fn may_be_of_index(&self, file: &Location) -> bool {
-        let is_in_own_bucket = self.own.as_ref().is_some_and(|own| own.bucket == file.bucket);
-        let is_named = |name: &String| file.parts().any(|part| part.contains(name));
+        let is_in_bucket_of = |folder: &Location| folder.bucket == file.bucket;
+        let is_named = |name: &String| {
+            let mut pairs = file.parts().zip(file.parts().skip(1));
+            let is_usual = pairs.any(|(parent, part)| parent == INDEXES && part.contains(name));
+            (is_usual && self.all().any(is_in_bucket_of))
+                || (!self.is_strict
+                    && self.own().is_some_and(is_in_bucket_of)
+                    && file.parts().any(|part| part.contains(name)))
+        };
         self.indexes.iter().any(|folder| file.is_within(folder))
-            || (is_in_own_bucket && self.index_name.as_ref().is_some_and(is_named))
+            || self.index_name.as_ref().is_some_and(is_named)
     }
 
-    /// The scope of `table`, without the files in `homes` that its readers may not see.
-    pub fn among(self, table: (&TableName, Uuid), homes: &[Home], readers: &Readers) -> Scope {
-        let reach: Vec<_> = self.for_rows().map(Place::of).collect();
-        let folder = self.own.as_ref().map_or_else(Place::nowhere, Place::of);
-        let neighbourhood = Some(Neighbourhood::new(table, folder, &reach, homes, readers));
+    /// That of the table's own.
+    pub fn place(&self) -> Place {
+        self.own().map_or_else(Place::nowhere, Place::of)
+    }
+
+    /// The scope of `table`, without the files of `neighbours` that its readers may not see.
+    pub fn among(self, table: &TableName, neighbours: &Neighbours, readers: &Readers) -> Scope {
+        let reach: Vec<_> = self.all().map(Place::of).collect();
+        let neighbourhood =
+            Some(Neighbourhood::new(table, self.place(), &reach, neighbours, readers));
         Scope { folders: self, neighbourhood }
     }
 }
@@ -161,16 +194,15 @@ impl Scope {
         let link = real.local().filter(|_| real != *location);
         let link = link.map(|real| format!(", which leads to {},", real.display()));
         let objection = match objection {
-            Objection::Outside => OUTSIDE.into(),
+            Objection::Outside => format!("{OUTSIDE}. {REMEDY}"),
             Objection::Rival(table) => format!(
-                "lies in the folder of {table}, which the access policy closes to readers of this table"
+                "lies in the folder of {table}, which the access policy closes to readers of this \
+                 table. If they may see its rows, as those of a copy, let them search it. To open \
+                 the folder to every table, name it in --allow-location"
             ),
-            Objection::Nested => "lies in the folder of another table".into(),
+            Objection::Nested => format!("lies in the folder of another table. {REMEDY}"),
         };
-        Err(Error::Unreadable(format!(
-            "{spelled}{} {objection}. {REMEDY}",
-            link.unwrap_or_default()
-        )))
+        Err(Error::Unreadable(format!("{spelled}{} {objection}", link.unwrap_or_default())))
     }
 
     fn objection(&self, file: &Location, purpose: Purpose) -> Option<Objection<'_>> {
@@ -178,18 +210,14 @@ impl Scope {
         if purpose == Purpose::Other && self.folders.may_be_of_index(file) {
             return None;
         }
-        if !self.folders.for_rows().any(holds) {
-            return Some(Objection::Outside);
-        }
-        let (neighbourhood, place) = (self.neighbourhood.as_ref()?, Place::of(file));
+        let outside = (!self.folders.reach(file, purpose)).then_some(Objection::Outside);
+        let Some(neighbourhood) = &self.neighbourhood else { return outside };
         let allowed: Vec<_> =
             self.folders.allowed.iter().filter(|it| holds(it)).map(Place::of).collect();
-        match neighbourhood.rival_for(&place, &allowed) {
-            Some(table) => Some(Objection::Rival(table)),
-            None => {
-                (allowed.is_empty() && neighbourhood.is_nested(&place)).then_some(Objection::Nested)
-            }
-        }
+        let place = Place::of(file);
+        let is_nested = allowed.is_empty() && neighbourhood.is_nested(&place);
+        let rival = neighbourhood.rival_for(&place, &allowed).map(Objection::Rival);
+        rival.or(outside).or(is_nested.then_some(Objection::Nested))
     }
 }
 
@@ -206,6 +234,7 @@ pub fn indexes_beside(table: &str) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::storage::Home;
 
     /// Whether `table`, which lies at `folder`, may show `file` beside the table at `other`. The
     /// readers of a namespace may read all its tables.
@@ -216,10 +245,10 @@ mod tests {
         file: &str,
     ) -> bool {
         let readers: Readers = Arc::new(|a, b| a.namespace == b.namespace);
-        let folders =
-            Folders::new(&format!("{folder}/metadata/1.json"), None, [].into_iter(), allowed);
-        let table = (&table.parse().unwrap(), Uuid::nil());
-        let scope = folders.among(table, std::slice::from_ref(other), &readers);
+        let (table, metadata_file) = (&table.parse().unwrap(), format!("{folder}/metadata/1.json"));
+        let folders = Folders::new((table, None), &metadata_file, folder, [].into_iter(), allowed);
+        let neighbours = Neighbours { homes: vec![other.clone()], ..Neighbours::default() };
+        let scope = folders.among(table, &neighbours, &readers);
         scope.check(&Location::parse(file).unwrap(), file, Purpose::Rows).is_ok()
     }
 
@@ -230,12 +259,11 @@ mod tests {
     }
 
     /// Whether each of two tables may read `file`.
-    fn may_read(tables: [(&str, &str); 2], is_copy: bool, file: &str) -> [bool; 2] {
+    fn may_read(tables: [(&str, &str); 2], file: &str) -> [bool; 2] {
         let url = |key: &str| format!("s3://lake/{key}").trim_end_matches('/').to_owned();
         [0, 1].map(|it| {
             let ((ours, folder), (theirs, their_folder)) = (tables[it], tables[1 - it]);
-            let mut other = home(theirs, &url(their_folder));
-            other.uuid = is_copy.then(Uuid::nil);
+            let other = home(theirs, &url(their_folder));
             may_show((ours, &url(folder)), &other, &Allowed::default(), &url(file))
         })
     }
@@ -305,23 +333,17 @@ mod tests {
             ("hr/pay", "hr/pay2", "hr/pay/imported/f", [true, false]),
             ("hr/pay", "old", "old/dropped/data/f", [false, false]),
         ] {
-            let found = may_read([("hr.pay", theirs), ("arms.t", ours)], false, file);
+            let found = may_read([("hr.pay", theirs), ("arms.t", ours)], file);
             assert_eq!(found, expected, "{ours} {file}");
         }
     }
 
     #[test]
-    fn a_folder_is_shared_among_equal_readers_and_kept_from_a_copy_with_others() {
+    fn a_folder_is_shared_among_equal_readers_and_among_no_others() {
         for folder in ["hr/pay", "wh/hr.db/pay", "hr/pay-0123456789abcdef0123456789abcdef"] {
-            let with = |other, is_copy| {
-                may_read(
-                    [("hr.pay", folder), (other, folder)],
-                    is_copy,
-                    &format!("{folder}/data/f"),
-                )
-            };
-            assert_eq!([with("hr.old", false), with("hr.copy", true)], [[true; 2]; 2]);
-            assert_eq!(with("arms.pay", true), [true, false]);
+            let file = format!("{folder}/data/f");
+            let with = |other| may_read([("hr.pay", folder), (other, folder)], &file);
+            assert_eq!([with("hr.old"), with("arms.pay")], [[true; 2], [false; 2]]);
         }
     }
 

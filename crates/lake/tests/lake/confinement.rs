@@ -185,6 +185,22 @@ async fn an_index_may_lie_anywhere_in_the_bucket_unless_the_operator_says_none()
 }
 
 #[tokio::test]
+async fn an_index_that_a_move_has_left_behind_lies_in_a_bucket_that_the_table_may_use() {
+    let allowed_locations = vec!["none".into(), "s3://old/db/t".into()];
+    let lake = lake(CatalogConfig { allowed_locations, ..Default::default() }, &[]).await;
+    let (own, other) = (lake.table.metadata.uuid(), uuid::Uuid::nil());
+    for (file, is_reached) in [
+        (format!("s3://lake/first/_lakepin/t-{own}/a"), true),
+        (format!("s3://old/db/_lakepin/{own}.json"), true),
+        (format!("s3://old/db/_lakepin/t-{other}/a"), false),
+        (format!("s3://more/db/_lakepin/t-{own}/a"), false),
+    ] {
+        assert_eq!(lake.reaches(&file).await, is_reached, "{file}");
+        assert!(lake.table.storage.source(&file.into(), 5).is_err());
+    }
+}
+
+#[tokio::test]
 async fn a_link_leads_out_of_no_local_tables_folder() {
     let folder = tempfile::tempdir().unwrap();
     let place = |name: &str| format!("{}/{name}", folder.path().display());

@@ -45,6 +45,7 @@ impl Table {
         let lag = state.served.as_ref().and_then(|served| served.proved_at).map(|at| at.elapsed());
         let columns = root.into_iter().flat_map(|root| root.schema.as_struct().fields());
         let trouble = state.mount_error.as_ref().or(state.read_error.as_ref());
+        let refusal = || Some(version?.check_confines().err()?.to_string());
         TableStatus {
             name: self.name.to_string(),
             schema: columns
@@ -70,7 +71,10 @@ impl Table {
             uncovered_segments: version.map_or(0, |it| it.uncovered_segments() as usize),
             index_bytes: root.map_or(0, |root| root.index_bytes),
             nodes: self.objects().peers.cluster.members().nodes().len(),
-            error: trouble.map(ToString::to_string).or_else(|| facts.indexer_error.clone()),
+            error: trouble
+                .map(ToString::to_string)
+                .or_else(|| facts.indexer_error.clone())
+                .or_else(refusal),
         }
     }
 }

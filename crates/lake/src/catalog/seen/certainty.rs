@@ -68,7 +68,8 @@ impl Known {
         let unknown = self.open_looks().filter_map(|(name, debt, tries)| {
             (debt == Some(Debt::Urgent) || tries.failing_for() > GRACE).then_some(name)
         });
-        Neighbours { homes, unknown: unknown.collect(), valid_until: self.valid_until() }
+        let (unknown, valid_until) = (unknown.collect(), self.valid_until());
+        Neighbours { homes, unknown, valid_until, ..Neighbours::default() }
     }
 }
 
