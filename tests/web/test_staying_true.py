@@ -8,7 +8,8 @@ from decimal import Decimal
 import pyarrow as pa
 from harness import FRAME_INDEX, Service, eventually, frames
 from playwright.sync_api import expect
-from web.steps import button, copied, download, expect_hits, shown_ids, visit
+from pyiceberg.types import StringType
+from web.steps import button, copied, download, expect_hits, shown_ids, values, visit
 
 
 def hold(page, marker):
@@ -192,3 +193,32 @@ def test_a_copy_names_no_tag_that_has_another_index(page, lake, service):
     lake.lakepin("keep", "robots.altered", "after")
     expect(button(page, "Keep snapshot…")).to_be_hidden()
     assert "snapshot=after" in copied(page, "Copy link")
+
+
+def test_the_newest_snapshot_is_offered_in_format_1_and_after_a_rollback(page, lake, service):
+    table = lake.create_table("robots.first", frames(0, 100), properties={"format-version": "1"})
+    service.index(table, *FRAME_INDEX)
+    first = table.current_snapshot().snapshot_id
+    visit(page, service, "robots.first")
+    expect(page.locator("#summary b")).to_have_text("100 matching rows")
+    for rows, change in [
+        (150, lambda: table.refresh().append(frames(100, 50))),
+        (100, lambda: table.refresh().manage_snapshots().rollback_to_snapshot(first).commit()),
+    ]:
+        expect(button(page, "Search the newest snapshot")).to_be_hidden()
+        change()
+        button(page, "Search the newest snapshot").click()
+        expect(page.locator("#summary b")).to_have_text(f"{rows} matching rows")
+
+
+def test_an_older_snapshot_shows_the_columns_that_it_has(page, lake, service):
+    first = two_snapshots(lake, service, "robots.grown")
+    table = lake.catalog.load_table("robots.grown")
+    with table.update_schema() as update:
+        update.add_column("site", StringType()).rename_column("episode_id", "run_id")
+    eventually(lambda: "site" in [it["name"] for it in service.status(table)["schema"]])
+    visit(page, service, "robots.grown", snapshot=first)
+    expect(page.locator("#summary b")).to_have_text("100 matching rows")
+    button(page, "Search the newest snapshot").click()
+    expect(page.locator("#summary b")).to_have_text("150 matching rows")
+    expect(values(page, "run_id")).to_have_count(24)

@@ -15,8 +15,25 @@ export class Result {
   /** By tag, whether it reads the request alike, or nothing while that is being asked. */
   #tags = new Map();
   #first;
+  arrivedAt = performance.now();
 
+  /** The page knows only today's columns, and leaves out those that a chosen snapshot lacks. */
   static async of(table, query, signal) {
+    try {
+      return await Result.#of(table, query, signal);
+    } catch (error) {
+      const lacking = error.message.match(/^select: there is no column `(.*?)`;/s)?.[1];
+      const isKept = (name) => name !== lacking && !name.startsWith(`${lacking}.`);
+      const schema = table.schema.filter(({ name }) => name !== lacking);
+      const filter = table.index.filter.filter(isKept);
+      const isKnown = schema.length < table.schema.length || table.index.filter.includes(lacking);
+      if (!isKnown || !(query.snapshot || query.on)) throw error;
+      const older = { ...table, schema, index: { ...table.index, filter } };
+      return Result.of(older, { ...query, select: query.select.filter(isKept) }, signal);
+    }
+  }
+
+  static async #of(table, query, signal) {
     const request = toRequest(table, query);
     const select = [...request.select, ...keyParts(table).map((part) => identifier(table, part))];
     const first = { ...request, select, count: true, explain: true };

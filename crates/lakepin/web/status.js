@@ -10,6 +10,10 @@ const SLOW_LAG_MS = 15_000;
 let tables = [];
 /** Why the node's last report is missing, if it is. */
 let trouble;
+let askedAt = 0;
+
+/** Whether the latest report tells of a later moment than `time`. */
+export const isReportedSince = (time) => askedAt > time;
 
 /** The latest report on a table. Without a name, it is the first table. */
 export const tableNamed = (name) =>
@@ -18,7 +22,8 @@ export const tableNamed = (name) =>
 /** Keeps the header fresh, and calls `onReport` after each of the node's reports. */
 export async function followTables(onReport) {
   try {
-    tables = await listTables();
+    const now = performance.now();
+    [tables, askedAt] = [await listTables(), now];
     trouble = undefined;
   } catch (error) {
     trouble = error;

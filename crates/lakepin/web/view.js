@@ -10,7 +10,7 @@ import { card } from "./hits.js";
 import { clearMarks, markedAs, marksOf } from "./marks.js";
 import { clearProblem, showProblem } from "./problem.js";
 import { withExample, withMarks } from "./similar.js";
-import { tableNamed } from "./status.js";
+import { isReportedSince, tableNamed } from "./status.js";
 
 const narrow = matchMedia("(max-width: 720px)");
 let shown;
@@ -94,7 +94,10 @@ export function hideResult() {
 export function noteNewest() {
   if (!shown) return;
   const newest = tableNamed(shown.table.name)?.snapshot;
-  find("#newest").hidden = !(newest?.sequence_number > (shown.snapshot?.sequence_number ?? -1));
+  // Format 1 has no sequence numbers, and a rollback goes back to a lower one.
+  const isLater =
+    isReportedSince(shown.arrivedAt) || newest?.sequence_number > shown.snapshot?.sequence_number;
+  find("#newest").hidden = !newest || newest.id === shown.snapshot?.id || !isLater;
   showKeep();
   shown.tryTags(tagsOn(shown)).then(showKeep);
 }
