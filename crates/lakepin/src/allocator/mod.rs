@@ -1,11 +1,18 @@
 //! The process's allocator.
 
-use std::alloc::{GlobalAlloc, Layout};
+mod freed;
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::c_int;
+
+use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_ZERO, mallocx, rallocx};
 use tikv_jemallocator::Jemalloc;
 
 /// jemalloc's largest size that shares pages with others, and so could not grow in place.
 const SMALL_BYTES: usize = 14 << 10;
+/// Blocks from this size on share one arena. Each arena keeps all the addresses that it has ever used,
+/// and limits such as `ulimit -d` count those.
+const LARGE_BYTES: usize = 128 << 10;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -31,26 +38,42 @@ struct Allocator;
 // SAFETY: every block comes from jemalloc, and goes back to it with the layout that it was given.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { Jemalloc.alloc(layout) }
+        match layout.size() {
+            LARGE_BYTES.. => unsafe { mallocx(layout.size(), as_large(layout)).cast() },
+            _ => unsafe { Jemalloc.alloc(layout) },
+        }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        freed::note(layout.size());
         unsafe { Jemalloc.dealloc(block, layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         match layout.size() {
             ..=SMALL_BYTES => unsafe { Plain.alloc_zeroed(layout) },
+            size @ LARGE_BYTES.. => unsafe {
+                mallocx(size, as_large(layout) | MALLOCX_ZERO).cast()
+            },
             _ => unsafe { Jemalloc.alloc_zeroed(layout) },
         }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        freed::note(layout.size());
         match layout.size() {
+            _ if size >= LARGE_BYTES => unsafe {
+                rallocx(block.cast(), size, as_large(layout)).cast()
+            },
             ..=SMALL_BYTES => unsafe { Plain.realloc(block, layout, size) },
             _ => unsafe { Jemalloc.realloc(block, layout, size) },
         }
     }
+}
+
+/// jemalloc's flags for a large block.
+fn as_large(layout: Layout) -> c_int {
+    MALLOCX_ARENA(0) | MALLOCX_ALIGN(layout.align())
 }
 
 /// Has the trait's own ways to zero and to move.
