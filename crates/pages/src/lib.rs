@@ -19,7 +19,7 @@ mod scan;
 mod source;
 
 pub use error::{Error, Result};
-pub use fetch::{Cost, Fetched, Fetcher, MappedFile};
+pub use fetch::{Cost, Fetched, Fetcher, MappedFile, Warmed};
 pub use map::PageMap;
 pub use project::{Constant, FileFacts, Projection, Signature, UUID_EXTENSION};
 pub use scan::{PlannedScan, Scan, ScanOptions};

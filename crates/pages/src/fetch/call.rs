@@ -4,17 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use lakepin_blocks::{Joining, ObjectId, Reads};
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use super::load::{Column, Flight, Load, Loaded, Purpose};
+use super::load::{Column, Flight, KeptPages, Load, Loaded, Purpose};
+use super::tab::Tab;
 use super::want::Want;
 use super::wave::Wave;
-use super::{Cost, Fetched, Fetcher, MappedFile};
+use super::{Cost, Fetched, Fetcher, MappedFile, Warmed};
 use crate::error::Parsed;
 use crate::format::Cells;
 use crate::map::{Chunk, Group, Pages};
@@ -49,30 +51,29 @@ impl<'a> Call<'a> {
         Self { fetcher, file, cost: Cost::default() }
     }
 
-    /// The inner error is the `meter`'s.
-    pub async fn fetch<E>(
+    pub async fn fetch(
         mut self,
         projection: &Projection,
         positions: &[u64],
-        meter: impl Fn(usize) -> Result<(), E>,
-    ) -> Parsed<Result<Fetched, E>> {
+        mut tab: Tab<'_>,
+    ) -> Parsed<Fetched> {
         let (shelf, rows) = (&self.fetcher.shelf, positions.len());
         let plan = projection.plan(&self.file.map.layout.schema, self.file.map.schema_id)?;
         let mut wants = self.locate(&plan.leaves, positions).await?;
         let reads = Reads::new(shelf.cache.clone());
-        compute(rows, || wants.iter_mut().for_each(|want| want.prepare(shelf, &reads)));
+        let mut prepare = |want: &mut Want| {
+            want.prepare(shelf, &reads);
+            tab.add(want.found_bytes())
+        };
+        compute(rows, || wants.iter_mut().try_for_each(&mut prepare))?;
         while reads.read_disk().await {
-            let narrow = wants.iter_mut().filter(|want| !want.column.is_wide && !want.is_met());
-            compute(rows, || narrow.for_each(|want| want.prepare(shelf, &reads)));
+            let mut narrow = wants.iter_mut().filter(|want| !want.column.is_wide && !want.is_met());
+            compute(rows, || narrow.try_for_each(&mut prepare))?;
         }
-        let mut metered = 0;
         loop {
-            let found: usize = wants.iter().map(Want::found_bytes).sum();
-            if let Err(refusal) = meter(found - std::mem::replace(&mut metered, found)) {
-                return Ok(Err(refusal));
-            }
-            if let Some(want) = wants.iter_mut().find(|want| want.lacks_huge_page(WAVE_BYTES)) {
-                self.sift(want).await?;
+            tab.settle()?;
+            if let Some(want) = wants.iter_mut().find(|want| want.lacks_huge_page()) {
+                self.sift(want, &mut tab).await?;
                 continue;
             }
             let (mut batch, bytes) =
@@ -80,21 +81,24 @@ impl<'a> Call<'a> {
             if batch.is_empty() {
                 break;
             }
-            self.read(&mut batch, bytes, Purpose::Rows).await?;
+            self.read(&mut batch, bytes, Purpose::Rows, &mut tab).await?;
         }
-        let mut slots = vec![Cells::default(); plan.leaves.len()];
+        let mut sizes = vec![0; plan.leaves.len()];
+        wants.iter().for_each(|want| sizes[want.slot] += want.found_bytes());
+        let mut slots: Vec<_> = sizes.into_iter().map(Cells::with_capacity).collect();
         wants.into_iter().for_each(|want| want.append_to(&mut slots[want.slot]));
         let positions = positions.iter().copied();
         let columns = compute(rows, || plan.assemble(slots, self.file.facts, positions))?;
-        Ok(Ok(Fetched { columns, cost: self.cost }))
+        Ok(Fetched { columns, cost: self.cost })
     }
 
-    pub async fn warm(mut self, projection: &Projection) -> Parsed<Cost> {
+    pub async fn warm(mut self, projection: &Projection) -> Parsed<Warmed> {
+        let mut pages = Vec::new();
         // One chunk at a time, so that warming takes at most one core from the queries.
         for column in self.narrow_columns(projection)? {
-            self.warm_column(column).await?;
+            pages.extend(self.warm_column(column).await?);
         }
-        Ok(self.cost)
+        Ok(Warmed { cost: self.cost, pages })
     }
 
     pub fn narrow_columns(&self, projection: &Projection) -> Parsed<Vec<Column>> {
@@ -114,18 +118,24 @@ impl<'a> Call<'a> {
         Ok(chunks.collect())
     }
 
-    async fn warm_column(&mut self, column: Column) -> Parsed<()> {
-        let missing =
-            column.row_pages().filter(|page| !self.fetcher.shelf.has_page(column.page_id(*page)));
-        let mut wants: Vec<_> =
-            missing.map(|page| Want::new(0, column.clone(), page, Vec::new())).collect();
+    async fn warm_column(&mut self, column: Column) -> Parsed<KeptPages> {
+        let (shelf, mut wants, mut kept) = (&self.fetcher.shelf, Vec::new(), Vec::new());
+        for page in column.row_pages().filter(|page| !shelf.has_page(column.page_id(*page))) {
+            let (id, want) = (column.page_id(page), Want::new(0, column.clone(), page, Vec::new()));
+            match want.lacks_huge_page() {
+                true => kept.push((id, shelf.keep_no_rows(id))),
+                false => wants.push(want),
+            }
+        }
         while !wants.is_empty() {
             let (mut batch, bytes) = next_wave(wants.iter_mut(), self.fetcher.joining);
-            join_all(self.read(&mut batch, bytes, Purpose::Warming).await?).await;
+            let mut tab = Tab::new(&|_| Ok(()));
+            let loads = self.read(&mut batch, bytes, Purpose::Warming, &mut tab).await?;
+            kept.extend(join_all(loads).await.into_iter().flatten().flatten());
             let done = batch.len();
             wants.drain(..done);
         }
-        Ok(())
+        Ok(kept)
     }
 
     /// Finds the page of each of `positions` in each of `leaves`.
@@ -197,11 +207,21 @@ impl<'a> Call<'a> {
     }
 
     /// Takes the rows of a page that is too large to hold.
-    async fn sift(&mut self, want: &mut Want) -> Parsed<()> {
-        let (sift, bytes) = (want.sift(self.file.source), want.page_bytes());
+    async fn sift(&mut self, want: &mut Want, tab: &mut Tab<'_>) -> Parsed<()> {
+        let (lengths, mut kept_lengths) = mpsc::channel(1);
+        let (sift, bytes) = (want.sift(self.file.source, lengths), want.page_bytes());
         self.cost += Cost { requests: bytes.div_ceil(WINDOW_BYTES), bytes, waves: 1 };
-        let page = self.fetcher.limits.stream(bytes, move || sift.run()).await?;
-        want.take_page(&Arc::new(vec![page]), &self.fetcher.shelf)
+        let metering = async {
+            let mut kept_bytes = 0;
+            while let Some(len) = kept_lengths.recv().await {
+                kept_bytes += len as usize;
+                tab.foresee(kept_bytes)?;
+            }
+            Ok(())
+        };
+        let (pages, ()) =
+            try_join(self.fetcher.limits.stream(bytes, move || sift.run()), metering).await?;
+        compute(want.row_count(), || want.take_page(&pages, &self.fetcher.shelf, tab))
     }
 
     /// Reads the `bytes` that `wants` lack, in one wave. Each takes its rows as they arrive, so that
@@ -211,7 +231,8 @@ impl<'a> Call<'a> {
         wants: &mut [&mut Want],
         bytes: u64,
         purpose: Purpose,
-    ) -> Parsed<Vec<JoinHandle<()>>> {
+        tab: &mut Tab<'_>,
+    ) -> Parsed<Vec<JoinHandle<KeptPages>>> {
         let Fetcher { limits, shelf, page_loads, joining, .. } = self.fetcher;
         let reserved = limits.reserve(bytes).await;
         // Nothing may wait between taking on a load and spawning it, or a cancelled fetch would fail
@@ -250,11 +271,12 @@ impl<'a> Call<'a> {
             let arrivals = arrivals?;
             let rows = arrivals.iter().map(|(want, _)| want.row_count()).sum();
             let take = |(want, arrived): (&mut &mut Want, Arrived)| match arrived {
-                Arrived::Page(pages) => want.take_page(&pages, shelf),
-                Arrived::Excerpt(stored) => {
-                    want.take_excerpt(&stored, shelf);
+                Arrived::Page(Some(pages)) => want.take_page(&pages, shelf, tab),
+                Arrived::Page(None) => {
+                    want.note_huge(shelf);
                     Ok(())
                 }
+                Arrived::Excerpt(stored) => want.take_excerpt(&stored, shelf, tab),
             };
             compute(rows, || arrivals.into_iter().try_for_each(take))?;
         }

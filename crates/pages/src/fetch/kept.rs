@@ -3,6 +3,7 @@
 //!
 //! A kept object is a block with the length of its directory, the directory, and then the pieces.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,12 +67,10 @@ impl Shelf {
         !self.cache.is_full() || self.credits.fetch_update(Relaxed, Relaxed, pay).is_ok()
     }
 
-    /// Keeps the `rows` rows that start in the first of `pages`.
-    pub fn keep_page(&self, id: ObjectId, leaf: Leaf, pages: &[Cursor], rows: u32) -> Parsed<()> {
+    /// Keeps the `rows` rows that start in the first of `pages`. Returns the size of the copy.
+    pub fn keep_page(&self, id: ObjectId, leaf: Leaf, pages: &[Cursor], rows: u32) -> Parsed<u64> {
         if pages.iter().map(Cursor::copied_bytes).sum::<u64>() > MAX_COPIED_BYTES {
-            // A directory with no pieces misses every row, and keeps warming from trying again.
-            self.keep(id, &Pieces { rows_each: u32::MAX, bounds: Vec::new() }, &[]);
-            return Ok(());
+            return Ok(self.keep_no_rows(id));
         }
         let mut piece = Cells::default();
         let sampled = rows.min(SAMPLED_ROWS);
@@ -88,12 +87,17 @@ impl Shelf {
             reader.read(start..rows.min(start + rows_each), &mut piece, || Ok(pages.next()))?;
             let packed = pack(&piece);
             let end = bounds[pieces.len()].checked_add(packed.len() as u32 + Block::OVERHEAD);
-            let Some(end) = end else { return Ok(()) };
+            let Some(end) = end else { return Ok(self.keep_no_rows(id)) };
             bounds.push(end);
             pieces.push(packed);
         }
-        self.keep(id, &Pieces { rows_each, bounds }, &pieces);
-        Ok(())
+        Ok(self.keep(id, &Pieces { rows_each, bounds }, &pieces).end)
+    }
+
+    /// Keeps a directory with no pieces, which misses every row and keeps warming from trying again.
+    /// Returns its size.
+    pub fn keep_no_rows(&self, id: ObjectId) -> u64 {
+        self.keep(id, &Pieces { rows_each: u32::MAX, bounds: Vec::new() }, &[]).end
     }
 
     /// Whether the disk holds the page `id`.
@@ -123,7 +127,7 @@ impl Shelf {
     }
 
     pub fn keep_chunk_map(&self, id: ObjectId, pages: &Arc<Pages>) {
-        let pieces_offset = self.keep(id, pages, &[]);
+        let pieces_offset = self.keep(id, pages, &[]).start;
         let kept = Kept { directory: ChunkMap(pages.clone()), pieces_offset };
         self.cache.keep_value((id, 0), Arc::new(kept), pages.weight());
     }
@@ -138,8 +142,8 @@ impl Shelf {
         }
     }
 
-    /// Returns where the pieces start.
-    fn keep(&self, id: ObjectId, directory: &impl Serialize, pieces: &[Vec<u8>]) -> u64 {
+    /// Returns where the pieces start, and where the object ends.
+    fn keep(&self, id: ObjectId, directory: &impl Serialize, pieces: &[Vec<u8>]) -> Range<u64> {
         let directory = to_bytes(directory);
         let mut object = ObjectWriter::named(id);
         object.block(&(directory.len() as u32).to_le_bytes());
@@ -148,8 +152,9 @@ impl Shelf {
         for piece in pieces {
             object.block(piece);
         }
-        self.cache.keep_stored(id, 0, object.finish(&()).1);
-        pieces_offset
+        let (object, bytes) = object.finish(&());
+        self.cache.keep_stored(id, 0, bytes);
+        pieces_offset..object.size()
     }
 
     fn directory<T: DeserializeOwned + Weight>(
@@ -180,7 +185,7 @@ impl Weight for ChunkMap {
 }
 
 /// Appends the ascending `rows`, counted from the first that starts in `pages`, to `out`.
-pub fn read_rows(
+fn read_rows(
     leaf: Leaf,
     pages: &[Cursor],
     rows: impl IntoIterator<Item = u32>,

@@ -17,11 +17,15 @@ use super::kept::Shelf;
 use super::wave::Wave;
 use crate::FileSource;
 use crate::error::{Fault, Parsed};
-use crate::format::{Codec, Cursor, Leaf};
+use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, StoredPage};
 use crate::map::{Extent, Pages};
 
 /// Decoding this much takes less than handing it to another thread.
 const INLINE_BYTES: usize = 64 << 10;
+/// A page of byte arrays that is larger than this, stored or decompressed, is sifted and not loaded.
+const HUGE_PAGE_BYTES: u64 = 32 << 20;
+/// A sifted page is not cached, and DuckDB writes pages of 100 MiB even for short texts.
+const HUGE_NARROW_PAGE_BYTES: u64 = 128 << 20;
 
 /// The loads that are under way.
 pub struct Flights<T>(Arc<Mutex<HashMap<ObjectId, Flight<T>>>>);
@@ -113,6 +117,12 @@ impl Column {
         ObjectId::derived((self.id, page))
     }
 
+    /// Whether a page of so many `bytes` is sifted.
+    pub fn is_huge(&self, bytes: u64) -> bool {
+        let most_bytes = if self.is_wide { HUGE_PAGE_BYTES } else { HUGE_NARROW_PAGE_BYTES };
+        self.leaf.width().is_none() && bytes > most_bytes
+    }
+
     /// The pages in which some row starts.
     pub fn row_pages(&self) -> impl Iterator<Item = usize> {
         (0..self.pages.data.len()).filter(|page| !self.pages.rows_of(*page, self.rows).is_empty())
@@ -127,8 +137,11 @@ impl Column {
     }
 }
 
-/// A page and those that its last row reaches into, decoded.
-pub type Loaded = Arc<Vec<Cursor>>;
+/// A page and those that its last row reaches into, decoded. None if they are huge.
+pub type Loaded = Option<Arc<Vec<Cursor>>>;
+
+/// The pages that were given to the cache, each with its size there.
+pub type KeptPages = Vec<(ObjectId, u64)>;
 
 /// Why pages are loaded.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -158,7 +171,7 @@ impl Load {
     }
 
     /// Reads the pages, and decodes them in its turn.
-    pub async fn run(self, wave: Arc<Wave>, fetcher: Fetcher, purpose: Purpose) {
+    pub async fn run(self, wave: Arc<Wave>, fetcher: Fetcher, purpose: Purpose) -> KeptPages {
         let stored = match wave.read(self.ranges().collect()).await {
             Ok(stored) => stored,
             Err(error) => return fail(self.pages, &error.into()),
@@ -168,7 +181,11 @@ impl Load {
             return self.deliver(stored, &fetcher.shelf, purpose);
         }
         let shelf = fetcher.shelf.clone();
-        fetcher.limits.decode(move || self.deliver(stored, &shelf, purpose)).await;
+        fetcher
+            .limits
+            .decode(move || self.deliver(stored, &shelf, purpose))
+            .await
+            .unwrap_or_default()
     }
 
     fn extents(&self) -> (Option<Extent>, Vec<Extent>) {
@@ -177,44 +194,68 @@ impl Load {
 
     /// Decodes the `stored` bytes of [`Self::ranges`] a page at a time. Each goes to those who wait,
     /// and a narrow one then to the disk.
-    fn deliver(self, stored: Vec<Bytes>, shelf: &Shelf, purpose: Purpose) {
-        let Column { leaf, codec, rows, ref pages, is_wide, .. } = self.column;
-        let mut stored = stored.into_iter();
-        let mut next = |extent: Extent| {
-            let page = extent.verify(stored.next().ok_or_else(Fault::truncated)?)?;
-            page.decompress(codec).map(|body| (page, body))
-        };
-        let dictionary = self.extents().0.map(|extent| {
-            let (page, body) = next(extent)?;
-            page.dictionary(&leaf, body)
-        });
-        let dictionary = match dictionary.transpose() {
+    fn deliver(self, stored: Vec<Bytes>, shelf: &Shelf, purpose: Purpose) -> KeptPages {
+        let dictionary = self.extents().0;
+        let Self { column, pages } = self;
+        let (mut stored, mut kept) = (stored.into_iter(), Vec::new());
+        let mut next = |extent: Extent| extent.verify(stored.next().ok_or_else(Fault::truncated)?);
+        let dictionary = match dictionary.map(&mut next).transpose() {
             Ok(dictionary) => dictionary,
-            Err(fault) => return fail(self.pages, &fault),
+            Err(fault) => return fail(pages, &fault),
         };
-        let mut due = self.pages.into_iter();
+        let (mut decoder, mut due) =
+            (Decoder { column: &column, dictionary, entries: None }, pages.into_iter());
         while let Some((first, mut pilot)) = due.next() {
-            let cursors = pages.spanned_from(first).iter().map(|page| {
-                let (page, body) = next(page.extent)?;
-                let page = page.data(&leaf, &body)?;
-                page.values(&leaf, dictionary.as_ref()).map(|values| Cursor::new(page.runs, values))
-            });
-            let loaded = match cursors.collect::<Parsed<_>>() {
-                Ok(cursors) => Arc::new(cursors),
-                Err(fault) => return fail(due.chain([(first, pilot)]), &fault),
-            };
-            pilot.land(Ok(Arc::clone(&loaded)));
-            if !is_wide && (purpose == Purpose::Warming || shelf.admits()) {
-                let rows = pages.rows_of(first, rows).len() as u32;
-                // A page that cannot be cut is not kept, and fails the fetch that needs its bad row.
-                let _ = shelf.keep_page(self.column.page_id(first), leaf, &loaded, rows);
+            let spanned = column.pages.spanned_from(first).iter().map(|page| next(page.extent));
+            let loaded =
+                match spanned.collect::<Parsed<_>>().and_then(|pages| decoder.decode(pages)) {
+                    Ok(loaded) => loaded,
+                    Err(fault) => return fail(due.chain([(first, pilot)]), &fault),
+                };
+            pilot.land(Ok(loaded.clone()));
+            if !column.is_wide && (purpose == Purpose::Warming || shelf.admits()) {
+                let (id, rows) = (column.page_id(first), column.pages.rows_of(first, column.rows));
+                let keep = |pages: Arc<Vec<_>>| {
+                    shelf.keep_page(id, column.leaf, &pages, rows.len() as u32).ok()
+                };
+                // A page that cannot be cut fails the fetch that needs its bad row.
+                kept.push((id, loaded.and_then(keep).unwrap_or_else(|| shelf.keep_no_rows(id))));
             }
         }
+        kept
     }
 }
 
-fn fail(pages: impl IntoIterator<Item = (usize, Pilot<Loaded>)>, fault: &Fault) {
+/// Decodes the pages of one load, and their dictionary when the first needs it.
+struct Decoder<'a> {
+    column: &'a Column,
+    dictionary: Option<StoredPage>,
+    entries: Option<Arc<Dictionary>>,
+}
+
+impl Decoder<'_> {
+    fn decode(&mut self, pages: Vec<StoredPage>) -> Parsed<Loaded> {
+        let Column { leaf, codec, .. } = *self.column;
+        let is_indexed = pages.iter().any(|page| page.header.encoding == Encoding::Dictionary);
+        let dictionary = self.dictionary.as_ref().filter(|_| is_indexed);
+        let sizes = pages.iter().chain(dictionary).map(|page| page.header.uncompressed_bytes);
+        if codec.streams() && self.column.is_huge(sizes.sum::<usize>() as u64) {
+            return Ok(None);
+        }
+        if let (Some(stored), None) = (dictionary, &self.entries) {
+            self.entries = Some(stored.dictionary(&leaf, stored.decompress(codec)?)?);
+        }
+        let cursor = |stored: StoredPage| {
+            let page = stored.data(&leaf, &stored.decompress(codec)?)?;
+            page.values(&leaf, self.entries.as_ref()).map(|values| Cursor::new(page.runs, values))
+        };
+        pages.into_iter().map(cursor).collect::<Parsed<_>>().map(|pages| Some(Arc::new(pages)))
+    }
+}
+
+fn fail(pages: impl IntoIterator<Item = (usize, Pilot<Loaded>)>, fault: &Fault) -> KeptPages {
     pages.into_iter().for_each(|(_, mut pilot)| pilot.land(Err(fault.clone())));
+    KeptPages::new()
 }
 
 #[cfg(test)]

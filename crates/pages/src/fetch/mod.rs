@@ -3,6 +3,7 @@
 mod call;
 mod kept;
 mod load;
+mod tab;
 mod want;
 mod wave;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use lakepin_blocks::{Cache, Joining, ObjectId};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result};
@@ -18,6 +20,7 @@ use crate::{FileFacts, FileSource, PageMap, Projection};
 use call::Call;
 use kept::Shelf;
 use load::{Flights, Loaded};
+use tab::Tab;
 use wave::Limits;
 
 /// What a sentence or a location takes at most, compressed.
@@ -61,6 +64,15 @@ pub struct Fetched {
     pub columns: Vec<ArrayRef>,
     /// What it took.
     pub cost: Cost,
+}
+
+/// What warming did.
+#[derive(Debug, Default)]
+pub struct Warmed {
+    /// What it took.
+    pub cost: Cost,
+    /// Each page that it gave to the cache, and its size there. A full disk may have dropped any.
+    pub pages: Vec<(ObjectId, u64)>,
 }
 
 /// Fetches rows through a node's cache. Clones share its limits and loads.
@@ -119,22 +131,29 @@ impl Fetcher {
         self.fetch_metered(file, projection, positions, |_| Ok(())).await
     }
 
-    /// Like [`Self::fetch`], but `meter` hears of the decoded bytes that each step adds, and may
-    /// end the fetch.
-    pub async fn fetch_metered<E: From<Error>>(
+    /// Like [`Self::fetch`], but `meter` hears of the decoded bytes as they grow, and may end the
+    /// fetch.
+    pub async fn fetch_metered<E: From<Error> + Send>(
         &self,
         file: MappedFile<'_>,
         projection: &Projection,
         positions: &[u64],
-        meter: impl Fn(usize) -> std::result::Result<(), E>,
+        meter: impl Fn(usize) -> std::result::Result<(), E> + Sync,
     ) -> std::result::Result<Fetched, E> {
         let (rows, location) = (file.map.rows(), &file.source.location);
         if !positions.is_sorted_by(|a, b| a < b) || positions.last() >= Some(&rows) {
             let cause = format!("positions in {location} must ascend and be under {rows}");
             return Err(Error::Invalid(cause).into());
         }
-        let fetched = Call::new(self, file).fetch(projection, positions, meter).await;
-        fetched.map_err(|fault| fault.in_file(location))?
+        let refusal = Mutex::new(None);
+        let meter = |bytes| {
+            meter(bytes).map_err(|error| {
+                *refusal.lock() = Some(error);
+                file.source.abandoned().into()
+            })
+        };
+        let fetched = Call::new(self, file).fetch(projection, positions, Tab::new(&meter)).await;
+        fetched.map_err(|fault| refusal.into_inner().unwrap_or(fault.in_file(location).into()))
     }
 
     /// The names under which the cache keeps the pages of the narrow columns of `projection`.
@@ -144,8 +163,8 @@ impl Fetcher {
     }
 
     /// Loads the pages of the narrow columns of `projection` that the cache lacks.
-    pub async fn warm(&self, file: MappedFile<'_>, projection: &Projection) -> Result<Cost> {
-        let cost = Call::new(self, file).warm(projection).await;
-        cost.map_err(|fault| fault.in_file(&file.source.location))
+    pub async fn warm(&self, file: MappedFile<'_>, projection: &Projection) -> Result<Warmed> {
+        let warmed = Call::new(self, file).warm(projection).await;
+        warmed.map_err(|fault| fault.in_file(&file.source.location))
     }
 }

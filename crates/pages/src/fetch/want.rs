@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakepin_blocks::{CacheKey, Joining, Reads, Weight};
+use tokio::sync::mpsc;
 
-use super::kept::{Shelf, read_rows};
-use super::load::{Column, Loaded};
+use super::kept::Shelf;
+use super::load::Column;
+use super::tab::Tab;
 use crate::FileSource;
 use crate::error::Parsed;
 use crate::excerpt::Excerpt;
-use crate::format::{Cells, RowReader};
+use crate::format::{Cells, Cursor, RowReader};
 use crate::scan::Sift;
 
 /// libzstd decodes a whole page about this many times faster, a byte, than pieces are decoded.
@@ -29,12 +31,14 @@ pub struct Want {
     found: Vec<Option<Arc<Cells>>>,
     /// How to read the missing rows without the rest of the page.
     excerpt: Option<Excerpt>,
+    /// Whether the page has proved too large to decompress at once.
+    is_huge: bool,
 }
 
 impl Want {
     pub fn new(slot: usize, column: Column, page: usize, rows: Vec<u32>) -> Self {
         let found = vec![None; if column.is_wide { rows.len() } else { 1 }];
-        Self { slot, column, page, rows, found, excerpt: None }
+        Self { slot, column, page, rows, found, excerpt: None, is_huge: false }
     }
 
     pub fn row_count(&self) -> usize {
@@ -55,6 +59,12 @@ impl Want {
 
     /// Takes what the cache has, and chooses how to read the rest.
     pub fn prepare(&mut self, shelf: &Shelf, reads: &Reads) {
+        self.take_cached(shelf, reads);
+        let may_be_huge = self.column.leaf.width().is_none() && !self.is_met();
+        self.is_huge = may_be_huge && shelf.cache.value(self.huge_key()).is_some();
+    }
+
+    fn take_cached(&mut self, shelf: &Shelf, reads: &Reads) {
         let Column { leaf, ref pages, is_wide, .. } = self.column;
         if !is_wide {
             self.found[0] =
@@ -91,29 +101,36 @@ impl Want {
 
     /// Takes the rows from the `stored` bytes of the excerpt. If those fail a checksum, the rows stay
     /// missing, and the read of the whole page will tell whether the file has changed.
-    pub fn take_excerpt(&mut self, stored: &[Bytes], shelf: &Shelf) {
+    pub fn take_excerpt(&mut self, stored: &[Bytes], shelf: &Shelf, tab: &mut Tab) -> Parsed<()> {
         let Column { leaf, codec, .. } = self.column;
         if let Some(rows) =
             self.excerpt.take().and_then(|excerpt| excerpt.decode(&leaf, codec, stored))
         {
+            tab.add(rows.iter().map(|row| row.values.len()).sum())?;
             self.fill(rows, shelf);
         }
+        Ok(())
     }
 
     /// Takes the rows from the whole page.
-    pub fn take_page(&mut self, pages: &Loaded, shelf: &Shelf) -> Parsed<()> {
+    pub fn take_page(&mut self, pages: &[Cursor], shelf: &Shelf, tab: &mut Tab) -> Parsed<()> {
+        let (mut reader, mut pages) = (RowReader::new(self.column.leaf), pages.iter().cloned());
+        let mut read = |row, out: &mut Cells| {
+            let bytes_before = out.values.len();
+            reader.read(row..row + 1, out, || Ok(pages.next()))?;
+            tab.add(out.values.len() - bytes_before)
+        };
         if !self.column.is_wide {
             let mut found = Cells::default();
-            read_rows(self.column.leaf, pages, self.rows.iter().copied(), &mut found)?;
+            self.rows.iter().try_for_each(|&row| read(row, &mut found))?;
             self.found[0] = Some(Arc::new(found));
             return Ok(());
         }
-        let (mut reader, mut pages) = (RowReader::new(self.column.leaf), pages.iter().cloned());
-        let read = |row| {
+        let cell_of = |row| {
             let mut cell = Cells::default();
-            reader.read(row..row + 1, &mut cell, || Ok(pages.next())).map(|()| cell)
+            read(row, &mut cell).map(|()| cell)
         };
-        let rows = self.missing_rows().into_iter().map(read).collect::<Parsed<_>>()?;
+        let rows = self.missing_rows().into_iter().map(cell_of).collect::<Parsed<_>>()?;
         self.fill(rows, shelf);
         Ok(())
     }
@@ -133,7 +150,10 @@ impl Want {
     }
 
     fn missing_rows(&self) -> Vec<u32> {
-        self.missing().map(|index| self.rows[index]).collect()
+        match self.column.is_wide {
+            true => self.missing().map(|index| self.rows[index]).collect(),
+            false => self.rows.clone(),
+        }
     }
 
     /// The name of a row of a wide column in the cache's memory. Place 0 is the map of its chunk.
@@ -147,18 +167,27 @@ impl Want {
         dictionary.into_iter().chain(data).map(|extent| u64::from(extent.len)).sum()
     }
 
-    /// Whether it lacks pictures or the like from a page of more than so many `bytes`.
-    pub fn lacks_huge_page(&self, bytes: u64) -> bool {
-        let Column { leaf, is_wide, .. } = self.column;
-        let is_plain = is_wide && leaf.width().is_none() && leaf.max_repetition == 0;
-        is_plain && !self.is_met() && self.page_bytes() > bytes
+    /// Whether it lacks pictures or the like from a page that is too large to hold.
+    pub fn lacks_huge_page(&self) -> bool {
+        !self.is_met() && (self.is_huge || self.column.is_huge(self.page_bytes()))
+    }
+
+    /// Learns what only the page's header tells, and spares later fetches the read of it.
+    pub fn note_huge(&mut self, shelf: &Shelf) {
+        self.is_huge = true;
+        shelf.cache.keep_value(self.huge_key(), Arc::new(()), 0);
+    }
+
+    /// Place 0 of a page is the directory of its pieces.
+    fn huge_key(&self) -> CacheKey {
+        (self.column.page_id(self.page), 1)
     }
 
     /// How to get the missing rows of such a page.
-    pub fn sift(&self, source: &FileSource) -> Sift {
+    pub fn sift(&self, source: &FileSource, lengths: mpsc::Sender<u32>) -> Sift {
         let Column { leaf, codec, .. } = self.column;
-        let (dictionary, data) = self.column.extents([self.page].into_iter());
+        let (dictionary, pages) = self.column.extents([self.page].into_iter());
         let (source, rows) = (source.clone(), self.missing_rows());
-        Sift { source, leaf, codec, dictionary, page: data[0], rows }
+        Sift { source, leaf, codec, dictionary, pages, rows, lengths }
     }
 }

@@ -78,11 +78,14 @@ impl Limits {
     }
 
     /// Runs `decode` on a blocking thread, once one of the cores is free for it.
-    pub async fn decode(&self, decode: impl FnOnce() + Send + 'static) {
+    pub async fn decode<T: Send + 'static>(
+        &self,
+        decode: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
         let _turn = self.decoding_turns.acquire().await;
         let decoders = self.decoders.clone().unwrap_or_else(Handle::current);
         // Should it not finish, what it drops tells those who wait.
-        _ = decoders.spawn_blocking(decode).await;
+        decoders.spawn_blocking(decode).await.ok()
     }
 }
 

@@ -65,6 +65,11 @@ impl Codec {
         Ok(output)
     }
 
+    /// Whether [`Self::decompressing`] takes bounded memory.
+    pub fn streams(self) -> bool {
+        !matches!(self, Self::Snappy | Self::Lz4Hadoop | Self::Lz4Raw)
+    }
+
     /// Yields at most `len` bytes, as `input` comes. Snappy and LZ4 need all of it first.
     pub fn decompressing<'a>(
         self,

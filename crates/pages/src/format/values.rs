@@ -30,6 +30,11 @@ impl Dictionary {
         Ok(Self { plain, bounds })
     }
 
+    /// The length of its longest entry, if they have no fixed width.
+    pub fn longest_entry(&self) -> usize {
+        self.bounds.windows(2).map(|bounds| bounds[1] - bounds[0]).max().unwrap_or(0) as usize
+    }
+
     fn append(&self, width: Option<usize>, indices: &[u32], out: &mut Vec<u8>) -> Parsed<()> {
         let unknown = || Fault::malformed("a page refers to an entry that its dictionary lacks");
         if width == Some(4) {

@@ -33,7 +33,7 @@ const FIRST_BATCH_ROWS: u32 = 256;
 const MAX_BATCH_ROWS: u32 = 8192;
 /// A batch ends early with this many bytes, as its rows may be much longer than the last one's.
 const MAX_BATCH_BYTES: usize = 8 * BATCH_BYTES;
-/// Rows of strings or lists are decoded this many at a time, between looks at the batch's size.
+/// Rows of strings or lists are decoded at most this many at a time, between looks at the batch's size.
 const STEP_ROWS: u32 = 16;
 /// Decoded batches that may wait for the caller.
 const QUEUED_BATCHES: usize = 4;
@@ -234,11 +234,11 @@ impl Decoder {
         let (first_row, group_rows) = (group.first_row, group.rows);
         let wanted = within(&self.work.wanted, group.positions());
         let decoded = if wanted.is_empty() { 0 } else { self.work.plan.leaves.len() };
-        let (mut walks, mut readers, mut step) = (Vec::new(), Vec::new(), MAX_BATCH_ROWS);
+        let (mut walks, mut readers, mut step) = (Vec::new(), Vec::new(), Some(MAX_BATCH_ROWS));
         for (slot, &(leaf, ref stretch)) in self.work.walked[index].iter().enumerate() {
             let (chunk, leaf) = (&group.chunks[leaf], self.work.layout.schema.leaves[leaf]);
             if slot < decoded && (leaf.width().is_none() || leaf.max_repetition > 0) {
-                step = STEP_ROWS;
+                step = None;
             }
             walks.push(
                 ChunkWalk::new(leaf, chunk, group_rows, slot < decoded)
@@ -261,11 +261,14 @@ impl Decoder {
             let mut cells: Vec<_> = room.iter().map(|&bytes| Cells::with_capacity(bytes)).collect();
             let mut rows = first..first;
             loop {
-                let next = rows.end..end.min(rows.end.saturating_add(step));
+                let next = rows.end..end.min(rows.end.saturating_add(step.unwrap_or(1)));
                 for ((walk, reader), out) in walks.iter_mut().zip(&mut readers).zip(&mut cells) {
                     reader.read(next.clone(), out, || walk.next_page(&mut self.reads))?;
                 }
                 rows.end = next.end;
+                if step.is_none() && !rows.is_empty() {
+                    step = Some(step_rows(&walks[..decoded]));
+                }
                 if rows.end == end || value_bytes(&cells) >= MAX_BATCH_BYTES {
                     break;
                 }
@@ -299,6 +302,13 @@ impl Decoder {
         let batch = RecordBatch::try_new_with_options(self.work.schema.clone(), columns, &options)?;
         self.batches.blocking_send(batch).map_err(|_| dropped())
     }
+}
+
+/// How many rows to decode at a time. The first row has brought the dictionaries, which tell how long
+/// the others may be.
+fn step_rows(walks: &[ChunkWalk]) -> u32 {
+    let row_bytes: usize = walks.iter().map(ChunkWalk::longest_entry).sum();
+    ((MAX_BATCH_BYTES / row_bytes.max(1)) as u32).clamp(1, STEP_ROWS)
 }
 
 fn value_bytes(cells: &[Cells]) -> usize {

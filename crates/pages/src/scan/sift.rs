@@ -8,49 +8,62 @@ use std::io::{self, BufRead, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tokio::sync::mpsc;
 
 use super::ReadAhead;
-use super::stream::PageStream;
+use super::stream::{PageStream, copy, read_length, read_levels};
 use crate::FileSource;
 use crate::error::{Fault, Parsed};
 use crate::format::{
-    Codec, Cursor, Dictionary, Encoding, Leaf, Page, PageHeader, PageKind, StoredPage, Values,
+    Codec, Cursor, Dictionary, Encoding, Leaf, Page, PageHeader, StoredPage, Values,
 };
 use crate::map::Extent;
 
-/// Some rows of one page of a column of byte arrays that lies in no list.
+/// Some rows that start in one page of a column of byte arrays.
 pub struct Sift {
     pub source: FileSource,
     pub leaf: Leaf,
     pub codec: Codec,
-    /// Given if the page needs it.
+    /// Given if the pages need it.
     pub dictionary: Option<Extent>,
-    pub page: Extent,
-    /// Counted from the page's first.
+    /// That page, and those that its last row reaches into.
+    pub pages: Vec<Extent>,
+    /// Counted from the first that starts in that page.
     pub rows: Vec<u32>,
+    /// Hears the length of each value that is about to be kept. The sift ends when nobody listens.
+    pub lengths: mpsc::Sender<u32>,
 }
 
 impl Sift {
-    /// The page, in which only the wanted rows have their values. Blocks.
-    pub fn run(&self) -> Parsed<Cursor> {
-        let page = self.read(self.page, |stored, body| self.data_page(stored, body))?;
-        let Some(extent) = self.dictionary else {
-            return page.values(&self.leaf, None).map(|values| Cursor::new(page.runs, values));
-        };
+    /// The pages, in which only the wanted rows have their values. Blocks.
+    pub fn run(&self) -> Parsed<Vec<Cursor>> {
         let empty = Arc::new(Dictionary::new(&self.leaf, Bytes::new(), 0)?);
-        let entries = match page.values(&self.leaf, Some(&empty))? {
-            Values::Indexed { indices, .. } => {
-                self.wanted(&page).into_iter().map(|value| indices[value] as usize).collect()
+        let (mut pages, mut entries, mut started_rows) = (Vec::new(), HashSet::new(), 0);
+        for &extent in &self.pages {
+            let (page, wanted) =
+                self.read(extent, |stored, body| self.data_page(stored, body, started_rows))?;
+            if page.encoding == Encoding::Dictionary
+                && let Values::Indexed { indices, .. } = page.values(&self.leaf, Some(&empty))?
+            {
+                entries.extend(wanted.into_iter().map(|value| indices[value] as usize));
             }
-            Values::Plain(_) => HashSet::new(),
+            started_rows += page.rows();
+            pages.push(page);
+        }
+        let dictionary = self.dictionary.map(|extent| {
+            self.read(extent, |stored, body| {
+                stored.dictionary(&self.leaf, self.thinned(body, stored.header.count, &entries)?)
+            })
+        });
+        let dictionary = dictionary.transpose()?;
+        let cursor = |page: Page| {
+            let values = page.values(&self.leaf, dictionary.as_ref())?;
+            Ok(Cursor::new(page.runs, values))
         };
-        let dictionary = self.read(extent, |stored, body| {
-            stored.dictionary(&self.leaf, thinned(body, stored.header.count, &entries)?)
-        })?;
-        page.values(&self.leaf, Some(&dictionary)).map(|values| Cursor::new(page.runs, values))
+        pages.into_iter().map(cursor).collect()
     }
 
-    /// Shows `parse` a page up to its compressed part, and that part as it is decompressed.
+    /// See [`PageStream::parse`].
     fn read<T>(
         &self,
         extent: Extent,
@@ -58,62 +71,67 @@ impl Sift {
     ) -> Parsed<T> {
         let mut reads = ReadAhead::start(self.source.clone(), vec![(0, extent.range())])?;
         let mut stream = PageStream::new(&mut reads, extent.range());
-        let parsed = (|| {
-            let header = PageHeader::parse(stream.fill_buf().map_err(Fault::malformed)?)?;
-            let mut stored = StoredPage { header, bytes: Bytes::new() };
-            let (start, codec) = stored.body(self.codec);
-            stored.bytes = take(&mut stream, start as u64)?.into();
-            let len = header.uncompressed_bytes.saturating_sub(start - header.header_bytes);
-            parse(&stored, &mut codec.decompressing(&mut stream, len)?)
-        })();
-        extent.check(stream.finish()?)?;
+        let header = stream.fill_buf().map_err(Fault::malformed).and_then(PageHeader::parse);
+        let parsed = header.and_then(|header| stream.parse(header, self.codec, parse));
+        if !self.lengths.is_closed() {
+            extent.check(stream.finish()?)?;
+        }
         parsed
     }
 
-    fn data_page(&self, stored: &StoredPage, body: &mut dyn Read) -> Parsed<Page> {
-        let has_levels =
-            matches!(stored.header.kind, PageKind::DataV1 { .. }) && self.leaf.max_definition > 0;
-        let levels = thinned(body, has_levels.into(), &[0].into())?;
-        let mut page = stored.data(&self.leaf, &levels)?;
+    /// A page that follows so many `started_rows`, and the places of its wanted values.
+    fn data_page(
+        &self,
+        stored: &StoredPage,
+        body: &mut dyn Read,
+        started_rows: u32,
+    ) -> Parsed<(Page, HashSet<usize>)> {
+        let mut page = read_levels(&self.leaf, stored, body)?;
+        let wanted = self.wanted(&page, started_rows);
         page.encoded = if page.encoding == Encoding::Plain {
-            thinned(body, page.count, &self.wanted(&page))?
+            self.thinned(body, page.count, &wanted)?
         } else {
             let mut encoded = Vec::new();
             body.read_to_end(&mut encoded).map_err(Fault::malformed)?;
             encoded.into()
         };
-        Ok(page)
+        Ok((page, wanted))
     }
 
-    /// The places of the wanted rows among the values of `page`.
-    fn wanted(&self, page: &Page) -> HashSet<usize> {
-        let has_value = page.runs.iter().flat_map(|run| {
-            std::iter::repeat_n(run.definition == self.leaf.max_definition, run.count as usize)
-        });
-        let rows = (0..).zip(has_value).filter(|(_, has_value)| *has_value).enumerate();
-        rows.filter(|(_, (row, _))| self.rows.binary_search(row).is_ok()).map(|it| it.0).collect()
-    }
-}
-
-/// The next `count` byte arrays, each after its length. Those that are not `wanted` are emptied.
-fn thinned(input: &mut dyn Read, count: usize, wanted: &HashSet<usize>) -> Parsed<Bytes> {
-    let mut plain = Vec::new();
-    for index in 0..count {
-        let mut prefix = [0; 4];
-        input.read_exact(&mut prefix).map_err(Fault::malformed)?;
-        let len = u32::from_le_bytes(prefix).into();
-        if wanted.contains(&index) {
-            plain.extend(prefix.into_iter().chain(take(input, len)?));
-        } else {
-            io::copy(&mut input.take(len), &mut io::sink()).map_err(Fault::malformed)?;
-            plain.extend([0; 4]);
+    fn wanted(&self, page: &Page, mut started_rows: u32) -> HashSet<usize> {
+        let (mut wanted, mut values) = (HashSet::new(), 0);
+        for run in page.runs.iter().flat_map(|run| std::iter::repeat_n(run, run.count as usize)) {
+            started_rows += u32::from(run.repetition == 0);
+            if run.definition == self.leaf.max_definition {
+                let row = started_rows.checked_sub(1);
+                if row.is_some_and(|row| self.rows.binary_search(&row).is_ok()) {
+                    wanted.insert(values);
+                }
+                values += 1;
+            }
         }
+        wanted
     }
-    Ok(plain.into())
-}
 
-fn take(input: &mut dyn Read, len: u64) -> Parsed<Vec<u8>> {
-    let mut bytes = Vec::new();
-    input.take(len).read_to_end(&mut bytes).map_err(Fault::malformed)?;
-    if bytes.len() as u64 == len { Ok(bytes) } else { Err(Fault::truncated()) }
+    /// The next `count` byte arrays, each after its length. Those that are not `wanted` are emptied.
+    fn thinned(
+        &self,
+        input: &mut dyn Read,
+        count: usize,
+        wanted: &HashSet<usize>,
+    ) -> Parsed<Bytes> {
+        let mut plain = Vec::new();
+        for index in 0..count {
+            let len = read_length(input)?;
+            if wanted.contains(&index) {
+                self.lengths.blocking_send(len).map_err(|_| self.source.abandoned())?;
+                plain.extend(len.to_le_bytes());
+                copy(input, len.into(), &mut plain)?;
+            } else {
+                plain.extend([0; 4]);
+                copy(input, len.into(), &mut io::sink())?;
+            }
+        }
+        Ok(plain.into())
+    }
 }

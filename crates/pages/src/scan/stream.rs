@@ -7,6 +7,7 @@ use bytes::{Buf, Bytes};
 
 use super::{ReadAhead, WINDOW_BYTES};
 use crate::error::{Fault, Parsed};
+use crate::format::{Codec, Leaf, Page, PageHeader, PageKind, StoredPage};
 use crate::map::Extent;
 
 /// The stored bytes of one page. Reading blocks.
@@ -26,6 +27,23 @@ impl<'a> PageStream<'a> {
         Self { reads, start: page.start, unread: page, window, hasher, fault }
     }
 
+    /// Shows `parse` the page that has this `header` up to its compressed part, and that part as it is
+    /// decompressed.
+    pub fn parse<T>(
+        &mut self,
+        header: PageHeader,
+        codec: Codec,
+        parse: impl FnOnce(&StoredPage, &mut dyn Read) -> Parsed<T>,
+    ) -> Parsed<T> {
+        let mut stored = StoredPage { header, bytes: Bytes::new() };
+        let (start, codec) = stored.body(codec);
+        let mut before_body = Vec::new();
+        copy(self, start as u64, &mut before_body)?;
+        stored.bytes = before_body.into();
+        let len = header.uncompressed_bytes.saturating_sub(start - header.header_bytes);
+        parse(&stored, &mut codec.decompressing(self, len)?)
+    }
+
     /// Passes over the rest, and tells what the whole page was.
     pub fn finish(mut self) -> Parsed<Extent> {
         while self.fault.is_none() && !self.unread.is_empty() {
@@ -43,6 +61,32 @@ impl<'a> PageStream<'a> {
         self.reads.release(next);
         Ok(())
     }
+}
+
+/// A data page without its values, which are next in `body`.
+pub fn read_levels(leaf: &Leaf, stored: &StoredPage, body: &mut dyn Read) -> Parsed<Page> {
+    let mut levels = Vec::new();
+    for most in [leaf.max_repetition, leaf.max_definition] {
+        if most > 0 && matches!(stored.header.kind, PageKind::DataV1 { .. }) {
+            let len = read_length(body)?;
+            levels.extend(len.to_le_bytes());
+            copy(body, len.into(), &mut levels)?;
+        }
+    }
+    stored.data(leaf, &levels.into())
+}
+
+/// The length that precedes a byte array.
+pub fn read_length(input: &mut dyn Read) -> Parsed<u32> {
+    let mut prefix = [0; 4];
+    input.read_exact(&mut prefix).map_err(Fault::malformed)?;
+    Ok(u32::from_le_bytes(prefix))
+}
+
+/// Moves exactly `len` bytes.
+pub fn copy(input: &mut dyn Read, len: u64, out: &mut impl io::Write) -> Parsed<()> {
+    let copied = io::copy(&mut input.take(len), out).map_err(Fault::malformed)?;
+    if copied == len { Ok(()) } else { Err(Fault::truncated()) }
 }
 
 impl BufRead for PageStream<'_> {

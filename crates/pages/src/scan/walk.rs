@@ -3,10 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::ReadAhead;
-use super::stream::PageStream;
+use super::stream::{PageStream, read_levels};
 use crate::error::{Parsed, ensure};
 use crate::excerpt::RecipeWriter;
 use crate::format::{Codec, Cursor, Dictionary, Encoding, Leaf, PageHeader, PageKind, StoredPage};
@@ -74,6 +72,11 @@ impl ChunkWalk {
         Ok(None)
     }
 
+    /// The length of the longest string in the dictionary, once a row has been read.
+    pub fn longest_entry(&self) -> usize {
+        self.dictionary.as_ref().map_or(0, |dictionary| dictionary.longest_entry())
+    }
+
     /// Moves on until `rows` rows have started.
     pub fn pass(&mut self, rows: u32, reads: &mut ReadAhead) -> Parsed<()> {
         while self.rows_started < rows && !self.unread.is_empty() {
@@ -96,74 +99,83 @@ impl ChunkWalk {
 
     /// Takes one page of any kind.
     fn step(&mut self, reads: &mut ReadAhead) -> Parsed<Option<Cursor>> {
-        let offset = self.unread.start;
-        let (stored, extent) = self.take_stored(reads)?;
-        match stored.header.kind {
-            PageKind::Dictionary => {
-                let is_first = self.pages.dictionary.is_none() && self.pages.data.is_empty();
-                ensure!(is_first, "a dictionary follows another page at byte {offset}");
-                self.pages.dictionary = Some(extent);
-                if self.needs_values() {
-                    let body = stored.decompress(self.codec)?;
-                    self.pages.dictionary_recipe = self
-                        .recipes
-                        .as_mut()
-                        .and_then(|recipes| recipes.dictionary(&stored, &body));
-                    self.dictionary = Some(stored.dictionary(&self.leaf, body)?);
-                }
-                Ok(None)
+        let (header, range) = self.take_header(reads)?;
+        if !self.decodes && self.recipes.is_none() {
+            return self.pass_page(reads, header, range).map(|()| None);
+        }
+        let bytes = reads.bytes(range.clone())?;
+        reads.release(range.clone());
+        let (extent, stored) = (Extent::of(range.start, &bytes), StoredPage { header, bytes });
+        if header.kind == PageKind::Dictionary {
+            self.record_dictionary(extent)?;
+            let body = stored.decompress(self.codec)?;
+            self.pages.dictionary_recipe =
+                self.recipes.as_mut().and_then(|recipes| recipes.dictionary(&stored, &body));
+            self.dictionary = Some(stored.dictionary(&self.leaf, body)?);
+        }
+        has_entries(&header).then(|| self.data_page(&stored, extent)).transpose()
+    }
+
+    /// Maps a page whose values are not needed, in bounded memory.
+    fn pass_page(
+        &mut self,
+        reads: &mut ReadAhead,
+        header: PageHeader,
+        range: Range<u64>,
+    ) -> Parsed<()> {
+        let mut stream = PageStream::new(reads, range);
+        // Without lists, a page's header tells its rows.
+        let levels = (has_entries(&header) && self.leaf.max_repetition > 0).then(|| {
+            stream.parse(header, self.codec, |stored, body| read_levels(&self.leaf, stored, body))
+        });
+        let extent = stream.finish()?;
+        match levels.transpose()? {
+            Some(page) => self.record(&header, extent, page.rows(), page.continues()),
+            None if has_entries(&header) => {
+                self.record(&header, extent, header.count as u32, false)
             }
-            PageKind::Other => Ok(None),
-            _ if stored.header.count == 0 => Ok(None),
-            _ => self.data_page(&stored, extent),
+            None if header.kind == PageKind::Dictionary => self.record_dictionary(extent),
+            None => Ok(()),
         }
     }
 
-    fn needs_values(&self) -> bool {
-        self.decodes || self.recipes.is_some()
-    }
-
-    /// Without lists, a page's header tells its rows.
-    fn needs_bodies(&self) -> bool {
-        self.needs_values() || self.leaf.max_repetition > 0
-    }
-
-    fn data_page(&mut self, stored: &StoredPage, extent: Extent) -> Parsed<Option<Cursor>> {
-        if !self.needs_bodies() {
-            return self.record(stored, extent, stored.header.count as u32, false).map(|()| None);
-        }
+    fn data_page(&mut self, stored: &StoredPage, extent: Extent) -> Parsed<Cursor> {
         let body = stored.decompress(self.codec)?;
         let page = stored.data(&self.leaf, &body)?;
-        self.record(stored, extent, page.rows(), page.continues())?;
-        if !self.needs_values() {
-            return Ok(None);
-        }
+        self.record(&stored.header, extent, page.rows(), page.continues())?;
         let values = page.values(&self.leaf, self.dictionary.as_ref())?;
         if let Some(recipes) = &self.recipes {
             self.pages.recipes.push(recipes.data(stored, &body, &page, &values));
         }
-        Ok(Some(Cursor::new(page.runs, values)))
+        Ok(Cursor::new(page.runs, values))
+    }
+
+    fn record_dictionary(&mut self, extent: Extent) -> Parsed<()> {
+        let is_first = self.pages.dictionary.is_none() && self.pages.data.is_empty();
+        ensure!(is_first, "a dictionary follows another page at byte {}", extent.offset);
+        self.pages.dictionary = Some(extent);
+        Ok(())
     }
 
     /// Adds to the map a page in which `rows` rows start.
     fn record(
         &mut self,
-        stored: &StoredPage,
+        header: &PageHeader,
         extent: Extent,
         rows: u32,
         continues: bool,
     ) -> Parsed<()> {
         ensure!(!(continues && self.rows_started == 0), "a column starts within a row");
         ensure!(rows <= self.group_rows - self.rows_started, "a column has too many rows");
-        let needs_dictionary = stored.header.encoding == Encoding::Dictionary;
+        let needs_dictionary = header.encoding == Encoding::Dictionary;
         let first_row = self.rows_started;
         self.pages.data.push(DataPage { extent, first_row, continues, needs_dictionary });
         self.rows_started += rows;
         Ok(())
     }
 
-    /// The next page, without its bytes unless they are needed.
-    fn take_stored(&mut self, reads: &mut ReadAhead) -> Parsed<(StoredPage, Extent)> {
+    /// The next page's header, and where the whole page lies.
+    fn take_header(&mut self, reads: &mut ReadAhead) -> Parsed<(PageHeader, Range<u64>)> {
         let Range { start, end } = self.unread;
         let mut guess = USUAL_HEADER_BYTES;
         let header = loop {
@@ -175,13 +187,11 @@ impl ChunkWalk {
         let range = start..start + header.stored_bytes() as u64;
         ensure!(range.end <= end, "the page at byte {start} ends after its column chunk");
         self.unread = self.later.take_if(|_| range.end == end).unwrap_or(range.end..end);
-        if !self.needs_bodies() {
-            let extent = PageStream::new(reads, range).finish()?;
-            return Ok((StoredPage { header, bytes: Bytes::new() }, extent));
-        }
-        let bytes = reads.bytes(range.clone())?;
-        reads.release(range);
-        let extent = Extent::of(start, &bytes);
-        Ok((StoredPage { header, bytes }, extent))
+        Ok((header, range))
     }
+}
+
+/// Whether it is that of a data page which is not empty.
+fn has_entries(header: &PageHeader) -> bool {
+    !matches!(header.kind, PageKind::Dictionary | PageKind::Other) && header.count > 0
 }

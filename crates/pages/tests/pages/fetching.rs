@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Int64Array, LargeBinaryArray, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, LargeBinaryArray, ListArray, RecordBatch, StringArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::DataType;
 use fastrand::Rng;
 use futures::future::join_all;
 use iceberg::spec::Schema;
-use lakepin_pages::{Cost, Fetcher, Projection};
+use lakepin_pages::{Cost, Fetcher, Projection, Scan, ScanOptions};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
@@ -48,8 +50,8 @@ async fn warm_columns_and_hot_vectors_need_no_reads() {
     let (_, map) = file.scan(hits.0, None).await.unwrap();
     let cache = Arc::<UnboundedCache>::default();
     let fetcher = Fetcher::new(cache.clone());
-    assert!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().bytes < 100_000);
-    assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap(), Cost::default());
+    assert!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost.bytes < 100_000);
+    assert_eq!(fetcher.warm(file.mapped(&map), hits.0).await.unwrap().cost, Cost::default());
     assert_eq!(
         file.check_fetch(&fetcher, &map, narrow, &[0, 7, 1999, 2000, 2999]).await,
         Cost::default()
@@ -78,7 +80,7 @@ async fn a_long_text_is_warmed_only_where_there_is_room() {
     let (_, map) = file.scan(key.0, None).await.unwrap();
     let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
     let frugal = fetcher.clone().short_of_room();
-    assert!(frugal.warm(file.mapped(&map), both.0).await.unwrap().bytes < 100_000);
+    assert!(frugal.warm(file.mapped(&map), both.0).await.unwrap().cost.bytes < 100_000);
     assert_eq!(file.check_fetch(&fetcher, &map, key, &[0, 2999]).await, Cost::default());
     assert_eq!(file.check_fetch(&fetcher, &map, both, &[0]).await.waves, 1);
     fetcher.warm(file.mapped(&map), both.0).await.unwrap();
@@ -98,7 +100,15 @@ async fn pictures_are_sifted_from_huge_pages_in_small_reads() {
     };
     let mut pictures = Vec::from_iter((0..700).map(&mut picture));
     pictures[600] = pictures[5].clone();
-    let (schema, batch) = table(vec![Arc::new(LargeBinaryArray::from_iter(pictures)) as ArrayRef]);
+    let pictures = Arc::new(LargeBinaryArray::from_iter(pictures)) as ArrayRef;
+    let lengths = (0..700).map(|row| [2, 0, 0, 1, 0, 3, 1][row % 7]);
+    let cameras = ListArray::new(
+        field(100, "element", pictures.data_type().clone(), true).into(),
+        OffsetBuffer::from_lengths(lengths),
+        pictures.clone(),
+        Some((0..700).map(|row| row % 7 != 2).collect()),
+    );
+    let (schema, batch) = table(vec![pictures, Arc::new(cameras)]);
     let (all, none) = (every_field(&schema), Projection::new(&schema, &[], None).unwrap());
     let zstd = Compression::ZSTD(Default::default());
     for (version, codec, encoding) in [
@@ -119,9 +129,27 @@ async fn pictures_are_sifted_from_huge_pages_in_small_reads() {
             .set_data_page_size_limit(1 << 30);
         let file = TestFile::write(&batch, properties.build()).await;
         let (_, map) = file.scan(&none, None).await.unwrap();
-        let rows = [0, 2, 3, 4, 600, 699];
+        let rows = [0, 2, 3, 4, 5, 600, 699];
         file.check_fetch(&uncached(), &map, (&all, batch.columns()), &rows).await;
         assert!(file.store.reads.lock().iter().all(|read| read.end - read.start <= 4 << 20));
+    }
+}
+
+/// tests/fixtures/write.py made the file, and has the same formula.
+#[tokio::test]
+async fn rows_that_span_huge_pages_are_sifted_whole() {
+    let file = TestFile::new(&include_bytes!("../fixtures/pyarrow-21-pictures.parquet")[..]).await;
+    let pictures = LargeBinaryArray::from_iter_values((0..45).map(|byte| vec![byte; 3_000_000]));
+    let element = field(100, "element", DataType::LargeBinary, true).into();
+    let cameras =
+        ListArray::new(element, OffsetBuffer::from_lengths([3; 15]), Arc::new(pictures), None);
+    let (schema, batch) = table(vec![Arc::new(cameras)]);
+    let (_, map) = file.scan(&Projection::new(&schema, &[], None).unwrap(), None).await.unwrap();
+    let all = (&every_field(&schema), batch.columns());
+    for rows in [&[4][..], &[5, 8], &[0, 9, 12, 13, 14]] {
+        let fetcher = Fetcher::new(Arc::<UnboundedCache>::default());
+        let cost = file.check_fetch(&fetcher, &map, all, rows).await;
+        assert!(cost.waves > 1, "nothing was sifted");
     }
 }
 
@@ -225,6 +253,22 @@ async fn pages_on_a_slow_disk_are_not_read_from_the_store() {
     let (_, map) = file.scan(narrow.0, None).await.unwrap();
     let fetcher = Fetcher::new(Arc::new(UnboundedCache { is_slow: true, ..Default::default() }));
     fetcher.warm(file.mapped(&map), narrow.0).await.unwrap();
-    assert_eq!(fetcher.warm(file.mapped(&map), narrow.0).await.unwrap(), Cost::default());
+    assert_eq!(fetcher.warm(file.mapped(&map), narrow.0).await.unwrap().cost, Cost::default());
     assert_eq!(file.check_fetch(&fetcher, &map, narrow, &[0, 7, 2999]).await, Cost::default());
+}
+
+#[tokio::test]
+async fn long_entries_of_a_dictionary_are_scanned_a_few_at_a_time() {
+    let texts = StringArray::from_iter_values(std::iter::repeat_n("x".repeat(3 << 20), 40));
+    let (schema, batch) = table(vec![Arc::new(texts) as ArrayRef]);
+    let properties = WriterProperties::builder().set_dictionary_page_size_limit(1 << 30).build();
+    let file = TestFile::write(&batch, properties).await;
+    let (projection, options) = (every_field(&schema), ScanOptions::default());
+    let mut scan = Scan::open(&file.source, &projection, &file.facts, options).await.unwrap();
+    let mut rows = 0;
+    while let Some(batch) = scan.next().await.unwrap() {
+        assert!(batch.num_rows() <= 4, "{}", batch.num_rows());
+        rows += batch.num_rows();
+    }
+    assert_eq!(rows, 40);
 }

@@ -14,7 +14,7 @@ use super::owned_files::{Measured, OwnedFiles};
 use crate::mount::Version;
 use crate::protocol::Selection;
 
-/// What a row's narrow columns are taken to need, until some file's are on the disk.
+/// What a row's narrow columns are taken to need, until some file's have been read.
 const COLUMN_BYTES_PER_ROW: f64 = 50.0;
 /// A starting node is ready without the lists beyond this many of its newest files.
 const FILES_BEFORE_READY: usize = 1024;
@@ -27,6 +27,8 @@ pub struct HeldFiles {
     copied: Option<Copied>,
     /// Whether the disk has once lacked room for the columns of the files that the node answers for.
     is_short_of_room: bool,
+    /// What the narrow columns of a file that was never read are taken to need.
+    bytes_per_row: f64,
     wanted: Vec<Wanted>,
 }
 
@@ -50,7 +52,7 @@ impl HeldFiles {
         let columns = Selection { fields: newest.default_fields(false), as_written: false };
         let mut known = std::mem::take(&mut self.by_list);
         let measured = known.values().flatten().map(|files| files.measure()).collect_vec();
-        let bytes_per_row = bytes_per_row(&measured).unwrap_or(COLUMN_BYTES_PER_ROW);
+        self.bytes_per_row = bytes_per_row(&measured).unwrap_or(COLUMN_BYTES_PER_ROW);
         self.is_short_of_room |= measured.iter().any(|it| it.has_overflowed);
         let is_short_of_room = self.is_short_of_room;
         self.copied = newest
@@ -74,7 +76,7 @@ impl HeldFiles {
                 if files.count() == 0 {
                     continue;
                 }
-                let column_bytes = files.column_bytes(bytes_per_row);
+                let column_bytes = files.column_bytes(self.bytes_per_row);
                 self.wanted.push(Wanted { files: files.clone(), role, urgency, column_bytes });
             }
             self.by_list.insert(list.id, owned);
@@ -98,7 +100,8 @@ impl HeldFiles {
                 let chore = Chore::MountPageMaps(files.clone(), unmounted);
                 missing.push(Missing { chore, urgency, delays_readiness });
             }
-            if let Some(count) = files.protect_columns(for_columns, column_bytes)
+            if let Some(count) =
+                files.protect_columns(for_columns, column_bytes, self.bytes_per_row)
                 && let Some(copied) = &self.copied
             {
                 let chore = Chore::CopyColumns(files.clone(), count, copied.clone());
@@ -109,7 +112,7 @@ impl HeldFiles {
     }
 }
 
-/// What a row's narrow columns take, in the files that are on the disk.
+/// What a row's narrow columns take, in the files that have been read.
 fn bytes_per_row(measured: &[Measured]) -> Option<f64> {
     let (bytes, rows) = measured.iter().fold((0, 0), |sum, it| (sum.0 + it.bytes, sum.1 + it.rows));
     (rows > 0).then(|| bytes as f64 / rows as f64)

@@ -4,10 +4,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_blocks::{Cache, ObjectId};
-use lakepin_cluster::Members;
+use lakepin_cluster::{Members, NodeCache};
 use lakepin_pages::{Fetcher, Projection};
 use lakepin_serving::placement::OWNERS;
 use lakepin_serving::residency::Lane;
@@ -44,13 +45,27 @@ struct Held {
     copied: usize,
     /// The files whose pages have yet to be seen on the disk, and when they were read.
     unconfirmed: Vec<(usize, Instant)>,
-    /// Of the other files that have been read.
+    /// What each file's pages take on the disk or would take there, once it has been read.
+    sizes: Vec<Option<u64>>,
+    /// Of the files that have a size.
     measured: Measured,
     /// How many files' pages the disk evicts last, or none if that is out of date.
     protected: Option<usize>,
 }
 
-/// What the narrow columns of some rows take on the disk.
+impl Held {
+    /// Learns that the pages of a `file` with so many `rows` take at least so many `bytes`.
+    fn note_size(&mut self, file: usize, rows: u64, bytes: u64) {
+        let size = self.sizes[file].get_or_insert_with(|| {
+            self.measured.rows += rows;
+            0
+        });
+        self.measured.bytes += bytes.saturating_sub(*size);
+        *size = bytes.max(*size);
+    }
+}
+
+/// What the narrow columns of some rows take on the disk, or would if it had room.
 #[derive(Clone, Copy, Default)]
 pub struct Measured {
     pub bytes: u64,
@@ -88,31 +103,27 @@ impl OwnedFiles {
     }
 
     /// Looks on the disk for the columns that were read since the last call, and tells what all that
-    /// are there take. Those that the disk has dropped are to be read again.
+    /// have been read take. Those that the disk has dropped are to be read again, if they fit.
     pub fn measure(&self) -> Measured {
-        let Held { pages, copied, unconfirmed, measured, .. } = &mut *self.held.lock();
-        unconfirmed.retain(|&(file, read_at)| {
-            let sizes = pages[file]
+        let held = &mut *self.held.lock();
+        for (file, read_at) in std::mem::take(&mut held.unconfirmed) {
+            let sizes = held.pages[file]
                 .iter()
                 .flatten()
                 .map(|page| self.objects.ranges.cache.disk_room_of(*page));
             match sizes.map(|bytes| (bytes > 0).then_some(bytes)).sum::<Option<u64>>() {
-                Some(bytes) => {
-                    measured.bytes += bytes;
-                    measured.rows += self.entry(file).rows;
-                }
-                None if read_at.elapsed() < WRITE_WAIT => return true,
+                Some(bytes) => held.note_size(file, self.entry(file).rows, bytes),
+                None if read_at.elapsed() < WRITE_WAIT => held.unconfirmed.push((file, read_at)),
                 None => {
-                    (pages[file], *copied) = (None, file.min(*copied));
-                    measured.has_overflowed |= self.objects.ranges.cache.is_full();
+                    (held.pages[file], held.copied) = (None, file.min(held.copied));
+                    held.measured.has_overflowed |= self.objects.ranges.cache.is_full();
                 }
             }
-            false
-        });
-        *measured
+        }
+        held.measured
     }
 
-    /// What all their narrow columns take, if those that are not copied take `bytes_per_row`.
+    /// What all their narrow columns take, if those that were never read take `bytes_per_row`.
     pub fn column_bytes(&self, bytes_per_row: f64) -> u64 {
         let Measured { bytes, rows, .. } = self.held.lock().measured;
         bytes + (self.rows.saturating_sub(rows) as f64 * bytes_per_row) as u64
@@ -120,7 +131,8 @@ impl OwnedFiles {
 
     /// Pins the page maps that fit in `bytes`, and no others. Returns how many may be unmounted.
     pub fn pin_page_maps(&self, bytes: u64) -> usize {
-        let count = self.fitting(bytes, self.page_map_bytes, page_map_bytes);
+        let count =
+            self.fitting(bytes, self.page_map_bytes, |file| page_map_bytes(self.entry(file)));
         let Held { pins, mounted, .. } = &mut *self.held.lock();
         pins.truncate(count);
         let unpinned = self.entries().take(count).skip(pins.len());
@@ -140,12 +152,11 @@ impl OwnedFiles {
 
     /// Keeps on the disk the narrow columns that fit in the `granted` part of the `wanted` bytes.
     /// Returns the number of files that have room, unless all of them are copied.
-    pub fn protect_columns(&self, granted: u64, wanted: u64) -> Option<usize> {
-        let rows = (self.rows as f64 * granted as f64 / wanted.max(1) as f64) as u64;
-        let rows = if granted == wanted { self.rows } else { rows };
-        let count = self.fitting(rows, self.rows, |entry| entry.rows);
+    pub fn protect_columns(&self, granted: u64, wanted: u64, bytes_per_row: f64) -> Option<usize> {
         let mut held = self.held.lock();
-        let count = count.min(held.pins.len());
+        let guess = |file| (self.entry(file).rows as f64 * bytes_per_row) as u64;
+        let size = |file| held.sizes.get(file).copied().flatten().unwrap_or_else(|| guess(file));
+        let count = self.fitting(granted, wanted, size).min(held.pins.len());
         if held.protected.replace(count) != Some(count) {
             let pages = held.pages.iter().take(count).flatten().flatten();
             self.objects.ranges.cache.protect(self.id, pages.copied());
@@ -161,7 +172,8 @@ impl OwnedFiles {
         count: usize,
     ) -> Result<()> {
         let missing = {
-            let pages = &mut self.held.lock().pages;
+            let Held { pages, sizes, .. } = &mut *self.held.lock();
+            sizes.resize(sizes.len().max(count), None);
             pages.resize(pages.len().max(count), None);
             pages.iter().take(count).positions(Option::is_none).collect_vec()
         };
@@ -177,9 +189,15 @@ impl OwnedFiles {
         file: usize,
     ) -> Result<()> {
         let open = OpenFile::mount(&self.objects, self.entry(file)).await?;
-        fetcher.warm(open.mapped(), projection).await?;
+        let written = HashMap::from_iter(fetcher.warm(open.mapped(), projection).await?.pages);
         let pages = fetcher.narrow_pages(open.mapped(), projection);
+        let room = |page: &ObjectId| match written.get(page) {
+            Some(&bytes) => NodeCache::room_for(bytes),
+            None => self.objects.ranges.cache.disk_room_of(*page),
+        };
+        let bytes = pages.iter().map(room).sum();
         let held = &mut *self.held.lock();
+        held.note_size(file, self.entry(file).rows, bytes);
         if held.pages[file].replace(pages).is_none() {
             held.unconfirmed.push((file, Instant::now()));
         }
@@ -197,13 +215,12 @@ impl OwnedFiles {
     }
 
     /// How many of the first files fit in `room`, given their `total` size.
-    fn fitting(&self, mut room: u64, total: u64, size: impl Fn(&FileEntry) -> u64) -> usize {
+    fn fitting(&self, mut room: u64, total: u64, size: impl Fn(usize) -> u64) -> usize {
         if room >= total {
             return self.count();
         }
-        let fits =
-            |entry: &&FileEntry| room.checked_sub(size(entry)).map(|left| room = left).is_some();
-        self.entries().take_while(fits).count()
+        let fits = |file: &usize| room.checked_sub(size(*file)).map(|left| room = left).is_some();
+        (0..self.count()).take_while(fits).count()
     }
 }
 
