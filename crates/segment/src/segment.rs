@@ -180,6 +180,13 @@ impl SegmentBuilder {
         self.texts.iter().map(|(_, builder)| builder.memory_bytes()).sum()
     }
 
+    /// The same for its filter columns, which are sorted one after another.
+    pub fn filter_memory_bytes(&self) -> u64 {
+        let builders = self.filters.iter().map(|(_, builder)| builder);
+        let sorting_bytes = builders.clone().map(FilterBuilder::sorting_bytes).max();
+        builders.map(FilterBuilder::held_bytes).sum::<u64>() + sorting_bytes.unwrap_or(0)
+    }
+
     /// Adds the next rows, given as one array for each of [`Columns::fields`].
     pub fn push(&mut self, batch: &[ArrayRef]) -> Result<(), BuildError> {
         let rows = batch.iter().map(|array| array.len()).all_equal_value();

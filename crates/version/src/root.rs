@@ -130,7 +130,7 @@ pub struct SegmentEntry {
     pub rows: u32,
     /// Its live rows.
     pub live: u32,
-    /// An estimate of the memory that building its text parts took, which a merge will take again.
+    /// An estimate of the memory that its texts and long filter values took to build. A merge takes it again.
     #[serde(deserialize_with = "since_format_2")]
     pub text_bytes: u64,
     /// False if it was built in an earlier format, whose fingerprints match no others.

@@ -18,6 +18,7 @@ use super::layout::Layout;
 use super::scan::{Piece, open_all};
 use crate::fingerprint::{self, Fingerprint};
 use crate::plan::matching::Place;
+use crate::plan::sizes::text_bytes_of;
 use crate::{Error, Result};
 
 /// Indexes some rows of some files.
@@ -27,7 +28,7 @@ pub struct Build {
     pub pieces: Vec<Piece>,
     /// A new segment starts after this many.
     pub segment_rows: u32,
-    /// A new segment also starts once the text columns take this much memory.
+    /// A new segment also starts once its texts and long filter values take this much memory.
     pub text_bytes: u64,
 }
 
@@ -71,7 +72,7 @@ impl Build {
                     // Outside the pool, it would cluster on all cores and at normal priority.
                     context.pool.install(push).map_err(in_file)?;
                     taken += rows;
-                    if rows == room || draft.builder.text_memory_bytes() >= self.text_bytes {
+                    if rows == room || text_bytes_of(&draft.builder) >= self.text_bytes {
                         drafts.remove(index).finish(context, &files, &mut built).await?;
                     }
                 }
@@ -177,7 +178,7 @@ impl Draft {
         files: &[Arc<str>],
         built: &mut Built,
     ) -> Result<()> {
-        let text_bytes = self.builder.text_memory_bytes();
+        let text_bytes = text_bytes_of(&self.builder);
         let segment = context.pool.install(|| self.builder.finish())?;
         let reads = Reads::of_objects([(segment.object.id, segment.bytes.clone())]);
         built.vectors.insert(segment.object.id, vectors_of(&reads, segment.object)?);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
+use lakepin_segment::SegmentBuilder;
 use lakepin_version::SegmentEntry;
 
 /// A table that is smaller than this has one segment.
@@ -32,6 +33,16 @@ const COPIED_ROWS: u64 = 1 << 20;
 /// The memory for a row's text that every build is taken to need. It is enough for a sentence.
 pub const TEXT_BYTES_A_ROW: u64 = 200;
 
+/// The memory for a row's postings, address and fingerprint that every build is taken to need.
+const POSTING_BYTES_A_ROW: u64 = 150;
+
+/// What counts as the text of a segment that is being built: its text columns, and all that long
+/// strings, lists and maps make its filter columns take beyond the usual.
+pub fn text_bytes_of(builder: &SegmentBuilder) -> u64 {
+    let usual_bytes = u64::from(builder.rows()) * POSTING_BYTES_A_ROW;
+    builder.text_memory_bytes() + builder.filter_memory_bytes().saturating_sub(usual_bytes)
+}
+
 /// The memory that the text of a segment of `rows` new rows may take. How long the texts are is not
 /// known before they are read, so a build starts another segment when it reaches this.
 pub fn text_allowance(rows: u64) -> u64 {
@@ -47,8 +58,8 @@ pub fn live_text_bytes(entry: &SegmentEntry) -> u64 {
 /// text takes `text_bytes`.
 pub fn build_bytes(rows: u64, dimensions: u64, text_bytes: u64) -> u64 {
     let long_text_bytes = text_bytes.saturating_sub(rows * TEXT_BYTES_A_ROW);
-    // Codes, and about 150 bytes of postings, addresses and fingerprints.
-    let held_bytes = rows * (dimensions * 3 / 4 + 150);
+    let code_bytes = dimensions * 3 / 4;
+    let held_bytes = rows * (code_bytes + POSTING_BYTES_A_ROW);
     // They are copied into objects only once the scans have ended.
     held_bytes + held_bytes.max(SCAN_BYTES) + rows.min(COPIED_ROWS) * dimensions + long_text_bytes
 }

@@ -33,6 +33,8 @@ pub struct FilterBuilder {
     arrivals: Vec<u32>,
     /// The distinct keys of a type that 64 bits cannot hold.
     interned: IndexSet<Key, foldhash::fast::RandomState>,
+    /// The length of all their bytes.
+    interned_bytes: usize,
 }
 
 impl FilterBuilder {
@@ -45,7 +47,24 @@ impl FilterBuilder {
         };
         let (scalar, map_key, list) = (scalar.clone(), map_key.cloned(), !column.is_primitive());
         let (nulls, codes, arrivals, interned) = Default::default();
-        Self { scalar, map_key, list, rows: 0, nulls, codes, arrivals, interned }
+        Self { scalar, map_key, list, rows: 0, nulls, codes, arrivals, interned, interned_bytes: 0 }
+    }
+
+    /// An estimate of the memory that it holds, with what it will write.
+    pub fn held_bytes(&self) -> u64 {
+        // Its code, its arrival and its encoded row.
+        const VALUE_BYTES: usize = 16;
+        // The key, its hash, and its place in a table that is half empty.
+        const KEY_BYTES: usize = 64;
+        // A key's bytes are written once more, to a buffer that is copied as it grows.
+        (self.codes.len() * VALUE_BYTES + self.interned.len() * KEY_BYTES + 3 * self.interned_bytes)
+            as u64
+    }
+
+    /// The same for what [`Self::finish`] takes beyond that, and gives back.
+    pub fn sorting_bytes(&self) -> u64 {
+        (self.codes.len() * size_of::<i128>() + self.interned.len() * size_of::<(KeyRef, u32)>())
+            as u64
     }
 
     /// Adds the next rows.
@@ -58,12 +77,15 @@ impl FilterBuilder {
             let null_rows = arrivals.iter_mut().zip(&nulls).filter(|(_, valid)| !valid);
             self.nulls.extend(null_rows.filter_map(|(arrival, _)| arrival.take()));
         }
+        let known_keys = self.interned.len();
         let pushed = match array.data_type() {
             DataType::Null => Ok(()),
             _ if let Some(key) = self.map_key.clone() => self.push_maps(array, &key, &arrivals),
             _ if self.list => self.push_lists(array, &arrivals),
             _ => self.push_values(array, arrivals.into_iter()),
         };
+        let length = |key: &Key| if let Key::Bytes(bytes) = key { bytes.len() } else { 0 };
+        self.interned_bytes += self.interned[known_keys..].iter().map(length).sum::<usize>();
         let found = array.data_type();
         pushed.map_err(|cause| {
             BuildError::Values(format!("cannot index {found} as a filter: {cause}"))
