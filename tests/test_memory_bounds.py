@@ -7,13 +7,15 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from harness import Lake, Service, eventually, known_bug
+from harness import LAKEPIN, Lake, Refused, Service, eventually, known_bug
 
 NO_STATISTICS = {"write.metadata.metrics.default": "none"}
+ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
 
 
 @pytest.fixture
@@ -32,8 +34,8 @@ def table_of_one_file(lake, rows):
     return table
 
 
-def peak_mib(service):
-    status = Path(f"/proc/{service.nodes[0].pid}/status").read_text()
+def peak_mib(service, process=None):
+    status = Path(f"/proc/{(process or service.nodes[0]).pid}/status").read_text()
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
 
 
@@ -43,9 +45,9 @@ def reserved_mib(service):
     return int(found[1]) >> 20 if found else 0
 
 
-def unread_reply(service, route, request):
+def unread_reply(service, route, request, headers=None):
     url = f"{service.urls[0]}/v1/tables/robots.frames/{route}"
-    return requests.post(url, data=json.dumps(request), stream=True, timeout=100)
+    return requests.post(url, data=json.dumps(request), headers=headers, stream=True, timeout=100)
 
 
 def watch(seconds):
@@ -65,7 +67,6 @@ def test_a_long_text_that_repeats_is_not_expanded_for_the_cache(service):
         assert peak_mib(service) < 300
 
 
-@known_bug("H1")
 def test_an_idle_node_stops_copying_a_column_that_outgrows_its_disk(service):
     texts = pa.array([random.Random(0).randbytes(350).hex()] * 1000)
     rows = pa.table({"id": range(200_000), "config": pa.chunked_array([texts] * 200)})
@@ -91,7 +92,6 @@ def test_long_texts_after_nulls_are_indexed(service):
     assert service.search(table, filter="log IS NULL", count=True, select=[])["count"] == 300
 
 
-@known_bug("H8")
 def test_a_batch_of_frames_reserves_what_it_holds_for_its_reader(service):
     pictures = [random.Random(row).randbytes(300_000) for row in range(100)]
     table = service.lake.create_table(
@@ -104,7 +104,105 @@ def test_a_batch_of_frames_reserves_what_it_holds_for_its_reader(service):
     with unread_reply(service, "batch", {"queries": queries}):
         for _ in watch(60):
             most_reserved = max(most_reserved, reserved_mib(service))
-            assert peak_mib(service) - before < most_reserved + 200
+    # The peak is exact, but reservations are sampled, and a fetch's can fall between samples.
+    assert peak_mib(service) - before < most_reserved + 200
+
+
+def test_a_batch_of_large_answers_waits_for_its_reader(service):
+    pictures = [random.Random(row).randbytes(300_000) for row in range(100)]
+    table = service.lake.create_table(
+        "robots.frames", pa.table({"id": range(100), "jpeg": pictures})
+    )
+    service.index(table, "--filter=id")
+    query = {"select": ["jpeg"], "limit": 10, "deadline_ms": 60_000}
+    queries = [query | {"filter": f"id >= {number % 90}"} for number in range(350)]
+    with unread_reply(service, "batch", {"queries": queries}, ARROW) as reply:
+        eventually(lambda: reserved_mib(service) > 600)
+        for _ in watch(3):
+            assert reserved_mib(service) < 900
+        hits = [len(pa.ipc.open_stream(reply.raw).read_all()) for _ in queries]
+    assert hits == [10] * len(queries)
+
+
+def test_a_batch_whose_reader_pauses_leaves_its_places_in_the_lane(service):
+    notes = [random.Random(row).randbytes(10_000).hex() for row in range(100)]
+    table = service.lake.create_table("robots.frames", pa.table({"id": range(100), "notes": notes}))
+    service.index(table, "--filter=id")
+    queries = [{"filter": f"id = {number % 100}", "limit": 1} for number in range(5000)]
+    with unread_reply(service, "batch", {"queries": queries}):
+        eventually(lambda: reserved_mib(service) > 10)
+        idle = 'lakepin_lane_running{lane="bulk"} 0'
+        # After a minute, the node would hang up on the reader.
+        assert any(
+            idle in service.http.get(f"{service.urls[0]}/metrics").text and reserved_mib(service)
+            for _ in watch(50)
+        )
+
+
+def test_groups_in_the_order_of_a_column_take_no_more_memory_on_many_segments(service):
+    episodes = np.random.default_rng(0).integers(3000, size=600_000)
+    uris = [random.Random(row).randbytes(100).hex() for row in range(len(episodes))]
+    rows = pa.table({"episode": episodes, "uri": uris})
+    table = service.lake.create_table("robots.frames", rows)
+    service.index(table, "--filter=episode,uri", "--max-segment-rows=20000")
+    service.search(table, order_by="uri", distinct_by="episode", select=[])
+    before = peak_mib(service)
+    answer = service.search(
+        table, order_by="uri", distinct_by="episode", limit=900, select=["episode"]
+    )
+    firsts = dict.fromkeys(rows.sort_by("uri")["episode"].to_pylist())
+    assert [hit["row"]["episode"] for hit in answer["hits"]] == list(firsts)[:900]
+    assert peak_mib(service) - before < 250
+
+
+@pytest.mark.parametrize(
+    ("query", "status"),
+    [({"select": ["config"]}, 413), ({"select": [], "order_by": "config"}, 429)],
+)
+def test_a_long_text_that_repeats_is_refused_before_it_is_written_out(service, query, status):
+    texts = pa.array([random.Random(0).randbytes(250_000).hex()] * 50)
+    rows = pa.table({"id": range(3000), "config": pa.chunked_array([texts] * 60)})
+    service.index(table_of_one_file(service.lake, rows), "--filter=config")
+    with pytest.raises(Refused) as refusal:
+        service.search("robots.frames", limit=3000, **query)
+    assert refusal.value.status == status
+    assert peak_mib(service) < 1400
+
+
+def test_json_that_outgrows_its_rows_is_reserved(service):
+    flags = {f"flag_{number}_{'x' * 1000}": [True] * 10_000 for number in range(10)}
+    table = service.lake.create_table("robots.frames", pa.table({"id": range(10_000)} | flags))
+    service.index(table, "--filter=id")
+    with unread_reply(service, "search", {"limit": 10_000, "deadline_ms": 60_000}) as reply:
+        assert reserved_mib(service) >= int(reply.headers["Content-Length"]) >> 20 > 90
+
+
+@pytest.mark.parametrize("kind", ["strings", "lists"])
+def test_long_filter_values_are_cut_into_segments_that_fit_in_memory(service, kind):
+    if kind == "strings":
+        values = [f"{row} {'the cup slipped ' * 94}" for row in range(240_000)]
+        one_row = f"long = '{values[7]}'"
+    else:
+        elements = np.append(-1, np.arange(24_000_000 - 1) % 100).astype("int32")
+        values = pa.ListArray.from_arrays(range(0, len(elements) + 1, 100), elements)
+        one_row = "list_contains(long, -1)"
+    table = table_of_one_file(service.lake, pa.table({"id": range(240_000), "long": values}))
+    service.indexers[0].kill()
+    indexer = service.start("small-indexer", [LAKEPIN, "indexer", "--memory=512MiB"])
+    service.index(table, "--filter=long")
+    assert service.search(table, filter=one_row, count=True, select=[])["count"] == 1
+    assert peak_mib(service, indexer) < 512 + 100
+
+
+def test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory(service):
+    logs = [f"{row} {'the cup slipped ' * 1000}" for row in range(20_000)]
+    table = service.lake.create_table("robots.frames", pa.table({"id": range(20_000), "log": logs}))
+    service.index(table, "--filter=id")
+    before = peak_mib(service)
+    for row in (7, 2500):
+        [hit] = service.search(table, filter=f"id = {row}", select=["log"])["hits"]
+        assert hit["row"]["log"] == logs[row]
+    assert peak_mib(service) - before < 200
 
 
 @known_bug("H15")
@@ -121,7 +219,6 @@ def test_one_client_holds_three_quarters_of_the_memory_for_queries_at_most(servi
             assert reserved_mib(service) <= 1152
 
 
-@known_bug("H17")
 def test_a_page_of_lists_of_pictures_is_read_in_bounded_memory(service):
     pictures = [random.Random(row).randbytes(15_000).hex().encode() for row in range(9000)]
     cameras = pa.ListArray.from_arrays(range(0, 9001, 3), pa.array(pictures))
@@ -142,7 +239,6 @@ def test_large_facets_take_no_more_memory_as_arrow_than_as_json(service):
     facets = service.search("robots.frames", **request)["facets"]
     before = peak_mib(service)
     url = f"{service.urls[0]}/v1/tables/robots.frames/search"
-    accept = {"Accept": "application/vnd.apache.arrow.stream"}
-    stream = pa.ipc.open_stream(service.http.post(url, json=request, headers=accept).content)
+    stream = pa.ipc.open_stream(service.http.post(url, json=request, headers=ARROW).content)
     assert json.loads(stream.schema.metadata[b"facets"]) == facets
     assert peak_mib(service) - before < 300

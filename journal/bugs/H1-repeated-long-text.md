@@ -12,6 +12,8 @@
 
 **Cost.** Such a page is read from the store at each fetch. The format is unchanged.
 
-**Still open.** If each page is under that bound but one file's pages together exceed the disk cache, an idle node copies them for ever. The room for columns is measured only from files whose copy is complete.
+**Copied for ever.** If each page was under that bound but one file's pages together exceeded the disk cache, an idle node copied them again every five seconds. The room for columns was measured only from files whose copy was complete.
+Warming now tells the size of each page that it hands to the cache, whether or not the disk keeps it, and the plan fits files by their own sizes. That also covers a file of very many short columns.
+Such a file is read once, or twice when the disk first proves short. It and the older files of its list are then cached only as queries read them.
 
-**Tests.** `tests/test_memory_bounds.py`: `test_a_long_text_that_repeats_is_not_expanded_for_the_cache`, and for what is open `test_an_idle_node_stops_copying_a_column_that_outgrows_its_disk`.
+**Tests.** `tests/test_memory_bounds.py`: `test_a_long_text_that_repeats_is_not_expanded_for_the_cache` and `test_an_idle_node_stops_copying_a_column_that_outgrows_its_disk`.

@@ -1,17 +1,27 @@
 # H8: ordinary work aborted a node
 
-**Found by** a model tester, at release 0.3.0. It is fixed only for facets as Arrow.
+**Found by** a model tester, at release 0.3.0.
 
-**How it showed.** One query with 42 facets of 85,000 values took 4,175 MiB as Arrow, and 1,992 MiB as JSON.
+**How it showed.** Against a bound of 3,200 MiB, a node took over 7,100 under eight batches that selected frames, 4,657 under eight queries with `order_by` and `distinct_by`, 3,758 under three wide exports, and 4,175 for 42 facets as Arrow.
 
-**Cause.** To split the answer into the schema's metadata, it was turned into a tree of JSON values, at over 600 bytes for each value of a facet.
+| Work | Cause | Fix |
+|---|---|---|
+| Batches | Four groups ran ahead of the reader, and a line under 512 KiB reserved nothing. When a shared fetch failed, hundreds of queries fetched alone at once | Each waiting line is charged, but only while its client holds less than is free. At the first line that finds no room the group's run stops, and the rest run when the reader has caught up. Sixteen queries of a group fetch alone at a time |
+| Ordered groups | Every segment listed 64 ties a hit, with their keys, before any were merged | Ties and addresses are merged segment by segment, a segment stops at the last key so far, and the keys are charged as they are listed |
+| Exports | Not the queries' copies, as was thought: with freed pages given back at once, the same run took 1,125 MiB. jemalloc kept them for a minute, in each of its arenas | A thread that has freed 8 MiB looks at the kept pages, and purges them if they take the process over 256 MiB beyond the most that it has had in use. Blocks of 128 KiB or more share one arena |
+| Facets as Arrow | The answer was turned into a tree of JSON values, at over 600 bytes for each value of a facet | It is written as text once, and split at its top level only |
 
-**Fix.** The answer is written as text once, and split at its top level only.
+**Twins.** All are fixed.
+- JSON can be hundreds of times its rows, for flags with long names. It is now charged as it is written.
+- A coordinator held its nodes' replies uncounted until the last of a round had come. They are charged as they arrive.
+- A fetch told its meter only after a wave, in which a dictionary could expand to gigabytes. It now tells every 256 KiB, also while it sifts a huge page.
+- Without `distinct_by`, a long sort key was copied for every hit with no reservation.
 
-**Twins.** None were looked for beyond the ways below.
+**What failed.** A group that waited for its reader kept its place in the bulk lane, and the replies that arrived meanwhile were not counted. So a run stops and does not wait.
+jemalloc's `retain:false` also gives addresses back, but a large cache could then run into the kernel's limit on mappings.
 
-**Cost.** None. Keys within the metadata's JSON now have the order of the JSON answer.
+**Cost.** A stopped run loses the searches that it had begun, so the next starts only twice as many queries as had ended. A batch's second tries each wait for a place in the lane.
+Purged pages must be faulted in again, and threads share one arena's lock for large blocks. Neither was benchmarked. Sorts on long keys and very large JSON can get 429. Keys within the Arrow metadata's JSON now have the order of the JSON answer.
 
-**Still open.** A batch runs ahead of its reader, and rows under 512 KiB reserve nothing. `order_by` with `distinct_by` lists ties in every segment with no reservation. Wide exports hold more copies than they reserve. No fix was tried.
-
-**Tests.** `tests/test_memory_bounds.py`: `test_large_facets_take_no_more_memory_as_arrow_than_as_json`, and for batches `test_a_batch_of_frames_reserves_what_it_holds_for_its_reader`.
+**Tests.** In `tests/test_memory_bounds.py`, those of batches, of groups in order, of JSON, of facets, and `test_a_long_text_that_repeats_is_refused_before_it_is_written_out`. The allocator's is in `crates/lakepin/src/allocator/freed.rs`.
+`test_a_batch_of_frames_reserves_what_it_holds_for_its_reader` compared the exact peak with sampled reservations at every sample, and so failed when a fetch's reservation fell between two. It now compares the same figures, with the same margin, after the last sample, and still fails without the fix.

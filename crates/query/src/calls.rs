@@ -93,6 +93,8 @@ pub struct Ended<T> {
     pub reply: Result<T>,
     /// Present if the node replied.
     pub timing: Option<Timing>,
+    /// The size of the reply.
+    pub bytes: usize,
 }
 
 impl Calls<'_> {
@@ -109,17 +111,17 @@ impl Calls<'_> {
         self.batch.send(peer, request, matches!(call, Call::Observe { .. } | Call::Served { .. }));
     }
 
-    /// Lets the successes of the calls so far wait for the last of them, unless more are sent.
+    /// Lets the small successes of the calls so far wait for the last of them, unless more are sent.
     pub fn gather(&mut self) {
         // A `Result` is encoded with the index of its variant first.
-        self.batch.gather(|reply| reply.first() == Some(&0));
+        self.batch.gather(|reply| reply.first() == Some(&0) && reply.len() <= PROMPT_MESSAGE_BYTES);
     }
 
     /// The next call to end. Safe to cancel.
     pub async fn next<T: DeserializeOwned>(&mut self) -> Ended<T> {
         let Arrival { number, at, reply } = self.batch.next().await;
         let (node, sent_at, request_bytes) = self.sent[number];
-        let failed = |failure| Ended { number, node, reply: Err(failure), timing: None };
+        let failed = |failure| Ended { number, node, reply: Err(failure), timing: None, bytes: 0 };
         let reply = match reply {
             Ok(reply) => reply,
             Err(error) => return failed(unanswered(error)),
@@ -136,7 +138,8 @@ impl Calls<'_> {
         meter::charge_call(timing);
         self.traffic.worked += worked;
         self.traffic.bytes += if node == self.me { 0 } else { reply.len() };
-        Ended { number, node, reply: decode::<Result<T>>(body).flatten(), timing: Some(timing) }
+        let (reply, bytes) = (decode::<Result<T>>(body).flatten(), body.len());
+        Ended { number, node, reply, timing: Some(timing), bytes }
     }
 }
 
@@ -171,12 +174,21 @@ pub fn reply(value: impl Serialize) -> Bytes {
     encode(&Result::Ok(value)).into()
 }
 
+/// The same for a `value` that is known to take a little over so many `bytes`.
+pub fn reply_of_size(value: impl Serialize, bytes: usize) -> Bytes {
+    encode_in(&Result::Ok(value), bytes + USUAL_MESSAGE_BYTES).into()
+}
+
 fn unanswered(cause: impl Display) -> Failure {
     Failure::Unanswered(cause.to_string())
 }
 
 fn encode(message: &impl Serialize) -> Vec<u8> {
-    let room = Vec::with_capacity(USUAL_MESSAGE_BYTES);
+    encode_in(message, USUAL_MESSAGE_BYTES)
+}
+
+fn encode_in(message: &impl Serialize, room_bytes: usize) -> Vec<u8> {
+    let room = Vec::with_capacity(room_bytes);
     postcard::to_extend(message, room).expect("messages have lengths known in advance")
 }
 

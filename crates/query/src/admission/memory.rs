@@ -56,9 +56,16 @@ pub enum Use {
     Nearby,
     /// The values of facets, and the groups that are counted.
     Counts,
+    /// The sort keys of the rows that may come first.
+    Order,
+    /// Replies of nodes, until the last of their round has come.
+    Replies,
+    /// What an answer takes as JSON, beyond what its rows have reserved.
+    Json,
 }
 
 /// Memory for something whose size shows only as it is built.
+#[derive(Debug)]
 pub struct Allowance {
     memory: Memory,
     holder: Priority,
@@ -97,6 +104,11 @@ impl Memory {
         self.take(holder, bytes, HELD_PER_FREE).ok_or_else(|| purpose.refusal(bytes))
     }
 
+    /// For what could as well wait. Like [`Self::reserve_first`], it takes no more than is left free.
+    pub fn reserve_spare(&self, holder: Priority, bytes: u64) -> Option<Reservation> {
+        self.take(holder, bytes, 1)
+    }
+
     /// What is small needs no room, so that large things cannot crowd it out.
     pub fn allowance(&self, holder: Priority, purpose: Use) -> Allowance {
         let (memory, held) = (self.clone(), Ok(Vec::new()));
@@ -121,6 +133,9 @@ impl Use {
             Self::Index => "uncached index: retry, or give the nodes more cache",
             Self::Rows => "rows: retry, or `select` fewer columns",
             Self::Counts => "facets and groups: retry, narrow the filter, or ask for fewer facets",
+            Self::Order => "sort keys: retry, lower `limit`, or order by a shorter column",
+            Self::Replies => "results from other nodes: retry, or ask for less",
+            Self::Json => "JSON: retry, lower `limit`, or ask for Arrow",
             Self::Nearby => "rows within `max_distance`: retry, or lower it",
         };
         let mebibytes = bytes.div_ceil(1 << 20);
@@ -141,6 +156,11 @@ impl Allowance {
         self.held.is_ok()
     }
 
+    /// Like [`Self::covers`], for what grows in small steps. It takes an eighth more than it must.
+    pub fn covers_growing(&mut self, bytes: usize) -> bool {
+        self.covers(if bytes > self.covered_bytes { bytes + bytes / 8 } else { bytes })
+    }
+
     /// What it holds, or why it was refused.
     pub fn finish(self) -> Result<Vec<Reservation>, QueryError> {
         self.held
@@ -148,6 +168,11 @@ impl Allowance {
 }
 
 impl Reservation {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Gives back all but this share.
     pub fn keep_share(mut self, share: f64) -> Self {
         let bytes = (self.bytes as f64 * share) as u64;

@@ -121,6 +121,11 @@ impl Admission {
         self.memory.reserve(meter::priority(), purpose, bytes as u64)
     }
 
+    /// The same for what could as well wait, if there is plenty of room.
+    pub fn reserve_spare(&self, bytes: usize) -> Option<Reservation> {
+        self.memory.reserve_spare(meter::priority(), bytes as u64)
+    }
+
     /// The same for something whose size is not known yet.
     pub fn allowance(&self, purpose: Use) -> Allowance {
         self.memory.allowance(meter::priority(), purpose)

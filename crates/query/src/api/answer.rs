@@ -1,6 +1,7 @@
 //! The answer to a search, as JSON or as Arrow.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
@@ -14,7 +15,8 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::{ErrorCode, JsonRows, QueryError, Reading, SnapshotId};
-use crate::admission::Reservation;
+use crate::admission::{Allowance, Reservation};
+use crate::limits::ROW_COPIES;
 
 /// An answer before it is encoded.
 #[derive(Debug)]
@@ -25,6 +27,8 @@ pub struct Answer {
     pub rows: RecordBatch,
     /// The share of the node's memory that large rows take.
     pub(crate) memory: Vec<Reservation>,
+    /// For JSON that outgrows that share. Names and digits can take many times the room of the rows.
+    pub(crate) for_json: Allowance,
 }
 
 /// An answer as JSON.
@@ -208,10 +212,17 @@ pub struct Stage {
 impl Answer {
     /// The answer as an [`AnswerBody`].
     pub fn to_json(self) -> Result<Bytes, QueryError> {
-        let (rows, mut bytes) = (JsonRows::new(&self.rows).map_err(unwritable)?, Vec::new());
-        let mut serializer = serde_json::Serializer::with_formatter(&mut bytes, rows);
-        self.body.serialize(&mut serializer).map_err(unwritable)?;
-        Ok(Bytes::from_owner(Encoded { bytes, _memory: self.memory }))
+        let Self { body, rows, mut memory, for_json } = self;
+        let reserved_bytes = memory.iter().map(Reservation::bytes).sum::<u64>() as usize;
+        let paid_bytes = reserved_bytes - reserved_bytes / ROW_COPIES;
+        let mut out = ChargedText { bytes: Vec::new(), paid_bytes, allowance: for_json };
+        let rows = JsonRows::new(&rows).map_err(unwritable)?;
+        let written = body.serialize(&mut serde_json::Serializer::with_formatter(&mut out, rows));
+        memory.extend(out.allowance.finish()?);
+        written.map_err(unwritable)?;
+        // It may wait long for its reader, and up to half of its room is unused.
+        out.bytes.shrink_to_fit();
+        Ok(Bytes::from_owner(Encoded { bytes: out.bytes, _memory: memory }))
     }
 
     /// The hits as an Arrow stream: the selected columns, then `_score`, `_file` and `_position`.
@@ -246,6 +257,28 @@ impl Answer {
         let batch = RecordBatch::try_new(schema, columns).map_err(unwritable)?;
         let bytes = arrow_stream(&batch).map_err(unwritable)?;
         Ok(Bytes::from_owner(Encoded { bytes, _memory: self.memory }))
+    }
+}
+
+/// Text that stops growing when it is refused memory.
+struct ChargedText {
+    bytes: Vec<u8>,
+    /// What needs no `allowance`.
+    paid_bytes: usize,
+    allowance: Allowance,
+}
+
+impl Write for ChargedText {
+    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
+        let unpaid_bytes = (self.bytes.len() + more.len()).saturating_sub(self.paid_bytes);
+        match self.allowance.covers_growing(unpaid_bytes) {
+            true => self.bytes.write(more),
+            false => Err(io::ErrorKind::OutOfMemory.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -285,7 +318,9 @@ mod tests {
             let (pool, rows) = (Memory::new(1000), RecordBatch::new_empty(Schema::empty().into()));
             let reserve = || pool.reserve(Priority::default(), Use::Rows, 600);
             let memory = vec![reserve().unwrap()];
-            let bytes = encode(Answer { body: AnswerBody::default(), rows, memory }).unwrap();
+            let (body, for_json) =
+                (AnswerBody::default(), pool.allowance(Priority::default(), Use::Json));
+            let bytes = encode(Answer { body, rows, memory, for_json }).unwrap();
             assert!(reserve().is_err());
             drop(bytes);
             assert!(reserve().is_ok());

@@ -2,16 +2,19 @@
 //!
 //! The example rows of thousands of queries are looked up in a few calls. The queries are then sorted
 //! by where their examples lie, and run in groups. A group fetches its rows together, so neighbours
-//! share requests to the store and decoded pages.
+//! share requests to the store and decoded pages. A group works ahead of the batch's reader only while
+//! the node has memory to spare for its lines.
 
+use std::ops::ControlFlow;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use foldhash::HashSet;
+use foldhash::HashMap;
 use futures::channel::mpsc;
-use futures::{FutureExt, Stream, StreamExt, stream};
+use futures::{FutureExt, SinkExt, Stream, StreamExt, stream};
 use itertools::Itertools;
 use lakepin_segment::Address;
 use parking_lot::Mutex;
@@ -19,6 +22,8 @@ use serde_json::value::RawValue;
 use tokio::sync::RwLock;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use super::cursor::Progress;
 use super::origin::Origin;
@@ -29,6 +34,7 @@ use super::shared::{Examples, Shared};
 use super::within::with_remedy;
 use super::{Arrival, BRIEF_HITS, DEFAULT_DEADLINE_MS, deadline_of, names_one_snapshot};
 use crate::activity::{Asks, Record};
+use crate::admission::Reservation;
 use crate::api::{
     BatchLine, BatchRequest, Encoding, ErrorCode, Priority, QueryError, SearchRequest, parse_body,
     without_panic,
@@ -58,6 +64,22 @@ const CROWDING: [ErrorCode; 2] = [ErrorCode::DeadlineExceeded, ErrorCode::Overlo
 /// A query's place in the batch, and its request if that could be read.
 type Member = (usize, std::result::Result<SearchRequest, QueryError>);
 
+/// How one try of a query, at its place in the batch, has ended.
+enum Tried {
+    /// With its line, and the memory for that if there was any to spare.
+    Line(usize, Bytes, Option<Reservation>),
+    Crowded(usize),
+}
+
+/// The queries that have no line after a run.
+#[derive(Default)]
+struct Left {
+    /// They lacked time or memory in company.
+    crowded: Vec<Arc<Member>>,
+    /// The run stopped before their end.
+    stopped: Vec<Arc<Member>>,
+}
+
 struct Batch {
     node: Arc<Node>,
     table: Arc<Table>,
@@ -69,7 +91,7 @@ struct Batch {
     now: DateTime<Utc>,
     record: Arc<Record>,
     encoding: Encoding,
-    /// Queries share it for their first try. A second try has it alone.
+    /// Queries share it for their first try, until their lines are read. A second try has it alone.
     turns: RwLock<()>,
 }
 
@@ -123,7 +145,8 @@ impl Batch {
         let read = |(index, json): (_, Box<RawValue>)| (index, self.read(&json));
         let members = Arc::new(block_in_place(|| queries.into_iter().map(read).collect_vec()));
         // If this fails, each query looks its examples up by itself.
-        let found = self.admitted(0, self.clone().look_up(members.clone())).await;
+        let (batch, look_up) = (self.clone(), self.clone().look_up(members.clone()));
+        let found = unattended(async move { batch.admitted(0, look_up).await }).await;
         let (examples, addresses) = found.unwrap_or_default();
         let members = Arc::unwrap_or_clone(members).into_iter().enumerate();
         let members = members.sorted_by_key(|(at, _)| addresses.get(*at)).map(|(_, member)| member);
@@ -177,55 +200,99 @@ impl Batch {
         group: Vec<Member>,
         examples: Arc<Examples>,
     ) -> impl Stream<Item = Bytes> {
-        let mut unanswered: HashSet<_> = group.iter().map(|(index, _)| *index).collect();
-        let (batch, rows) = (self.clone(), group.iter().map(rows_of).sum());
-        let (outcomes, ended) = mpsc::unbounded();
-        let lines = outcomes.clone();
-        let together = async move {
-            let (request, progress) = (SearchRequest::default(), Progress::default());
-            let fetcher = || batch.query(&request, &progress, batch.group_time()).ok();
-            let (shared, wanted) = Shared::new(examples);
-            let answer = async |member: Member| {
-                _ = lines.unbounded_send(Ok((member.0, batch.line(member, &shared).await)));
-            };
-            wanted.serve(&fetcher, group.into_iter().map(answer)).await;
-            Ok(())
-        };
-        let batch = self.clone();
+        let (mut reader, lines) = mpsc::channel(0);
         let work = async move {
-            if let Err(failure) = batch.admitted(rows, together).await {
-                _ = outcomes.unbounded_send(Err(failure.for_client(true)));
+            let (mut waiting, mut at_once) =
+                (group.into_iter().map(Arc::new).collect_vec(), usize::MAX);
+            while !waiting.is_empty() {
+                let members = waiting.drain(..at_once.min(waiting.len())).collect_vec();
+                let (started, turn) = (members.len(), self.turns.read().await);
+                let Left { crowded, stopped } =
+                    self.run(members, Some(&examples), &mut reader).await;
+                drop(turn);
+                // What was done for the stopped ones is lost, so the next run starts few more than ended.
+                at_once = 2 * (started - stopped.len()).max(1);
+                waiting.splice(..0, stopped);
+                if !crowded.is_empty() {
+                    let _turn = self.turns.write().await;
+                    for member in crowded {
+                        self.run(vec![member], None, &mut reader).await;
+                    }
+                }
             }
             stream::empty()
         };
-        stream::select(ended, work.flatten_stream()).flat_map(move |outcome| {
-            stream::iter(match outcome {
-                Ok((index, line)) => unanswered.take(&index).map(|_| line).into_iter().collect(),
-                Err(error) => {
-                    let refusal = |index| self.refusal(index, QueryError::clone(&error));
-                    unanswered.drain().map(refusal).collect_vec()
-                }
-            })
-        })
+        stream::select(lines, work.flatten_stream())
     }
 
-    /// A query that lacks time or memory in company runs again while the rest of the batch waits.
-    async fn line(&self, (index, request): Member, shared: &Shared) -> Bytes {
-        let has_max_distance = request.as_ref().is_ok_and(SearchRequest::has_max_distance);
-        let answer = async {
-            let request = request?;
-            let turn = self.turns.read().await;
-            let in_company = self.answer(index, &request, Some(shared)).await;
-            drop(turn);
-            if !in_company.as_ref().is_err_and(|error| CROWDING.contains(&error.code)) {
-                return in_company;
-            }
-            let _turn = self.turns.write().await;
-            self.answer(index, &request, None).await
+    /// Runs `members` as one bulk query, in company if they share `examples`, and hands their lines to
+    /// the `reader`. It never waits for the reader while it runs, since it has a place in the lane. It
+    /// stops instead, at the first line for which the node has no memory to spare.
+    async fn run(
+        self: &Arc<Self>,
+        members: Vec<Arc<Member>>,
+        examples: Option<&Arc<Examples>>,
+        reader: &mut mpsc::Sender<Bytes>,
+    ) -> Left {
+        let mut open: HashMap<_, _> = members.iter().map(|it| (it.0, it.clone())).collect();
+        let order = members.iter().map(|member| member.0).collect_vec();
+        let (rows, (outcomes, mut ended)) =
+            (members.iter().map(|it| rows_of(it)).sum(), mpsc::unbounded());
+        let (batch, tries, examples) = (self.clone(), outcomes.clone(), examples.cloned());
+        let together = async move {
+            let (request, progress) = (SearchRequest::default(), Progress::default());
+            let fetcher = || batch.query(&request, &progress, batch.group_time()).ok();
+            let has_company = examples.is_some();
+            let (shared, wanted) = Shared::new(examples.unwrap_or_default());
+            let answer = async |member: Arc<Member>| {
+                let tried = batch.try_once(&member, has_company.then_some(&shared)).await;
+                let lacks_room = matches!(tried, Tried::Line(.., None));
+                _ = tries.unbounded_send(Ok(tried));
+                if lacks_room { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            };
+            wanted.serve(&fetcher, members.into_iter().map(answer)).await;
+            Ok(())
         };
+        let batch = self.clone();
+        let work = unattended(async move {
+            if let Err(failure) = batch.admitted(rows, together).await {
+                _ = outcomes.unbounded_send(Err(failure.for_client(true)));
+            }
+        });
+        let mut left = Left::default();
+        while let Some(outcome) = ended.next().await {
+            match outcome {
+                Ok(Tried::Crowded(index)) => left.crowded.extend(open.remove(&index)),
+                Ok(Tried::Line(index, line, _memory)) => {
+                    if open.remove(&index).is_some() {
+                        _ = reader.send(line).await;
+                    }
+                }
+                Err(error) => {
+                    for (index, _) in open.drain() {
+                        _ = reader.send(self.refusal(index, error.clone())).await;
+                    }
+                }
+            }
+        }
+        work.await;
+        left.stopped.extend(order.iter().filter_map(|index| open.remove(index)));
+        left
+    }
+
+    async fn try_once(&self, (index, request): &Member, shared: Option<&Shared>) -> Tried {
+        let answer =
+            async { self.answer(*index, request.as_ref().map_err(Clone::clone)?, shared).await };
         let outcome = without_panic(answer).await;
+        if shared.is_some() && outcome.as_ref().is_err_and(|error| CROWDING.contains(&error.code)) {
+            return Tried::Crowded(*index);
+        }
         super::count_outcome(&outcome);
-        outcome.unwrap_or_else(|error| self.refusal(index, with_remedy(error, has_max_distance)))
+        let has_max_distance = request.as_ref().is_ok_and(SearchRequest::has_max_distance);
+        let line = outcome
+            .unwrap_or_else(|error| self.refusal(*index, with_remedy(error, has_max_distance)));
+        let memory = self.node.admission.reserve_spare(line.len());
+        Tried::Line(*index, line, memory)
     }
 
     async fn answer(
@@ -298,6 +365,21 @@ impl Batch {
             outcome = run => outcome,
         }
     }
+}
+
+/// Starts `work` as a task, which ends if the result is dropped. Nothing polls a batch while its reader
+/// pauses, and work that has a place in the lane must not wait for that.
+fn unattended<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> {
+    AbortOnDropHandle::new(tokio::spawn(work.in_current_span())).then(async |ended| {
+        match ended.map_err(|error| error.try_into_panic()) {
+            Ok(outcome) => outcome,
+            Err(Ok(panic)) => resume_unwind(panic),
+            // The runtime is shutting down, and is about to drop this too.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    })
 }
 
 fn groups(members: impl Iterator<Item = Member>) -> Vec<Vec<Member>> {

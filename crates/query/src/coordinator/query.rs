@@ -26,7 +26,7 @@ use super::reading::{is_as_written, reading_of};
 use super::scatter::{Outcome, Resuming, Stage, scatter};
 use super::shared::Shared;
 use super::trace::Trace;
-use crate::admission::{Reservation, meter};
+use crate::admission::{Reservation, Use, meter};
 use crate::api::{Answer, AnswerBody, Hit, QueryError, Reading, SearchRequest, Skipped};
 use crate::failure::Result;
 use crate::limits;
@@ -170,7 +170,7 @@ impl<'a> Query<'a> {
             },
             explain: request.explain.then(|| self.trace.into_inner().explain(&self.plan, version)),
         };
-        Ok(Answer { body, rows, memory })
+        Ok(Answer { body, rows, memory, for_json: self.node.admission.allowance(Use::Json) })
     }
 
     async fn page(&self, aim: Option<&Aim>) -> Result<Page> {
@@ -245,7 +245,9 @@ impl<'a> Query<'a> {
         let (started, Node { peers, router, .. }) = (Instant::now(), self.node);
         let readers = self.readers.lock().get(&stage.seed).cloned().unwrap_or_default();
         let (routes, _stage) = (Resuming { routes, readers }, meter::enter(stage.name));
-        let (outcomes, traffic) = scatter((peers, router), stage, routes, items, call).await;
+        let memory = self.node.admission.allowance(Use::Replies);
+        let (outcomes, traffic) =
+            scatter((peers, router), memory, stage, routes, items, call).await;
         self.trace.lock().record(stage, started, &outcomes, traffic);
         let mut found = Vec::new();
         for Outcome { items, node, reply } in outcomes {

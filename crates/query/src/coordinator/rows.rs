@@ -8,12 +8,13 @@ use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use foldhash::HashMap;
 use futures::FutureExt;
-use futures::future::select_all;
+use futures::future::{OptionFuture, select_all};
 use itertools::Itertools;
 use lakepin_segment::Address;
 
 use super::query::{Page, Query, Rest};
 use super::scatter::Stage;
+use super::shared::Shared;
 use crate::admission::{Admission, Reservation, Use};
 use crate::api::{ErrorCode, Hit, QueryError, Skipped};
 use crate::failure::{Failure, Result};
@@ -35,6 +36,8 @@ pub struct Rows {
     places: HashMap<Address, (usize, usize)>,
     bytes: usize,
     memory: Vec<Reservation>,
+    /// The rows that these are a part of, whose memory they keep reserved.
+    _whole: Option<Arc<Rows>>,
 }
 
 impl Query<'_> {
@@ -49,6 +52,7 @@ impl Query<'_> {
         {
             return Ok(rows);
         }
+        let _turn = OptionFuture::from(self.shared.map(Shared::turn_to_fetch_alone)).await;
         let columns = Selection { fields, as_written: self.as_written };
         let schema = self.version.projection(&columns)?.schema().clone();
         let mut rows = Rows {
@@ -58,6 +62,7 @@ impl Query<'_> {
             places: HashMap::default(),
             bytes: 0,
             memory: Vec::new(),
+            _whole: None,
         };
         if columns.fields.is_empty() {
             rows.places.extend(addresses.into_iter().map(|address| (address, (0, 0))));
@@ -184,7 +189,7 @@ impl Rows {
     }
 
     /// Those at `addresses`. They share the memory of the whole.
-    pub fn part(&self, addresses: Vec<Address>) -> Self {
+    pub fn part(self: &Arc<Self>, addresses: Vec<Address>) -> Self {
         let placed = |address| Some((*self.places.get(&address)?, address));
         Self {
             fields: self.fields.clone(),
@@ -197,6 +202,7 @@ impl Rows {
                 .collect(),
             bytes: 0,
             memory: Vec::new(),
+            _whole: Some(self.clone()),
         }
     }
 

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
 use super::lateness::{Inquiry, late};
-use crate::admission::{Lane, meter};
+use crate::admission::{Allowance, Lane, meter};
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::{Ended, Peers, Traffic};
 use crate::failure::{Failure, Result};
@@ -68,9 +68,11 @@ pub struct Outcome<T> {
 /// Asks about `items`. `call` makes the call for one node's items, given whether it may decline.
 ///
 /// Each item is in exactly one outcome. A stage that is not partial ends at the first item that cannot
-/// be answered, and the items that were still under way then fail with it.
+/// be answered, and the items that were still under way then fail with it. So they do
+/// when the replies outgrow `memory`.
 pub async fn scatter<T: DeserializeOwned>(
     (peers, router): (&Peers, &Mutex<Router>),
+    mut memory: Allowance,
     stage: Stage,
     routes: impl Routes,
     items: &[u32],
@@ -84,7 +86,7 @@ pub async fn scatter<T: DeserializeOwned>(
     let mut under_way = peers.calls(Some(stage.until));
     let mut replies: Vec<Option<Result<Reply<T>>>> = Vec::new();
     let mut check = pin!(sleep_until(stage.until.min(began + work.first_check_after())));
-    let (mut callees, mut inquiry) = (Vec::new(), None);
+    let (mut callees, mut inquiry, mut held_bytes) = (Vec::new(), None, 0);
     while !round.is_done() {
         let is_first = replies.is_empty();
         while let Some(next) = round.next_call() {
@@ -98,7 +100,11 @@ pub async fn scatter<T: DeserializeOwned>(
         }
         tokio::select! {
             biased;
-            Ended { number: id, node, reply, timing } = under_way.next() => {
+            Ended { number: id, node, reply, timing, bytes } = under_way.next() => {
+                held_bytes += bytes;
+                if !memory.covers(held_bytes) {
+                    break;
+                }
                 // The other lanes are meant to wait, so their delays say nothing of a node.
                 let timing = timing.filter(|_| meter::priority().lane == Lane::Light);
                 with_view(peers, router, |view| {
@@ -123,6 +129,7 @@ pub async fn scatter<T: DeserializeOwned>(
     let (ended_early, outcomes) = (round.is_done() && !stage.partial, round.outcomes());
     let failure_of = |call: usize| replies.get(call)?.as_ref()?.as_ref().err().cloned();
     let fatal = outcomes.iter().find_map(|it| failure_of(it.call)).filter(|_| ended_early);
+    let fatal = fatal.or(memory.finish().err().map(Failure::Query));
     let store_waits = inquiry.map(Inquiry::store_waits).unwrap_or_default();
     let outcomes = outcomes.into_iter().map(|outcome| {
         let reply = match replies.get_mut(outcome.call) {

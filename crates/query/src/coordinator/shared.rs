@@ -1,5 +1,6 @@
 //! The work that the queries of a batch share: looking up their examples, and fetching their rows.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -9,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use lakepin_segment::Address;
 use lakepin_segment::filter::Pick;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::query::Query;
@@ -19,8 +20,8 @@ use crate::protocol::Example;
 
 /// The filters of one call. Each may make a node read a cell, which the call holds until it ends.
 const FILTERS_A_CALL: usize = 1_024;
-/// The queries of a group that search at once. More would only wait in the nodes' queues, and hold
-/// memory there.
+/// The queries of a group that search at once, or that fetch alone. More would only wait in the nodes'
+/// queues, and hold memory there.
 const SEARCHING: usize = 16;
 /// A larger fetch gains nothing from company.
 const MOST_SHARED_ROWS: usize = 1_024;
@@ -56,6 +57,7 @@ impl Examples {
 pub struct Shared {
     pub examples: Arc<Examples>,
     fetches: mpsc::UnboundedSender<Fetch>,
+    lone_fetches: Semaphore,
 }
 
 /// The fetches that a group's queries wait for.
@@ -70,7 +72,12 @@ struct Fetch {
 impl Shared {
     pub fn new(examples: Arc<Examples>) -> (Self, Fetches) {
         let (fetches, wanted) = mpsc::unbounded_channel();
-        (Self { examples, fetches }, Fetches(wanted))
+        (Self { examples, fetches, lone_fetches: Semaphore::new(SEARCHING) }, Fetches(wanted))
+    }
+
+    /// When a shared fetch fails, all the queries of the group turn to fetch alone at once.
+    pub async fn turn_to_fetch_alone(&self) -> SemaphorePermit<'_> {
+        self.lone_fetches.acquire().await.expect("the semaphore is never closed")
     }
 
     /// The rows, once all queries of the group want some. If that fails or takes a quarter of the
@@ -93,16 +100,14 @@ impl Shared {
 }
 
 impl Fetches {
-    /// Runs the `unstarted` queries to their end. Whenever all that remain wait for rows, a new
-    /// `fetcher` gets those.
+    /// Runs the `unstarted` queries until all have ended, or one says to stop. Whenever all that remain
+    /// wait for rows, a new `fetcher` gets those.
     pub async fn serve<'a>(
         mut self,
         fetcher: &impl Fn() -> Option<Query<'a>>,
-        mut unstarted: impl Iterator<Item = impl Future<Output = ()>>,
+        mut unstarted: impl Iterator<Item = impl Future<Output = ControlFlow<()>>>,
     ) {
         let (mut waiting, mut fetching) = (Vec::new(), FuturesUnordered::new());
-        // The rows keep their share of the node's memory until the group has ended.
-        let mut fetched = Vec::new();
         let (mut queries, mut served) = (FuturesUnordered::new(), 0);
         loop {
             let room = (SEARCHING + waiting.len() + served).saturating_sub(queries.len());
@@ -120,12 +125,13 @@ impl Fetches {
                 fetching.push(join_all(all));
             }
             tokio::select! {
-                Some(()) = queries.next() => {}
-                Some(fetch) = self.0.recv() => waiting.push(fetch),
-                Some(rows) = fetching.next() => {
-                    fetched.push(rows);
-                    served = 0;
+                Some(flow) = queries.next() => {
+                    if flow.is_break() {
+                        return;
+                    }
                 }
+                Some(fetch) = self.0.recv() => waiting.push(fetch),
+                Some(_) = fetching.next() => served = 0,
             }
         }
     }
@@ -135,12 +141,12 @@ async fn together(
     fetcher: Option<Query<'_>>,
     fields: Vec<i32>,
     mut fetches: Vec<Fetch>,
-) -> Option<Rows> {
+) -> Option<()> {
     fetches.retain(|fetch| !fetch.reply.is_closed());
     let addresses = fetches.iter().flat_map(|fetch| &fetch.addresses).collect_vec();
-    let rows = fetcher?.fetch(addresses, fields).await.ok()?;
+    let rows = Arc::new(fetcher?.fetch(addresses, fields).await.ok()?);
     for Fetch { addresses, reply, .. } in fetches {
         _ = reply.send(rows.part(addresses));
     }
-    Some(rows)
+    Some(())
 }

@@ -3,15 +3,18 @@
 //! Segments give their best rows as sets that tie. Only the ties that reach the first places are
 //! turned into addresses, and of a tie that straddles the last place only the lowest addresses are.
 
+use bytes::Bytes;
 use foldhash::HashSet;
 use itertools::Itertools;
 use lakepin_blocks::{Reads, Result, all};
-use lakepin_segment::filter::Key;
-use lakepin_segment::text::{self, Statistics, TextQuery};
-use lakepin_segment::{Address, RowSet};
+use lakepin_segment::Address;
+use lakepin_segment::text::TextQuery;
+use parking_lot::Mutex;
 
-use super::Scope;
 use super::matching::Groups;
+use super::ties::{Tie, key_bytes};
+use super::{Leaf, Scope};
+use crate::admission::{Allowance, Use};
 use crate::protocol::{GroupChoice, Order, Place, Ranked, RowId, SortKey, Window};
 
 /// How many rows of one group a search for distinct groups first expects.
@@ -26,19 +29,35 @@ pub(super) struct First<'a> {
     pub order: &'a Order,
     pub text: Option<&'a TextQuery>,
     pub after: Option<&'a Place>,
+    /// Once it is refused, the search ends soon, and what it has found is of no use.
+    memory: Mutex<Allowance>,
 }
 
-/// Rows of one scope with one sort key.
-struct Tie {
-    key: SortKey,
-    scope: usize,
-    rows: RowSet,
+/// A row that may be among the first: its scope, its number there, its key and its address.
+type Located<'a> = (usize, u32, &'a SortKey, Address);
+
+impl Leaf<'_> {
+    /// Replies with the [`Ranked`] rows in a `window` of the ranking by `order`.
+    pub(super) async fn first(
+        &self,
+        order: &Order,
+        window: &Window,
+    ) -> crate::failure::Result<Bytes> {
+        let (text, after) = (self.step.matching.text.as_ref(), window.after.as_ref());
+        let memory = Mutex::new(self.searcher.admission.allowance(Use::Order));
+        let search = First { order, text, after, memory };
+        let reply = self.conclude(|reads, scopes| search.run(reads, scopes, window)).await;
+        search.memory.into_inner().finish()?;
+        reply
+    }
 }
 
 impl First<'_> {
-    pub fn run(&self, reads: &Reads, scopes: &[Scope], window: &Window) -> Result<Vec<Ranked>> {
+    fn run(&self, reads: &Reads, scopes: &[Scope], window: &Window) -> Result<Vec<Ranked>> {
         let &Window { depth, distinct_by, .. } = window;
-        let Some(field) = distinct_by else { return self.first_rows(reads, scopes, depth, None) };
+        let Some(field) = distinct_by else {
+            return self.first_rows(reads, scopes, depth, None, 0);
+        };
         let groups = Groups::of(reads, scopes, field)?;
         let mut scopes = scopes.to_vec();
         let mut passed = HashSet::default();
@@ -53,10 +72,11 @@ impl First<'_> {
         if depth >= MANY_GROUPS && rows / depth <= PASSED_ROWS_A_GROUP {
             all(scopes.iter_mut().map(|scope| self.keep_leaders(reads, scope, field)))?;
         }
-        let mut leaders = Vec::new();
+        let mut leaders = Vec::<Ranked>::new();
         let mut round_rows = depth.saturating_mul(ROWS_PER_GROUP).min(MOST_ROWS_A_ROUND);
         for round in 0.. {
-            let rows = self.first_rows(reads, &scopes, round_rows, Some(&groups))?;
+            let held_bytes = leaders.iter().map(|row| ranked_bytes(&row.place.key)).sum();
+            let rows = self.first_rows(reads, &scopes, round_rows, Some(&groups), held_bytes)?;
             let exhausted = rows.len() < round_rows;
             let is_leader = |row: &Ranked| row.group.is_none_or(|group| passed.insert(group));
             leaders.extend(rows.into_iter().filter(is_leader));
@@ -71,6 +91,11 @@ impl First<'_> {
         }
         leaders.truncate(depth);
         Ok(leaders)
+    }
+
+    /// Whether the search may hold so many `bytes`.
+    pub(super) fn covers(&self, bytes: usize) -> bool {
+        self.memory.lock().covers_growing(bytes)
     }
 
     /// Leaves only the first row of each group in `scope`, unless BM25 ranks them.
@@ -102,10 +127,44 @@ impl First<'_> {
         scopes: &[Scope],
         depth: usize,
         groups: Option<&Groups>,
+        held_bytes: usize,
     ) -> Result<Vec<Ranked>> {
-        let ties = self.ties(reads, scopes, depth)?;
+        let ties = self.ties(reads, scopes, depth, held_bytes)?;
+        let located = self.locate(reads, scopes, &ties, depth)?;
+        let tie_bytes: usize = ties.iter().map(Tie::bytes).sum();
+        let row_bytes: usize = located.iter().map(|(_, _, key, _)| ranked_bytes(key)).sum();
+        if !self.covers(held_bytes + tie_bytes + row_bytes) {
+            return Ok(Vec::new());
+        }
+        let ranked = |(scope, row, key, address): Located| Ranked {
+            row: scopes[scope].row(row),
+            place: Place { key: key.clone(), address },
+            group: groups.map(|groups| groups.get(scope, row)),
+        };
+        Ok(located.into_iter().map(ranked).collect())
+    }
+
+    /// The first `depth` rows of `ties` beyond the cursor, in order.
+    fn locate<'t>(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        ties: &'t [Tie],
+        depth: usize,
+    ) -> Result<Vec<Located<'t>>> {
+        let compare = |a: &Located, b: &Located| {
+            self.order.compare_keys(a.2, b.2).then_with(|| a.3.cmp(&b.3))
+        };
+        let (mut located, mut steps) = (Vec::new(), Vec::new());
+        // Where files mix the rows of many segments, each of those gives `depth` rows of one tie.
+        let mut add = |rows: Vec<Located<'t>>| {
+            located.extend(rows);
+            if located.len() > 2 * depth {
+                located.select_nth_unstable_by(depth, compare);
+                located.truncate(depth);
+            }
+        };
         let mut whole: Vec<Vec<(u32, &SortKey)>> = vec![Vec::new(); scopes.len()];
-        let mut located = Vec::new();
         let mut wanted = depth;
         for tied in ties.chunk_by(|a, b| a.key == b.key) {
             let rows: usize = tied.iter().map(|tie| tie.rows.len() as usize).sum();
@@ -120,7 +179,7 @@ impl First<'_> {
                     let first =
                         scopes[tie.scope].mounted.row_map.first(reads, &tie.rows, after, wanted);
                     let keyed = |(row, address)| (tie.scope, row, &tie.key, address);
-                    located.push(first.map(|first| first.into_iter().map(keyed).collect_vec()));
+                    steps.push(first.map(|first| add(first.into_iter().map(keyed).collect())));
                 }
             }
             wanted -= if after.is_none() { rows.min(wanted) } else { 0 };
@@ -132,105 +191,19 @@ impl First<'_> {
             let numbers = rows.iter().map(|(row, _)| *row).collect_vec();
             let addresses = scopes[scope].mounted.row_map.addresses(reads, &numbers);
             let keyed = |((row, key), address)| (scope, row, key, address);
-            located.push(
-                addresses.map(|addresses| rows.into_iter().zip(addresses).map(keyed).collect()),
-            );
+            steps
+                .push(addresses.map(|found| add(rows.into_iter().zip(found).map(keyed).collect())));
         }
-
-        let mut ranked = (all(located)?.into_iter().flatten())
-            .map(|(scope, row, key, address)| Ranked {
-                row: scopes[scope].row(row),
-                place: Place { key: key.clone(), address },
-                group: None,
-            })
-            .collect();
-        self.order.keep_first(&mut ranked, depth);
-        for Ranked { row, group, .. } in &mut ranked {
-            let scope = || scopes.partition_point(|scope| scope.index < row.segment);
-            *group = groups.map(|groups| groups.get(scope(), row.number));
-        }
-        Ok(ranked)
-    }
-
-    /// Whole ties in order, from the cursor's on, that hold `depth` rows beyond it if there are as many.
-    fn ties(&self, reads: &Reads, scopes: &[Scope], depth: usize) -> Result<Vec<Tie>> {
-        match (self.order, self.text) {
-            (Order::Bm25(statistics), Some(text)) => {
-                self.text_ties(reads, scopes, text, statistics, depth)
-            }
-            (&Order::Column { field, descending }, _) => {
-                let of_scope =
-                    |scope| self.column_ties(reads, scopes, scope, (field, descending), depth);
-                let mut ties =
-                    all((0..scopes.len()).map(of_scope))?.into_iter().flatten().collect_vec();
-                ties.sort_by(|a, b| self.order.compare_keys(&a.key, &b.key));
-                Ok(ties)
-            }
-            _ => Ok((0..scopes.len()).map(|scope| Tie::of_all(scopes, scope)).collect()),
-        }
-    }
-
-    fn text_ties(
-        &self,
-        reads: &Reads,
-        scopes: &[Scope],
-        query: &TextQuery,
-        statistics: &[Statistics],
-        depth: usize,
-    ) -> Result<Vec<Tie>> {
-        let ranked = scopes.iter().map(|Scope { mounted, rows, .. }| text::Scope {
-            texts: mounted.segment.texts(),
-            rows,
-        });
-        let ranked = ranked.collect_vec();
-        let ceiling = self.after.and_then(|after| after.key.score());
-        let (mut ties, mut rows_beyond) = (Vec::new(), 0);
-        for tied in text::Ranking::new(reads, query, statistics, &ranked, ceiling)? {
-            let text::Tie { score, rows } = tied?;
-            for (scope, rows) in rows {
-                rows_beyond += if Some(score) == ceiling { 0 } else { rows.len() as usize };
-                ties.push(Tie { key: SortKey::Score(score), scope, rows });
-            }
-            if rows_beyond >= depth {
-                break;
-            }
-        }
-        Ok(ties)
-    }
-
-    fn column_ties(
-        &self,
-        reads: &Reads,
-        scopes: &[Scope],
-        scope: usize,
-        (field, descending): (i32, bool),
-        depth: usize,
-    ) -> Result<Vec<Tie>> {
-        let Scope { mounted, rows, .. } = &scopes[scope];
-        let Some(part) = mounted.segment.filter(field) else {
-            return Ok(vec![Tie::of_all(scopes, scope)]);
-        };
-        let from = self.after.map(|after| after.key.value());
-        let in_order = |at_least| {
-            part.in_order(reads, mounted.id(), rows, descending, from.as_ref(), at_least)
-        };
-        let mut ties = in_order(depth)?;
-        if let Some((_, passed)) = ties.first().filter(|(key, _)| Some(key) == from.as_ref()) {
-            ties = in_order(depth + passed.len() as usize)?;
-        }
-        let tie = |(key, rows): (Option<Key>, _)| Tie {
-            key: key.map_or(SortKey::None, SortKey::Value),
-            scope,
-            rows,
-        };
-        Ok(ties.into_iter().map(tie).collect())
+        all(steps)?;
+        located.sort_unstable_by(compare);
+        located.truncate(depth);
+        Ok(located)
     }
 }
 
-impl Tie {
-    fn of_all(scopes: &[Scope], scope: usize) -> Self {
-        Self { key: SortKey::None, scope, rows: scopes[scope].rows.clone() }
-    }
+/// What a row with `key` takes while it is located, ranked and encoded.
+fn ranked_bytes(key: &SortKey) -> usize {
+    size_of::<Located>() + 2 * (size_of::<Ranked>() + key_bytes(key))
 }
 
 /// Each row of `scopes`, with its group.

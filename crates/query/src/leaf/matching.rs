@@ -1,20 +1,24 @@
 //! The live rows that a query's text and filter allow. They are exact, and take one wave.
 
+use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use lakepin_blocks::{Reads, Result, all};
-use lakepin_segment::filter::Column;
+use lakepin_segment::filter::{Column, Key};
 use lakepin_segment::vector::{CellId, Round};
 use lakepin_segment::{RowSet, Segment};
 use rayon::prelude::*;
 
+use super::ties::value_bytes;
 use super::{LIGHT_SEGMENTS, Leaf, Scope};
 use crate::mount::MountedSegment;
 use crate::protocol::{Matching, Order, RowId, Step, Task};
 
 /// The whole row map of such a segment takes one short read.
 const SMALL_SEGMENT_ROWS: u32 = 1 << 16;
+/// Looking ahead in a column's order stops after keys of this size.
+const HINTED_KEY_BYTES: usize = 1 << 20;
 
 /// The matching rows of each segment that a session was asked about, as far as they are known.
 #[derive(Default)]
@@ -215,7 +219,14 @@ fn hint_ranking(reads: &Reads, index: u32, mounted: &MountedSegment, step: &Step
     {
         let (rows, from) =
             (RowSet::all(segment.rows()), window.after.as_ref().map(|at| at.key.value()));
-        let _ = part.in_order(reads, segment.id(), &rows, descending, from.as_ref(), window.depth);
+        // The keys are of no use here, so long ones are not listed to the end.
+        let room = Cell::new(HINTED_KEY_BYTES);
+        let goes_on = |key: &Key, _: &RowSet| {
+            room.set(room.get().saturating_sub(value_bytes(key)));
+            room.get() > 0
+        };
+        let start = (descending, from.as_ref());
+        let _ = part.in_order_while(reads, segment.id(), &rows, start, window.depth, &goes_on);
     }
     if let Some(part) = step.grouped.and_then(|field| segment.filter(field)) {
         let _ = part.column(reads, segment.id());

@@ -8,6 +8,7 @@ mod rows;
 mod runs;
 mod session;
 mod tally;
+mod ties;
 mod within;
 mod words;
 
@@ -87,8 +88,7 @@ impl Searcher {
     ) -> Result<Bytes> {
         segments.sort_unstable();
         let segments = version.segments(&segments).await?;
-        let matching @ Matching { filter, text, vector, either, unread, except: _, among: _ } =
-            &step.matching;
+        let Matching { filter, text, vector, either, unread, except: _, among: _ } = &step.matching;
         // A session keeps the matching rows, from before the lists of rows narrow them.
         let session_key = ObjectId::derived((
             step.session,
@@ -127,14 +127,7 @@ impl Searcher {
             Task::Within { field, request, most_listed } => {
                 leaf.within(*field, request, *most_listed).await
             }
-            Task::First { order, window } => {
-                let search = first::First {
-                    order,
-                    text: matching.text.as_ref(),
-                    after: window.after.as_ref(),
-                };
-                leaf.conclude(|reads, scopes| search.run(reads, scopes, window)).await
-            }
+            Task::First { order, window } => leaf.first(order, window).await,
             &Task::Test { distinct_by } => {
                 leaf.conclude(|reads, scopes| first::with_groups(reads, scopes, distinct_by)).await
             }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::Searcher;
 use crate::admission::{Use, meter};
-use crate::calls::reply;
+use crate::calls::reply_of_size;
 use crate::failure::Result;
 use crate::limits::{ROW_COPIES, SMALL_ROW_BYTES, check_row_bytes};
 use crate::mount::Version;
@@ -68,6 +68,7 @@ impl Searcher {
         drop(batches);
         let value = PackedRows::new(&rows)?;
         drop(rows);
-        Ok(reply(Reply { value, cost }))
+        let bytes = value.bytes();
+        Ok(reply_of_size(Reply { value, cost }, bytes))
     }
 }

@@ -28,10 +28,24 @@ impl FilterPart {
         from: Option<&Option<Key>>,
         at_least: usize,
     ) -> Result<Vec<Tie>> {
+        self.in_order_while(reads, object, among, (descending, from), at_least, &|_, _| true)
+    }
+
+    /// The same, but it also ends with the first tie for which `goes_on` is false. That may be shown
+    /// the first few ties twice.
+    pub fn in_order_while(
+        &self,
+        reads: &Reads,
+        object: ObjectId,
+        among: &RowSet,
+        (descending, from): (bool, Option<&Option<Key>>),
+        at_least: usize,
+        goes_on: &dyn Fn(&Key, &RowSet) -> bool,
+    ) -> Result<Vec<Tie>> {
         if among.is_empty() || at_least == 0 {
             return Ok(Vec::new());
         }
-        let walk = Walk { descending, from: from.and_then(Option::as_ref), at_least };
+        let walk = Walk { descending, from: from.and_then(Option::as_ref), at_least, goes_on };
         let bins = match from {
             Some(None) => &[],
             _ => walk.bins_ahead(&self.bins),
@@ -71,7 +85,7 @@ impl FilterPart {
         self.walk(reads, object, among, &bins, walk)
     }
 
-    /// The ties in `bins` until there are enough rows, and how many rows they hold.
+    /// The ties in `bins` until there are enough rows, and how many rows they count for.
     fn walk(
         &self,
         reads: &Reads,
@@ -82,8 +96,12 @@ impl FilterPart {
     ) -> Result<(Vec<Tie>, usize)> {
         let (mut ties, mut found, mut bits) = (Vec::new(), 0, None);
         let mut add = |key: KeyRef<'_>, rows: RowSet| {
-            found += rows.len() as usize;
-            ties.extend((!rows.is_empty()).then(|| (Some(key.owned()), rows)));
+            if !rows.is_empty() {
+                let key = key.owned();
+                found +=
+                    if (walk.goes_on)(&key, &rows) { rows.len() as usize } else { walk.at_least };
+                ties.push((Some(key), rows));
+            }
             found >= walk.at_least
         };
         let mut add_bin = |bin: &Bin| {
@@ -147,6 +165,7 @@ struct Walk<'a> {
     descending: bool,
     from: Option<&'a Key>,
     at_least: usize,
+    goes_on: &'a dyn Fn(&Key, &RowSet) -> bool,
 }
 
 impl Walk<'_> {

@@ -1,0 +1,167 @@
+//! The best rows of a node's segments, as sets that tie in an exact ranking.
+
+use std::cell::Cell;
+
+use itertools::Itertools;
+use lakepin_blocks::{Reads, Result, Weight, all};
+use lakepin_segment::RowSet;
+use lakepin_segment::filter::Key;
+use lakepin_segment::text::{self, Statistics, TextQuery};
+
+use super::Scope;
+use super::first::First;
+use crate::protocol::{Order, SortKey};
+
+/// Rows of one scope with one sort key.
+pub(super) struct Tie {
+    pub key: SortKey,
+    pub scope: usize,
+    pub rows: RowSet,
+}
+
+impl Tie {
+    fn of_all(scopes: &[Scope], scope: usize) -> Self {
+        Self { key: SortKey::None, scope, rows: scopes[scope].rows.clone() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + key_bytes(&self.key) + self.rows.weight()
+    }
+}
+
+/// What `key` takes beyond its own size.
+pub(super) fn key_bytes(key: &SortKey) -> usize {
+    if let SortKey::Value(value) = key { value_bytes(value) } else { 0 }
+}
+
+/// The same for a column's value.
+pub(super) fn value_bytes(value: &Key) -> usize {
+    if let Key::Bytes(bytes) = value { bytes.len() } else { 0 }
+}
+
+impl First<'_> {
+    /// Whole ties in order, from the cursor's on, that hold `depth` rows beyond it if there are as many.
+    /// The search has so many `held_bytes` already.
+    pub(super) fn ties(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        depth: usize,
+        held_bytes: usize,
+    ) -> Result<Vec<Tie>> {
+        match (self.order, self.text) {
+            (Order::Bm25(statistics), Some(text)) => {
+                self.text_ties(reads, scopes, text, statistics, depth)
+            }
+            (&Order::Column { field, descending }, _) => {
+                self.column_ties(reads, scopes, (field, descending), depth, held_bytes)
+            }
+            _ => Ok((0..scopes.len()).map(|scope| Tie::of_all(scopes, scope)).collect()),
+        }
+    }
+
+    fn text_ties(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        query: &TextQuery,
+        statistics: &[Statistics],
+        depth: usize,
+    ) -> Result<Vec<Tie>> {
+        let ranked = scopes.iter().map(|Scope { mounted, rows, .. }| text::Scope {
+            texts: mounted.segment.texts(),
+            rows,
+        });
+        let ranked = ranked.collect_vec();
+        let ceiling = self.after.and_then(|after| after.key.score());
+        let (mut ties, mut rows_beyond) = (Vec::new(), 0);
+        for tied in text::Ranking::new(reads, query, statistics, &ranked, ceiling)? {
+            let text::Tie { score, rows } = tied?;
+            for (scope, rows) in rows {
+                rows_beyond += if Some(score) == ceiling { 0 } else { rows.len() as usize };
+                ties.push(Tie { key: SortKey::Score(score), scope, rows });
+            }
+            if rows_beyond >= depth {
+                break;
+            }
+        }
+        Ok(ties)
+    }
+
+    /// Merges the scopes' ties as they come, so that it holds a few times `depth` however many they are.
+    fn column_ties(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        (field, descending): (i32, bool),
+        depth: usize,
+        held_bytes: usize,
+    ) -> Result<Vec<Tie>> {
+        let (mut ties, mut last_key, mut unmerged_rows) = (Vec::new(), None::<Key>, 0);
+        let bytes = Cell::new(held_bytes);
+        all((0..scopes.len()).map(|scope| {
+            let goes_on = |key: &Key, rows: &RowSet| {
+                bytes.set(bytes.get() + size_of::<Tie>() + value_bytes(key) + rows.weight());
+                let is_before = |last| if descending { key > last } else { key < last };
+                self.covers(bytes.get()) && last_key.as_ref().is_none_or(is_before)
+            };
+            let more =
+                self.scope_ties(reads, scopes, scope, (field, descending), depth, &goes_on)?;
+            unmerged_rows += more.iter().map(|tie| tie.rows.len() as usize).sum::<usize>();
+            ties.extend(more);
+            if unmerged_rows >= depth {
+                last_key = self.keep_first_ties(&mut ties, depth);
+                unmerged_rows = 0;
+                bytes.set(held_bytes + ties.iter().map(Tie::bytes).sum::<usize>());
+            }
+            Ok(())
+        }))?;
+        self.keep_first_ties(&mut ties, depth);
+        Ok(ties)
+    }
+
+    /// Sorts `ties`, and drops those after the key at which they hold `depth` rows beyond the cursor's.
+    /// Returns that key, if it is a value.
+    fn keep_first_ties(&self, ties: &mut Vec<Tie>, depth: usize) -> Option<Key> {
+        ties.sort_by(|a, b| self.order.compare_keys(&a.key, &b.key));
+        let mut beyond = ties.iter().filter(|tie| self.after.is_none_or(|at| at.key != tie.key));
+        let mut rows = 0;
+        let last = beyond.find(|tie| {
+            rows += tie.rows.len() as usize;
+            rows >= depth
+        });
+        let last = last?.key.clone();
+        ties.truncate(ties.partition_point(|tie| self.order.compare_keys(&tie.key, &last).is_le()));
+        last.value()
+    }
+
+    fn scope_ties(
+        &self,
+        reads: &Reads,
+        scopes: &[Scope],
+        scope: usize,
+        (field, descending): (i32, bool),
+        depth: usize,
+        goes_on: &dyn Fn(&Key, &RowSet) -> bool,
+    ) -> Result<Vec<Tie>> {
+        let Scope { mounted, rows, .. } = &scopes[scope];
+        let Some(part) = mounted.segment.filter(field) else {
+            return Ok(vec![Tie::of_all(scopes, scope)]);
+        };
+        let from = self.after.map(|after| after.key.value());
+        let in_order = |at_least| {
+            let start = (descending, from.as_ref());
+            part.in_order_while(reads, mounted.id(), rows, start, at_least, goes_on)
+        };
+        let mut ties = in_order(depth)?;
+        if let Some((_, passed)) = ties.first().filter(|(key, _)| Some(key) == from.as_ref()) {
+            ties = in_order(depth + passed.len() as usize)?;
+        }
+        let tie = |(key, rows): (Option<Key>, _)| Tie {
+            key: key.map_or(SortKey::None, SortKey::Value),
+            scope,
+            rows,
+        };
+        Ok(ties.into_iter().map(tie).collect())
+    }
+}
