@@ -153,7 +153,12 @@ impl Search {
             let is_failing = self.catalog.discovery.known.lock().is_failing(&task);
             let (search, ends) = (self.clone(), ends.clone().filter(|_| !is_failing));
             tokio::spawn(async move {
-                let outcome = search.perform(&task).await;
+                let mut outcome = search.perform(&task).await;
+                // A refusal is an answer, which opens the table's neighbours. One may be a mistake.
+                let is_refusal = outcome.as_ref().is_err_and(|error| !error.is_transient());
+                if is_refusal && !is_failing && search.catalog.storages.needs_homes() {
+                    outcome = search.perform(&task).await;
+                }
                 let mut known = search.catalog.discovery.known.lock();
                 known.end(&task, outcome);
                 let is_listing = !matches!(task, Task::Probe(_) | Task::Run(Errand::Load(_)));

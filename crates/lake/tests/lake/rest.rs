@@ -50,6 +50,8 @@ struct Server {
     slow: Option<&'static str>,
     /// The status and the body that requests get whose path ends with the first text.
     fault: Option<(&'static str, u16, &'static str)>,
+    /// Whether only one request gets that.
+    is_fault_brief: bool,
     /// What a load gives as `config`. Only a `token` in it may commit.
     table_config: Arguments,
 }
@@ -65,6 +67,9 @@ async fn authenticate(server: Shared, request: Request, next: Next) -> Response 
     server.lock().requests += 1;
     let fault = server.lock().fault;
     if let Some((_, status, body)) = fault.filter(|(end, ..)| request.uri().path().ends_with(end)) {
+        if server.lock().is_fault_brief {
+            server.lock().fault = None;
+        }
         return (StatusCode::from_u16(status).unwrap(), body).into_response();
     }
     if let Some(pause) = server.lock().retry_after.take() {
@@ -561,12 +566,16 @@ struct Guarded {
 impl Guarded {
     /// The readers of a namespace may read all its tables. `fault` holds from the start.
     async fn start(fault: Option<(&'static str, u16, &'static str)>) -> Self {
+        Self::start_with(|server| server.fault = fault).await
+    }
+
+    async fn start_with(set_faults: impl FnOnce(&mut Server)) -> Self {
         let (server, config) = start().await;
         let writer = Catalog::connect(&config).await.unwrap();
         for name in ["arms.t", "people.pay"].map(|name| name.parse().unwrap()) {
             writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
         }
-        server.lock().fault = fault;
+        set_faults(&mut server.lock());
         let readers: Readers = Arc::new(|a, b| a.namespace == b.namespace);
         let config = CatalogConfig { readers: Some(readers), ..config };
         let catalog = Catalog::connect(&config).await.unwrap();
@@ -655,6 +664,20 @@ async fn a_table_that_the_catalog_hides_for_good_closes_no_other() {
     let forbidden = r#"{"error": {"type": "ForbiddenException"}}"#;
     for path in ["/people/tables", "/people/tables/pay"] {
         assert_eq!(Guarded::start(Some((path, 403, forbidden))).await.shows(), Some(true));
+    }
+}
+
+#[tokio::test]
+async fn one_refusal_at_the_start_opens_no_other_table() {
+    let forbidden = r#"{"error": {"type": "ForbiddenException"}}"#;
+    let missing = r#"{"error": {"type": "NotFoundException"}}"#;
+    for fault in [
+        ("/people/tables", 403, forbidden),
+        ("/people/tables/pay", 403, forbidden),
+        ("/people/tables/pay", 500, missing),
+    ] {
+        let once = |it: &mut Server| (it.fault, it.is_fault_brief) = (Some(fault), true);
+        assert_eq!(Guarded::start_with(once).await.shows(), Some(false), "{fault:?}");
     }
 }
 
