@@ -13,3 +13,6 @@
 **Cost.** Opening an index of those formats lists the catalog, until an indexer has named its table.
 
 **Test.** `test_a_copy_of_the_same_name_in_another_namespace_does_not_get_the_index` in `tests/formats/test_upgrades.py`.
+
+**A twin.** If the original's namespace could not be listed just then, the copy still had no rival. That look now fails, so an index of format 1 or 2 is not opened while any namespace fails.
+`test_a_copy_does_not_get_the_index_while_the_original_cannot_be_listed` shows it.

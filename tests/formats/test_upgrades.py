@@ -8,7 +8,10 @@ from pathlib import Path
 import pytest
 from harness import Lake, frames
 from harness.archives import TABLE, restore
+from harness.rest import STATUS_OF, RestCatalog
+from pyiceberg.exceptions import ServerError
 
+STATUS_OF |= {ServerError: 503}
 ALTER = ["index", "alter", TABLE, "--add-filter=video_uri"]
 
 
@@ -90,3 +93,20 @@ def test_a_copy_of_the_same_name_in_another_namespace_does_not_get_the_index(lak
     lake.catalog.register_table("backup.frames", table.metadata_location)
     assert lake.lakepin("index", "status", "backup.frames", check=False).returncode == 3
     lake.lakepin(*ALTER)
+
+
+def test_a_copy_does_not_get_the_index_while_the_original_cannot_be_listed(lake):
+    class Failing(RestCatalog):
+        def answer(self, method, target, headers, body):
+            if target.partition("?")[0].endswith("/robots/tables"):
+                raise ServerError("not now")
+            return super().answer(method, target, headers, body)
+
+    table, folder = restored(lake, 2)
+    lake.catalog.create_namespace("backup")
+    lake.catalog.register_table("backup.frames", table.metadata_location)
+    files = files_in(folder)
+    with Failing(lake.catalog).serving() as uri:
+        command = "index", "alter", "backup.frames", "--add-filter=video_uri", f"--catalog={uri}"
+        refused = lake.lakepin(*command, check=False)
+    assert files_in(folder) == files and "not now" in refused.stderr

@@ -40,7 +40,11 @@ impl Owner {
             let is_named = is_first_name(&table.name, state);
             (is_named, continues(table, state), is_at_home, table.metadata.last_updated_ms())
         };
-        for name in catalog.list_tables().await? {
+        let (mut names, gaps) = catalog.list_with_gaps().await?;
+        // The original may be in a namespace that cannot be listed for now.
+        gaps.into_iter().find(LakeError::is_transient).map_or(Ok(()), Err)?;
+        names.sort();
+        for name in names {
             if name != table.name
                 && is_first_name(&name, state)
                 && let Some(other) = holder(catalog, &name, table, state).await?
