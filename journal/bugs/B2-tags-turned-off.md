@@ -10,9 +10,13 @@
 After that they are tried again every 4 s, and each new snapshot's version waits for one try. A planner that has seen a tag of ours never concludes that the catalog takes none.
 `index create` had the same fault, and now repeats a refused commit.
 
+**A twin on SQL catalogs,** which a model tester found. With 2.2 s for each metadata file, the locked retry passed its limit of 4 s, and that was reported as a lost race. So was a first try of over 10 s, after which the
+lock was never taken. The lock is now always tried, and a store that is too slow for it counts as an outage. Versions then wait, and after a minute queries are refused, until the store is quicker or the writers pause.
+
 **Still open.** After 32 s of denials, or of lost races on REST or Glue, versions go without tags. Those catalogs have no lock, so the only other choice is to refuse every query for as long as the writers stay busy,
 which also ends every export. An engine that removes our tags and then expires takes the files of whatever is served, whenever it does so. The version that is being written in that instant cannot be told from one that was written just before.
 
 **Cost.** A version waits for up to 32 s when the right to commit is withdrawn, and again after each change of planner.
 
-**Tests.** The scenarios on denials at the end of `crates/version/tests/protocol/scenarios/tagging.rs`. The test that is marked for B2 in `tests/changes/test_limited_catalogs.py` shows what is open.
+**Tests.** `test_a_store_too_slow_for_a_locked_commit_does_not_turn_the_tags_off`, and the scenarios on denials at the end of `crates/version/tests/protocol/scenarios/tagging.rs`. The test that is marked for B2 in `tests/changes/test_limited_catalogs.py` shows what is open.
+It used to wait for the version and then demand its tag, which no fix could have met. It now also accepts a refusal.

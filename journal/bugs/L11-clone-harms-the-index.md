@@ -13,6 +13,9 @@ On a catalog without commits, the drop did not look whether the table has every 
 **What is open.** A clone with the same spelling can still alter the index, and can delay its indexing. If it has every commit, it can also drop the index or clean up versions while none of the original's indexers runs,
 and drop it at any time on a catalog without commits. An index of format 3 counts every address on its server as the same spelling [until its upgrade](L21-format-3-knows-every-address.md).
 
+A model tester showed the same for an address that the catalog has left within 30 days. A new dump of it there has the mark, and so passes for the same catalog.
+Whatever proof an address gives, a later clone at that address gives too. Only a question to a running planner could tell, as for an alter below.
+
 No fix is possible for the deletions. Take two runs. In one, the operator drops the index in the original. In the other, a clone with every commit stands at that address, and the operator drops it there.
 Every request gets the same reply in both, and the original is silent, so the command does the same in both. It must remove the files in the first. The ways around that were weighed:
 

@@ -8,11 +8,22 @@ from threading import Event
 
 import pytest
 from changes import writer
-from changes.checks import EVERY_ROW, check, check_exact, index_files, index_folder, outcome, pins
+from changes.catalogs import await_record
+from changes.checks import (
+    EVERY_ROW,
+    check,
+    check_exact,
+    index_files,
+    index_folder,
+    index_status,
+    outcome,
+    pins,
+)
 from changes.slow import held_query
-from harness import FRAME_INDEX, Oracle, eventually, frames, known_bug
+from harness import FRAME_INDEX, Oracle, Refused, eventually, frames, known_bug
 from harness.rest import STATUS_OF, RestCatalog
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError
+from sqlalchemy.exc import OperationalError
 
 STATUS_OF |= {BadRequestError: 400, ForbiddenError: 403}
 
@@ -88,8 +99,13 @@ def test_no_version_is_served_without_tags_while_our_commits_lose(own_lake, own_
         service.index(table, *FRAME_INDEX)
         catalog.refusal = CommitFailedException
         head = writer.compact(table)
-        service.catch_up(table)
-        assert head in pins(table)
+
+        def is_served():
+            with suppress(Refused):
+                return int(service.search(table, limit=1)["snapshot"]["id"]) == head
+
+        eventually(lambda: is_served() or outcome(service, table) == "index_behind")
+        assert not is_served() or head in pins(table)
 
 
 def test_a_slow_indexer_tags_before_it_serves_beside_a_writer_that_never_pauses(own_service):
@@ -114,6 +130,42 @@ def test_a_slow_indexer_tags_before_it_serves_beside_a_writer_that_never_pauses(
         finally:
             done.set()
         writing.result()
+
+
+def test_a_store_too_slow_for_a_locked_commit_does_not_turn_the_tags_off(own_service):
+    service, done = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="5"), Event()
+    lake, table = service.lake, service.lake.create_table("robots.frames", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    await_record(lake, table)
+    of_metadata = {"client": "^indexer$", "key": "metadata.json$"}
+    lake.store("faults", [{"fault": "stall", "stall_ms": 2200} | of_metadata])
+    lake.store("reset")
+
+    def write():
+        busy = lake.catalog.load_table("robots.frames")
+        while not done.wait(0.3):
+            # It may not get SQLite's lock in time.
+            with suppress(CommitFailedException, OperationalError):
+                busy.overwrite(frames(0, 10))
+
+    def has_tried_for_long():
+        served = current()
+        assert served in pins(table) or served != current()
+        writes = lake.store_stats(**of_metadata)["operations"].get("Put")
+        return writes and writes["requests"] >= 6
+
+    def current():
+        return int(index_status(lake, table)["indexed_snapshot"])
+
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write)
+        try:
+            eventually(has_tried_for_long, timeout=240)
+        finally:
+            done.set()
+        writing.result()
+    lake.store("faults", [])
+    check(service, table)
 
 
 def test_a_query_that_no_pin_protects_waits_for_the_next_version(own_lake, own_service):

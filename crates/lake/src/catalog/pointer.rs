@@ -20,7 +20,7 @@ use crate::{Error, Properties, Result, Storage, Table, TableName};
 
 /// How often a commit starts over because another got in between its read and its swap.
 const COMMIT_TRIES: usize = 8;
-/// It starts over only within this time, so that its caller hears of the lost races.
+/// Without a lock it starts over only within this time, so that its caller hears of the lost races.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long we may hold a table's row. Writers on SQLite fail after 5 s.
 pub(super) const LONGEST_TURN: Duration = Duration::from_secs(4);
@@ -187,11 +187,14 @@ impl<P: Pointers> PointerCatalog<P> {
     async fn see_through(&self, commit: &mut Commit) -> Result<Loaded> {
         let (began, mut landed) = (Instant::now(), self.try_once(commit, None).await?);
         for _ in 1..COMMIT_TRIES {
-            if landed.is_some() || began.elapsed() > COMMIT_PATIENCE {
+            if landed.is_some() {
                 break;
             }
             let turn = self.pointers.take_turn(&commit.name).await?;
             let (is_locked, since) = (turn.is_some() || commit.lock.is_some(), Instant::now());
+            if !is_locked && began.elapsed() > COMMIT_PATIENCE {
+                break;
+            }
             let outcome = self.try_once(commit, turn).await;
             if is_locked {
                 *self.writers_waits.lock().entry(commit.name.clone()).or_default() +=
@@ -211,7 +214,8 @@ impl<P: Pointers> PointerCatalog<P> {
         let is_locked = turn.is_some() || commit.lock.is_some();
         let staging = self.stage(commit, turn.as_ref().map(|turn| turn.metadata_file()));
         let limit = if is_locked { LONGEST_TURN } else { Duration::MAX };
-        let too_slow = |_| Error::Conflict(format!("the metadata took over {limit:?} to rewrite"));
+        // That is no lost race, of which enough would let versions go without their tags.
+        let too_slow = |_| Error::Store(format!("the metadata took over {limit:?} to rewrite"));
         let (base, staged) = timeout(limit, staging).await.map_err(too_slow).flatten()?;
         let Some(staged) = staged else { return Ok(Some(base)) };
         let (name, new) = (commit.name.clone(), staged.loaded.location.clone());
