@@ -8,6 +8,8 @@
 
 **Fix.** That step is also taken when the mapping has changed.
 
+**Twin.** After an alter and a restart of the indexer, the loss was for good, since only versions of the serving definition were checked for missing columns. All are now.
+
 **Cost.** One more transition at such a change, which reads no rows.
 
 **Test.** `test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped[with a name mapping]` in `tests/changes/test_kept_readings.py`.

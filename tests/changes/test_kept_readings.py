@@ -110,3 +110,17 @@ def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
     for request in ({"vector": {"values": [1, 0]}}, {"text": {"query": "a"}}):
         assert ids(service.search(table, **request, limit=1)) == [1]
         assert ids(service.search(table, **request, limit=1, snapshot=PAPER)) == [0]
+
+
+def test_a_tag_can_be_read_with_the_schema_of_its_time_after_another_change(own_service):
+    service = own_service(nodes=1)
+    table = indexed(service)
+    table.refresh().update_schema().add_column("label", StringType()).commit()
+    service.catch_up(table)
+    first = service.search(table, order_by="id")
+    service.lake.lakepin("keep", NAME, "paper")
+    table.refresh().update_schema().add_column("site", StringType()).commit()
+    service.catch_up(table)
+    commit(service, table, 2)
+    again = service.search(table, order_by="id", snapshot=PAPER, reading=first["reading"])
+    assert again["hits"] == first["hits"]

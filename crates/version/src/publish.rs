@@ -282,10 +282,18 @@ fn add_entries(
             other.snapshot_id == Some(id)
                 && (other.definition == entry.definition || is_forgotten(other.definition))
         };
+        // A version can be read with its snapshot's schema and one later one, which its tags keep.
+        let written_with = table.metadata.snapshot_by_id(id).and_then(|it| it.schema_id());
+        let loses_schema = |old: &Entry| {
+            Some(entry) == current
+                && old.schema_id != entry.schema_id
+                && written_with != Some(old.schema_id)
+        };
         let mut is_bound = false;
-        for bound in state.bound.values_mut().filter(|bound| is_alike(bound)) {
+        for bound in state.bound.values_mut().filter(|it| is_alike(it) && !loses_schema(it)) {
             (*bound, is_bound) = (entry, true);
         }
+        log.entry(id).filter(loses_schema).into_iter().for_each(|old| state.bind_tags(old, table));
         let replaced = log.entry(id).filter(|replaced| !is_alike(replaced));
         is_bound |= replaced.is_some() && state.bind_owed(entry, table);
         let is_latest = Some(entry) == current

@@ -154,7 +154,7 @@ impl IndexState {
     }
 
     /// The served or a retired definition. Format 1 kept no retired ones.
-    pub(crate) fn known(&self, id: ObjectId) -> Option<&Definition> {
+    pub fn known(&self, id: ObjectId) -> Option<&Definition> {
         let retired = self.retired.iter().map(|old| &old.definition);
         retired.chain([&self.definition]).find(|definition| definition.id == id)
     }

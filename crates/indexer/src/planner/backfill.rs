@@ -79,7 +79,7 @@ impl Planner {
         let coming = coming.into_iter();
         let left_alone: HashSet<i64> = coming.chain(failed_at.keys().copied()).collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
-        self.note_narrowed(&table, &state.definition, &versions, checked).await?;
+        self.note_narrowed(&table, &state, &versions, checked).await?;
         let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
             let spoiled = self.spoiled_roots.lock();
             // Older versions are built again after the head's, whose segments they then share.
@@ -157,7 +157,7 @@ impl Planner {
     async fn note_narrowed(
         &self,
         table: &Table,
-        definition: &Definition,
+        state: &IndexState,
         versions: &Versions,
         checked: &mut HashSet<ObjectId>,
     ) -> Result<()> {
@@ -165,7 +165,7 @@ impl Planner {
             let snapshot = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
             let schema = snapshot.and_then(|one| table.metadata.schema_by_id(one.schema_id()?));
             if let Some(schema) = schema.filter(|schema| schema.schema_id() != entry.schema_id)
-                && entry.definition == definition.id
+                && let Some(definition) = state.known(entry.definition)
                 && !checked.contains(&entry.root.id)
             {
                 let root = self.read::<Root>(entry.root).await?;
