@@ -4,24 +4,25 @@ import sqlite3
 from contextlib import closing
 
 from changes import writer
-from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness import FRAME_INDEX, eventually, frames
 from harness.lake import s3_settings
 from pyiceberg.catalog import load_catalog
 
+MOVED_NODES = (1, 2, 3)
+PAPER = {"snapshot": {"ref": "paper"}, "count": True}
 
-@known_bug("W27")
-def test_a_node_that_a_failover_left_behind_changes_no_other_answer(own_service):
-    service = own_service(nodes=4)
+
+def fail_over(service):
+    """Leaves node 0 and the indexer on the old catalog. Returns its tables, and the new catalog."""
     lake = service.lake
     alias, moved = lake.folder / "alias.db", lake.folder / "moved.db"
     alias.symlink_to("catalog.db")
-    for node in (1, 2, 3):
+    for node in MOVED_NODES:
         service.restart_node(node, LAKEPIN_CATALOG=f"sqlite:///{alias}")
     # Node 0 must be the first watcher of one of them.
     tables = [lake.create_table(f"robots.t{number}", frames(0, 100)) for number in range(24)]
     for table in tables:
         service.index(table, *FRAME_INDEX)
-    first = [table.refresh().metadata.current_snapshot_id for table in tables]
     for table in tables:
         head = writer.append(table, frames(100, 50))
         table.refresh().manage_snapshots().create_tag(head, "paper").commit()
@@ -33,13 +34,33 @@ def test_a_node_that_a_failover_left_behind_changes_no_other_answer(own_service)
             original.backup(copy)
     (link := lake.folder / "link").symlink_to("moved.db")
     link.replace(alias)
-    catalog = load_catalog("default", uri=f"sqlite:///{moved}", **s3_settings(lake.endpoint))
-    for table, snapshot in zip(tables, first, strict=True):
-        catalog.load_table(table.name()).manage_snapshots().create_tag(snapshot, "paper").commit()
-    wanted = {"snapshot": {"ref": "paper"}, "count": True}
+    return tables, load_catalog("default", uri=f"sqlite:///{moved}", **s3_settings(lake.endpoint))
+
+
+def test_a_node_that_a_failover_left_behind_changes_no_other_answer(own_service):
+    service = own_service(nodes=4)
+    tables, catalog = fail_over(service)
+    for table in tables:
+        first = table.refresh().current_snapshot().parent_snapshot_id
+        catalog.load_table(table.name()).manage_snapshots().create_tag(first, "paper").commit()
 
     def counts():
-        return {service.search(it, node, **wanted)["count"] for it in tables for node in (1, 2, 3)}
+        return {service.search(it, node, **PAPER)["count"] for it in tables for node in MOVED_NODES}
 
     eventually(lambda: 100 in counts())
     assert counts() == {100}
+
+
+def test_no_node_goes_on_following_the_catalog_that_a_failover_left_behind(own_service):
+    service = own_service(nodes=4)
+    tables, catalog = fail_over(service)
+    service.indexers[0].kill()
+    for table in tables:
+        moved = catalog.load_table(table.name())
+        moved.manage_snapshots().create_tag(moved.metadata.current_snapshot_id, "later").commit()
+
+    def has_tag(table, node):
+        return "later" in [tag["name"] for tag in service.status(table, node)["tags"]]
+
+    # No query has made the nodes read their catalog.
+    eventually(lambda: all(has_tag(table, node) for table in tables for node in MOVED_NODES))

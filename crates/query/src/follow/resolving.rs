@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use itertools::Itertools;
-use lakepin_cluster::NodeId;
 use lakepin_version::{Resolution, Wanted, request_version};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::observation::Report;
 use super::{Table, Tables};
@@ -17,6 +17,9 @@ use crate::protocol::Call;
 
 /// A node that is up may have lost the catalog. The next one is asked beside it after this time.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(500);
+/// Another address may have just come to lead to another catalog. Its answer counts only if this
+/// node's own catalog has given none within this time.
+const OWN_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 impl Table {
     /// What the catalog now says of a snapshot. The watchers are asked first, then this node's own
@@ -27,9 +30,23 @@ impl Table {
         let others = others.filter(|node| !peers.cluster.is_suspect(*node));
         let nodes = peers.watchers_to_ask(&self.name).into_iter().chain([me]).chain(others);
         let mut unasked = nodes.unique().collect_vec().into_iter();
-        let ask = async |node| match node == me {
-            true => self.resolve_here(tables, wanted).await.map(|(it, _)| it).map_err(Some),
-            false => self.resolve_at(tables, node, wanted).await.ok_or(None),
+        let own = async { Ok(self.resolve_here(tables, wanted).await?.0) }.boxed().shared();
+        let own_until = Instant::now() + OWN_CATALOG_WAIT;
+        let ask = async |node| {
+            if node == me {
+                return own.clone().await.map_err(Some);
+            }
+            let call = Call::Resolve { table: self.name.clone(), wanted: wanted.clone() };
+            let sent_at = Instant::now();
+            let (resolution, report) =
+                peers.call::<(_, Report)>(node, &call).await.or(Err(None))?;
+            if !self.source.has_address_of(&report.source)
+                && let Ok(Ok(resolution)) = timeout_at(own_until, own.clone()).await
+            {
+                return Ok(resolution);
+            }
+            let observation = self.believed(report, sent_at).ok_or(None)?;
+            self.accept(observation).then_some(resolution).ok_or(None)
         };
         let (mut asked, mut own_failure) = (FuturesUnordered::new(), None);
         loop {
@@ -43,19 +60,6 @@ impl Table {
         }
         Err(own_failure
             .unwrap_or_else(|| ErrorCode::CatalogUnavailable.because("no answer").into()))
-    }
-
-    async fn resolve_at(
-        &self,
-        tables: &Tables,
-        peer: NodeId,
-        wanted: &Wanted,
-    ) -> Option<Resolution> {
-        let call = Call::Resolve { table: self.name.clone(), wanted: wanted.clone() };
-        let sent_at = Instant::now();
-        let (resolution, report) = tables.peers.call::<(_, Report)>(peer, &call).await.ok()?;
-        let observation = self.believed(report, sent_at)?;
-        self.accept(observation).then_some(resolution)
     }
 
     pub async fn resolve_here(

@@ -73,13 +73,13 @@ impl Table {
             return Heard::Nothing;
         };
         let is_news = report.is_news_to(&self.state.borrow().observation);
+        if stand_in.is_some() && !self.is_asked() {
+            self.stand_in.lock().node = stand_in;
+        }
         let Some(observation) = self.believed(report, sent_at) else {
             return if is_news { Heard::Rumour } else { Heard::Echo };
         };
         let read_at = observation.read_at;
-        if stand_in.is_some() && !self.is_asked() {
-            self.stand_in.lock().node = stand_in;
-        }
         if self.accept(observation) { Heard::ReadAt(read_at) } else { Heard::Nothing }
     }
 

@@ -38,7 +38,7 @@ pub struct Table {
     pub(super) state: watch::Sender<State>,
     pub(super) reader: tokio::sync::Mutex<Reader>,
     pub(super) stand_in: Mutex<StandIn>,
-    pub(super) source: Source,
+    pub(super) source: Arc<Source>,
     objects: Arc<Objects>,
     pub share: Arc<Share>,
     versions: Mutex<HashMap<ObjectRef, Mounting>>,
@@ -85,8 +85,7 @@ impl Table {
             tables.peers.clone(),
         );
         let share = tables.residency.share_of(objects.clone());
-        let (address, file) = (tables.catalog.fingerprint(), observation.facts.metadata_file);
-        let source = Source::new(tables.addresses.clone(), address, file);
+        let source = reader.source.clone();
         let state = State {
             observation,
             served: None,

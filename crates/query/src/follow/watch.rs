@@ -16,7 +16,7 @@ use super::Table;
 use super::observation::{Observation, Report};
 use super::stand_in::Heard;
 use crate::api::ErrorCode;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
@@ -25,6 +25,11 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(super) const OBSERVATION_HELD: Duration = Duration::from_secs(1);
 /// A watcher whose observation is older has lost the catalog, which this node may still reach.
 pub(super) const WATCHER_BEHIND: Duration = Duration::from_secs(5);
+/// A catalog that was left behind proves versions fresh until then. With [`FRESH_FOR`] and the pause
+/// between two checks, that stays within the promised 60 s.
+///
+/// [`FRESH_FOR`]: super::observation::FRESH_FOR
+const CHECK_TRUST_AFTER: Duration = Duration::from_secs(3);
 /// Once the newest version is this far behind, refusals say how far the indexers have come.
 const PROGRESS_AFTER: Duration = Duration::from_secs(3);
 
@@ -40,7 +45,24 @@ impl Table {
                 }
             }
         };
-        tokio::join!(self.observe(tables, &state_is_due), read_state, self.follow_progress());
+        let observe = self.observe(tables, &state_is_due);
+        tokio::join!(observe, read_state, self.follow_progress(), self.check_trust(tables));
+    }
+
+    /// Reads the table now and then, while this node takes the word of another catalog address.
+    async fn check_trust(&self, tables: &Tables) {
+        loop {
+            sleep(RETRY_AFTER).await;
+            if self.source.age_of_trust().is_some_and(|age| age > CHECK_TRUST_AFTER) {
+                let read = self.reader.lock().await.read_table().await;
+                // The loss of the catalog is no trouble to a node that hears from its peers.
+                let is_gone =
+                    |it: &Failure| it.clone().for_client(false).code == ErrorCode::NotFound;
+                if read.as_ref().err().is_none_or(is_gone) {
+                    _ = self.take_read(tables, read, true);
+                }
+            }
+        }
     }
 
     /// Only a node that reads the index's state itself does so. The others have it in their observation.
@@ -148,10 +170,7 @@ impl Table {
         read: Result<Observation>,
         clears_error: bool,
     ) -> Result<()> {
-        let read = read.map(|observation| {
-            self.source.note_own_read(observation.facts.metadata_file);
-            self.accept(observation);
-        });
+        let read = read.map(|observation| _ = self.accept(observation));
         let error = read.clone().err().map(|failure| failure.for_client(false));
         let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
         if gone {

@@ -1,5 +1,6 @@
 //! A node's own reads of a table and of its index's state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
@@ -14,6 +15,7 @@ use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 use crate::follow::heads::{Head, Heads, Indexed, Sighting};
 use crate::follow::observation::{Facts, Observation};
+use crate::follow::source::Source;
 
 /// Queries that need a new read share one, and reads begin at least this far apart.
 const READ_SPACING: Duration = Duration::from_millis(40);
@@ -31,6 +33,7 @@ pub struct Reader {
     pub table: lakepin_lake::Table,
     pub store: IndexStore,
     pub follower: Follower,
+    pub source: Arc<Source>,
     /// What the planner last reported, while the index is well behind.
     pub progress: Option<Progress>,
     has_quota: bool,
@@ -55,6 +58,7 @@ impl Reader {
             table,
             store,
             follower,
+            source: Source::new(tables.addresses.clone(), catalog.fingerprint()).into(),
             progress: None,
             has_quota: catalog.has_quota(),
             table_read_at: began,
@@ -116,6 +120,9 @@ impl Reader {
     fn observation(&mut self) -> Observation {
         let Index { table, state, .. } = self.follower.latest();
         let metadata = &table.metadata;
+        let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
+        let lineage = [&*table.metadata_location].into_iter().chain(earlier);
+        self.source.note_own_read(lineage.map(ObjectId::derived), self.table_read_at);
         let head = Head {
             snapshot_id: metadata.current_snapshot_id(),
             schema_id: metadata.current_schema_id(),
