@@ -221,6 +221,7 @@ if FAKETIME:
     for role in ["node", "indexer"]:
         SHARES[role] |= {wrong_clock: 1.5, back_with_wrong_clock: 1}
 
+NODES_LOSE_CATALOG = failure("catalog", "is_down_for_nodes", client="^node", fault="reset")
 # Longer than the 60 s for which a snapshot may be served. They take turns, and overlap the rest.
 LONG_SECONDS, LONG_EVERY_SECONDS = 70, 100
 LONG = [
@@ -229,10 +230,15 @@ LONG = [
     ("node", cut_from_all),
     ("all", failure("catalog", "is_down_for_indexers", client="^indexer", fault="reset")),
     ("node", back_with_old_disk),
-    ("all", failure("catalog", "is_down_for_nodes", client="^node", fault="reset")),
+    ("all", NODES_LOSE_CATALOG),
     ("indexer", cut_from_all),
     ("node", cut_from_peers),
 ]
+# The short and long faults that no planner notices.
+OF_NODES = (
+    {"node": SHARES["node"], "all": {partitioned: 3}},
+    [("node", paused), ("all", NODES_LOSE_CATALOG)],
+)
 
 
 @dataclass
@@ -244,9 +250,10 @@ class Planned:
     seed: int
 
 
-def schedule(rig, seed, seconds, count):
+def schedule(rig, seed, seconds, count, spares_planner=False):
     """`count` faults within `seconds`, by start. A process has one fault of its own at a time."""
     rng, plan = random.Random(seed), []
+    shares, long = OF_NODES if spares_planner else (SHARES, LONG)
     targets = {"node": rig.nodes, "indexer": rig.indexers, "store": ["store"], "all": [None]}
 
     def add(role, fault, start, lasting):
@@ -262,8 +269,8 @@ def schedule(rig, seed, seconds, count):
 
     starts = range(10, int(seconds) - LONG_SECONDS, LONG_EVERY_SECONDS)
     for turn, start in enumerate(starts):
-        add(*LONG[turn % len(LONG)], start, LONG_SECONDS)
-    kinds = {(role, fault): share for role in SHARES for fault, share in SHARES[role].items()}
+        add(*long[turn % len(long)], start, LONG_SECONDS)
+    kinds = {(role, fault): share for role in shares for fault, share in shares[role].items()}
     while len(plan) < count:
         [(role, fault)] = rng.choices(list(kinds), kinds.values())
         # An indexer's lease lasts 5 s.

@@ -32,6 +32,11 @@ class Settings:
     retained_seconds: int = RETAINED_SECONDS
     # Vector searches go through the directory of cells from 100,000 on.
     rows: int = LIVE_ROWS
+    # With 1, only nodes have faults, and the run ends once clean-up has deleted files. That takes
+    # one planner two holds.
+    until_clean_up: int = 0
+    # With 0, queries name no older snapshot. Their pins could hide one that is missing.
+    older_snapshots: int = 1
 
 
 def record(folder, settings):
@@ -43,13 +48,16 @@ def record(folder, settings):
         segment_rows = max(settings.rows // SEGMENTS, LEAST_SEGMENT_ROWS)
         rig.launch(settings.seed, *processes, segment_rows, settings.rows)
         rig.writer.retained_seconds = settings.retained_seconds
-        plan = faults.schedule(rig, settings.seed, settings.seconds, settings.faults)
+        extent = settings.seconds, settings.faults, bool(settings.until_clean_up)
+        plan = faults.schedule(rig, settings.seed, *extent)
         with ThreadPoolExecutor(len(plan) + 1) as threads:
             loads, start = start_clients(rig, settings), time.monotonic()
             work = [threads.submit(write, rig, start + settings.seconds)]
-            turns = {}
+            turns, early = {}, set()
             for planned in plan:
                 time.sleep(max(start + planned.start - time.monotonic(), 0))
+                if planned.start < settings.hold_seconds / 2:
+                    early |= index_objects(folder)
                 before = turns.get(planned.target) if planned.target else None
                 turns[planned.target] = threads.submit(inflict, rig, planned, before)
                 work.append(turns[planned.target])
@@ -58,14 +66,20 @@ def record(folder, settings):
         for load in loads:
             load.join()
             assert load.exitcode == 0, "a client failed"
+        if settings.until_clean_up:
+            eventually(lambda: early - index_objects(folder), timeout=3 * settings.hold_seconds)
         recover(rig)
         rig.note_crashes()
+
+
+def index_objects(folder):
+    return set(folder.glob("store/lake/tables/*/_lakepin/*/*/objects/[0-9a-f]*"))
 
 
 def start_clients(rig, settings):
     rate = settings.queries / settings.seconds
     count = int(rate // RATE_PER_CLIENT) + 1
-    share = rate / count, -(-settings.queries // count)
+    share = rate / count, -(-settings.queries // count), settings.older_snapshots
     seeds = [f"{settings.seed}-{client}" for client in range(count)]
     loads = [rig.spawn(clients.run, rig.folder, rig.search_urls, seed, *share) for seed in seeds]
     until = time.monotonic() + settings.seconds

@@ -41,22 +41,16 @@ def exchanges(folder):
     return list(exchanges_in(folder))
 
 
-def unknown(report):
-    """Its violations but for known bug B3, which `changes/test_long_work.py` shows every time."""
-    known = f"{LASTS}: {NAMED_WORK_ENDED}"
-    return {name: examples for name, examples in report.examples.items() if name != known}
-
-
 def test_a_short_run_keeps_every_promise(checker, exchanges):
     assert len(exchanges) >= Settings.queries and len(checker.events["fault"]) == Settings.faults
-    assert unknown(checker.conclude(checker.exchanges(exchanges))) == {}
+    assert checker.conclude(checker.exchanges(exchanges)).unknown() == {}
 
 
 def test_a_large_table_keeps_them_through_the_directories_and_quick_expiry(tmp_path):
     expiry = {"hold_seconds": FULL_HOLD_SECONDS, "retained_seconds": 0}
     record(tmp_path, Settings(seed=2, seconds=60, queries=2400, rows=160_000, **expiry))
     report = check(tmp_path, processes=4)
-    assert unknown(report) == {}
+    assert report.unknown() == {}
     ways = {"directory of cells", "BM25 in runs", "page after a compaction and its expiry"}
     assert report.ways.keys() >= ways | {"in a batch", "max_distance", "as_of"}
     assert report.kinds.keys() >= {"several examples", "export", "repeat"}
@@ -339,6 +333,16 @@ def a_cursor_that_expiry_ends(plot):
     plot.refuse(410, "snapshot_expired")
 
 
+@bug("later page", LASTS, NAMED_WORK_ENDED)
+def a_cursor_on_a_named_snapshot_that_expiry_ends(plot):
+    first, timeline = plot.exchange["earlier"], copy.copy(plot.timeline)
+    timeline.expired_at = {plot.named["id"]: plot.exchange["sent"]}
+    timeline.states = [state | {"refs": {}} for state in timeline.states]
+    plot.checker.choices.timeline, first["done"] = timeline, first["sent"]
+    plot.request["snapshot"] = {"exact": plot.named["id"]}
+    plot.refuse(410, "snapshot_expired")
+
+
 @bug("later page", LASTS, "a page never came")
 def a_cursor_that_is_refused_for_ever(plot):
     plot.shift(RECOVERY_SECONDS)
@@ -380,7 +384,7 @@ def test_low_recall_in_one_kind_is_caught(checker, exchanges, answers):
     plot.exchange["kind"], plot.request["limit"] = "rare", 9
     del plot.hits[0]
     report = checker.conclude(checker.exchanges(exchanges + [plot.exchange] * answers))
-    assert list(unknown(report)) == [f"{EXACT}: the recall of `rare` is too low"]
+    assert list(report.unknown()) == [f"{EXACT}: the recall of `rare` is too low"]
 
 
 @pytest.mark.parametrize(("has_excuse", "at_least"), [(False, False), (False, True), (True, False)])
