@@ -2,13 +2,16 @@
 
 **Found by** a model tester of the clients, at release 0.3.0. The journal already admitted the half about merges.
 
-**How it showed.** Seven of 40 exports of one page within `max_distance` were refused straight after they were made. An approximate export of a kept snapshot is refused if a merge has changed its best hits.
+**How it showed.** Seven of 40 exports of one page within `max_distance` were refused straight after they were made. An approximate export of a kept snapshot was refused if a merge had changed its best hits.
 
 **Cause.** The export's page was approximate, and the repeat was bulk and so exhaustive. In the other half, an approximate ranking depends on the segments, and a snapshot keeps only its latest ones.
 
-**Fix.** The export and its repeat now search within a distance in the same way.
+**Fix.** The export and its repeat now search within a distance in the same way. If an approximate repeat finds as many hits as the file has, but others, both clients search again within the distance of the file's last hit.
+That search is exact, so it holds all the file's hits, and they write just those. This works for exports of earlier releases too. A file that has lost rows is still refused.
 
-**Still open.** The refusal after a merge. No fix was built. Keeping the old segments would double the index of every kept snapshot, and making every export exact would scan the whole index.
-A repeat could instead fetch the rows at the file's own addresses, if exports recorded them.
+**Still open.** A fused export without `exact`. Its scores follow from the ranks in the approximate ranking, which depend on rows that the file does not name, so no search of other segments gives them again.
+Keeping the old segments would double the index of every kept snapshot, and making every fused export exact would scan the whole index.
 
-**Tests.** `test_a_page_within_a_distance_is_repeated` in `tests/client`, and `test_a_kept_approximate_ranking_stays_the_same` in `tests/changes/test_long_work.py`, which is expected to fail.
+**Cost.** The command tries an approximate repeat once without its columns first, since it cannot take back what it has printed. A repeat after a merge costs an exact search.
+
+**Tests.** `test_a_page_within_a_distance_is_repeated` in `tests/client`, and `tests/changes/test_repeats.py`, whose last test is expected to fail. They replace a test that wanted the ranking itself to stay the same, which nothing promises.

@@ -114,3 +114,12 @@ def pins(table):
     """The snapshots that our tags keep from expiring."""
     refs = table.refresh().refs().items()
     return {ref.snapshot_id for name, ref in refs if name.startswith("lakepin-")}
+
+
+def lose_segments(service, table):
+    """Has the head indexed again. A merge and its clean-up end in the same way."""
+    objects = index_objects(index_folder(service.lake, table))
+    for path in objects:
+        path.unlink(missing_ok=True)
+    service.restart_node(0)
+    eventually(lambda: outcome(service, table, filter="frame_id > 5", count=True) == "ok")

@@ -135,7 +135,14 @@ class Table:
 
         def write(query: Query) -> Export:
             pages = self._export_pages(query, page_rows)
-            return export.write(path, query, next(pages), pages, digest)
+            try:
+                return export.write(path, query, next(pages), pages, digest)
+            except export.OtherHits:
+                if not export.is_approximate(query):
+                    raise
+            chosen = export.Chosen(source)
+            pages = self._export_pages(chosen.widened(query), page_rows)
+            return export.write(path, query, next(pages), pages, digest, chosen)
 
         ref = query.get("ref")
         if not (snapshot and ref):

@@ -27,6 +27,8 @@ CUT_OFF = (
 )
 # The fields of a request that have no say in which rows are written.
 _UNRECORDED = ("allow_partial", "count", "deadline_ms", "explain", "facets", "priority")
+# By how much of itself a score may differ on another machine.
+_ROUNDING = 1e-6
 
 
 @dataclass(frozen=True)
@@ -77,14 +79,54 @@ class Digest:
         self.total += sum(hash(repr(hit)) for hit in zip(*columns, strict=True))
 
 
+class OtherHits(BadRequest):
+    """A repeat has as many rows as its export, but not the same."""
+
+
+class Chosen:
+    """The hits of an approximate export, which a search of other segments may not give again."""
+
+    def __init__(self, path: FilePath) -> None:
+        import pyarrow.parquet
+
+        with pyarrow.parquet.ParquetFile(path) as file:
+            hits = file.read(file.schema_arrow.names[-3:])
+        self._addresses = set(_addresses(hits))
+        scores: list[Any] = hits.column(0).to_pylist()
+        self._farthest: float = max(scores)
+
+    def widened(self, query: Query) -> Query:
+        """An exact search that holds them all."""
+        max_distance = self._farthest + abs(self._farthest) * _ROUNDING
+        return query | {"max_distance": max_distance, "distinct_by": None, "limit": None}
+
+    def among(self, hits: pa.Table) -> pa.Table:
+        return hits.filter(pa.array([it in self._addresses for it in _addresses(hits)], pa.bool_()))
+
+
+def is_approximate(query: Query) -> bool:
+    """Whether it asks for the nearest rows, and may miss some."""
+    request = request_for(query)
+    is_nearest = "vector" in request and "rank" not in request
+    return is_nearest and not request.get("exact") and "max_distance" not in request["vector"]
+
+
+def _addresses(hits: pa.Table) -> Iterator[tuple[Any, ...]]:
+    return zip(*(column.to_pylist() for column in hits.columns[-2:]), strict=True)
+
+
 def write(
     path: FilePath,
     query: Query,
     first: Result,
     later: Iterator[Result],
     expected: Digest | None = None,
+    chosen: Chosen | None = None,
 ) -> Export:
-    """Writes the pages of `query`, up to its `limit`, unless they lack the `expected` rows."""
+    """Writes the pages of `query`, up to its `limit`, unless they lack the `expected` rows.
+
+    Of the pages of a wider search, it writes only the `chosen` hits.
+    """
     import pyarrow.parquet
 
     limit, request, schema = query.get("limit"), _repeatable(query, first), first.to_arrow().schema
@@ -102,7 +144,8 @@ def write(
         ):
             page: Result | None = first
             while page is not None:
-                hits = page.to_arrow().slice(0, None if limit is None else limit - rows)
+                hits = chosen.among(page.to_arrow()) if chosen else page.to_arrow()
+                hits = hits.slice(0, None if limit is None else limit - rows)
                 rows += len(hits)
                 if page.truncated and rows != limit:
                     raise Truncated(CUT_OFF)
@@ -112,10 +155,10 @@ def write(
                     written.add(hits)
                 page = upcoming.result()
         if expected and written != expected:
-            raise BadRequest(
+            raise (OtherHits if rows == expected.rows else BadRequest)(
                 f"the repeat's {rows} rows are not the export's {expected.rows}: the index was "
-                "rebuilt since, or the file was edited. The best hits of a vector search outlast a "
-                "rebuild only with `exact`"
+                "rebuilt since, or the file was edited. A fused ranking outlasts a rebuild only "
+                "with `exact`"
             )
         with unfinished.open("r+b") as whole:
             os.fsync(whole)

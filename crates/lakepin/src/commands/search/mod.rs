@@ -92,7 +92,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         Some(file) => repeat::repeated(file, &args.query, &mut client).await?,
         None => (args.query.request()?, None),
     };
-    let extent = match args.repeat {
+    let mut extent = match args.repeat {
         Some(_) => request.limit.map_or(Extent::All, Extent::Best),
         None if args.all => Extent::All,
         None => Extent::Page,
@@ -120,6 +120,12 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     if extent != Extent::Page || (output.is_repeatable() && request.has_max_distance()) {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
         request.priority.get_or_insert(Priority::Bulk);
+    }
+    if let Some((file, rows)) = args.repeat.zip(recorded.and_then(|it| it.rows))
+        && let Some((wide, chosen)) = repeat::widened(&request, &file, rows, &mut client).await?
+    {
+        (request, extent) = (SearchRequest { limit: Some(EXPORT_PAGE_HITS), ..wide }, Extent::All);
+        output.write_only(chosen);
     }
     write_answer(request, client, output, extent, recorded).await
 }

@@ -25,7 +25,7 @@ use serde_json::value::RawValue;
 use super::csv;
 use super::draft::Draft;
 use super::record::Record;
-use super::repeat::Digest;
+use super::repeat::{Chosen, Digest};
 use crate::exit;
 use crate::http::ARROW_STREAM;
 
@@ -61,6 +61,7 @@ pub struct Output {
     query: Option<SearchRequest>,
     /// The rows that a repeat must give, and those that it has given.
     repeat: Option<(Digest, Digest)>,
+    chosen: Option<Chosen>,
     /// It writes to memory, from which each page moves on to `sink`.
     parquet: Option<ArrowWriter<Vec<u8>>>,
 }
@@ -93,6 +94,7 @@ impl Output {
             columns: None,
             query: None,
             repeat: None,
+            chosen: None,
             parquet: None,
         })
     }
@@ -135,6 +137,11 @@ impl Output {
         self.repeat = rows.map(|rows| (rows, Digest::new(rows.has_scores)));
     }
 
+    /// Makes it leave out all hits but the `chosen`.
+    pub fn write_only(&mut self, chosen: Chosen) {
+        self.chosen = Some(chosen);
+    }
+
     /// Writes an answer's hits, with the number of their `query` in a batch. Returns how many there
     /// are, and the answer without them.
     pub fn write_page(
@@ -143,7 +150,10 @@ impl Output {
         query: Option<usize>,
     ) -> anyhow::Result<(u64, AnswerBody)> {
         if self.media_type() == ARROW_STREAM {
-            let (hits, answer) = read_arrow(&body, query)?;
+            let (mut hits, answer) = read_arrow(&body, query)?;
+            if let Some(chosen) = &self.chosen {
+                hits = chosen.among(&hits)?;
+            }
             if let Some((_, written)) = &mut self.repeat {
                 written.add_all(&hits)?;
             }
@@ -161,6 +171,9 @@ impl Output {
         }
         let answer = serde_json::from_slice(&body).context(FOREIGN_ANSWER)?;
         let mut answer = AnswerBody { index: query, ..answer };
+        if let Some(chosen) = &self.chosen {
+            answer.hits.retain(|hit| chosen.holds(&hit.file, hit.position));
+        }
         if let Some((_, written)) = &mut self.repeat {
             answer.hits.iter().for_each(|hit| written.add(&hit.file, hit.position, hit.score));
         }

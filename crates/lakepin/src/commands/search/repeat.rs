@@ -1,20 +1,25 @@
 //! `lakepin search --repeat`: the rows of an export again, or a refusal that names what changed.
 
+use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Float64Type, Int64Type};
 use itertools::izip;
 use lakepin_query::api::{ErrorCode, Reading, SearchRequest, SnapshotChoice, SnapshotId};
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 
 use super::Client;
 use super::query::Query;
 use super::record::Record;
 use crate::exit;
+
+/// By how much of itself a score may differ on another machine.
+const ROUNDING: f64 = 1e-6;
 
 /// What a repeat must agree with.
 #[derive(Clone, Copy)]
@@ -96,28 +101,13 @@ impl Digest {
 
     /// Adds `hits` whose last three columns are their scores, files and positions.
     pub fn add_all(&mut self, hits: &RecordBatch) -> anyhow::Result<()> {
-        let about = hits.columns().last_chunk().and_then(|[scores, files, positions]| {
-            let scores = scores.as_primitive_opt::<Float64Type>()?;
-            Some((
-                scores,
-                files.as_string_opt::<i32>()?,
-                positions.as_primitive_opt::<Int64Type>()?,
-            ))
-        });
-        let (scores, files, positions) =
-            about.context("its last columns are not `_score`, `_file` and `_position`")?;
-        for (score, file, position) in izip!(scores, files, positions.values()) {
-            self.add(file.unwrap_or_default(), *position as u64, score);
-        }
+        about(hits)?.for_each(|(score, file, position)| self.add(file, position, score));
         Ok(())
     }
 
     fn of_file(path: &Path, has_scores: bool) -> anyhow::Result<Self> {
-        let file = ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path)?)?;
-        let last_three = (0..file.schema().fields().len()).rev().take(3);
-        let about = ProjectionMask::roots(file.parquet_schema(), last_three);
         let mut digest = Self::new(has_scores);
-        for hits in file.with_projection(about).build()? {
+        for hits in last_columns(path)? {
             digest.add_all(&hits?)?;
         }
         Ok(digest)
@@ -127,10 +117,79 @@ impl Digest {
     pub fn check(self, repeat: Self) -> anyhow::Result<()> {
         let cause = format!(
             "the repeat's {} rows are not the export's {}: the index was rebuilt since, or the file \
-             was edited. The best hits of a vector search outlast a rebuild only with --exact",
+             was edited. A fused ranking outlasts a rebuild only with --exact",
             repeat.rows, self.rows
         );
         ensure!(self == repeat, exit::usage(cause));
         Ok(())
     }
+}
+
+/// The addresses of an export's hits.
+#[derive(Default)]
+pub struct Chosen(HashSet<(String, u64)>);
+
+impl Chosen {
+    pub fn holds(&self, file: &str, position: u64) -> bool {
+        self.0.contains(&(file.to_owned(), position))
+    }
+
+    pub fn among(&self, hits: &RecordBatch) -> anyhow::Result<RecordBatch> {
+        let is_chosen = about(hits)?.map(|(_, file, position)| Some(self.holds(file, position)));
+        Ok(filter_record_batch(hits, &is_chosen.collect())?)
+    }
+}
+
+/// An approximate ranking changes with the index's segments. If `request` now gives other hits than
+/// the `rows` of the export `file`, this gives an exact search that holds them all, and which they are.
+pub async fn widened(
+    request: &SearchRequest,
+    file: &Path,
+    rows: Digest,
+    client: &mut Client,
+) -> anyhow::Result<Option<(SearchRequest, Chosen)>> {
+    let is_approximate = !request.exact && !request.has_max_distance() && request.rank.is_none();
+    // Counts would be those of the other search.
+    let has_counts = request.count || request.facets.is_some();
+    let Some(mut vector) = request.vector.clone().filter(|_| is_approximate && !has_counts) else {
+        return Ok(None);
+    };
+    let trial = SearchRequest { select: Some(Vec::new()), ..request.clone() };
+    // If it fails, the repeat itself will say why.
+    let Ok(answer) = client.answer(&trial).await else { return Ok(None) };
+    let mut found = Digest::new(false);
+    answer.hits.iter().for_each(|hit| found.add(&hit.file, hit.position, None));
+    if found == rows || found.rows != rows.rows {
+        return Ok(None);
+    }
+    let (mut chosen, mut farthest) = (Chosen::default(), f64::MIN);
+    for hits in last_columns(file)? {
+        for (score, file, position) in about(&hits?)? {
+            chosen.0.insert((file.to_owned(), position));
+            farthest = farthest.max(score.unwrap_or(farthest));
+        }
+    }
+    vector.max_distance = Some(farthest + farthest.abs() * ROUNDING);
+    let request = SearchRequest { vector: Some(vector), distinct_by: None, ..request.clone() };
+    Ok(Some((request, chosen)))
+}
+
+/// The score, file and position of each of `hits`, which are its last three columns.
+fn about(hits: &RecordBatch) -> anyhow::Result<impl Iterator<Item = (Option<f64>, &str, u64)>> {
+    let about = hits.columns().last_chunk().and_then(|[scores, files, positions]| {
+        let scores = scores.as_primitive_opt::<Float64Type>()?;
+        Some((scores, files.as_string_opt::<i32>()?, positions.as_primitive_opt::<Int64Type>()?))
+    });
+    let (scores, files, positions) =
+        about.context("its last columns are not `_score`, `_file` and `_position`")?;
+    let files = files.iter().map(Option::unwrap_or_default);
+    Ok(izip!(scores, files, positions.values().iter().map(|position| *position as u64)))
+}
+
+/// Reads those three columns of an export.
+fn last_columns(path: &Path) -> anyhow::Result<ParquetRecordBatchReader> {
+    let file = ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path)?)?;
+    let last_three = (0..file.schema().fields().len()).rev().take(3);
+    let about = ProjectionMask::roots(file.parquet_schema(), last_three);
+    Ok(file.with_projection(about).build()?)
 }
