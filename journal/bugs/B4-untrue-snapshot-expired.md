@@ -9,8 +9,11 @@
 
 **Fix.** `as_of` follows the oldest listed file to its own list, as far back as it must. A read that may yet succeed fails the publication, which is tried again. `at_least` asks whether `main` leads from its snapshot to the served one, and takes that.
 
-**Still open.** If the metadata file of that time has been deleted, `as_of` still gets 410. Recording each head's time in the index's log would close that.
+The table's own proof goes with its old metadata files, so each publication also copies into the index's log when each retained snapshot was the head (`version/reigns.rs`). `as_of` falls back on that.
+
+**Limit.** If the proof was gone before any indexer of this release published, nothing shows the head of that time, and `as_of` gets 410 rather than a guess. One publication looks up only the last four moves of `main`.
 
 **Cost.** One read for each 100 commits back, on every such query. An `at_least` that the served root cannot settle takes a second read of the catalog.
+A publication after a move of `main` reads an earlier metadata file. The state and the chunks of the log have a new list.
 
-**Tests.** The last three in `tests/changes/test_history.py`, of which one is expected to fail, and the `at_least` test in `tests/faults/test_outages.py`.
+**Tests.** The tests of `as_of` and `at_least` near the end of `tests/changes/test_history.py`, and the `at_least` test in `tests/faults/test_outages.py`.

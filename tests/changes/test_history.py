@@ -16,7 +16,7 @@ from changes.checks import (
     path_of,
     refusal,
 )
-from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness import FRAME_INDEX, eventually, frames
 from harness.rest import RestCatalog
 from pyiceberg.types import StringType
 
@@ -261,13 +261,34 @@ def test_at_least_outlasts_a_store_that_refuses_old_metadata_for_a_while(own_ser
     assert service.search(table, **at_least(first), count=True)["count"] == 400
 
 
-@known_bug("B4")
 def test_as_of_finds_a_head_that_was_rolled_back_once_its_metadata_is_deleted(lake, service, name):
     table, undone, then = rolled_back_long_ago(lake, service, name)
+    service.catch_up(table)
     for file in path_of(lake, table.metadata_location).parent.glob("*.metadata.json"):
         if json.loads(file.read_text()).get("current-snapshot-id") == undone:
             file.unlink()
     assert service.search(table, **then)["snapshot"]["id"] == str(undone)
+
+
+def test_as_of_finds_a_tagged_snapshot_whose_successors_have_expired(own_service):
+    service = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1")
+    table = service.lake.create_table("robots.frames", frames(0, 10))
+    service.index(table, *FRAME_INDEX)
+    kept = writer.append(table, frames(10, 10))
+    table.refresh().manage_snapshots().create_tag(kept, "kept").commit()
+    # So many that the index's state moves what it knows to the log.
+    for start in range(20, 420, 10):
+        writer.append(table, frames(start, 10))
+    service.catch_up(table)
+    began, ended = (entry.timestamp_ms for entry in table.history()[1:3])
+    eventually(lambda: writer.expire(table) is not None and len(table.snapshots()) == 2)
+    for entry in table.metadata.metadata_log:
+        path_of(service.lake, entry.metadata_file).unlink()
+    service.restart_node(0)
+    check_exact(service, table, kept)
+    for time_ms in [began, ended - 1]:
+        assert service.search(table, **as_of(time_ms))["snapshot"]["id"] == str(kept)
+    assert outcome(service, table, **as_of(ended)) == "snapshot_expired"
 
 
 def test_a_query_for_a_branch_makes_another_indexer_take_over(own_service):

@@ -55,21 +55,32 @@ fn is_first_commit(table: &TableMetadata, entry: &SnapshotLog) -> bool {
     has_lost_none(table) || table.snapshot_by_id(entry.snapshot_id).is_some_and(is_it)
 }
 
-async fn are_neighbours(
+/// The snapshot whose commit made `entry`, unless `main` was moved to it.
+fn commit_of<'a>(metadata: &'a TableMetadata, entry: &SnapshotLog) -> Option<&'a SnapshotRef> {
+    metadata.snapshot_by_id(entry.snapshot_id).filter(|it| it.timestamp_ms() == entry.timestamp_ms)
+}
+
+/// Whether `after` is an ordinary commit on `before`.
+pub(crate) fn are_plainly_neighbours(
+    metadata: &TableMetadata,
+    before: &SnapshotLog,
+    after: &SnapshotLog,
+) -> bool {
+    commit_of(metadata, after).is_some_and(|it| it.parent_snapshot_id() == Some(before.snapshot_id))
+}
+
+pub(crate) async fn are_neighbours(
     table: &Table,
     metadata: &TableMetadata,
     before: &SnapshotLog,
     after: &SnapshotLog,
 ) -> Result<bool> {
-    let next = metadata.snapshot_by_id(after.snapshot_id);
-    let commit = next.filter(|next| next.timestamp_ms() == after.timestamp_ms);
-    let parent = commit.and_then(|commit| commit.parent_snapshot_id());
-    if parent == Some(before.snapshot_id) || has_lost_none(metadata) {
+    if are_plainly_neighbours(metadata, before, after) || has_lost_none(metadata) {
         return Ok(true);
     }
     // A commit on another snapshot shows a hole, so no long search is made for its file.
     let is_old = |first: &MetadataLog| first.timestamp_ms >= after.timestamp_ms;
-    if commit.is_some() && metadata.metadata_log().first().is_none_or(is_old) {
+    if commit_of(metadata, after).is_some() && metadata.metadata_log().first().is_none_or(is_old) {
         return Ok(false);
     }
     // `main` was moved, and may have visited a snapshot that has expired without a trace. Only the

@@ -14,6 +14,7 @@ use crate::collect::read_list;
 use crate::error::unless_lost;
 use crate::lag::{LAPSE_MS, SetAside};
 use crate::lineage::{Link, new_links};
+use crate::reigns::{Reign, Reigns, new_reigns};
 use crate::store::in_parallel;
 use crate::tags::wall_clock_ms;
 use crate::{Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, report_damage};
@@ -24,22 +25,24 @@ const MAX_RECENT_LINKS: usize = 32;
 const MAX_LINKS: usize = 100_000;
 
 /// A chunk's header, which is all of it. Links are oldest first.
-type Stored = (Vec<Entry>, Vec<Link>);
+type Stored = (Vec<Entry>, Vec<Link>, Reigns);
 
 #[derive(Debug)]
 pub(crate) struct Chunk {
     entries: BTreeMap<i64, Entry>,
     links: Vec<Link>,
     link_of: HashMap<i64, Link>,
+    reigns: Vec<Reign>,
 }
 
 impl Chunk {
-    fn new((entries, links): Stored) -> Arc<Self> {
+    fn new((entries, links, Reigns(reigns)): Stored) -> Arc<Self> {
         let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
         Arc::new(Self {
             entries: entries.into_iter().filter_map(by_snapshot).collect(),
             link_of: links.iter().map(|link| (link.id, *link)).collect(),
             links,
+            reigns,
         })
     }
 
@@ -91,7 +94,11 @@ impl Versions {
 
     /// Only what the state holds itself.
     pub(crate) fn recent(state: &IndexState) -> Self {
-        let recent = (state.recent.values().copied().collect(), state.links.clone());
+        let recent = (
+            state.recent.values().copied().collect(),
+            state.links.clone(),
+            Reigns(state.reigns.clone()),
+        );
         Self {
             chunks: vec![Chunk::new(recent)],
             bound: state.bound.values().copied().unique().collect(),
@@ -130,7 +137,8 @@ impl Versions {
         let entries = entries.unique().filter(|it| !condemned.contains(&it.root.id));
         let if_stored = async |it: Entry| Ok(store.exists(it.root.id).await?.then_some(it));
         let stored = in_parallel(entries.map(if_stored).collect()).await?;
-        let stored: Stored = (stored.into_iter().flatten().collect(), Vec::new());
+        let stored: Stored =
+            (stored.into_iter().flatten().collect(), Vec::new(), Reigns::default());
         if !stored.0.is_empty() {
             let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
             next.set_aside =
@@ -163,13 +171,15 @@ impl Versions {
         self.chunks.iter().rev().chain(&self.aside)
     }
 
-    /// Adds the ancestry that `table` shows and the log lacks, to this value and to `state`.
+    /// Adds the ancestry and the times of heads that `table` shows and the log lacks, to this value and to `state`.
     pub(crate) async fn record_ancestry(
         &mut self,
         state: &mut IndexState,
         table: &Table,
     ) -> Result<()> {
-        state.links.extend(new_links(table, self).await?);
+        let (links, reigns) = tokio::join!(new_links(table, self), new_reigns(table, self));
+        state.links.extend(links?);
+        state.reigns.extend(reigns);
         self.chunks.pop();
         self.chunks.extend(Self::recent(state).chunks);
         Ok(())
@@ -209,6 +219,16 @@ impl Versions {
         self.chunks.iter().find_map(|chunk| chunk.link_of.get(&snapshot_id)).copied()
     }
 
+    /// Newest first.
+    pub(crate) fn reigns(&self) -> impl Iterator<Item = &Reign> {
+        self.chunks.iter().rev().flat_map(|chunk| chunk.reigns.iter().rev())
+    }
+
+    /// The snapshot that is recorded as the head of `main` at that time.
+    pub(crate) fn head_at(&self, at_ms: i64) -> Option<i64> {
+        Some(self.reigns().find(|it| (it.from_ms..it.until_ms).contains(&at_ms))?.snapshot_id)
+    }
+
     /// Moves what `state` holds itself to the log, if it has grown too much. `state` must have
     /// the log that this value was loaded from.
     pub(crate) async fn spill(
@@ -217,16 +237,20 @@ impl Versions {
         table: &Table,
         store: &IndexStore,
     ) -> Result<()> {
-        if state.recent.len() <= MAX_RECENT_ENTRIES && state.links.len() <= MAX_RECENT_LINKS {
+        if state.recent.len() <= MAX_RECENT_ENTRIES
+            && state.links.len().max(state.reigns.len()) <= MAX_RECENT_LINKS
+        {
             return Ok(());
         }
         let mut entries = std::mem::take(&mut state.recent);
         let mut links = std::mem::take(&mut state.links);
+        let mut reigns = std::mem::take(&mut state.reigns);
         while let Some(last) = state.log.len().checked_sub(1).map(|last| &self.chunks[last])
             && last.len() <= 2 * (entries.len() + links.len())
         {
             entries = last.entries.clone().into_iter().chain(entries).collect();
             links = [&last.links[..], &links].concat();
+            reigns = [&last.reigns[..], &reigns].concat();
             state.log.pop();
         }
         // The snapshot may come back, and must not find the version that this one has replaced.
@@ -234,7 +258,8 @@ impl Versions {
         let hides_another = |id| earlier.iter().any(|chunk| chunk.entries.contains_key(&id));
         entries.retain(|&id, _| table.metadata.snapshot_by_id(id).is_some() || hides_another(id));
         links.drain(..links.len().saturating_sub(MAX_LINKS));
-        let stored: Stored = (entries.into_values().collect(), links);
+        reigns.retain(|reign| table.metadata.snapshot_by_id(reign.snapshot_id).is_some());
+        let stored: Stored = (entries.into_values().collect(), links, Reigns(reigns));
         let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
         store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
         state.log.push(chunk);
@@ -253,7 +278,11 @@ impl Publisher {
             if unless_lost(store.header::<Stored>(chunk).await)?.is_some() {
                 continue;
             }
-            let stored: Stored = (known.entries.values().copied().collect(), known.links.clone());
+            let stored: Stored = (
+                known.entries.values().copied().collect(),
+                known.links.clone(),
+                Reigns(known.reigns.clone()),
+            );
             let _turn = self.fence.lock().await;
             let base = self.follower.latest();
             let (mut next, mended) = (base.state.clone(), ObjectWriter::default().finish(&stored));

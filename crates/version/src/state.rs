@@ -16,6 +16,8 @@ use crate::lag::{Seen, SetAside};
 use crate::lineage::Link;
 use crate::owner::Owner;
 use crate::properties::json;
+use crate::readers::Reading;
+use crate::reigns::Reign;
 use crate::served::Served;
 use crate::tagged::Tagged;
 
@@ -128,6 +130,9 @@ pub struct IndexState {
     /// The snapshots whose files queries may be reading, oldest first.
     #[serde(default)]
     pub(crate) served: Vec<Served>,
+    /// The snapshots that nodes have asked to keep for their cursors and batches.
+    #[serde(default)]
+    pub(crate) readings: Vec<Reading>,
     /// The snapshots that are about to get a version of another definition. Their tags have no
     /// version until they are bound, since the planner may have missed them.
     #[serde(default)]
@@ -136,6 +141,9 @@ pub struct IndexState {
     pub(crate) recent: BTreeMap<i64, Entry>,
     /// The ancestry that is not in `log` yet.
     pub(crate) links: Vec<Link>,
+    /// The times of the heads that are not in `log` yet.
+    #[serde(default)]
+    pub(crate) reigns: Vec<Reign>,
     /// The chunks of the log, oldest first.
     pub(crate) log: Vec<ObjectRef>,
     /// The list of objects that clean-up may delete at any time.
@@ -163,9 +171,11 @@ impl IndexState {
             bound: BTreeMap::new(),
             tagged: BTreeMap::new(),
             served: Vec::new(),
+            readings: Vec::new(),
             redefining: BTreeSet::new(),
             recent: BTreeMap::new(),
             links: Vec::new(),
+            reigns: Vec::new(),
             log: Vec::new(),
             condemned: None,
         }

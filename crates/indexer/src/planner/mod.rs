@@ -16,6 +16,7 @@ mod masks;
 mod merger;
 mod pipeline;
 mod publish;
+mod readers;
 mod registrar;
 mod reuse;
 mod serve;
@@ -86,6 +87,7 @@ impl Planner {
             never = self.alter(altered) => match never {},
             never = self.backfill(backfilled) => match never {},
             never = self.upkeep() => match never {},
+            never = self.serve_readers() => match never {},
         }
     }
 

@@ -140,7 +140,9 @@ impl Node {
                 Ok(Err(failure)) => Err(failure),
                 Err(_) => return Err(late()),
             };
-            let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(for_client) };
+            let Err(Failure::IndexLost(lost)) = outcome else {
+                return Ok(outcome.map_err(for_client)?.0);
+            };
             let successor = Box::pin(last.successor(self, &table, &lost, deadline)).await;
             origin = Some(successor.map_err(for_client)?.1);
         }
@@ -150,7 +152,14 @@ impl Node {
             match run(version.clone(), None, encode.clone()).await {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
-                outcome => return outcome.map_err(for_client),
+                outcome => {
+                    let (encoded, has_cursor) = outcome.map_err(for_client)?;
+                    if let Some(id) = version.snapshot_id().filter(|_| names_snapshot && has_cursor)
+                    {
+                        Box::pin(table.await_pin(&self.tables, id, deadline)).await?;
+                    }
+                    return Ok(encoded);
+                }
             }
         }
     }
@@ -207,10 +216,11 @@ struct Attempt {
 }
 
 impl Attempt {
+    /// Also says whether the answer has hits and a cursor.
     async fn answer<T>(
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
-    ) -> Result<T, Failure> {
+    ) -> Result<(T, bool), Failure> {
         let Self { node, version, request, as_written, tag, progress, time } = self;
         let memory = node.admission.reserve_to_plan(&request).await;
         let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
@@ -219,6 +229,10 @@ impl Attempt {
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let answer = query.answer().await?;
         node.recall.offer(&version, &request, as_written, &answer.body);
-        Ok(node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?)
+        let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
+        Ok((
+            node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?,
+            has_cursor,
+        ))
     }
 }
