@@ -3,9 +3,11 @@
 mod freed;
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 
-use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_ZERO, mallocx, rallocx};
+use tikv_jemalloc_sys::{
+    MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_TCACHE_NONE, MALLOCX_ZERO, mallocx, rallocx,
+};
 use tikv_jemallocator::Jemalloc;
 
 /// jemalloc's largest size that shares pages with others, and so could not grow in place.
@@ -38,42 +40,60 @@ struct Allocator;
 // SAFETY: every block comes from jemalloc, and goes back to it with the layout that it was given.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match layout.size() {
-            LARGE_BYTES.. => unsafe { mallocx(layout.size(), as_large(layout)).cast() },
+        let large = |flags| unsafe { mallocx(layout.size(), flags) };
+        let block = match layout.size() {
+            LARGE_BYTES.. => large(as_large(layout)).cast(),
             _ => unsafe { Jemalloc.alloc(layout) },
-        }
+        };
+        freed::note_growth(layout.size());
+        or_from_freed(block, layout, large)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        freed::note(layout.size());
         unsafe { Jemalloc.dealloc(block, layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match layout.size() {
+        let large = |flags| unsafe { mallocx(layout.size(), flags | MALLOCX_ZERO) };
+        let block = match layout.size() {
             ..=SMALL_BYTES => unsafe { Plain.alloc_zeroed(layout) },
-            size @ LARGE_BYTES.. => unsafe {
-                mallocx(size, as_large(layout) | MALLOCX_ZERO).cast()
-            },
+            LARGE_BYTES.. => large(as_large(layout)).cast(),
             _ => unsafe { Jemalloc.alloc_zeroed(layout) },
-        }
+        };
+        freed::note_growth(layout.size());
+        or_from_freed(block, layout, large)
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        freed::note(layout.size());
-        match layout.size() {
-            _ if size >= LARGE_BYTES => unsafe {
-                rallocx(block.cast(), size, as_large(layout)).cast()
-            },
+        let large = |flags| unsafe { rallocx(block.cast(), size, flags) };
+        let moved = match layout.size() {
+            _ if size >= LARGE_BYTES => large(as_large(layout)).cast(),
             ..=SMALL_BYTES => unsafe { Plain.realloc(block, layout, size) },
             _ => unsafe { Jemalloc.realloc(block, layout, size) },
-        }
+        };
+        freed::note_growth(size);
+        or_from_freed(moved, layout, large)
     }
 }
 
 /// jemalloc's flags for a large block.
 fn as_large(layout: Layout) -> c_int {
-    MALLOCX_ARENA(0) | MALLOCX_ALIGN(layout.align())
+    MALLOCX_ARENA(0) | MALLOCX_TCACHE_NONE | MALLOCX_ALIGN(layout.align())
+}
+
+/// The `block`, unless the system has refused more addresses, as under `ulimit -d`. The arena of `large`
+/// blocks then usually has many that are not in use, but cut up by the pages that it keeps.
+#[inline]
+fn or_from_freed(
+    block: *mut u8,
+    layout: Layout,
+    large: impl FnOnce(c_int) -> *mut c_void,
+) -> *mut u8 {
+    if !block.is_null() {
+        return block;
+    }
+    freed::give_back_all();
+    large(as_large(layout)).cast()
 }
 
 /// Has the trait's own ways to zero and to move.
