@@ -205,7 +205,6 @@ def test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_mem
     assert peak_mib(service) - before < 200
 
 
-@known_bug("H15")
 def test_one_client_holds_three_quarters_of_the_memory_for_queries_at_most(service):
     notes = [random.Random(row).randbytes(10_000).hex() for row in range(2000)]
     table = service.lake.create_table(

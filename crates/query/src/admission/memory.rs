@@ -1,6 +1,6 @@
 //! The memory that a node's queries hold: requests, what they read of the index, and rows.
 //!
-//! One client may hold, in one lane, three times as much as is still free. Alone it can thus use three
+//! One client may hold three times as much as is still free. Alone it can thus use three
 //! quarters, and it can never take the last of the memory from the others. Switches share their
 //! buffers by this rule (Choudhury and Hahne's dynamic thresholds).
 
@@ -10,13 +10,16 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::Priority;
+use super::{ClientId, Lane, Priority};
 use crate::api::{ErrorCode, QueryError};
 use crate::limits::SMALL_ROW_BYTES;
 
 /// A request or a call up to this size reserves nothing, so that large ones cannot crowd it out.
 pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
-const HELD_PER_FREE: u64 = 3;
+/// How much a client may hold, in all lanes together, for each byte that stays free. Its heavy and
+/// bulk queries stop a little earlier, so that they leave room for its light ones.
+const HELD_PER_FREE: f64 = 3.0;
+const HELD_PER_FREE_BY_LARGE_QUERIES: f64 = 2.75;
 
 /// What the queries on a node may hold together.
 #[derive(Debug, Clone)]
@@ -32,7 +35,7 @@ struct Pool {
 #[derive(Debug)]
 struct Ledger {
     free: u64,
-    held: HashMap<Priority, u64>,
+    held: HashMap<ClientId, u64>,
 }
 
 /// Some memory, until it is dropped.
@@ -87,7 +90,7 @@ impl Memory {
         let bytes = bytes.min(self.0.bytes / 2);
         loop {
             let freed = self.0.freed.notified();
-            match self.take(holder, bytes, 1) {
+            match self.take(holder, bytes, 1.0) {
                 Some(reservation) => return reservation,
                 None => freed.await,
             }
@@ -101,12 +104,16 @@ impl Memory {
         purpose: Use,
         bytes: u64,
     ) -> Result<Reservation, QueryError> {
-        self.take(holder, bytes, HELD_PER_FREE).ok_or_else(|| purpose.refusal(bytes))
+        let held_per_free = match holder.lane {
+            Lane::Light => HELD_PER_FREE,
+            Lane::Heavy | Lane::Bulk => HELD_PER_FREE_BY_LARGE_QUERIES,
+        };
+        self.take(holder, bytes, held_per_free).ok_or_else(|| purpose.refusal(bytes))
     }
 
     /// For what could as well wait. Like [`Self::reserve_first`], it takes no more than is left free.
     pub fn reserve_spare(&self, holder: Priority, bytes: u64) -> Option<Reservation> {
-        self.take(holder, bytes, 1)
+        self.take(holder, bytes, 1.0)
     }
 
     /// What is small needs no room, so that large things cannot crowd it out.
@@ -115,12 +122,13 @@ impl Memory {
         Allowance { memory, holder, purpose, covered_bytes: SMALL_ROW_BYTES, held }
     }
 
-    fn take(&self, holder: Priority, bytes: u64, held_per_free: u64) -> Option<Reservation> {
+    fn take(&self, holder: Priority, bytes: u64, held_per_free: f64) -> Option<Reservation> {
         let ledger = &mut *self.0.ledger.lock();
-        let held = ledger.held.get(&holder).copied().unwrap_or(0).saturating_add(bytes);
-        let free = ledger.free.checked_sub(bytes).filter(|free| held <= held_per_free * free)?;
+        let held = ledger.held.get(&holder.client).copied().unwrap_or(0).saturating_add(bytes);
+        let is_enough = |free: &u64| held as f64 <= held_per_free * *free as f64;
+        let free = ledger.free.checked_sub(bytes).filter(is_enough)?;
         ledger.free = free;
-        ledger.held.insert(holder, held);
+        ledger.held.insert(holder.client, held);
         metrics::gauge!("lakepin_query_memory_bytes").increment(bytes as f64);
         Some(Reservation { memory: self.clone(), holder, bytes })
     }
@@ -185,8 +193,8 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let ledger = &mut *self.memory.0.ledger.lock();
         ledger.free += self.bytes;
-        let held = ledger.held.remove(&self.holder).unwrap_or(0) - self.bytes;
-        ledger.held.extend((held > 0).then_some((self.holder, held)));
+        let held = ledger.held.remove(&self.holder.client).unwrap_or(0) - self.bytes;
+        ledger.held.extend((held > 0).then_some((self.holder.client, held)));
         metrics::gauge!("lakepin_query_memory_bytes").decrement(self.bytes as f64);
         self.memory.0.freed.notify_waiters();
     }
@@ -196,14 +204,13 @@ impl Drop for Reservation {
 mod tests {
     use futures::FutureExt;
 
-    use super::super::{ClientId, Lane};
     use super::*;
 
     #[test]
     fn greedy_clients_leave_room_for_the_next_and_give_all_back() {
         let memory = Memory::new(4000);
         let fill = |client| {
-            let holder = Priority { client: ClientId(client), lane: Lane::Heavy };
+            let holder = Priority { client: ClientId(client), lane: Lane::Light };
             std::iter::from_fn(|| memory.reserve(holder, Use::Rows, 10).ok()).collect::<Vec<_>>()
         };
         let held = [1, 2, 3].map(fill);
@@ -216,6 +223,17 @@ mod tests {
         assert!(waiting.now_or_never().is_some());
         assert_eq!(fill(4).len(), 300);
         assert!(memory.0.ledger.lock().held.is_empty());
+    }
+
+    #[test]
+    fn a_client_gets_no_more_by_using_every_lane_and_keeps_room_for_its_light_queries() {
+        let memory = Memory::new(4000);
+        let fill = |lane| {
+            let holder = Priority { client: ClientId(1), lane };
+            std::iter::from_fn(|| memory.reserve(holder, Use::Rows, 10).ok()).collect::<Vec<_>>()
+        };
+        let held = [Lane::Bulk, Lane::Heavy, Lane::Light].map(fill);
+        assert_eq!(held.each_ref().map(Vec::len), [293, 0, 7]);
     }
 
     #[test]

@@ -8,10 +8,9 @@ use lakepin_blocks::{Reads, Result, all};
 use lakepin_segment::filter::{Column, Key};
 use lakepin_segment::vector::{CellId, Round};
 use lakepin_segment::{RowSet, Segment};
-use rayon::prelude::*;
 
 use super::ties::value_bytes;
-use super::{LIGHT_SEGMENTS, Leaf, Scope};
+use super::{Leaf, Scope};
 use crate::mount::MountedSegment;
 use crate::protocol::{Matching, Order, RowId, Step, Task};
 
@@ -63,16 +62,8 @@ impl Matches {
 
     /// Those of each of the leaf's segments that has any.
     pub fn scopes(&self, reads: &Reads, leaf: &Leaf) -> Result<Vec<Scope>> {
-        let segments = &leaf.segments;
         let of = |(index, mounted): &(_, Arc<_>)| self.of(reads, *index, mounted, leaf);
-        let unknown = segments.iter().filter(|(index, _)| self.0[index].matching.get().is_none());
-        // No read goes out before this pass ends, so the cores share a long one.
-        let matching: Vec<_> = if unknown.count() > LIGHT_SEGMENTS {
-            segments.par_iter().with_min_len(LIGHT_SEGMENTS / 4).map(of).collect()
-        } else {
-            segments.iter().map(of).collect()
-        };
-        scopes_of(reads, leaf, matching)
+        scopes_of(reads, leaf, leaf.segments.iter().map(of).collect())
     }
 }
 
