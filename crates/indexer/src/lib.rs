@@ -13,6 +13,7 @@ mod machine;
 mod plan;
 mod planner;
 mod scratch;
+mod sharing;
 mod site;
 mod verify;
 mod watch;

@@ -1,25 +1,20 @@
 //! This process's cores and memory, which the tasks of all tables share.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use lakepin_blocks::ObjectId;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle};
-use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::scratch::Scratch;
+use crate::sharing::{Load, Room, SHARES_PER_CORE};
 use crate::{Error, IndexerConfig, Result};
 
 /// A task of this many rows keeps a core busy. A smaller one mostly waits for the store.
 const BUSY_TASK_ROWS: u64 = 20_000;
-/// How many small tasks count as one busy task.
-const SHARES_PER_CORE: u64 = 4;
-/// A table counts as waiting for this long after one of its tasks found no room.
-const WAITING_TIME: Duration = Duration::from_secs(1);
 /// Runs or levels of this many rows are merged in a few seconds.
 const MOST_PROMPT_ROWS: u64 = 32_000_000;
 const LOWEST_PRIORITY: i32 = 19;
@@ -101,27 +96,9 @@ impl Demand {
         self.rows >= BUSY_TASK_ROWS
     }
 
-    fn shares(self) -> u64 {
+    /// Its part of the cores.
+    pub fn shares(self) -> u64 {
         if self.is_busy() { SHARES_PER_CORE } else { 1 }
-    }
-}
-
-/// The running tasks of one urgency.
-#[derive(Default)]
-struct Load {
-    memory_bytes: u64,
-    tables: HashMap<ObjectId, TableLoad>,
-}
-
-#[derive(Default)]
-struct TableLoad {
-    shares: u64,
-    refused_at: Option<Instant>,
-}
-
-impl TableLoad {
-    fn is_waiting(&self) -> bool {
-        self.refused_at.is_some_and(|at| at.elapsed() < WAITING_TIME)
     }
 }
 
@@ -167,38 +144,26 @@ impl Machine {
     /// The running tasks a core that a new one of this `urgency` would compete with. Any other task
     /// shares only the network with those of the background, so they count half.
     pub fn load(&self, urgency: Urgency) -> f64 {
-        let shares = |load: &Load| load.tables.values().map(|one| one.shares).sum::<u64>() as f64;
-        let [fresh, prompt, background] = self.loads.lock().each_ref().map(shares);
+        let [fresh, prompt, background] = self.loads.lock().each_ref().map(|it| it.shares() as f64);
         let weight = if urgency == Urgency::Background { 1.0 } else { 0.5 };
         (fresh + prompt + weight * background) / (SHARES_PER_CORE * self.cores as u64) as f64
     }
 
-    /// Room for a task of `table`, if there is any now. A task that is alone in its urgency always
-    /// fits. Room that comes free goes to the waiting table that has the least.
+    /// Room for a task of `table`, if there is any now.
     pub fn try_admit(self: &Arc<Self>, table: ObjectId, demand: Demand) -> Option<Permit> {
         let mut loads = self.loads.lock();
-        let used_bytes: u64 = loads.iter().map(|load| load.memory_bytes).sum();
+        let used_bytes: u64 = loads.iter().map(Load::memory_bytes).sum();
         let load = &mut loads[demand.urgency as usize];
         let mut free_bytes = self.memory_bytes.saturating_sub(used_bytes);
         if demand.urgency != Urgency::Fresh {
-            free_bytes = free_bytes.min(self.task_memory_bytes().saturating_sub(load.memory_bytes));
+            free_bytes =
+                free_bytes.min(self.task_memory_bytes().saturating_sub(load.memory_bytes()));
         }
-        load.tables.retain(|_, one| one.shares > 0 || one.is_waiting());
-        let shares: u64 = load.tables.values().map(|one| one.shares).sum();
-        let neediest =
-            load.tables.values().filter(|one| one.is_waiting()).map(|one| one.shares).min();
-        let own = load.tables.entry(table).or_default();
         // One task more than cores, so that none idles while a task waits for the store, and a
         // share that only a small task can take.
         let most_shares = (self.cores as u64 + 1) * SHARES_PER_CORE + 1;
-        let fits = shares + demand.shares() <= most_shares && demand.memory_bytes <= free_bytes;
-        if shares > 0 && (!fits || neediest.is_some_and(|least| least < own.shares)) {
-            own.refused_at = Some(Instant::now());
-            return None;
-        }
-        *own = TableLoad { shares: own.shares + demand.shares(), refused_at: None };
-        load.memory_bytes += demand.memory_bytes;
-        Some(Permit { machine: self.clone(), table, demand })
+        let recall = load.admit(table, demand, Room { most_shares, free_bytes })?;
+        Some(Permit { machine: self.clone(), table, demand, recall })
     }
 }
 
@@ -207,15 +172,17 @@ pub struct Permit {
     machine: Arc<Machine>,
     table: ObjectId,
     demand: Demand,
+    recall: Arc<CancellationToken>,
 }
 
 impl Permit {
     /// Runs `task` on a thread of its own, where it may compute for long between awaits. Dropping
-    /// the returned future stops the task at its next await.
+    /// the returned future stops the task at its next await. So does another table that needs
+    /// the room, and then there is no value.
     pub async fn run<T: Send + 'static>(
         self,
         task: impl AsyncFnOnce(&ThreadPool) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    ) -> Result<Option<T>> {
         let (mut sender, receiver) = oneshot::channel();
         let (machine, urgency) = (self.machine.clone(), self.demand.urgency as usize);
         machine.threads[urgency].runtime.spawn_blocking(move || {
@@ -224,7 +191,7 @@ impl Permit {
                 tokio::select! {
                     biased;
                     () = sender.cancellation() => None,
-                    result = task(pool) => Some(result),
+                    result = self.recall.run_until_cancelled(task(pool)) => Some(result.transpose()),
                 }
             });
             drop(self);
@@ -239,10 +206,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut loads = self.machine.loads.lock();
-        let load = &mut loads[self.demand.urgency as usize];
-        load.tables.entry(self.table).and_modify(|own| own.shares -= self.demand.shares());
-        load.memory_bytes -= self.demand.memory_bytes;
+        self.machine.loads.lock()[self.demand.urgency as usize].end(self.table, &self.recall);
     }
 }
 
@@ -251,6 +215,7 @@ mod tests {
     use std::num::NonZero;
 
     use super::*;
+    use crate::sharing::{PATIENCE, WAITING_TIME};
 
     const TABLES: [ObjectId; 2] = [ObjectId([0; 16]), ObjectId([1; 16])];
 
@@ -293,12 +258,35 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_busy_table_cannot_keep_the_machine_to_itself() {
         let machine = two_cores();
-        let mut busy = fill(&machine, 0, Urgency::Fresh, 1);
-        assert!(fill(&machine, 1, Urgency::Fresh, 1).is_empty());
+        let mut busy = fill(&machine, 0, Urgency::Fresh, 30);
+        assert!(fill(&machine, 1, Urgency::Fresh, 30).is_empty());
         busy.pop();
-        assert!(fill(&machine, 0, Urgency::Fresh, 1).is_empty());
-        assert_eq!(fill(&machine, 1, Urgency::Fresh, 1).len(), 1);
+        assert!(fill(&machine, 0, Urgency::Fresh, 30).is_empty());
+        assert_eq!(fill(&machine, 1, Urgency::Fresh, 30).len(), 1);
         tokio::time::advance(WAITING_TIME).await;
-        assert_eq!(fill(&machine, 0, Urgency::Fresh, 1).len(), 1);
+        assert_eq!(fill(&machine, 0, Urgency::Fresh, 30).len(), 1);
+    }
+
+    #[test]
+    fn a_table_gets_its_share_of_the_cores_before_the_long_tasks_of_another_end() {
+        let machine = two_cores();
+        let long = fill(&machine, 0, Urgency::Fresh, 1);
+        assert_eq!((long.len(), fill(&machine, 1, Urgency::Fresh, 1).len()), (3, 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_youngest_task_gives_its_memory_to_a_table_that_has_waited() {
+        for (wanted_bytes, expected) in [(30, [false, false, true]), (80, [false; 3])] {
+            let machine = two_cores();
+            let (long, began) =
+                (fill(&machine, 0, Urgency::Fresh, 30), tokio::time::Instant::now());
+            let recalled = || long.iter().map(|it| it.recall.is_cancelled()).collect::<Vec<_>>();
+            while began.elapsed() < 3 * PATIENCE {
+                assert!(began.elapsed() >= PATIENCE || recalled() == [false; 3]);
+                assert!(fill(&machine, 1, Urgency::Fresh, wanted_bytes).is_empty());
+                tokio::time::advance(WAITING_TIME / 4).await;
+            }
+            assert_eq!(recalled(), expected);
+        }
     }
 }

@@ -177,8 +177,8 @@ impl Task {
         }
     }
 
-    /// Runs the task on this machine.
-    pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Outcome> {
+    /// Runs the task on this machine. There is no outcome if it had to give way to another table.
+    pub async fn run(self, site: &Arc<Site>, permit: Permit) -> Result<Option<Outcome>> {
         let site = site.clone();
         permit
             .run(async move |pool| {

@@ -184,7 +184,11 @@ impl Batch {
             let running = &mut self.ledger.lock().running;
             running.iter().position(|other| *other == since).map(|at| running.swap_remove(at));
         });
-        let outcome = self.outcome(task, name, offer, &listing).await?;
+        let outcome = loop {
+            if let Some(outcome) = self.outcome(&task, name, offer, &listing).await? {
+                break outcome;
+            }
+        };
         let (rows, took) = (offer.demand.rows, asked_at.elapsed());
         tracing::debug!(job, rows, ?took, urgency = ?self.urgency, order = self.order, "task done");
         let mut ledger = self.ledger.lock();
@@ -199,13 +203,14 @@ impl Batch {
         self.exchange.remove(tasks.into_iter().map(File::Done).collect()).await;
     }
 
+    /// None if the task ran here and had to give way to another table.
     async fn outcome(
         &self,
-        task: Task,
+        task: &Task,
         name: TaskName,
         mut offer: Offer,
         listing: &Listing,
-    ) -> Result<Outcome> {
+    ) -> Result<Option<Outcome>> {
         let site = &self.exchange.site;
         let found = listing.tasks.get(&name).copied();
         let has_idle_cores = site.machine.load(self.urgency) < FULL_LOAD;
@@ -220,14 +225,14 @@ impl Batch {
         self.ledger.lock().tasks.insert(name);
         if found.is_some_and(|found| found.done) {
             if let Some(outcome) = self.earlier_outcome(name).await? {
-                return Ok(outcome);
+                return Ok(Some(outcome));
             }
             site.folder.delete(File::Done(name)).await?;
         }
         // Written again even if it is listed, since the listing may be older than its removal.
         offer = found.and_then(|found| found.offer).unwrap_or(offer);
         let ended = loop {
-            match self.offer_and_wait(&task, name, offer).await? {
+            match self.offer_and_wait(task, name, offer).await? {
                 Some(Some(outcome)) => break Either::Left(outcome),
                 // The fault may be the worker's own. If it is not, running the task here yields the
                 // reason. But many fail at once when the store stalls, so the others must try too.
@@ -244,29 +249,29 @@ impl Batch {
             exchange.remove(vec![File::Claim(name)]).await;
         });
         match ended {
-            Either::Left(outcome) => Ok(outcome),
+            Either::Left(outcome) => Ok(Some(outcome)),
             Either::Right(permit) => self.run_here(task, name, offer, permit).await,
         }
     }
 
     async fn run_here(
         &self,
-        task: Task,
+        task: &Task,
         name: TaskName,
         offer: Offer,
         permit: Permit,
-    ) -> Result<Outcome> {
+    ) -> Result<Option<Outcome>> {
         let site = &self.exchange.site;
-        let outcome = task.run(site, permit).await;
+        let outcome = task.clone().run(site, permit).await;
         if let Err(error @ Error::Scratch(_)) = &outcome {
             self.exchange.scratch_failures.send_modify(|all| all.push(error.clone()));
         }
-        let outcome = outcome?;
+        let Some(outcome) = outcome? else { return Ok(None) };
         if offer.demand.is_busy() {
             self.ledger.lock().tasks.insert(name);
             site.folder.put(File::Done(name), &Some(&outcome)).await?;
         }
-        Ok(outcome)
+        Ok(Some(outcome))
     }
 
     /// An outcome from before this planner asked, unless its objects have been collected since.

@@ -214,6 +214,7 @@ async fn claim_and_run(
         outcome = task.run(site, permit) => outcome,
         never = Pace::of(offer.demand, &site.folder).beat(&site.folder, claim, is_alive) => match never {},
     };
+    let Some(outcome) = outcome.transpose() else { return site.folder.delete(claim).await };
     if let Err(error) = &outcome {
         tracing::warn!(task = %name, %error, "a task failed and is left to others");
     }

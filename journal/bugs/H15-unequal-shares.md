@@ -1,0 +1,37 @@
+# H15: one client or one table took more than its share
+
+**Found by** a model tester under stress, at release 0.3.0. The last part was in the documents' own measurements.
+
+## One bulk query made light ones time out
+
+**How it showed.** Beside one bulk query on 250 segments, a query of 9 ms got 504 for a third of its tries.
+
+**Cause.** Over 100 segments were matched in rayon's global pool, which all lanes shared, first come, first served. Its time was charged to nobody, and its threads had the niceness of whichever query used it first.
+
+**Fix.** The query's own thread matches all its segments. The query crate no longer uses rayon.
+
+**Cost.** On an idle node, a costly filter on over 100 segments no longer uses several cores.
+
+**Test.** `test_a_bulk_query_on_many_segments_works_at_its_own_priority_and_is_charged` in `tests/test_sharing.py`.
+
+## One client held 93% of the memory for queries
+
+**Cause.** The ledger was kept by client and lane, so each lane could take three quarters of what the others had left.
+
+**Fix.** It is kept by client. So that a client's exports do not shut out its own light queries, which the separate ledgers had prevented, its heavy and bulk queries stop 25 MiB earlier.
+
+**Tests.** `test_one_client_holds_three_quarters_of_the_memory_for_queries_at_most` in `tests/test_memory_bounds.py`, and one in `crates/query/src/admission/memory.rs`.
+
+## One table's long texts kept another from being indexed
+
+**How it showed.** During the first indexing of texts of 30 kB, a commit of 25,000 rows to another table waited for a minute, and that table was then refused.
+
+**Cause.** An indexer shared out only the room that came free, and tasks of long texts take minutes.
+
+**Fix.** A table with less than an equal share starts its tasks beside those of a table with more. If memory is short and a commit has waited for 3 s, that table's youngest task is stopped, and is offered again.
+
+**What was not chosen.** Tasks cannot be cut by bytes, since a file's size says little of its texts once they are decoded. Keeping room free for one more table fails as soon as two tables have long tasks.
+
+**Cost.** An indexer can run up to twice as many tasks as usual, within its memory. A stopped task's work is lost. A table's oldest task is never stopped, so a commit still waits if the memory holds only one task for each table with long ones.
+
+**Tests.** The other two in `tests/test_sharing.py`, and those in `crates/indexer/src/machine.rs`.
