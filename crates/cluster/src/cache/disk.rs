@@ -6,9 +6,11 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -16,6 +18,7 @@ use itertools::Itertools;
 use lakepin_blocks::{ObjectId, Wave};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 use super::extents::{Extents, Held, Location};
 use super::reading::{self, READERS};
@@ -25,6 +28,10 @@ use super::{CacheStats, Direct, PageCache, file};
 
 /// The bytes that may wait for the writer.
 const QUEUE_BYTES: usize = 64 << 20;
+/// A sound disk takes a write, and all that wait before it, in less time.
+const LATE_AFTER: Duration = Duration::from_secs(1);
+/// A node that stops gives its disk this long. Its next start is only colder without.
+const CLOSE_WAIT: Duration = Duration::from_secs(5);
 /// One wave in so many leaves its short reads in the page cache. So what is often read soon gets
 /// there, and a large index does not churn it.
 const KEPT_ONE_IN: u32 = 8;
@@ -35,6 +42,8 @@ pub(super) struct Disk {
     watchdog: Watchdog,
     orders: mpsc::Sender<Order>,
     queue_room: Arc<Semaphore>,
+    /// Each write that is late holds a share of it.
+    late_writes: Arc<()>,
     /// The objects that are never evicted, by who asked for that.
     claims: Mutex<HashMap<ObjectId, Vec<ObjectId>>>,
     hits: AtomicU64,
@@ -67,6 +76,7 @@ impl Disk {
             watchdog: Watchdog::default(),
             orders,
             queue_room,
+            late_writes: Arc::default(),
             claims,
             hits: 0.into(),
             misses: 0.into(),
@@ -179,13 +189,27 @@ impl Disk {
     }
 
     pub async fn write(&self, object: ObjectId, offset: u64, bytes: Bytes) {
-        if let Ok(_queued) = self.queue_room.clone().acquire_many_owned(queue_share(&bytes)).await {
-            self.finish(Job::Write(Write { object, offset, bytes, replaces: true, _queued })).await;
+        let room = self.queue_room.clone().acquire_many_owned(queue_share(&bytes));
+        let mut written = pin!(async {
+            if let Ok(_queued) = room.await {
+                self.finish(Job::Write(Write { object, offset, bytes, replaces: true, _queued }))
+                    .await;
+            }
+        });
+        if timeout(LATE_AFTER, &mut written).await.is_err() {
+            let _late = self.late_writes.clone();
+            written.await;
         }
     }
 
+    pub fn is_late(&self) -> bool {
+        Arc::strong_count(&self.late_writes) > 1
+    }
+
     pub async fn close(&self) {
-        self.finish(Job::Close).await;
+        if timeout(CLOSE_WAIT, self.finish(Job::Close)).await.is_err() {
+            tracing::warn!("the cache disk does not answer, so the next start finds it empty");
+        }
     }
 
     async fn finish(&self, job: Job) {

@@ -119,6 +119,11 @@ impl NodeCache {
         }
     }
 
+    /// Whether some call of [`Self::warm`] is waiting for a disk that hangs or is very slow.
+    pub fn is_disk_late(&self) -> bool {
+        self.disk.as_ref().is_some_and(Disk::is_late)
+    }
+
     /// Keeps the disk from evicting `objects`, even for another that finds no room. It
     /// replaces what `claimant` asked for before.
     pub fn protect(&self, claimant: ObjectId, objects: impl IntoIterator<Item = ObjectId>) {

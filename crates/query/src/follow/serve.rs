@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +15,8 @@ use crate::protocol::Call;
 
 /// No slow owner holds a version back for longer, and a silent one does not at all.
 const WARM_UP_WAIT: Duration = Duration::from_secs(5);
+/// Each part has two owners, so all parts have a warm one when only one node is not done.
+const LAST_OWNER_WAIT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Table {
@@ -92,11 +93,48 @@ impl Table {
 /// for a watcher, so that the calls do not grow with the square of the cluster.
 async fn await_owners(peers: &Peers, generation: u64, version: &Version, previous: &Version) {
     let call = Call::Prepare { version: version.name.clone(), generation };
-    join_all(version.owners_of_additions(previous).into_iter().map(async |owner| {
+    let prepare = async |owner| {
         tokio::select! {
-            _ = peers.call::<()>(owner, &call) => {}
-            () = peers.cluster.suspected(owner) => {}
+            prepared = peers.call::<()>(owner, &call) => prepared.is_ok(),
+            () = peers.cluster.suspected(owner) => false,
         }
-    }))
-    .await;
+    };
+    await_all_but_a_late_one(version.owners_of_additions(previous).into_iter().map(prepare)).await;
+}
+
+/// Waits for some `owners`, each of which tells whether it got warm. If all others did, the last has
+/// little time.
+async fn await_all_but_a_late_one(owners: impl Iterator<Item = impl Future<Output = bool>>) {
+    let (mut owners, mut are_warm) = (owners.collect::<FuturesUnordered<_>>(), true);
+    while let Some(is_warm) = owners.next().await {
+        are_warm &= is_warm;
+        if are_warm && owners.len() == 1 {
+            _ = timeout(LAST_OWNER_WAIT, owners.next()).await;
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_late_owner_is_left_behind_if_the_others_are_warm() {
+        let cases: [(&[(u64, bool)], u64); 4] = [
+            (&[(2, true), (9, true), (0, true)], 3),
+            (&[(2, true), (9, true), (0, false)], 9),
+            (&[(9, true), (9, true), (0, true)], 9),
+            (&[(9, true)], 9),
+        ];
+        for (owners, expected) in cases {
+            let began = tokio::time::Instant::now();
+            let prepare = async |&(seconds, is_warm): &(u64, bool)| {
+                sleep(Duration::from_secs(seconds)).await;
+                is_warm
+            };
+            await_all_but_a_late_one(owners.iter().map(prepare)).await;
+            assert_eq!(began.elapsed().as_secs(), expected, "{owners:?}");
+        }
+    }
 }

@@ -72,8 +72,10 @@ impl Holdings {
         let is_behind = missing.iter().any(|missing| {
             matches!(missing.chore, Chore::MountPageMaps(..)) && missing.urgency == Urgency::Later
         });
+        let is_disk_late = self.share.objects.ranges.cache.is_disk_late();
         let is_awaited = |missing: &&Missing| match missing.chore {
             Chore::CopyColumns(..) => false,
+            Chore::Copy(..) if is_disk_late => false,
             Chore::MountPageMaps(..) if is_behind => false,
             _ => missing.urgency == Urgency::Awaited,
         };
