@@ -4,7 +4,7 @@ import itertools
 import resource
 import time
 
-from harness import FRAME_INDEX, Service, eventually, frames
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from test_metrics import metrics
 
 ROWS = 60_000
@@ -82,3 +82,21 @@ def test_nothing_is_copied_again_when_only_some_second_copies_fit(lake):
         assert bytes_read_during_queries() < SIGNS_BYTES / 20, "\n".join(
             str(metrics(service, node)) for node in service.nodes
         )
+
+
+def test_a_table_that_nobody_asks_about_gives_its_disk_to_one_in_use(tmp_path):
+    with Lake(tmp_path) as lake:
+        service = Service(lake, nodes=1, memory="0", disk="12MiB")
+        lake.create_table("robots.idle", frames(0, ROWS, DIMENSIONS))
+        # `service.index` would query it.
+        lake.lakepin("index", "create", "robots.idle", *FRAME_INDEX, "--max-segment-rows=3000")
+        eventually(lambda: metrics(service)[DISK] > 8 << 20)
+        busy = lake.create_table("robots.busy", frames(0, ROWS // 2, DIMENSIONS))
+        service.index(busy, *FRAME_INDEX)
+
+        def reads_nothing():
+            before = metrics(service)[READ]
+            service.search(busy, vector={"values": [1] * DIMENSIONS}, exact=True, select=[])
+            return metrics(service)[READ] == before
+
+        eventually(reads_nothing, timeout=60, every=0.5)

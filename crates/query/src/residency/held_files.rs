@@ -83,7 +83,13 @@ impl HeldFiles {
         }
         self.wanted.sort_by_key(|wanted| wanted.role);
         self.wanted.iter().flat_map(|Wanted { files, role, column_bytes, .. }| {
-            let want = |holding, bytes| Want { holding, role: *role, bytes, is_held: false };
+            let want = |holding, bytes| Want {
+                holding,
+                role: *role,
+                bytes,
+                is_in_use: false,
+                is_held: false,
+            };
             [want(Holding::PageMaps, files.page_map_bytes), want(Holding::Columns, *column_bytes)]
         })
     }

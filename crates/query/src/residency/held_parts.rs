@@ -8,6 +8,7 @@ use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_cluster::NodeCache;
 use lakepin_serving::residency::{Asked, Holding, Role, Tense, Urgency, Want};
 use strum::VariantArray;
+use tokio::time::Instant;
 
 use super::chore::{Chore, Missing};
 use super::held_signs::HeldSigns;
@@ -44,7 +45,7 @@ impl HeldParts {
         leaving: Option<&Version>,
         asked: &HashMap<ObjectId, Asked>,
     ) -> impl Iterator<Item = Want> {
-        let cache = &self.objects.ranges.cache;
+        let (cache, now) = (&self.objects.ranges.cache, Instant::now().into_std());
         let old_keys = leaving.into_iter().flat_map(|old| {
             Kind::served().flat_map(|kind| old.parts(kind)).flat_map(|part| old.mount_keys(part))
         });
@@ -56,7 +57,8 @@ impl HeldParts {
             let (id, is_current) = (part.id(), tense == Tense::Current);
             let is_new = is_current && leaving.is_some() && !old_keys.contains(&part.mount_key());
             let bytes = part.copied().into_iter().map(|object| object.size()).sum();
-            let asked = asked.get(&id).filter(|it| it.is_worth_holding(rank, bytes));
+            let asked =
+                asked.get(&id).filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
             let urgency = Urgency::of(asked.is_some_and(|asked| asked.was_cold), is_new);
             let role = Role::of(rank, tense, asked.is_some(), cache.disk_bytes_of(id) > 0)?;
             Some((part, role, urgency))
@@ -72,13 +74,21 @@ impl HeldParts {
             part.copied().into_iter().map(move |object| (object, role, urgency))
         });
         self.wanted = objects.unique_by(|(object, ..)| object.id).collect();
-        self.wanted.iter().map(|&(object, role, _)| {
+        let used = self.parts.iter().filter(|(part, ..)| asked.contains_key(&part.id()));
+        let used: HashSet<_> = used.flat_map(|(part, ..)| part.copied()).collect();
+        self.wanted.iter().map(move |&(object, role, _)| {
             let held = cache.disk_bytes_of(object.id);
             let room = cache.disk_room_of(object.id)
                 + NodeCache::room_for(object.size().saturating_sub(held));
             // Every mounted part has its header on the disk, and that must not outrank a copy.
             let is_held = 2 * held > object.size();
-            Want { holding: Holding::Part, role, bytes: room, is_held }
+            Want {
+                holding: Holding::Part,
+                role,
+                bytes: room,
+                is_in_use: used.contains(&object),
+                is_held,
+            }
         })
     }
 

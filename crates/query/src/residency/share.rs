@@ -119,8 +119,9 @@ impl Share {
             }
             let mut asked = self.asked.lock();
             let earlier = asked.get(&id).copied();
-            asked.insert(id, Asked::again(earlier, at.into_std(), was_cold));
-            if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
+            let again = Asked::again(earlier, at.into_std(), was_cold);
+            asked.insert(id, again);
+            if again.is_news(earlier) {
                 self.replan.notify_one();
             }
         }
@@ -155,7 +156,7 @@ impl Share {
 
     pub(super) fn lately_asked(&self) -> HashMap<ObjectId, Asked> {
         let mut asked = self.asked.lock();
-        asked.retain(|_, asked| asked.is_recent(Instant::now().into_std()));
+        asked.retain(|_, asked| asked.is_in_use(Instant::now().into_std()));
         asked.clone()
     }
 

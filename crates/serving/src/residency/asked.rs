@@ -4,6 +4,9 @@ use std::time::{Duration, Instant};
 
 /// A part that a node has not been asked about for this long is being answered elsewhere.
 const ASKED_FOR: Duration = Duration::from_secs(2);
+/// A part that a node has not been asked about for this long gives way to one that is in use. It is
+/// long, so that parts which are used in turn do not displace each other at every turn.
+const USED_FOR: Duration = Duration::from_secs(600);
 /// A copy that queries are missing moves so many bytes a second.
 const COPY_RATE: f64 = 400e6;
 /// A cold call waits this long for the store anyway.
@@ -25,23 +28,53 @@ impl Asked {
         Self { first, last: now, was_cold }
     }
 
+    /// Whether the node should plan again at once, now that the series has grown from `earlier` to this.
+    /// It should when the calls turn cold, and whenever cold ones have lasted twice as long, since a
+    /// larger part is then worth its copy.
+    pub fn is_news(&self, earlier: Option<Self>) -> bool {
+        let state = |it: Self| {
+            (it.was_cold, it.first, (it.lasted().div_duration_f64(WAVE) as u64).checked_ilog2())
+        };
+        self.was_cold && earlier.map(state) != Some(state(*self))
+    }
+
     /// Whether the series is still going on.
     pub fn is_recent(&self, now: Instant) -> bool {
         now.saturating_duration_since(self.last) < ASKED_FOR
+    }
+
+    /// Whether the part still counts as in use. After that the series can be forgotten.
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        now.saturating_duration_since(self.last) < USED_FOR
     }
 
     /// Whether the node at `rank` on the part's route should hold all its `bytes`. The second owner
     /// copies them only once the calls have lasted as long as that takes, since the first may just
     /// have paused.
     pub fn is_worth_holding(&self, rank: usize, bytes: u64) -> bool {
-        let lasted = self.last - self.first + WAVE;
-        rank != 1 || !self.was_cold || bytes as f64 <= COPY_RATE * lasted.as_secs_f64()
+        rank != 1 || !self.was_cold || bytes as f64 <= COPY_RATE * self.lasted().as_secs_f64()
+    }
+
+    fn lasted(&self) -> Duration {
+        self.last - self.first + WAVE
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_plans_soon_after_a_copy_has_become_worth_it_but_not_for_every_call() {
+        let (start, large) = (Instant::now(), 200 << 20);
+        let (mut earlier, mut plans) = (None, Vec::new());
+        for ms in 0..1000 {
+            let asked = Asked::again(earlier, start + Duration::from_millis(ms), true);
+            plans.extend(asked.is_news(earlier).then(|| asked.is_worth_holding(1, large)));
+            earlier = Some(asked);
+        }
+        assert_eq!(plans, [false, false, false, true]);
+    }
 
     #[test]
     fn a_large_part_is_copied_only_for_calls_that_go_on() {

@@ -72,6 +72,8 @@ pub struct Want {
     pub role: Role,
     /// The size of all of it.
     pub bytes: u64,
+    /// Whether queries have used it here in the last minutes.
+    pub is_in_use: bool,
     /// Whether the node has some of it already.
     pub is_held: bool,
 }
@@ -85,8 +87,8 @@ pub struct Budgets {
     pub page_maps: u64,
 }
 
-/// The bytes that each of `wants` gets. Among equals, what is held goes first, so that a plan does not
-/// undo the last one, and then what is listed first.
+/// The bytes that each of `wants` gets. Within a role, what is in use goes first. Then comes what is
+/// held, so that a plan does not undo the last one, and then what is listed first.
 pub fn plan(wants: &[Want], budgets: Budgets) -> Vec<u64> {
     let mut order: Vec<usize> = (0..wants.len()).collect();
     order.sort_by_key(|index| claim(&wants[*index]));
@@ -115,7 +117,7 @@ fn claim(want: &Want) -> impl Ord + use<> {
         (Holding::Columns, _) => 2,
         _ => 1,
     };
-    (tier, want.role, !want.is_held)
+    (tier, want.role, !want.is_in_use, !want.is_held)
 }
 
 #[cfg(test)]
@@ -125,7 +127,7 @@ mod tests {
     const BUDGETS: Budgets = Budgets { disk: 1000, page_maps: 50 };
 
     fn want(holding: Holding, role: Role, bytes: u64) -> Want {
-        Want { holding, role, bytes, is_held: false }
+        Want { holding, role, bytes, is_in_use: false, is_held: false }
     }
 
     #[test]
@@ -145,6 +147,17 @@ mod tests {
     }
 
     #[test]
+    fn a_part_in_use_displaces_an_idle_one_and_no_other() {
+        let part = |is_in_use, is_held| Want {
+            is_in_use,
+            is_held,
+            ..want(Holding::Part, Role::Answers, 600)
+        };
+        assert_eq!(plan(&[part(false, true), part(true, false)], BUDGETS), [0, 600]);
+        assert_eq!(plan(&[part(true, false), part(true, true)], BUDGETS), [0, 600]);
+    }
+
+    #[test]
     fn a_plan_stays_within_its_budgets_and_is_the_same_once_it_is_carried_out() {
         use Role::*;
         let mut random = fastrand::Rng::with_seed(1);
@@ -153,6 +166,7 @@ mod tests {
                 holding: [Holding::Part, Holding::Columns, Holding::PageMaps][random.usize(..3)],
                 role: [Answers, StandsIn, WillAnswer, StandsBy, HasCopy][random.usize(..5)],
                 bytes: random.u64(1..300),
+                is_in_use: random.bool(),
                 is_held: false,
             };
             let mut wants: Vec<_> = (0..15).map(draw).collect();

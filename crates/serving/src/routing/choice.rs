@@ -39,6 +39,11 @@ impl View<'_> {
             _ => ABSENT,
         }
     }
+
+    /// Whether `node` does none of the work that it is given, so that giving it to another adds no load.
+    pub(super) fn is_away(&self, node: NodeId) -> bool {
+        self.router.was_absent(node, self.now) || self.delay(node) >= ABSENT
+    }
 }
 
 /// A node to ask about an item.
@@ -47,7 +52,8 @@ pub(super) struct Choice {
     pub node: NodeId,
     /// Whether it is to take the call even if it is cold, since no other node would do better.
     pub insist: bool,
-    /// Whether it will read the store for an item that it does not own.
+    /// Whether it will read the store for an item that it does not own, although an earlier node on
+    /// the route is there to answer.
     pub stands_in: bool,
 }
 
@@ -96,7 +102,9 @@ impl<'a> Chooser<'a> {
                 break;
             }
             let is_cold = view.router.is_cold(node, routes.id(item), view.now);
-            let stands_in = is_cold && rank >= OWNERS;
+            let stands_in = is_cold
+                && rank >= OWNERS
+                && !routes.nodes(item).take(rank).all(|earlier| view.is_away(earlier));
             if limits.tried.contains(&node) || (stands_in && limits.without_stand_ins) {
                 continue;
             }

@@ -198,8 +198,9 @@ impl<R: Routes> Round<R> {
             if self.work.isolate_from.is_some_and(isolates) && self.matters(call) {
                 self.split(call, view.now);
             } else if is_overdue && self.matters(call) {
+                let is_extra = !view.is_away(attempt.choice.node);
                 let before = self.attempts[call].overdue_by.replace(wait);
-                if !self.back_up(call, true, view) {
+                if !self.back_up(call, is_extra, view) {
                     self.attempts[call].overdue_by = before;
                 }
             }

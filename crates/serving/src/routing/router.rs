@@ -30,6 +30,8 @@ pub struct Router {
     /// The delay of the quickest peers. It includes the queues of this node, which its calls to
     /// itself mostly skip, and it stands for the nodes that have not been asked lately.
     least_delay: Fading,
+    /// When each node could not be reached, or said that it cannot read the store.
+    absent: HashMap<NodeId, Instant>,
     /// When each node said that it lacks a copy of an item.
     cold: HashMap<(NodeId, ObjectId), Instant>,
     swept_at: Instant,
@@ -59,8 +61,9 @@ impl Fading {
 impl Router {
     /// The router of the node `me`, which knows nothing yet.
     pub fn new(me: NodeId, now: Instant) -> Self {
-        let (nothing, (delays, cold)) = (Fading { value: 0.0, since: now }, Default::default());
-        Self { me, delays, least_delay: nothing, cold, swept_at: now, savings: nothing }
+        let (nothing, (delays, absent, cold)) =
+            (Fading { value: 0.0, since: now }, Default::default());
+        Self { me, delays, least_delay: nothing, absent, cold, swept_at: now, savings: nothing }
     }
 
     /// How long a call to `node` is expected to wait in queues.
@@ -80,7 +83,13 @@ impl Router {
     }
 
     pub(super) fn note_absence(&mut self, node: NodeId, now: Instant) {
+        self.absent.insert(node, now);
         self.delays.insert(node, Fading { value: ABSENT.as_secs_f64(), since: now });
+    }
+
+    /// It holds until the node's delay has faded so far that it is tried again.
+    pub(super) fn was_absent(&self, node: NodeId, now: Instant) -> bool {
+        self.absent.get(&node).is_some_and(|since| now.duration_since(*since) < ABSENT)
     }
 
     pub(super) fn is_cold(&self, node: NodeId, item: ObjectId, now: Instant) -> bool {
@@ -97,13 +106,14 @@ impl Router {
         self.savings = Fading { value, since: now };
         if now.duration_since(self.swept_at) > 10 * MEMORY {
             self.swept_at = now;
+            self.absent.retain(|_, since| now.duration_since(*since) < ABSENT);
             self.cold.retain(|_, since| now.duration_since(*since) < MEMORY);
             self.delays.retain(|_, delay| now.duration_since(delay.since) < 10 * MEMORY);
         }
     }
 
-    /// Pays for some extra calls, if all of them can be afforded. Retries, hedges and reads in an
-    /// owner's stead all pay here, so that together they add little to the load that caused them.
+    /// Pays for some extra calls, if all of them can be afforded. Retries, hedges and reads in a
+    /// slow node's stead all pay here, so that together they add little to the load that caused them.
     pub(super) fn spend(&mut self, calls: u32, now: Instant) -> bool {
         let value = self.savings.at(now, SAVINGS_LAST) - f64::from(calls);
         let can_afford = value >= -EXTRA_PER_SECOND * SAVINGS_LAST.as_secs_f64();

@@ -65,8 +65,9 @@ impl World {
     pub fn note_asked(&mut self, node: usize, segment: u32, was_cold: bool) {
         let (now, asked) = (self.instant(), &mut self.nodes[node].disk.asked);
         let earlier = asked.get(&segment).copied();
-        asked.insert(segment, Asked::again(earlier, now, was_cold));
-        if was_cold && earlier.is_none_or(|earlier| !earlier.was_cold) {
+        let again = Asked::again(earlier, now, was_cold);
+        asked.insert(segment, again);
+        if again.is_news(earlier) {
             self.after(0, node, NodeEvent::Plan { is_due: false });
         }
     }
@@ -80,7 +81,7 @@ impl World {
     /// Each segment that the node has a use for, with its want, its urgency and its grant.
     fn plan_of(&mut self, node: usize) -> Vec<(u32, Want, Urgency, u64)> {
         let (now, it) = (self.instant(), &mut self.nodes[node]);
-        it.disk.asked.retain(|_, asked| asked.is_recent(now));
+        it.disk.asked.retain(|_, asked| asked.is_in_use(now));
         let served = it.layout.clone();
         let next =
             self.table.next().map(|next| self.table.layout(&it.members, next, Some(&served)));
@@ -93,11 +94,17 @@ impl World {
             for &(segment, rank) in layout.shares.get(node).into_iter().flatten() {
                 let (asked, is_held) = (it.disk.asked.get(&segment), it.disk.held(segment) > 0);
                 let bytes = self.table.sizes[segment as usize];
-                let asked = asked.filter(|it| it.is_worth_holding(rank, bytes));
+                let is_in_use = asked.is_some();
+                let asked =
+                    asked.filter(|it| it.is_recent(now) && it.is_worth_holding(rank, bytes));
                 let is_missed = asked.is_some_and(|asked| asked.was_cold);
                 let urgency = Urgency::of(is_missed, self.table.new_segment() == Some(segment));
                 let want = |role| {
-                    (segment, Want { holding: Holding::Part, role, bytes, is_held }, urgency)
+                    (
+                        segment,
+                        Want { holding: Holding::Part, role, bytes, is_in_use, is_held },
+                        urgency,
+                    )
                 };
                 wanted.extend(Role::of(rank, tense, asked.is_some(), is_held).map(want));
             }

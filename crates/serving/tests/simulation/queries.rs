@@ -29,6 +29,7 @@ pub struct Query {
     node: usize,
     due: Time,
     waited: Time,
+    version: usize,
     layout: Rc<Layout>,
     script: Script,
     /// How many rounds it has begun.
@@ -120,6 +121,7 @@ impl World {
             node,
             due: self.now,
             waited: 0,
+            version: self.table.served,
             layout: it.layout.clone(),
             script: self.load.script(&mut self.random),
             stage: 0,
@@ -148,6 +150,11 @@ impl World {
         let query = self.queries.get_mut(&number).expect("it is under way");
         if query.stage == 0 {
             query.waited = self.now - query.due;
+            // A query pins its version when it comes, but finds its routes only when it runs.
+            let members = &self.nodes[query.node].members;
+            if members != query.layout.placement.members() {
+                query.layout = self.table.layout(members, query.version, Some(&query.layout));
+            }
         }
         query.stage += 1;
         query.calls.clear();
