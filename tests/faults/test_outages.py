@@ -147,3 +147,17 @@ def test_at_least_takes_a_served_descendant_while_a_slow_node_holds_the_newest_b
             )
             request = {"snapshot": {"at_least": old}, "limit": 0, "select": [], "deadline_ms": 2000}
             assert rig.error_code(0, **request) is None
+
+
+def test_a_node_that_cannot_prove_its_version_fresh_is_ready_only_after_a_while(
+    tmp_path: Path,
+) -> None:
+    with Lake(tmp_path) as lake:
+        service, table = Service(lake, nodes=1), lake.create_table("robots.old", frames(0, 100))
+        service.index(table, *FRAME_INDEX)
+        service.indexers[0].kill()
+        table.append(frames(100, 100))
+        stopped_at = time.monotonic()
+        service.restart_node(0)
+        eventually(lambda: requests.get(f"{service.urls[0]}/readyz"))
+        assert time.monotonic() - stopped_at > 10

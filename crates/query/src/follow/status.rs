@@ -9,11 +9,16 @@ use crate::api::{ColumnStatus, ErrorCode, IndexStatus, QueryError, TableStatus};
 
 impl Table {
     /// Whether queries will not wait for this node to mount its share, or there is none to mount.
+    ///
+    /// A node that starts while the index is behind a commit has seen nothing that proves its version
+    /// fresh, and would refuse what the others answer. It waits for a proof, but not for long, since
+    /// no node may have one.
     pub(super) fn is_taken_up(&self) -> bool {
         let state = self.state.borrow();
+        let is_proved = !state.is_starting() || self.share.has_had_time_to_start();
         state.observation.facts.root.is_none()
             || state.mount_error.is_some()
-            || (state.served.is_some() && self.share.is_warm())
+            || (state.served.is_some() && is_proved && self.share.is_warm())
     }
 
     /// A trouble with this table that other nodes do not have.

@@ -2,25 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use foldhash::HashSet;
 use lakepin_serving::residency::{Urgency, Want};
-use tokio::time::Instant;
 
 use super::chore::{Chore, Key, Missing};
 use super::held_files::HeldFiles;
 use super::held_parts::HeldParts;
 use super::share::{Share, Versions};
 
-/// A node with a large share is ready after this long, and goes on copying.
-const LONGEST_FIRST_WARM_UP: Duration = Duration::from_secs(10);
-
 pub struct Holdings {
     share: Arc<Share>,
     parts: HeldParts,
     files: HeldFiles,
-    began: Instant,
     /// That of the newest version in the plan.
     generation: u64,
     /// The jobs that this version waits for.
@@ -35,7 +29,6 @@ impl Holdings {
             parts: HeldParts::new(share.objects.clone()),
             files: HeldFiles::default(),
             share,
-            began: Instant::now(),
             generation: 0,
             awaited: HashSet::default(),
             first_jobs: HashSet::default(),
@@ -87,14 +80,14 @@ impl Holdings {
 
     /// Stops waiting for the jobs that `have_ended`, and tells those who wait for this table.
     pub fn report(&mut self, have_ended: impl Fn(&Key) -> bool) {
-        let Self { share, generation, awaited, first_jobs, began, .. } = self;
+        let Self { share, generation, awaited, first_jobs, .. } = self;
         awaited.retain(|key| !have_ended(key));
         if awaited.is_empty() {
             share.prepared.send_if_modified(|it| std::mem::replace(it, *generation) != *generation);
         }
         if !share.is_warm() {
             first_jobs.retain(|key| !have_ended(key));
-            let is_warm = first_jobs.is_empty() || began.elapsed() > LONGEST_FIRST_WARM_UP;
+            let is_warm = first_jobs.is_empty() || share.has_had_time_to_start();
             share.is_warm.store(is_warm, Relaxed);
         }
     }

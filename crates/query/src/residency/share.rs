@@ -1,8 +1,9 @@
 //! A node's share of one table: the versions that it is to hold, and which calls it takes.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -16,6 +17,9 @@ use crate::failure::{Failure, Result};
 use crate::mount::{Kind, Objects, OpenFile, Version};
 use crate::protocol::FileRows;
 
+/// A node with a large share is ready after this long, and goes on copying.
+const LONGEST_START: Duration = Duration::from_secs(10);
+
 pub struct Share {
     pub(super) objects: Arc<Objects>,
     pub(super) versions: Mutex<Versions>,
@@ -24,6 +28,8 @@ pub struct Share {
     /// The newest generation that need not wait for this node any longer.
     pub(super) prepared: watch::Sender<u64>,
     pub(super) is_warm: AtomicBool,
+    /// When the node first had a version to hold.
+    began: OnceLock<Instant>,
     /// Taken when the share is handed to the reconciler.
     reconciler: Mutex<Option<mpsc::UnboundedSender<Arc<Share>>>>,
     replan: Arc<Notify>,
@@ -50,6 +56,7 @@ impl Share {
             asked: Mutex::default(),
             prepared: watch::Sender::new(0),
             is_warm: AtomicBool::new(false),
+            began: OnceLock::new(),
             reconciler: Mutex::new(Some(reconciler)),
             replan,
         }
@@ -58,6 +65,11 @@ impl Share {
     /// Whether the node has taken up its first share, or has had time to.
     pub fn is_warm(&self) -> bool {
         self.is_warm.load(Relaxed)
+    }
+
+    /// Whether the node has had its first version for so long that readiness waits for nothing more.
+    pub fn has_had_time_to_start(&self) -> bool {
+        self.began.get().is_some_and(|began| began.elapsed() > LONGEST_START)
     }
 
     /// Queries have moved to `version`.
@@ -166,6 +178,7 @@ impl Share {
             change(&mut versions);
         }
         if let Some(reconciler) = self.reconciler.lock().take() {
+            _ = self.began.set(Instant::now());
             _ = reconciler.send(self.clone());
         }
         self.replan.notify_one();
