@@ -35,3 +35,15 @@
 **Cost.** An indexer can run up to twice as many tasks as usual, within its memory. A stopped task's work is lost. A table's oldest task is never stopped, so a commit still waits if the memory holds only one task for each table with long ones.
 
 **Tests.** The other two in `tests/test_sharing.py`, and those in `crates/indexer/src/machine.rs`.
+
+## Hundreds of connections get others' queries refused (open)
+
+**How it shows.** `bench/overload.py --conditions exact in_list`, on busy machines.
+
+**One cause, which is fixed.** A lane narrowed only as its queries ended, and by the part of their time that they had queued. For queries of seconds that is next to nothing, so the heavy lane kept its whole window beside a congested light one.
+A lane of long queries now starts no more than a harmless number while a more urgent one is congested. Doing so for all queries was tried, and left cheap bulk queries 0.8 of the 1.2 cores that were spare.
+
+**What is left.** Heavy queries that have started go on, at a low priority, and the light lane refuses by its own congestion, whoever causes it. Letting it wait instead would end quick refusals in a real overload whenever one export runs.
+The benchmark could not show what the fix gains, since on the machine at hand the mix alone had queries refused.
+
+**Tests.** `long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full` in `crates/serving/src/admission/tests.rs`, and the next one there, which is expected to panic.

@@ -97,7 +97,12 @@ impl Gate {
 
     /// The next query that may start. Call it until there is none, after each arrival and departure.
     pub fn admit(&mut self) -> Option<QueryId> {
-        self.lines.iter_mut().find_map(Line::admit)
+        let mut makes_way = false;
+        self.lines.iter_mut().find_map(|line| {
+            let admitted = line.admit(makes_way);
+            makes_way |= line.window.is_congested();
+            admitted
+        })
     }
 
     /// Takes out a query that has ended or has stopped waiting.
@@ -142,10 +147,12 @@ impl Line {
     }
 
     /// A client that has nothing running does not wait for the long queries of those who fill the
-    /// window.
-    fn admit(&mut self) -> Option<QueryId> {
+    /// window. The lane `makes_way` if a more urgent one is congested.
+    fn admit(&mut self, makes_way: bool) -> Option<QueryId> {
         let &Turn { running, oldest, client, .. } = self.turns.first()?;
-        let room = self.window.size() * if running == 0 { 2 } else { 1 };
+        let size =
+            if makes_way { self.window.size_beside_congestion() } else { self.window.size() };
+        let room = size * if running == 0 { 2 } else { 1 };
         if self.running >= room.min(self.lane.most_running()) {
             return None;
         }

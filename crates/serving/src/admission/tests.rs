@@ -104,6 +104,44 @@ fn bulk_takes_what_is_left_and_is_not_refused() {
     assert!(seen[1].refused == 0 && seen[1].cores > 1.0, "{seen:?}");
 }
 
+/// A gate of 32 cores whose light lane is congested while one client runs a full window of heavy queries.
+fn crowded_by_heavy_queries() -> Gate {
+    let (mut gate, mut bill) = (Gate::new(32), Bill::default());
+    let greedy = Priority { client: ClientId(1), lane: Lane::Heavy };
+    (0..60).for_each(|id| gate.arrive(id, greedy).unwrap());
+    (100..110).for_each(|id| gate.arrive(id, Priority::default()).unwrap());
+    while gate.admit().is_some() {}
+    let [queued, worked, took] = [100, 10, 200].map(Duration::from_millis);
+    bill.add_call(Timing { queued, worked, ..Timing::default() });
+    (bill.took, bill.is_answered) = (took, true);
+    (101..110).for_each(|id| gate.leave(id, &bill));
+    assert!(gate.occupancy(Lane::Light).is_congested);
+    gate
+}
+
+#[test]
+fn long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full() {
+    let (mut gate, mut bill) = (crowded_by_heavy_queries(), Bill::default());
+    (bill.cpu, bill.took) = (Duration::from_secs(10), Duration::from_secs(10));
+    for id in 0..20 {
+        gate.leave(id, &bill);
+        assert_eq!(gate.admit(), None);
+    }
+    gate.leave(100, &Bill::default());
+    assert!(gate.admit().is_some());
+}
+
+/// Known bug H15.
+#[test]
+#[should_panic(expected = "Refused")]
+fn no_light_query_is_refused_while_another_clients_heavy_ones_fill_the_cores() {
+    let mut gate = crowded_by_heavy_queries();
+    for id in 200..400 {
+        gate.arrive(id, Priority::default()).unwrap();
+        gate.admit();
+    }
+}
+
 #[test]
 fn a_queue_that_never_goes_leaves_a_window_too_small_to_have_caused_it() {
     let (mut gate, mut bill) = (Gate::new(CORES as usize), Bill::default());

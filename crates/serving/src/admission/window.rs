@@ -76,12 +76,23 @@ impl Window {
             let idleness = (1.0 - fullness.max(self.fullness).min(1.0)).powi(4);
             self.size *= 1.0 + weight * off_target.max(idleness);
         }
-        let resting =
-            self.most_at_rest.min(self.cores * RESTING_WORK.div_duration_f64(self.cost()));
-        // So few cannot make a queue as long as the target. One that other programs cause would not
-        // go away, however little was admitted.
-        let harmless = resting * TARGET_QUEUE.div_duration_f64(RESTING_WORK);
-        self.size = self.size.min(resting.max(2.0 * running as f64)).max(harmless).max(SMALLEST);
+        self.size = self.size.min(self.resting().max(2.0 * running as f64)).max(self.harmless());
+    }
+
+    /// Its size while a more urgent lane is congested. Long queries make way at once, since each
+    /// that ends narrows the window only by the part of its time that it queued.
+    pub fn size_beside_congestion(&self) -> usize {
+        if self.cost() > RESTING_WORK { self.harmless() as usize } else { self.size() }
+    }
+
+    /// So few cannot make a queue as long as the target. One that other programs cause would not go
+    /// away, however little was admitted.
+    fn harmless(&self) -> f64 {
+        SMALLEST.max(self.resting() * TARGET_QUEUE.div_duration_f64(RESTING_WORK))
+    }
+
+    fn resting(&self) -> f64 {
+        self.most_at_rest.min(self.cores * RESTING_WORK.div_duration_f64(self.cost()))
     }
 
     /// The lane is empty, so no query would tell that the queues have gone.

@@ -124,7 +124,7 @@ fn most_queries_are_answered_while_both_owners_of_a_segment_are_away() {
 /// Known bug H16.
 #[test]
 #[should_panic(expected = "p99 after recovery")]
-fn a_burst_of_costly_queries_keeps_the_p99_within_its_bound() {
+fn the_p99_after_recovery_is_within_its_bound() {
     assert_eq!(run(&Schedule::new(513)).violations(), [""; 0]);
 }
 
