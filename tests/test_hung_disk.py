@@ -13,7 +13,7 @@ PTRACE_SEIZE, PTRACE_INTERRUPT, ANY_THREAD = 0x4206, 0x4207, 0x40000000
 
 @contextmanager
 def hung_disk(node):
-    """Stops the one thread that writes the cache. Gives a function that tells if the node has ended."""
+    """Stops the thread that writes the cache. Gives a probe of whether the node has ended."""
     threads = Path(f"/proc/{node.pid}/task").iterdir()
     writer = next(int(it.name) for it in threads if name_of(it) == "cache-writer")
     libc = ctypes.CDLL(None, use_errno=True)

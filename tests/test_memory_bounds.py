@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from harness import LAKEPIN, Lake, Refused, Service, eventually, known_bug
+from harness import LAKEPIN, Lake, Refused, Service, eventually
 
 NO_STATISTICS = {"write.metadata.metrics.default": "none"}
 ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
