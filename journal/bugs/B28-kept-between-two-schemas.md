@@ -8,8 +8,8 @@
 
 **Fix.** When the head's version is replaced by one of a third schema, its tags stay bound to it, as they do at an alter.
 
-**What is left.** If both versions of that snapshot must later be repaired, they can become one, and the repeat is refused with the reason.
+A model that tested this fix found that a repair made the two versions one again. A repaired version now replaces only those of its own schema.
 
-**Cost.** Such a tag holds one more version, which mostly shares its segments.
+**Cost.** Such a tag holds one more version, which mostly shares its segments. A second export under the same name, after the schema has changed again, is refused, as it is after an alter.
 
-**Test.** `test_a_tag_can_be_read_with_the_schema_of_its_time_after_another_change` in `tests/changes/test_kept_readings.py`.
+**Test.** `test_each_tag_can_be_read_with_the_schema_of_its_time` in `tests/changes/test_kept_readings.py`.

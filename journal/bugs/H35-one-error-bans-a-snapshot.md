@@ -8,6 +8,8 @@
 
 **Fix.** A query's wish ends that pause after 5 s.
 
+**Twin.** A wish was also deleted while the pipeline was still on its way past that snapshot, so others were built first. `test_a_skipped_snapshot_that_a_query_asks_for_is_built_first` failed once by that, on a busy machine. The wish now stays.
+
 **Cost.** A snapshot that can never be indexed is tried every 5 s for as long as queries ask for it.
 
 **Test.** `test_a_branch_is_served_soon_after_the_store_has_failed_its_build` in `tests/changes/test_never_stuck.py`.

@@ -112,15 +112,26 @@ def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
         assert ids(service.search(table, **request, limit=1, snapshot=PAPER)) == [0]
 
 
-def test_a_tag_can_be_read_with_the_schema_of_its_time_after_another_change(own_service):
-    service = own_service(nodes=1)
-    table = indexed(service)
-    table.refresh().update_schema().add_column("label", StringType()).commit()
-    service.catch_up(table)
-    first = service.search(table, order_by="id")
-    service.lake.lakepin("keep", NAME, "paper")
-    table.refresh().update_schema().add_column("site", StringType()).commit()
-    service.catch_up(table)
+def test_each_tag_can_be_read_with_the_schema_of_its_time(own_service):
+    service = own_service(nodes=1, memory="0", disk="0")
+    lake, table, answers = service.lake, indexed(service), {}
+    for name in ("label", "site"):
+        table.refresh().update_schema().add_column(name, StringType()).commit()
+        service.catch_up(table)
+        answers[name] = service.search(table, order_by="id")
+        lake.lakepin("keep", NAME, name)
+    lost = index_objects(index_folder(lake, table))
     commit(service, table, 2)
-    again = service.search(table, order_by="id", snapshot=PAPER, reading=first["reading"])
-    assert again["hits"] == first["hits"]
+
+    def all_repeat():
+        for name, first in answers.items():
+            request = {"order_by": "id", "snapshot": {"ref": name}}
+            eventually(lambda it=request: outcome(service, table, **it) == "ok", timeout=90)
+            again = service.search(table, **request, reading=first["reading"])
+            assert again["hits"] == first["hits"]
+
+    all_repeat()
+    for path in lost:
+        path.unlink(missing_ok=True)
+    service.restart_node(0)
+    all_repeat()

@@ -285,8 +285,9 @@ fn add_entries(
         };
         // A version can be read with its snapshot's schema and one later one, which its tags keep.
         let written_with = table.metadata.snapshot_by_id(id).and_then(|it| it.schema_id());
+        // A repair has that schema again, unless it had to fall back on the snapshot's.
         let loses_schema = |old: &Entry| {
-            Some(entry) == current
+            (Some(entry) == current || written_with != Some(entry.schema_id))
                 && old.schema_id != entry.schema_id
                 && written_with != Some(old.schema_id)
         };
@@ -294,11 +295,17 @@ fn add_entries(
         for bound in state.bound.values_mut().filter(|it| is_alike(it) && !loses_schema(it)) {
             (*bound, is_bound) = (entry, true);
         }
-        log.entry(id).filter(loses_schema).into_iter().for_each(|old| state.bind_tags(old, table));
+        let of_other_schema = log.entry(id).filter(loses_schema);
+        if let Some(old) = of_other_schema.filter(|_| Some(entry) == current) {
+            state.bind_tags(old, table);
+        }
+        let is_only_for_tags = is_bound && of_other_schema.is_some();
         let replaced = log.entry(id).filter(|replaced| !is_alike(replaced));
         is_bound |= replaced.is_some() && state.bind_owed(entry, table);
         let is_latest = Some(entry) == current
-            || (Some(id) != served && (replaced.is_none() || state.is_defined(entry.definition)));
+            || (Some(id) != served
+                && !is_only_for_tags
+                && (replaced.is_none() || state.is_defined(entry.definition)));
         if is_latest {
             replaced.into_iter().for_each(|replaced| state.bind_tags(replaced, table));
             redefined.extend(replaced);

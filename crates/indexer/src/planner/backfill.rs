@@ -76,8 +76,7 @@ impl Planner {
                 all.filter(|id| !asked_for.contains(id) || Some(*id) == head).collect_vec()
             }
         };
-        let coming = coming.into_iter();
-        let left_alone: HashSet<i64> = coming.chain(failed_at.keys().copied()).collect();
+        let left_alone: HashSet<i64> = coming.iter().chain(failed_at.keys()).copied().collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
         self.note_narrowed(&table, &state, &versions, checked).await?;
         let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
@@ -102,7 +101,8 @@ impl Planner {
         let named: HashSet<i64> = table.refs.values().map(|found| found.snapshot_id).collect();
         let priority = |one: &SnapshotRef| (named.contains(&one.snapshot_id()), age_order(one));
         let mut wanted = wanted.sorted_by_key(|(snapshot, _)| priority(snapshot)).collect_vec();
-        for id in self.asked_for() {
+        // The pipeline may yet skip one that is coming.
+        for id in self.asked_for().into_iter().filter(|id| !coming.contains(id)) {
             if !wanted.iter().any(|(snapshot, _)| snapshot.snapshot_id() == id) {
                 self.site.folder.delete(File::Wanted(id)).await?;
                 self.site.look_now.notify_one();
