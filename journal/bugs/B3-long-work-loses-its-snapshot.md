@@ -14,7 +14,7 @@ A batch asks for as long as it runs. A first page on a named snapshot waits for 
 The one way to close that is to refuse such queries, also on kept snapshots, whenever the indexers are down or slow. That would fail many queries to spare a few a true `snapshot_expired`, so it was not done.
 A batch on the newest snapshot does not wait, so it has only the hold if that snapshot is replaced and expired in the moment before its pin. A single query without a cursor asks for no pin.
 
-**Cost.** The first page on an older snapshot waits about a second, once for all nodes, and up to half its deadline while the indexers cannot commit. Queries now cause commits to the table, at the usual pace.
+**Cost.** The first page on an older snapshot waits about a second, once for all nodes, and up to half its deadline while the indexers cannot commit. Queries now cause commits to the table, at the usual pace, which gives [H7](H7-lakepin-stops-the-writers.md) more occasions.
 A snapshot cannot expire until about 200 s after its last cursor or batch, so a client can hold it for as long as it likes. The planner makes 2.5 more requests a second to the store. The state has a new list.
 
-**Tests.** The last four in `tests/changes/test_long_work.py`, of which the last is expected to fail. The history checker tells work that had its pin from the rest, and `pytest` lets only the rest pass.
+**Tests.** The last four in `tests/changes/test_long_work.py`, of which the last is expected to fail, and `scenarios/reading.rs` of `crates/version`. The history checker tells work that had its pin from the rest, and `pytest` lets only the rest pass.
