@@ -13,3 +13,13 @@
 
 **Test.** `no_tag_of_ours_outlasts_the_hold_in_a_table_without_a_head` and `a_replica_that_hides_our_commits_does_not_multiply_them` in `crates/version/tests/protocol/scenarios/deleting.rs`,
 and `test_a_table_of_format_1_is_not_followed_back_at_once` in `tests/changes/test_restores.py`.
+
+## Old cursors got an untrue 400
+
+**How it showed.** After an upgrade, a cursor of the earlier release got `bad_request`. The first fix knew 0.3.0's signature, and a model that tested upgrades found that cursors of 0.1.0 and 0.2.0 still failed so.
+
+**Cause.** A signature covers the request as that release encoded it, so it cannot be checked without keeping each old encoding.
+
+**Fix.** A cursor now starts with a mark of its version. One in bare Base64 is of an earlier release, and gets `snapshot_expired`.
+
+**Test.** `a_cursor_of_an_earlier_release_has_expired` in `crates/query/src/coordinator/cursor.rs`.

@@ -14,7 +14,8 @@ use crate::limits;
 use crate::protocol::{Place, Ranked};
 
 const PURPOSE: &[u8] = b"cursor 2";
-const EARLIER_PURPOSE: &[u8] = b"cursor";
+/// Starts each cursor. Those of earlier releases are signed bytes in bare Base64.
+const MARK: &str = "2.";
 const FOREIGN: &str =
     "`cursor` is not a `next_cursor` of this query: send it unchanged, with the same request";
 
@@ -93,7 +94,7 @@ impl Cursor {
     pub fn encode(&self, key: Key, table: &str, request: &SearchRequest) -> String {
         let mut bytes = to_bytes(self);
         bytes.extend(key.tag(&[PURPOSE, &ranking(table, request), &bytes]).as_bytes());
-        BASE64_URL_SAFE_NO_PAD.encode(bytes)
+        format!("{MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
     pub fn decode(
@@ -102,17 +103,15 @@ impl Cursor {
         table: &str,
         request: &SearchRequest,
     ) -> Result<Self, QueryError> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim()).unwrap_or_default();
-        let signed_for = |purpose| {
-            let (body, tag) = bytes.split_last_chunk::<TAG_BYTES>()?;
-            (key.tag(&[purpose, &ranking(table, request), body]) == *tag).then_some(body)
-        };
-        let body = signed_for(PURPOSE);
-        if body.is_none() && signed_for(EARLIER_PURPOSE).is_some() {
+        let bytes_of = |text| BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+        if bytes_of(text.trim()).len() > TAG_BYTES {
             let cause = "the cursor is of an earlier release: start again at the first page";
             return Err(ErrorCode::SnapshotExpired.because(cause));
         }
-        (body.and_then(|body| from_bytes::<Self>(body).ok()))
+        let bytes = text.trim().strip_prefix(MARK).map(bytes_of).unwrap_or_default();
+        (bytes.split_last_chunk::<TAG_BYTES>())
+            .filter(|(body, tag)| key.tag(&[PURPOSE, &ranking(table, request), body]) == **tag)
+            .and_then(|(body, _)| from_bytes::<Self>(body).ok())
             .filter(|cursor| {
                 request.snapshot.is_none() || to_bytes(&request.snapshot) == cursor.snapshot
             })
@@ -192,7 +191,7 @@ mod tests {
     #[test]
     fn a_cursor_of_an_earlier_release_has_expired() {
         let (key, request, body) = (Key::new(None), SearchRequest::default(), b"another layout");
-        let tag = key.tag(&[b"cursor", &ranking("db.t", &request), body]);
+        let tag = key.tag(&[b"cursor", b"another form of the request", body]);
         let text = BASE64_URL_SAFE_NO_PAD.encode([&body[..], tag.as_bytes()].concat());
         let error = Cursor::decode(&text, key, "db.t", &request).unwrap_err();
         assert_eq!(error.code, ErrorCode::SnapshotExpired);
