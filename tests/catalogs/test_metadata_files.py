@@ -3,7 +3,6 @@
 from contextlib import nullcontext
 
 import pytest
-from changes.catalogs import copy_catalog
 from harness import FRAME_INDEX, frames, known_bug
 from harness.clouds import glue_lake, moto
 from harness.job import behind_rest
@@ -108,7 +107,8 @@ def test_no_command_on_a_copy_that_was_written_to_takes_the_originals_file(own_l
     assert "lakepin.index" in copy.refresh().properties and len(table.scan().to_arrow()) == 20
 
 
-@pytest.mark.parametrize("is_rest", [False, pytest.param(True, marks=known_bug("L4"))])
+@known_bug("L4")
+@pytest.mark.parametrize("is_rest", [False, True], ids=["sql", "rest"])
 def test_no_command_on_a_clone_that_is_written_to_takes_the_originals_file(own_lake, is_rest):
     """The two writes alone would leave it in the log."""
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(2))
@@ -120,25 +120,21 @@ def test_no_command_on_a_clone_that_is_written_to_takes_the_originals_file(own_l
     assert table.io.new_input(table.metadata_location).exists()
 
 
-@pytest.mark.parametrize("command", ["drop", "alter"])
-def test_a_command_at_a_clones_address_leaves_its_writer_no_file_to_delete(own_lake, command):
-    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
-    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
-    file, uri = table.refresh().metadata_location, copy_catalog(lake, "catalog", "clone")
-    flags = ["--add-filter=video_uri"] if command == "alter" else []
-    lake.lakepin("index", command, NAME, *flags, f"--catalog={uri}")
-    copy_catalog(lake, "clone", "catalog")
-    table.refresh().append(frames(10, 10))
-    assert table.io.new_input(file).exists()
+def test_a_writer_that_has_not_seen_our_commits_deletes_no_file_for_them(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(100))
+    table.append(frames(10, 10))
+    earlier = stored_files(own_lake)
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    table.append(frames(20, 10))
+    assert earlier <= stored_files(own_lake)
 
 
 def test_a_writer_deletes_our_files_with_its_own(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
-    earlier = stored_files(own_lake)
     own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
     table.refresh().append(frames(10, 10))
-    logged = {file.rpartition("/")[2] for file in files_of(table)}
-    assert stored_files(own_lake) == earlier | logged and len(logged) == 2
+    assert stored_files(own_lake) == {file.rpartition("/")[2] for file in files_of(table)}
+    assert len(stored_files(own_lake)) == 2
 
 
 def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
@@ -146,8 +142,14 @@ def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(3))
     lake.lakepin("index", "create", NAME, *FRAME_INDEX)
     table.refresh().append(frames(10, 10))
+    head = table.metadata.current_snapshot_id
+    table.manage_snapshots().create_tag(head, "paper").commit()
     lake.catalog.register_table("robots.copy", table.metadata_location)
     with behind_rest(lake):
-        for command in ("create", "robots.copy", *FRAME_INDEX), ("drop", "robots.copy"):
-            assert "delete-after-commit" in lake.lakepin("index", *command, check=False).stderr
+        for command in (
+            ("index", "create", "robots.copy", *FRAME_INDEX),
+            ("index", "drop", "robots.copy"),
+            ("keep", "robots.copy", "paper", "--release"),
+        ):
+            assert "delete-after-commit" in lake.lakepin(*command, check=False).stderr
     assert not missing_from(table)

@@ -106,7 +106,6 @@ async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> 
     storage.replace(&file, Contents::of(state.clone()).encode(), None).await?;
     list_in_marker(catalog, table, folder).await?;
     oust_rivals(catalog, table, folder).await?;
-    catalog.forget_earlier_files(table).await?;
     // A copy names the index of its original until now.
     let (inherited, table) = (properties::folder(table), guarded(catalog, table).await?);
     if properties::folder(&table) != inherited {

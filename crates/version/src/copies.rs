@@ -6,9 +6,21 @@
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::orphans::tables_with;
-use crate::{Error, Result};
+use crate::{Error, Index, Result, Standing};
 
 const REMEDY: &str = "set write.metadata.delete-after-commit.enabled to false";
+
+/// Fails if `table` has no index of its own, and commits to it would cost another table a file.
+pub(crate) async fn spare_others(catalog: &Catalog, table: &Table) -> Result<()> {
+    if !catalog.commits_delete_files(table) {
+        return Ok(());
+    }
+    match Index::find(catalog, table.clone()).await? {
+        Standing::Owns(_) => Ok(()),
+        Standing::CopyOf(original) => spare_the_original(catalog, table, &original),
+        Standing::Unindexed => spare_its_twins(catalog, table).await,
+    }
+}
 
 /// Fails if a commit to `copy` would make the catalog delete files of its `original`.
 pub(crate) fn spare_the_original(
@@ -35,7 +47,10 @@ pub(crate) async fn spare_its_twins(catalog: &Catalog, table: &Table) -> Result<
     let (name, log) = (&table.name, table.metadata.metadata_log().iter());
     let files = log.map(|entry| &*entry.metadata_file).chain([&*table.metadata_location]);
     let files: Vec<_> = files.map(file_name).collect();
-    let doubt = format!("cannot tell whether {name} shares a metadata file with another table");
+    let doubt = format!(
+        "cannot tell whether commits to {name} would delete another table's metadata file \
+         (mend the following, or {REMEDY} on {name})"
+    );
     let (twins, _) = tables_with(catalog, [table.metadata.uuid()].into(), &doubt).await?;
     for twin in twins.iter().filter(|twin| files.contains(&file_name(&twin.metadata_location))) {
         if !catalog.are_spellings_of_one_name(name, &twin.name).await? {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::admin::{MAX_TRIES, confirm, guarded, is_worth_another_try};
-use crate::copies::spare_the_original;
+use crate::copies::{spare_its_twins, spare_the_original};
 use crate::definition::is_folder_of;
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, MARK_PREFIX, PREFIX};
@@ -46,9 +46,6 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
             {
                 return Err(Error::Invalid(format!("{name} has got another index meanwhile")));
             }
-            if !index.state.knows(catalog.fingerprint()) {
-                catalog.forget_earlier_files(&table).await?;
-            }
             (Some(index.store.location().to_owned()), Some(index.state))
         }
         Standing::Owns(index) => return drop_unrecorded(catalog, &index).await,
@@ -57,7 +54,6 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
         }
         Standing::CopyOf(original) => {
             spare_the_original(catalog, &table, &original)?;
-            catalog.forget_earlier_files(&table).await?;
             (None, None)
         }
         Standing::Unindexed => {
@@ -69,6 +65,9 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
             };
             if !was_dropping && !has_remains {
                 return Err(Error::NotIndexed(name.clone()));
+            }
+            if has_remains {
+                spare_its_twins(catalog, &table).await?;
             }
             (properties::folder(&table).filter(|it| is_folder_of(&table, it)), None)
         }

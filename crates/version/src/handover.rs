@@ -269,16 +269,14 @@ impl Index {
         let mark = format!("{MARK_PREFIX}{}", ObjectId::random());
         let mut updates =
             vec![TableUpdate::SetProperties { updates: [(mark.clone(), address.into())].into() }];
-        let marked = async {
-            catalog.forget_earlier_files(table).await?;
-            if self.state.owner.is_some() {
-                return catalog.commit(table, Vec::new(), updates).await;
-            }
+        let marked = if self.state.owner.is_some() {
+            catalog.commit(table, Vec::new(), updates).await
+        } else {
             updates.extend(properties::recording(table, &self.state, has_guard(table)));
             updates.extend(next_guard(table).filter(|_| has_guard(table)));
             commit_guarded(catalog, table, updates).await
         };
-        match marked.await {
+        match marked {
             Err(LakeError::Denied(_)) => Ok(None),
             marked => Ok(marked.map(|_| Some(mark))?),
         }

@@ -4,6 +4,7 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
 
+use crate::copies::spare_others;
 use crate::tags::{is_our_name, may_tag};
 use crate::{Error, Follower, Index, Resolution, Result, Versions, Wanted, properties, resolve};
 
@@ -109,6 +110,7 @@ async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -
 
 /// Removes one of the [`kept`] tags, so that its snapshot may expire.
 pub async fn release(catalog: &Catalog, table: &Table, tag: &Kept) -> Result<()> {
+    spare_others(catalog, table).await?;
     let update = TableUpdate::RemoveSnapshotRef { ref_name: tag.name.clone() };
     catalog.commit(table, vec![unmoved(table, &tag.name)], vec![update]).await?;
     Ok(())

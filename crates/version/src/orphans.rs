@@ -157,11 +157,14 @@ pub(crate) async fn tables_with(
         return Ok(Default::default());
     }
     let (names, mut gaps) = catalog.list_with_gaps().await?;
-    let loads = stream::iter(names).map(|name| async move { catalog.load(&name).await });
+    let loads = stream::iter(names).map(|name| async move { (catalog.load(&name).await, name) });
     let (mut loads, mut tables) = (loads.buffered(PARALLEL_LOOKS), Vec::new());
-    while let Some(loaded) = loads.next().await {
+    while let Some((loaded, name)) = loads.next().await {
         match loaded {
             Ok(table) => tables.extend(uuids.contains(&table.metadata.uuid()).then_some(table)),
+            Err(error) if error.is_transient() => {
+                gaps.push(LakeError::Catalog(format!("cannot load {name}: {error}")))
+            }
             Err(error) => gaps.push(error),
         }
     }

@@ -22,25 +22,15 @@ pub(super) struct Staged {
     pub properties: Properties,
 }
 
-/// What a commit does with the table's log of earlier metadata files.
-#[derive(Clone, Copy)]
-pub(super) enum Log {
-    /// It is not cut, so that the writers' next commit still finds the files that it may delete.
-    Extend,
-    /// It is emptied, so that no commit will ever delete those files.
-    Restart,
-}
-
 /// Stores the state that `updates` make of `base`, if that meets `requirements`.
 pub(super) async fn stage(
     base: &Loaded,
     requirements: &[TableRequirement],
     updates: &[TableUpdate],
-    log: Log,
 ) -> Result<Staged> {
     let (metadata, refs) = parse(&base.location, &base.json)?;
     check(&metadata, &refs, requirements)?;
-    let next = match annotated(base, &metadata, updates, log) {
+    let next = match annotated(base, &metadata, updates) {
         Ok(Some(next)) => Ok(next),
         Ok(None) => rebuilt(base, updates).map_err(|error| error.to_string()),
         Err(cause) => Err(cause.to_string()),
@@ -131,7 +121,6 @@ fn annotated(
     base: &Loaded,
     metadata: &TableMetadata,
     updates: &[TableUpdate],
-    log: Log,
 ) -> serde_json::Result<Option<Vec<u8>>> {
     let mut document: BTreeMap<String, Box<RawValue>> = serde_json::from_slice(&base.json)?;
     let mut properties: Map<String, Value> = field(&document, "properties")?;
@@ -161,12 +150,11 @@ fn annotated(
         let main = serde_json::json!({"snapshot-id": head, "type": "branch"});
         refs.entry(MAIN_BRANCH).or_insert(main);
     }
+    // The log is not cut, so that the writers' next commit still finds the files that it may delete.
+    // PyIceberg would also delete at once whatever is gone from the log that it last saw.
+    let mut log: Vec<Box<RawValue>> = field(&document, "metadata-log")?;
     let timestamp_ms: i64 = field(&document, "last-updated-ms")?;
-    let last = to_raw_value(&MetadataLog { metadata_file: base.location.clone(), timestamp_ms })?;
-    let log: Vec<Box<RawValue>> = match log {
-        Log::Extend => [field(&document, "metadata-log")?, vec![last]].concat(),
-        Log::Restart => Vec::new(),
-    };
+    log.push(to_raw_value(&MetadataLog { metadata_file: base.location.clone(), timestamp_ms })?);
     document.insert("properties".into(), to_raw_value(&properties)?);
     document.insert("refs".into(), to_raw_value(&refs)?);
     document.insert("metadata-log".into(), to_raw_value(&log)?);

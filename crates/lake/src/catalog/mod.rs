@@ -109,11 +109,6 @@ pub trait Backend: Send + Sync {
         updates: &[TableUpdate],
     ) -> Result<Loaded>;
 
-    /// Makes a commit that only empties the table's metadata log, unless a server keeps that.
-    async fn restart_log(&self, _: &TableName, _: &[TableRequirement]) -> Result<()> {
-        Ok(())
-    }
-
     /// Whether the catalog itself refuses a commit that would undo another, however late it arrives.
     async fn checks_commits(&self, _: &TableName) -> Result<bool> {
         Ok(true)
@@ -272,17 +267,6 @@ impl Catalog {
         !self.has_races() && table.deletes_metadata_files()
     }
 
-    /// Comes before our first commit to a table that may be a copy. If its writers delete the files that
-    /// leave its metadata log, and it is we who write the metadata, it forgets all earlier files.
-    /// Otherwise our commits would bring the original's current file nearer to its deletion.
-    pub async fn forget_earlier_files(&self, table: &Table) -> Result<()> {
-        if !table.deletes_metadata_files() {
-            return Ok(());
-        }
-        let same_table = [TableRequirement::UuidMatch { uuid: table.metadata.uuid() }];
-        self.await_commit(self.backend.restart_log(&table.name, &same_table)).await
-    }
-
     /// Whether its server gives our commits the present time. It then refuses a writer's snapshot that
     /// was staged over a minute before one of them.
     pub fn stamps_commits(&self) -> bool {
@@ -377,15 +361,12 @@ impl Catalog {
             metadata_log::check_room(&self.load_exactly(name).await?, self.is_command)?;
         }
         let commit = self.backend.commit(name, self.known(name), &requirements, &updates);
-        self.remember(name, self.await_commit(commit).await?).await
-    }
-
-    /// A command that gave up would exit, and so stop renewing a lock that it may hold.
-    async fn await_commit<T>(&self, commit: impl Future<Output = Result<T>>) -> Result<T> {
-        match self.is_command {
+        // A command that gave up would exit, and so stop renewing a lock that it may hold.
+        let loaded = match self.is_command {
             true => commit.await,
             false => limited(commit, Error::CommitUnknown).await,
-        }
+        };
+        self.remember(name, loaded?).await
     }
 
     /// Creates a table, and its namespace if need be. The name in `creation` is ignored.

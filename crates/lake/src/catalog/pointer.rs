@@ -14,7 +14,7 @@ use iceberg::{TableCreation, TableRequirement, TableUpdate};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::metadata_file::{self, Log, Staged};
+use super::metadata_file::{self, Staged};
 use super::{Backend, CatalogConfig, Listed, Loaded, Namespaces};
 use crate::{Error, Properties, Result, Storage, Table, TableName};
 
@@ -118,7 +118,6 @@ struct Commit {
     known: Option<Loaded>,
     requirements: Vec<TableRequirement>,
     updates: Vec<TableUpdate>,
-    log: Log,
     lock: Option<i64>,
     /// The file of the last swap, if the catalog was sent that and said that it had lost a race.
     refused: Option<String>,
@@ -126,32 +125,11 @@ struct Commit {
     unsent: Vec<String>,
 }
 
-impl Commit {
-    fn new(name: &TableName, requirements: &[TableRequirement], log: Log) -> Self {
-        let (name, requirements) = (name.clone(), requirements.to_vec());
-        let (known, updates, lock, refused, unsent) = Default::default();
-        Self { name, known, requirements, updates, log, lock, refused, unsent }
-    }
-}
-
 impl<P: Pointers> PointerCatalog<P> {
     pub fn new(pointers: P, config: &CatalogConfig) -> Self {
         let (storage, warehouse) = (config.storage(), config.warehouse.clone());
         let (writers_waits, rehearsed) = Default::default();
         Self { pointers: Arc::new(pointers), warehouse, storage, writers_waits, rehearsed }
-    }
-
-    /// A task of its own runs to the end even if the caller gives up, and so leaves no lock behind.
-    async fn spawn(&self, commit: Commit) -> Result<Loaded> {
-        let catalog = Self {
-            pointers: self.pointers.clone(),
-            warehouse: None,
-            storage: self.storage.clone(),
-            writers_waits: self.writers_waits.clone(),
-            rehearsed: self.rehearsed.clone(),
-        };
-        let outcome = tokio::spawn(catalog.carry_out(commit)).await;
-        outcome.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))
     }
 
     async fn carry_out(self, mut commit: Commit) -> Result<Loaded> {
@@ -256,8 +234,7 @@ impl<P: Pointers> PointerCatalog<P> {
         if commit.refused.take().is_some_and(|file| metadata_file::has_had(&base, &file)) {
             return Ok((base, None));
         }
-        let Commit { requirements, updates, log, .. } = commit;
-        let staged = metadata_file::stage(&base, requirements, updates, *log).await?;
+        let staged = metadata_file::stage(&base, &commit.requirements, &commit.updates).await?;
         Ok((base, Some(staged)))
     }
 
@@ -315,12 +292,24 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
         requirements: &[TableRequirement],
         updates: &[TableUpdate],
     ) -> Result<Loaded> {
-        let commit = Commit::new(name, requirements, Log::Extend);
-        self.spawn(Commit { known, updates: updates.to_vec(), ..commit }).await
-    }
-
-    async fn restart_log(&self, name: &TableName, requirements: &[TableRequirement]) -> Result<()> {
-        self.spawn(Commit::new(name, requirements, Log::Restart)).await.map(drop)
+        let catalog = Self {
+            pointers: self.pointers.clone(),
+            warehouse: None,
+            storage: self.storage.clone(),
+            writers_waits: self.writers_waits.clone(),
+            rehearsed: self.rehearsed.clone(),
+        };
+        // A task of its own runs to the end even if the caller gives up, and so leaves no lock behind.
+        let commit = tokio::spawn(catalog.carry_out(Commit {
+            name: name.clone(),
+            known,
+            requirements: requirements.to_vec(),
+            updates: updates.to_vec(),
+            lock: None,
+            refused: None,
+            unsent: Vec::new(),
+        }));
+        commit.await.unwrap_or_else(|lost| Err(Error::CommitUnknown(lost.to_string())))
     }
 
     async fn checks_commits(&self, name: &TableName) -> Result<bool> {
