@@ -125,6 +125,8 @@ Then 9,993 of 10,000 passed, and 997 of the 1,000 large ones. None collapsed, an
 | 629, 1188, 5779 | A p99 of 413, 606 and 430 ms after recovery | Not traced. Seed 5779 has seconds of over 300 ms before any fault |
 | 9009 | 24 nodes read one segment | Not traced. Two groups of 17 nodes are cut off |
 
+[H16](bugs/H16-simulated-schedules-fail.md) tells what became of these.
+
 ## Very many files
 
 One run each of a development build, on a busy machine. The files have four rows each.

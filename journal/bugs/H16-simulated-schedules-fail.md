@@ -31,16 +31,16 @@ A real query finds its routes when it runs. The model now does the same, and the
 
 ## What is left
 
-These misses are known. Not all of the 10,000 have been run since the fix.
+All 10,000 were run again, and 9,993 pass. The six above are among those. So the long run fails as often as before, but on other seeds. The worst share that fails in 3 s fell from 65% to 52%.
 
 | Seed | Miss | Cause |
 |---|---|---|
-| 513 | A p99 of 421 ms after recovery | Not traced |
+| 513, 4166, 4249, 6699 | A p99 of 421, 449, 403 and 407 ms after recovery | Not traced |
 | 3028 | 28 failed queries, and a p99 of 1.7 s | The disks hold 1.7 shares, and neither owner copied a new segment before its version was served |
 | 6147 | 52% failed in the worst 3 s | One of four nodes is slow and has lost half of its disk. Not traced |
 | 5869 | 21 nodes read one segment | Not traced. 110 of 576 nodes are in trouble |
 
-Seeds 629 and 1188 pass now, but only because any change of policy changes what follows in the random stream. Their misses were bursts of costly queries on nodes at 80% of their peak, long after the faults, and such a burst now falls in other seeds.
+Seeds 629 and 1188 pass now, but only because any change of policy changes what follows in the random stream. Their misses came long after the faults, and look like bursts of costly queries on nodes at 80% of their peak, and the four new misses of the p99 are probably the same.
 Four changes to admission were tried against that, on 200 schedules: a floor at the resting window in two forms, narrowing only when the mean queue is long, and a double window while uncongested. None moved the tail clearly, so none was kept.
 
 **Tests.** `most_queries_are_answered_while_both_owners_of_a_segment_are_away` in `crates/serving/tests/simulation`, and `the_p99_after_recovery_is_within_its_bound`, which is expected to panic.
