@@ -7,7 +7,7 @@ import pytest
 from changes import writer
 from changes.catalogs import NAME, await_record, copy_catalog, stop
 from changes.checks import ids, index_folder, index_objects, outcome
-from harness import eventually
+from harness import eventually, known_bug
 from pyiceberg.types import StringType
 
 PAPER = {"ref": "paper"}
@@ -35,21 +35,25 @@ def commit(service, table, first):
     service.catch_up(table)
 
 
+def lose_the_folder_after_many_commits(service, table):
+    """The record lists only the latest versions."""
+    for first in range(2, 26, 2):
+        commit(service, table, first)
+    await_record(service.lake, table)
+    folder = index_folder(service.lake, table)
+    stop(service.indexers[0])
+    shutil.rmtree(folder)
+    service.restart_node(0)
+    service.start_indexer(0)
+
+
 def test_a_tag_keeps_its_definition_when_the_whole_folder_is_lost(own_service):
     service = own_service(nodes=1, memory="0", disk="0")
     lake, table = service.lake, indexed(service)
     lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
     lake.lakepin("keep", NAME, "paper")
-    # The record lists only the latest versions.
-    for first in range(2, 26, 2):
-        commit(service, table, first)
-    await_record(lake, table)
     assert towels(service, table) == 2
-    folder = index_folder(lake, table)
-    stop(service.indexers[0])
-    shutil.rmtree(folder)
-    service.restart_node(0)
-    service.start_indexer(0)
+    lose_the_folder_after_many_commits(service, table)
     assert towels(service, table) == 2
 
 
@@ -135,3 +139,31 @@ def test_each_tag_can_be_read_with_the_schema_of_its_time(own_service):
         path.unlink(missing_ok=True)
     service.restart_node(0)
     all_repeat()
+
+
+def test_a_kept_head_keeps_its_dropped_column_when_any_one_object_is_lost(own_service):
+    service = own_service(nodes=1, memory="0", disk="0")
+    lake = service.lake
+    table = lake.create_table(NAME, rows(0).append_column("title", pa.array(["a", "b"])))
+    service.index(table, "--text=notes,title")
+    lake.lakepin("keep", NAME, "paper")
+    table.refresh().update_schema().delete_column("notes").commit()
+    service.catch_up(table)
+    for path in sorted(index_objects(index_folder(lake, table))):
+        path.unlink(missing_ok=True)
+        service.restart_node(0)
+        eventually(lambda: outcome(service, table, text={"query": "a"}) == "ok", timeout=60)
+        assert towels(service, table) == 1
+
+
+@known_bug("B31")
+def test_an_answer_can_be_repeated_when_the_whole_folder_is_lost(own_service):
+    service = own_service(nodes=1, memory="0", disk="0")
+    lake, table = service.lake, indexed(service)
+    table.refresh().update_schema().add_column("label", StringType()).commit()
+    service.catch_up(table)
+    reading = service.search(table)["reading"]
+    lake.lakepin("keep", NAME, "paper")
+    lose_the_folder_after_many_commits(service, table)
+    assert towels(service, table) == 1
+    assert outcome(service, table, snapshot=PAPER, reading=reading) == "ok"

@@ -156,10 +156,7 @@ impl Planner {
         let as_written = Shape::new(table, definition, written_with)?;
         let mut wide = head.clone();
         wide.shape = head.shape.with_dropped(table, &as_written.columns)?;
-        let keeps_them = base.version.root.snapshot_id() == table.metadata.current_snapshot_id()
-            && base.version.root.name_mapping == head.shape.name_mapping;
         if wide.shape.columns != head.shape.columns
-            && !keeps_them
             && (base.version.root.snapshot.is_none()
                 || self.can_reuse(&wide.shape_after(&base.version), &base.version).await?)
         {
