@@ -1,20 +1,29 @@
-# B3: expiry ended a long batch, and a cursor on a named snapshot (partly open)
+# B3: expiry ends a long batch, and a cursor on a named snapshot (open)
 
 **Found by** the history checker, before release 0.3.0. The checker and the docs were then loosened to allow both.
 
-**How it showed.** A batch that outlived the hold got `snapshot_expired` for its remaining queries. A cursor on `exact`, `ref` or `as_of` ended at the next expiry.
+**Cause.** Indexers tag only the snapshots that were the newest within the hold. Nothing tells them what nodes are still reading.
 
-**Cause.** Indexers tagged only the snapshots that were the newest within the hold. Nothing told them what nodes were still reading.
+**What was done.** The docs promise both again, and the checker reports both. The short runs of `pytest` let one violation pass by name, that on named snapshots, and `python -m history` fails if it meets it. The run of 420 s with seed 20270106 did not, at 8d3d96c.
+The checker also owes an answer to `at_least` a snapshot that has been served.
 
-**Fix.** A node leaves `SNAPSHOT.pin.wanted` in the indexers' folder, which the nodes' access policy already allows. The planner lists the snapshot in the state and keeps a tag on that very snapshot, since a batch also needs its versions.
-An entry is open for half a hold after the last request and stays for a hold after that, so a node that finds it open needs no clock to know that a cursor will last. A pin that is still needed is replaced before its maximum age.
-A batch asks for as long as it runs. A first page on a named snapshot waits for the pin, unless the served snapshot has all its files. An idle planner lists the folder only every 10 s, so it also looks for one file, the bell.
+**Why it is open.** Only a tag keeps data files from expiry, and nodes make no commits. No fix was built. One was worked out on paper: nodes name what they read in the indexers' folder, and the planner tags it.
+That tag comes seconds late, so the first page would have to wait for it, and named snapshots would then fail whenever the indexers do. Nearly every answer has a cursor, so any query on an old snapshot would also hold back the lake's expiry.
+For a batch alone the wait is bearable, and that is the next thing to try.
 
-**Still open.** Work on a named snapshot starts without its pin if none has come within half its deadline, or if no planner holds the lease. Only a tag keeps data files, and only indexers commit.
-The one way to close that is to refuse such queries, also on kept snapshots, whenever the indexers are down or slow. That would fail many queries to spare a few a true `snapshot_expired`, so it was not done.
-A batch on the newest snapshot does not wait, so it has only the hold if that snapshot is replaced and expired in the moment before its pin. A single query without a cursor asks for no pin.
+**Tests.** The last two in `tests/changes/test_long_work.py`, which are expected to fail.
 
-**Cost.** The first page on an older snapshot waits about a second, once for all nodes, and up to half its deadline while the indexers cannot commit. Queries now cause commits to the table, at the usual pace, which gives [H7](H7-lakepin-stops-the-writers.md) more occasions.
-A snapshot cannot expire until about 200 s after its last cursor or batch, so a client can hold it for as long as it likes. The planner makes 2.5 more requests a second to the store. The state has a new list.
+## An attempt that was undone: pins that readers ask for
 
-**Tests.** The last four in `tests/changes/test_long_work.py`, of which the last is expected to fail, and `scenarios/reading.rs` of `crates/version`. The history checker tells work that had its pin from the rest, and `pytest` lets only the rest pass.
+Commit 26f3879 let a node ask for a pin by a file in `work/`. The planner listed the snapshot in the state and tagged it. A batch asked every 5 s, and a first page on a named snapshot waited about a second for its pin.
+Batches and named cursors then outlasted expiry. A model that tested it found four faults within ten minutes:
+
+| Fault | Figures |
+|---|---|
+| One reader of old snapshots made lakepin commit once a second, and the writers' commits failed | 12 of 24 commits without retries, and 2 of 3 slow appends with them. None failed without the reader |
+| On REST with `write.metadata.delete-after-commit.enabled`, readers used up the indexer's budget of commits | 48 queries in 30 s |
+| On an idle REST table the pins never went, so expiry freed nothing | 8 of 8 stood after ten holds |
+| Later pages did not renew the pin | An export died after 197 s |
+
+The first lets anyone who may search a table stop its writers, which is worse than this bug. A second attempt must give readers' pins a small budget of commits of their own, let one commit carry all that are waiting,
+ask for none where the user's own tag keeps the snapshot, and release them on an idle table. The pacing also takes a writer that keeps losing for one that is still.

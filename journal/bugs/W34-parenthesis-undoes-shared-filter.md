@@ -6,7 +6,7 @@
 
 **Cause.** Both clients joined the two filters as text.
 
-**Fix.** The shell parses each, and sends a broken one alone, so that the node names its fault. Python refuses one that closes a parenthesis which it has not opened.
+**Fix.** The shell parses each, and sends a broken one alone, so that the node names its fault. Python refuses one that closes a parenthesis which it has not opened. A model that tested this got one past it in a nested comment, so Python now counts those as the node does.
 
 **Cost.** The shell parses both filters once for each query that has its own.
 

@@ -89,7 +89,14 @@ def test_both_filters_hold(table, handle, shell):
     assert len(batch[1]) == len(table.scan("reviewed = true").to_arrow())
 
 
-@pytest.mark.parametrize("own", ["frame_id = 1) OR (frame_id = 2", "model = '(') OR (frame_id > 0"])
+@pytest.mark.parametrize(
+    "own",
+    [
+        "frame_id = 1) OR (frame_id = 2",
+        "model = '(') OR (frame_id > 0",
+        "/* /* */ ' */ frame_id = 1) OR (frame_id = 2 --'",
+    ],
+)
 def test_no_filter_undoes_the_other(handle, shell, own):
     code, said, _ = shell(["{}", json.dumps({"filter": own})], "--filter=frame_id = 3")
     assert code == 6 and "line 2: filter" in said

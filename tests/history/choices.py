@@ -1,7 +1,7 @@
 """Which snapshot may answer a request, and which refusals are true."""
 
 from .answers import ERRORS, FRESH, LASTS, REPEATS, SNAPSHOT, Violation, require
-from .owed import CURSOR_SECONDS, DEFAULT_DEADLINE_MS, RECOVERY_SECONDS, overlapping
+from .owed import CURSOR_SECONDS
 from .queries import milliseconds
 from .rig import FULL_HOLD_SECONDS
 
@@ -9,10 +9,6 @@ FRESH_SECONDS = 60
 # The ways to name one snapshot, which is then served only while the lake retains it.
 NAMING = {"exact", "ref", "as_of"}
 NAMED_WORK_ENDED = "expiry ended a cursor or a batch on a named snapshot"
-# What is left of known bug B3.
-UNPINNED_WORK_ENDED = "expiry ended work on a named snapshot that no indexer had pinned in time"
-# A node waits for a pin for half of the time that is left.
-PIN_WAIT_SHARE = 0.45
 STATUSES = {
     "bad_request": 400,
     "not_found": 404,
@@ -28,13 +24,8 @@ STATUSES = {
 
 
 class Choices:
-    def __init__(self, timeline, archive, hold_seconds, faults=()):
+    def __init__(self, timeline, archive, hold_seconds):
         self.timeline, self.archive = timeline, archive
-        self.vacancies = [
-            fault | {"end": fault["end"] + RECOVERY_SECONDS}
-            for fault in faults
-            if ends_lease(fault)
-        ]
         # A shortened hold lets clean-up take a version that a node may still serve.
         self.is_hurried = hold_seconds < FULL_HOLD_SECONDS
 
@@ -123,28 +114,13 @@ class Choices:
             if not self.has_lost(exchange):
                 return may_end and self.has_other_columns(exchange)
             is_under_way = "pinned" in exchange or ("earlier" in exchange and not may_end)
-            if is_under_way:
-                is_known = self.lacked_pin(exchange)
-                raise Violation(LASTS, UNPINNED_WORK_ENDED if is_known else NAMED_WORK_ENDED)
+            require(not is_under_way, LASTS, NAMED_WORK_ENDED)
             return True
         require("pinned" not in exchange, LASTS, "a batch ended early")
         if "earlier" not in exchange and exchange["kind"] != "export":
             return False
         require(may_end, LASTS, "a cursor ended early")
         return self.has_lost(exchange) or self.has_other_columns(exchange)
-
-    def lacked_pin(self, exchange):
-        """Whether the work began after a wait in vain or with no planner, or if the expiry was
-        already on its way when the pin was set."""
-        first = exchange.get("earlier", exchange)
-        deadline = first.get("deadline", DEFAULT_DEADLINE_MS / 1000)
-        if first["done"] - first["sent"] >= PIN_WAIT_SHARE * deadline:
-            return True
-        for id in self.timeline.expired_at.keys() & self.named_by(exchange):
-            at = self.timeline.expired_at[id]
-            if id in self.timeline.between(at, at)[0]["refs"].values():
-                return True
-        return bool(overlapping(self.vacancies, first))
 
     def has_other_columns(self, exchange):
         """Whether a cursor's schema was not its snapshot's own, and has been replaced since."""
@@ -171,12 +147,6 @@ class Choices:
         is_named = "the table's columns have changed" in repeat["answer"]["error"]["message"]
         states = self.timeline.between(repeat["sent"], repeat["done"])
         return is_named and all(named["schema_id"] != it for it in [own, states[-1]["schema_id"]])
-
-
-def ends_lease(fault):
-    """Whether it can leave the table with no planner's lease."""
-    is_stop = fault["kind"] == "stopped" and fault["target"].startswith("indexer")
-    return is_stop or fault["kind"] in ["two_planners", "catalog_is_down_for_indexers"]
 
 
 def span_of(exchange):

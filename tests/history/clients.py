@@ -91,8 +91,8 @@ def parsed(body):
         return body.decode(errors="replace")
 
 
-async def load(folder, urls, seed, rate, total, older_snapshots):
-    queries, gaps = Queries(seed, older_snapshots), random.Random(f"gaps {seed}")
+async def load(folder, urls, seed, rate, total):
+    queries, gaps = Queries(seed), random.Random(f"gaps {seed}")
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         client, due, viewed = Client(folder, urls, seed, session), time.monotonic(), 0
         async with asyncio.TaskGroup() as conversations:

@@ -4,7 +4,6 @@ import random
 import time
 from datetime import UTC, datetime, timedelta
 
-from .owed import deadline_of
 from .writer import DIMENSIONS, EPISODE_ROWS, TAGS, WORDS, centre
 
 FILTERS = [
@@ -45,8 +44,8 @@ EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 class Queries:
     """`view` is the writer's: its latest snapshots, when `main` moved, and its newer frames."""
 
-    def __init__(self, seed, older_snapshots=True):
-        self.random, self.older_snapshots = random.Random(seed), older_snapshots
+    def __init__(self, seed):
+        self.random = random.Random(seed)
 
     def draw(self, view):
         """A kind, and a request of that kind with random options."""
@@ -99,7 +98,6 @@ class Queries:
             (0.02, {"ref": rng.choice(TAGS)}),
             (0.04, as_of(at_ms)),
         ]
-        choices = [it for it in choices if self.older_snapshots or "at_least" in it[1]]
         return self.some((share, {"snapshot": choice}) for share, choice in choices)
 
     def some(self, options):
@@ -185,9 +183,9 @@ def next_page(exchange):
         return None
     if "rank" in request or "distinct_by" in request:
         return None
-    first = {"snapshot": answer["snapshot"], "hits": []}
-    first |= {key: exchange[key] for key in ["sent", "done"]} | {"deadline": deadline_of(exchange)}
-    earlier = exchange.get("earlier", first)
+    earlier = exchange.get(
+        "earlier", {"snapshot": answer["snapshot"], "sent": exchange["sent"], "hits": []}
+    )
     hits = earlier["hits"] + [[hit["file"], hit["position"]] for hit in answer["hits"]]
     return {
         "kind": "later page of vectors" if "vector" in request else "later page",

@@ -35,8 +35,6 @@ class Settings:
     # With 1, only nodes have faults, and the run ends once clean-up has deleted files. That takes
     # one planner two holds.
     until_clean_up: int = 0
-    # With 0, queries name no older snapshot. Their pins could hide one that is missing.
-    older_snapshots: int = 1
 
 
 def record(folder, settings):
@@ -79,7 +77,7 @@ def index_objects(folder):
 def start_clients(rig, settings):
     rate = settings.queries / settings.seconds
     count = int(rate // RATE_PER_CLIENT) + 1
-    share = rate / count, -(-settings.queries // count), settings.older_snapshots
+    share = rate / count, -(-settings.queries // count)
     seeds = [f"{settings.seed}-{client}" for client in range(count)]
     loads = [rig.spawn(clients.run, rig.folder, rig.search_urls, seed, *share) for seed in seeds]
     until = time.monotonic() + settings.seconds

@@ -10,7 +10,7 @@ from history.run import Settings, record
 def test_a_run_through_long_faults_and_clean_up_keeps_every_promise(tmp_path):
     # With one indexer, no other takes the planner's place and starts the two holds again.
     planner = {"indexers": 1, "until_clean_up": 1, "hold_seconds": FULL_HOLD_SECONDS}
-    expiry = {"retained_seconds": 0, "older_snapshots": 0}
+    expiry = {"retained_seconds": 0}
     record(tmp_path, Settings(seed=3, seconds=275, queries=4400, faults=20, **planner, **expiry))
     report = check(tmp_path, processes=4)
     assert report.unknown() == {}

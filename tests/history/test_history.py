@@ -18,7 +18,7 @@ from history.answers import (
     WHOLE,
 )
 from history.check import MOST_REFUSED, OWED_SAMPLE, RECALL_SAMPLE, Checker, check, exchanges_in
-from history.choices import NAMED_WORK_ENDED, Choices
+from history.choices import Choices
 from history.owed import RECOVERY_SECONDS
 from history.queries import as_of
 from history.rig import FULL_HOLD_SECONDS
@@ -330,16 +330,6 @@ def a_cursor_that_clean_up_ends_on_a_retained_snapshot(plot):
 
 @bug("later page", LASTS, "a cursor ended early")
 def a_cursor_that_expiry_ends(plot):
-    plot.refuse(410, "snapshot_expired")
-
-
-@bug("later page", LASTS, NAMED_WORK_ENDED)
-def a_cursor_on_a_named_snapshot_that_expiry_ends(plot):
-    first, timeline = plot.exchange["earlier"], copy.copy(plot.timeline)
-    timeline.expired_at = {plot.named["id"]: plot.exchange["sent"]}
-    timeline.states = [state | {"refs": {}} for state in timeline.states]
-    plot.checker.choices.timeline, first["done"] = timeline, first["sent"]
-    plot.request["snapshot"] = {"exact": plot.named["id"]}
     plot.refuse(410, "snapshot_expired")
 
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::readers::Reading;
 use crate::served::Served;
 
 /// What one process knows of one index. It outlasts a planner, so that one which keeps stepping down
@@ -18,8 +17,6 @@ pub(crate) struct Held {
     pub tags: Mutex<Ages<String>>,
     /// How long each snapshot has been superseded.
     pub superseded: Mutex<Ages<Served>>,
-    /// How long each snapshot that nodes read has gone without a request, or has been closed.
-    pub readings: Mutex<Ages<Reading>>,
 }
 
 pub(crate) struct Ages<K>(HashMap<K, Instant>);
@@ -38,11 +35,6 @@ impl<K: Eq + Hash> Ages<K> {
             (key, since)
         };
         self.0 = present.into_iter().map(since).collect();
-    }
-
-    /// Counts the ages of some from zero again.
-    pub fn forget(&mut self, is_chosen: impl Fn(&K) -> bool) {
-        self.0.retain(|key, _| !is_chosen(key));
     }
 
     /// How old `key` was known to be at `time`.

@@ -71,7 +71,6 @@ impl Pins {
         let coming = (is_unguarded || tags.iter().any(has_reached)).then_some(post);
         self.wanted.is_some_and(|next| !self.allow(index, next))
             || owed(index, &tags).chain(coming).any(|id| !is_kept(table, id, &tagged))
-            || untagged_reads(index, &tags).next().is_some()
     }
 
     /// Whether the guard is to be moved or renewed.
@@ -102,7 +101,6 @@ impl Pins {
         let guarded = guards.iter().map(|guard| guard.snapshot_id);
         let mut new: BTreeSet<_> =
             guarded.filter(|&id| needs_pin(metadata, id, Some(post))).collect();
-        new.extend(untagged_reads(index, &staying).filter(|&id| id != post));
         let mut keep = |id, others: &[i64]| {
             if !is_kept(metadata, id, new.iter().chain(others).chain([&post])) {
                 new.insert(id);
@@ -133,10 +131,8 @@ impl Pins {
         let (age, (superseded, current)) =
             (self.held.tags.lock().at(at, &pin.name), index.served());
         let mut served = superseded.iter().chain(&current);
-        let mut is_needed = || {
-            index.being_read().any(|id| id == pin.snapshot_id)
-                || served.any(|it| it.may_rest_on(&index.table.metadata, pin.snapshot_id, post))
-        };
+        let mut is_needed =
+            || served.any(|it| it.may_rest_on(&index.table.metadata, pin.snapshot_id, post));
         age >= self.hold * LONGEST_PIN_HOLDS || (age >= self.hold && !is_needed())
     }
 }
@@ -153,13 +149,6 @@ fn owed(index: &Index, tags: &[Tag]) -> impl Iterator<Item = i64> {
     let unguarded = current
         .filter(|it| guards().all(|guard| it.is_after(&index.table.metadata, guard.snapshot_id)));
     unguarded.into_iter().chain(superseded.iter().rev().copied()).map(|it| it.snapshot_id)
-}
-
-/// The snapshots that nodes are reading, and on which none of `tags` will stay for long.
-fn untagged_reads(index: &Index, tags: &[Tag]) -> impl Iterator<Item = i64> {
-    index
-        .being_read()
-        .filter(|&id| tags.iter().all(|tag| tag.snapshot_id != id || tag.is_lapsing()))
 }
 
 /// Whether expiry would free no file of the snapshot `id` while the `keepers` stay.

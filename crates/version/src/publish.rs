@@ -194,7 +194,6 @@ impl Publisher {
             next.note_tags(&base.table, &log);
         }
         self.forget_superseded(&base, &mut next);
-        next.age_readings(&mut self.follower.held.readings.lock(), self.timing.hold);
         if !base.has_whole_file() || !self.follower.is_named_in(&base) || next != base.state {
             let _turn = self.fence.lock().await;
             self.follower.replace(&base, next).await?;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::as_of::head_at;
 use crate::lineage::Lineage;
 use crate::tags::is_our_name;
-use crate::{Entry, Index, IndexState, Protection, Result, Versions};
+use crate::{Entry, Index, IndexState, Result, Versions};
 
 /// The snapshot that a query asks for.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,8 +28,6 @@ pub enum Wanted {
         /// Its descendant, or itself.
         to: i64,
     },
-    /// What keeps this snapshot's files from expiry.
-    Protected(i64),
 }
 
 /// What one state of a table says to a request for a snapshot.
@@ -59,8 +57,6 @@ pub enum Resolution {
     Untraced,
     /// It is older than the index, and will never have a version.
     BeforeIndex,
-    /// For `Protected`, if the table retains the snapshot.
-    Protected(Protection),
 }
 
 /// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
@@ -75,10 +71,6 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
             },
             Err(refusal) => return Ok(refusal),
         },
-        Wanted::Protected(id) if table.metadata.snapshot_by_id(*id).is_some() => {
-            return Ok(Resolution::Protected(index.protection(*id)));
-        }
-        Wanted::Protected(id) => &Wanted::Exact(*id),
         wanted => wanted,
     };
     let answer = |log: &Versions| {
@@ -113,7 +105,7 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
                     None => Resolution::Unknown,
                 }
             }
-            Wanted::AsOf(_) | Wanted::Protected(_) => unreachable!("these were settled above"),
+            Wanted::AsOf(_) => unreachable!("a time is turned into its snapshot first"),
         }
     };
     if let Wanted::AtLeast(id) | Wanted::Exact(id) = wanted

@@ -185,11 +185,9 @@ pub(crate) fn is_own_file(name: &str) -> bool {
     match (folder, &file.split('.').collect::<Vec<_>>()[..]) {
         ("", ["record", "json"]) => true,
         ("objects", [id]) => is_id(id),
-        ("work", ["planner" | "pulse" | "progress"] | ["bell", "wanted"]) => true,
+        ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
-        ("work", [snapshot_id, "wanted"] | [snapshot_id, "pin", "wanted"]) => {
-            snapshot_id.parse::<i64>().is_ok()
-        }
+        ("work", [snapshot_id, "wanted"]) => snapshot_id.parse::<i64>().is_ok(),
         // What a local write leaves if it is cut short.
         ("" | "objects" | "work", ["", staged]) => staged.len() == 9 && staged.starts_with("tmp"),
         _ => false,

@@ -38,11 +38,6 @@ impl Tag {
         self.expires_at_ms.is_some_and(|at_ms| at_ms - GUARD_LEASE_MS / 2 < wall_clock_ms())
     }
 
-    /// Whether an engine's expiry may remove it within minutes.
-    pub(crate) fn is_lapsing(&self) -> bool {
-        self.expires_at_ms.is_some_and(|at_ms| at_ms - PIN_LEASE_MS / 2 < wall_clock_ms())
-    }
-
     pub(crate) fn assertion(&self) -> TableRequirement {
         let (r#ref, snapshot_id) = (self.name.clone(), Some(self.snapshot_id));
         TableRequirement::RefSnapshotIdMatch { r#ref, snapshot_id }

@@ -126,13 +126,18 @@ def within(shared: Query, own: Query) -> Query:
     return cast(Query, query)
 
 
+_MARK = re.compile(r"""'[^']*'|"[^"]*"|--[^\n]*|/\*|[()]""")
+_COMMENT_MARK = re.compile(r"/\*|\*/")
+
+
 def _enclosed(condition: Any) -> str:
     """`condition` in parentheses. One such as `a) OR (b` would undo what it is joined with."""
-    depth = 0
-    for mark in re.findall(
-        r"""'[^']*'|"[^"]*"|--[^\n]*|/\*.*?\*/|[()]""", str(condition), re.DOTALL
-    ):
-        depth += {"(": 1, ")": -1}.get(mark, 0)
+    text, at, depth, comments = str(condition), 0, 0, 0
+    # Comments nest, and quotes mean nothing within them.
+    while mark := (_COMMENT_MARK if comments else _MARK).search(text, at):
+        at = mark.end()
+        comments += {"/*": 1, "*/": -1}.get(mark[0], 0)
+        depth += {"(": 1, ")": -1}.get(mark[0], 0)
         if depth < 0:
             raise BadRequest(
                 f"filter: it closes a parenthesis that is not open: {condition!s:.200}"

@@ -16,7 +16,6 @@ mod masks;
 mod merger;
 mod pipeline;
 mod publish;
-mod readers;
 mod registrar;
 mod reuse;
 mod serve;
@@ -87,7 +86,6 @@ impl Planner {
             never = self.alter(altered) => match never {},
             never = self.backfill(backfilled) => match never {},
             never = self.upkeep() => match never {},
-            never = self.serve_readers() => match never {},
         }
     }
 

@@ -135,7 +135,7 @@ impl Search<'_> {
     }
 }
 
-pub(super) fn complain(chore: &str, result: Result<()>) {
+fn complain(chore: &str, result: Result<()>) {
     if let Err(error) = result {
         tracing::warn!(%error, "cannot {chore}");
     }

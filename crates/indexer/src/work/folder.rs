@@ -11,15 +11,13 @@
 //! | `NAME.done` | a worker | the task's outcome |
 //! | `OBJECT.damaged` | anyone | this index object could not be read |
 //! | `SNAPSHOT.wanted` | a query node | a query needs this skipped snapshot's version |
-//! | `SNAPSHOT.pin.wanted` | a query node, again and again | a cursor or a batch needs this snapshot pinned |
-//! | `bell.wanted` | a query node | there is a new such file |
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, from_bytes, to_bytes};
 use lakepin_lake::{Storage, StoredFile};
-use lakepin_version::{BELL, DAMAGE_EXTENSION, IndexStore, PIN_INFIX, WANTED_EXTENSION};
+use lakepin_version::{DAMAGE_EXTENSION, IndexStore, WANTED_EXTENSION};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -60,8 +58,6 @@ pub enum File {
     Damage(ObjectId),
     /// A request for the version of a snapshot.
     Wanted(i64),
-    /// A request for a pin on a snapshot.
-    Read(i64),
 }
 
 impl File {
@@ -77,7 +73,6 @@ impl File {
             Self::Done(name) => format!("{name}.done"),
             Self::Damage(object) => format!("{object}.{DAMAGE_EXTENSION}"),
             Self::Wanted(snapshot_id) => format!("{snapshot_id}.{WANTED_EXTENSION}"),
-            Self::Read(snapshot_id) => format!("{snapshot_id}.{PIN_INFIX}.{WANTED_EXTENSION}"),
         }
     }
 
@@ -96,7 +91,6 @@ impl File {
             [name, "done"] => Self::Done(name.parse().ok()?),
             [object, DAMAGE_EXTENSION] => Self::Damage(object.parse().ok()?),
             [snapshot_id, WANTED_EXTENSION] => Self::Wanted(snapshot_id.parse().ok()?),
-            [snapshot_id, PIN_INFIX, WANTED_EXTENSION] => Self::Read(snapshot_id.parse().ok()?),
             _ => return None,
         })
     }
@@ -154,8 +148,6 @@ pub struct Listing {
     pub damaged: Vec<ObjectId>,
     /// The snapshots whose versions queries have asked for.
     pub wanted: Vec<i64>,
-    /// The snapshots that nodes have asked to pin.
-    pub read: Vec<i64>,
 }
 
 /// Reads and writes the files of one table.
@@ -178,9 +170,9 @@ impl Folder {
 
     /// Lists the folder, keeping the ages of what the `earlier` listing showed already.
     pub async fn list(&self, earlier: Option<&Listing>) -> Result<Listing> {
-        let (planner, pulse, workers, tasks, damaged, wanted, read) = Default::default();
+        let (planner, pulse, workers, tasks, damaged, wanted) = Default::default();
         let mut listing =
-            Listing { at: Instant::now(), planner, pulse, workers, tasks, damaged, wanted, read };
+            Listing { at: Instant::now(), planner, pulse, workers, tasks, damaged, wanted };
         for meta in &self.storage.list(&self.location).await? {
             let Some(file) = File::parse(&meta.name) else { continue };
             let name = match file {
@@ -200,10 +192,6 @@ impl Folder {
                 }
                 File::Wanted(snapshot_id) => {
                     listing.wanted.push(snapshot_id);
-                    continue;
-                }
-                File::Read(snapshot_id) => {
-                    listing.read.push(snapshot_id);
                     continue;
                 }
                 File::Damage(object) => {
@@ -246,16 +234,6 @@ impl Folder {
     /// only makes two indexers do the same work.
     pub async fn create(&self, file: File, value: &impl Serialize) -> Result<bool> {
         Ok(self.storage.put_if_absent(&self.path(file), sealed(value)).await?)
-    }
-
-    /// Whether a node has rung since the last call that said so.
-    pub async fn answer_bell(&self) -> Result<bool> {
-        let bell = format!("{}/{BELL}", self.location);
-        let has_rung = self.storage.size(&bell).await?.is_some();
-        if has_rung {
-            self.storage.delete(&bell).await?;
-        }
-        Ok(has_rung)
     }
 
     /// Removes a file, if it exists.

@@ -152,7 +152,6 @@ impl Lease<'_> {
         let has_work = |listing: &Listing| {
             !listing.damaged.is_empty()
                 || !listing.wanted.is_empty()
-                || !listing.read.is_empty()
                 || listing.tasks.values().any(|task| task.offer.is_some())
         };
         self.0.is_behind() || self.0.listing.borrow().as_deref().is_some_and(has_work)

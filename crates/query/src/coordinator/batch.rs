@@ -40,7 +40,7 @@ use crate::api::{
     without_panic,
 };
 use crate::failure::{Failure, Result};
-use crate::follow::{Hold, Table};
+use crate::follow::Table;
 use crate::limits::{self, DEFAULT_HITS};
 use crate::mount::Version;
 use crate::node::Node;
@@ -86,8 +86,6 @@ struct Batch {
     /// The first version, on which the queries share their work.
     version: Arc<Version>,
     as_written: bool,
-    /// Keeps its snapshot from expiry.
-    _hold: Option<Hold>,
     /// That one, or the one that has taken its place.
     latest: Mutex<(Arc<Version>, Origin)>,
     now: DateTime<Utc>,
@@ -122,10 +120,6 @@ impl Node {
             version.check_confines().map(|()| (version, as_written))
         };
         let (version, as_written) = pinned.await.map_err(|failure| failure.for_client(is_named))?;
-        let _hold = version.snapshot_id().map(|id| table.hold(id));
-        if let Some(id) = version.snapshot_id().filter(|_| is_named) {
-            table.await_pin(&self.tables, id, deadline).await?;
-        }
         let resume = resume.unwrap_or_else(|| {
             Resume::new(&version, snapshot, as_written, now.unwrap_or_else(Utc::now))
         });
@@ -134,7 +128,7 @@ impl Node {
             (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
         let turns = RwLock::default();
         let batch =
-            Batch { node, table, version, as_written, _hold, latest, now, record, encoding, turns };
+            Batch { node, table, version, as_written, latest, now, record, encoding, turns };
         let batch = Arc::new(batch);
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)

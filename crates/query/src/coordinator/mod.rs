@@ -140,9 +140,7 @@ impl Node {
                 Ok(Err(failure)) => Err(failure),
                 Err(_) => return Err(late()),
             };
-            let Err(Failure::IndexLost(lost)) = outcome else {
-                return Ok(outcome.map_err(for_client)?.0);
-            };
+            let Err(Failure::IndexLost(lost)) = outcome else { return outcome.map_err(for_client) };
             let successor = Box::pin(last.successor(self, &table, &lost, deadline)).await;
             origin = Some(successor.map_err(for_client)?.1);
         }
@@ -152,14 +150,7 @@ impl Node {
             match run(version.clone(), None, encode.clone()).await {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
-                outcome => {
-                    let (encoded, has_cursor) = outcome.map_err(for_client)?;
-                    if let Some(id) = version.snapshot_id().filter(|_| names_snapshot && has_cursor)
-                    {
-                        Box::pin(table.await_pin(&self.tables, id, deadline)).await?;
-                    }
-                    return Ok(encoded);
-                }
+                outcome => return outcome.map_err(for_client),
             }
         }
     }
@@ -216,11 +207,10 @@ struct Attempt {
 }
 
 impl Attempt {
-    /// Also says whether the answer has hits and a cursor.
     async fn answer<T>(
         self,
         encode: impl FnOnce(Answer) -> Result<T, QueryError>,
-    ) -> Result<(T, bool), Failure> {
+    ) -> Result<T, Failure> {
         let Self { node, version, request, as_written, tag, progress, time } = self;
         let memory = node.admission.reserve_to_plan(&request).await;
         let plan = || Query::new(&node, &version, &request, as_written, &progress, time);
@@ -229,10 +219,6 @@ impl Attempt {
         let _memory = memory.map(|memory| memory.keep_share(PLAN_SHARE));
         let answer = query.answer().await?;
         node.recall.offer(&version, &request, as_written, &answer.body);
-        let has_cursor = answer.body.next_cursor.is_some() && !answer.body.hits.is_empty();
-        Ok((
-            node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?,
-            has_cursor,
-        ))
+        Ok(node.compute(answer.body.hits.len() <= BRIEF_HITS, || encode(answer)).await?)
     }
 }

@@ -6,7 +6,6 @@
 mod damage;
 mod discover;
 mod heads;
-mod keeping;
 mod observation;
 mod opening;
 mod resolving;
@@ -20,7 +19,6 @@ mod store;
 mod table;
 mod watch;
 
-pub use keeping::Hold;
 pub use table::{State, Table};
 
 use std::collections::BTreeMap;

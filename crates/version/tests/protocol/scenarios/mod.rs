@@ -4,7 +4,6 @@ mod addresses;
 mod definitions;
 mod deleting;
 mod life;
-mod reading;
 mod recovery;
 mod resolving;
 mod tagging;
