@@ -194,6 +194,20 @@ def test_long_filter_values_are_cut_into_segments_that_fit_in_memory(service, ki
     assert peak_mib(service, indexer) < 512 + 100
 
 
+def test_an_indexer_takes_turns_with_huge_pages_of_text(service):
+    logs = pa.table(
+        {"id": range(10_000), "log": [f"{row} {'x' * 20_000}" for row in range(10_000)]}
+    )
+    table = service.lake.create_table("robots.frames", logs, properties=NO_STATISTICS)
+    for _ in range(5):
+        table.append(logs)
+    service.indexers[0].kill()
+    indexer = service.start("small-indexer", [LAKEPIN, "indexer", "--memory=512MiB"])
+    service.index(table, "--text=log")
+    assert service.search(table, text={"query": "7"}, count=True, select=[])["count"] == 6
+    assert peak_mib(service, indexer) < 512 + 256
+
+
 def test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory(service):
     logs = [f"{row} {'the cup slipped ' * 1000}" for row in range(20_000)]
     table = service.lake.create_table("robots.frames", pa.table({"id": range(20_000), "log": logs}))

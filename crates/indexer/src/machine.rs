@@ -7,6 +7,7 @@ use lakepin_blocks::ObjectId;
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::scratch::Scratch;
@@ -102,6 +103,11 @@ impl Demand {
     }
 }
 
+/// Huge pages get a quarter of `memory_bytes`.
+fn huge_page_mib(memory_bytes: u64) -> u32 {
+    ((memory_bytes / 4) >> 20).clamp(1, u32::MAX.into()) as u32
+}
+
 /// Admits tasks while they fit, and runs them off the async threads.
 pub struct Machine {
     /// How many cores its tasks keep busy.
@@ -109,6 +115,8 @@ pub struct Machine {
     /// It is watched while tasks run.
     pub scratch: Scratch,
     memory_bytes: u64,
+    /// A permit for each MiB of huge pages that scans may hold together.
+    huge_pages: Arc<Semaphore>,
     /// By urgency, as are the threads.
     loads: Mutex<[Load; 3]>,
     threads: [Threads; 3],
@@ -126,6 +134,7 @@ impl Machine {
             cores,
             scratch: Scratch::default(),
             memory_bytes: config.memory_bytes,
+            huge_pages: Arc::new(Semaphore::new(huge_page_mib(config.memory_bytes) as usize)),
             loads: Mutex::default(),
             threads: [start(Urgency::Fresh)?, start(Urgency::Prompt)?, start(Urgency::Background)?],
         }))
@@ -134,6 +143,13 @@ impl Machine {
     /// The most memory that the tasks of each urgency but the first take together, and so the most that one should need.
     pub fn task_memory_bytes(&self) -> u64 {
         self.memory_bytes / 2
+    }
+
+    /// Waits until a scan may hold pages of so many `bytes`, which only their file's footer tells. One
+    /// scan always may, whatever its pages take.
+    pub async fn hold_huge_pages(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let mib = (bytes >> 20).min(huge_page_mib(self.memory_bytes).into()) as u32;
+        self.huge_pages.clone().acquire_many_owned(mib).await.expect("it is never closed")
     }
 
     /// The most memory for the filters with which the planner of a table looks up keys.

@@ -23,6 +23,8 @@ const FILES_AHEAD: usize = 128;
 /// Fewer are open where they would hold more than this between them. That is room for two of any
 /// size, or each would begin with a wait for the store.
 const BYTES_AHEAD: u64 = 128 << 20;
+/// Pages that take more than a file's share of that are in no task's estimate.
+const HUGE_PAGE_BYTES: u64 = BYTES_AHEAD / 2;
 /// However well a file is compressed, its first rows are taken to need this much each, decoded.
 const DECODED_ROW_BYTES: u64 = 1 << 10;
 const DECODED_ROWS_AHEAD: u64 = 4096;
@@ -78,6 +80,7 @@ pub struct Reader {
     next_position: u64,
     map_pages: bool,
     _room: OwnedSemaphorePermit,
+    _huge_pages: Option<OwnedSemaphorePermit>,
 }
 
 /// Opens `pieces` in order, ahead of their use. A file counts by the bytes that are read of it, which
@@ -87,7 +90,7 @@ pub fn open_all(
     pieces: &[Piece],
 ) -> impl Stream<Item = Result<Reader>> + use<> {
     let (table, projection) = (context.table.clone(), context.projection.clone());
-    let site = context.site.clone();
+    let (site, for_starts) = (context.site.clone(), context.site.clone());
     // All is spawned, since the stream is not polled while a file is being read.
     let plan = move |piece| {
         let planned = Planned::new(site.clone(), table.clone(), projection.clone(), piece);
@@ -95,8 +98,8 @@ pub fn open_all(
     };
     let room = Arc::new(Semaphore::new(BYTES_AHEAD as usize));
     let start = move |planned: std::result::Result<Result<Planned>, JoinError>| {
-        let room = room.clone();
-        async move { planned??.start(room).await }
+        let (room, site) = (room.clone(), for_starts.clone());
+        async move { planned??.start(room, &site).await }
     };
     let readers = stream::iter(pieces.to_vec()).map(plan).buffered(FILES_AHEAD).then(start);
     let (sender, opened) = futures::channel::mpsc::channel(FILES_AHEAD);
@@ -136,12 +139,22 @@ impl Planned {
         Ok(Self { scan, piece, first_position: rows.start })
     }
 
-    /// Starts to read, once there is `room`.
-    async fn start(self, room: Arc<Semaphore>) -> Result<Reader> {
+    /// Starts to read, once the task has `room`, and the machine has room for any huge pages. A task's
+    /// pieces start in order, so none holds room that an earlier one waits for.
+    async fn start(self, room: Arc<Semaphore>, site: &Site) -> Result<Reader> {
         let Piece { file, positions: live, map_pages, .. } = self.piece;
         let decoded_bytes = live.len().min(DECODED_ROWS_AHEAD) * DECODED_ROW_BYTES;
-        let bytes = self.scan.bytes_ahead().max(decoded_bytes).min(BYTES_AHEAD / 2);
+        let bytes = self
+            .scan
+            .bytes_ahead()
+            .max(decoded_bytes)
+            .max(self.scan.string_page_bytes())
+            .min(BYTES_AHEAD / 2);
         let _room = room.acquire_many_owned(bytes as u32).await.expect("it is never closed");
+        let _huge_pages = match self.scan.string_page_bytes() {
+            bytes @ HUGE_PAGE_BYTES.. => Some(site.machine.hold_huge_pages(bytes).await),
+            _ => None,
+        };
         let scan = self.scan.start()?;
         if scan.file_rows() != file.rows {
             let (location, found, listed) = (&file.location, scan.file_rows(), file.rows);
@@ -149,7 +162,7 @@ impl Planned {
                 "data file {location} has {found} rows, but its manifest says {listed}"
             )));
         }
-        Ok(Reader { live, scan, next_position: self.first_position, map_pages, _room })
+        Ok(Reader { live, scan, next_position: self.first_position, map_pages, _room, _huge_pages })
     }
 }
 

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parquet::basic::PageType;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder,
-    ParquetMetaDataReader,
+    ColumnChunkMetaData, FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataOptions,
+    ParquetMetaDataPushDecoder, ParquetMetaDataReader, RowGroupMetaData,
 };
 use parquet::file::page_index::offset_index::PageLocation;
 use parquet::{DecodeResult, file::FOOTER_SIZE};
@@ -50,13 +51,28 @@ impl Footer {
         }
         let parse = move || {
             let encoded = &tail[tail.len() - len..tail.len() - FOOTER_SIZE];
-            let decode = ParquetMetaDataReader::decode_metadata;
+            let options = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
+            let decode = |encoded: &[u8]| {
+                ParquetMetaDataReader::decode_metadata_with_options(encoded, Some(&options))
+            };
             let metadata = decode(encoded)
                 .or_else(|cause| decode(&repaired(encoded).ok_or(cause)?))
                 .map_err(Fault::malformed)?;
             Ok(Self { layout: layout(&metadata, size)?, metadata, tail })
         };
         tokio::task::spawn_blocking(parse).await.map_err(Fault::malformed)?
+    }
+
+    /// An estimate of the most that a scan of these `leaves` holds in pages of byte arrays. Only those
+    /// can be huge: PyIceberg ends a page after 20,000 values, however long they are.
+    pub fn string_page_bytes(&self, leaves: &[usize]) -> u64 {
+        let strings =
+            leaves.iter().filter(|&&leaf| self.layout.schema.leaves[leaf].width().is_none());
+        let of_group = |group: &RowGroupMetaData| {
+            let chunks = strings.clone().filter_map(|&leaf| group.columns().get(leaf));
+            chunks.map(held_page_bytes).fold(0, u64::saturating_add)
+        };
+        self.metadata.row_groups().iter().map(of_group).max().unwrap_or(0)
     }
 
     /// Maps the pages of the `chunks`, given as (group, leaf), for which the file has an offset index.
@@ -115,6 +131,16 @@ impl Footer {
 pub fn is_large_binary(leaf: &Leaf, chunk: &Chunk, rows: u32) -> bool {
     let least = LARGE_BINARY_CHUNK_BYTES.max(LARGE_BINARY_ROW_BYTES * u64::from(rows));
     leaf.is_binary() && chunk.range.end - chunk.range.start > least
+}
+
+/// A scan holds a chunk's dictionary, a page and the next, each decompressed and as it is stored.
+fn held_page_bytes(column: &ColumnChunkMetaData) -> u64 {
+    const HELD_PAGES: u64 = 3;
+    let kinds = column.page_encoding_stats().into_iter().flatten();
+    let data = kinds.filter(|kind| kind.page_type != PageType::DICTIONARY_PAGE);
+    let pages: u64 = data.map(|kind| kind.count.max(0) as u64).sum();
+    let bytes = (column.uncompressed_size() as u64).saturating_add(column.compressed_size() as u64);
+    bytes / pages.max(HELD_PAGES) * HELD_PAGES
 }
 
 fn layout(metadata: &ParquetMetaData, size: u64) -> Parsed<Layout> {

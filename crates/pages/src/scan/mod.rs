@@ -85,6 +85,11 @@ impl PlannedScan {
         self.ranges.iter().map(|(_, range)| range.end - range.start).sum::<u64>().min(AHEAD_BYTES)
     }
 
+    /// An estimate of what its pages of strings and binary values will take beside that.
+    pub fn string_page_bytes(&self) -> u64 {
+        self.work.string_page_bytes
+    }
+
     /// Starts to read ahead.
     pub fn start(self) -> Result<Scan> {
         let Self { source, work, ranges } = self;
@@ -153,6 +158,7 @@ struct Work {
     walked: Vec<Vec<(usize, Stretch)>>,
     wanted: Range<u64>,
     maps_pages: bool,
+    string_page_bytes: u64,
     plan: Arc<Plan>,
     schema: SchemaRef,
     facts: FileFacts,
@@ -201,6 +207,7 @@ impl Work {
         }
         footer.map_from_offset_index(source, &unread).await?;
         let work = Self {
+            string_page_bytes: footer.string_page_bytes(&plan.leaves),
             layout: footer.layout,
             walked,
             wanted,
