@@ -188,10 +188,10 @@ def test_long_filter_values_are_cut_into_segments_that_fit_in_memory(service, ki
         one_row = "list_contains(long, -1)"
     table = table_of_one_file(service.lake, pa.table({"id": range(240_000), "long": values}))
     service.indexers[0].kill()
-    indexer = service.start("small-indexer", [LAKEPIN, "indexer", "--memory=512MiB"])
+    indexer = service.start("small-indexer", [LAKEPIN, "indexer", "--memory=256MiB"])
     service.index(table, "--filter=long")
     assert service.search(table, filter=one_row, count=True, select=[])["count"] == 1
-    assert peak_mib(service, indexer) < 512 + 100
+    assert peak_mib(service, indexer) < 450
 
 
 def test_an_indexer_takes_turns_with_huge_pages_of_text(service):

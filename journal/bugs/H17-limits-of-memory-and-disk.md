@@ -33,10 +33,10 @@ A disk on which not even the folder or an empty file can be made still leaves th
 
 **Fix.** Both now stream, and read a page's levels from its start. A sift follows a row into the pages that it spans.
 
-**Twins.** A page was judged by its stored size alone, so 20,000 logs that compress well were decompressed whole. Its header now tells. Pages of narrow columns were never sifted, and now are from 128 MiB.
+**Twins.** A page was judged by its stored size alone, so 20,000 logs that compress well were decompressed whole. Pages of narrow columns were never sifted. Both now are from 128 MiB, which a page's header tells.
 A scan took 16 rows at a time, which long entries of a dictionary could make exceed 1 GiB. It now takes as many as fit a batch.
 
 **Cost.** The first fetch from a page that is huge only once decompressed reads it twice, and concurrent fetches from it no longer share the read.
-A narrow page is still held whole up to 128 MiB, since sifting it would keep DuckDB's pages of short texts out of the cache.
+Smaller pages are still held whole. Sifting them would keep DuckDB's pages of short texts out of the cache. A first fix sifted wide pages from 32 MiB decompressed, and a model tester showed that 128 look-ups in one page of 60 MiB then each read it, and timed out.
 
 **Tests.** `test_a_page_of_lists_of_pictures_is_read_in_bounded_memory` and `test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory` in `tests/test_memory_bounds.py`, and the tests of sifting in `crates/pages/tests/pages/fetching.rs`.

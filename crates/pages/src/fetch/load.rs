@@ -22,10 +22,11 @@ use crate::map::{Extent, Pages};
 
 /// Decoding this much takes less than handing it to another thread.
 const INLINE_BYTES: usize = 64 << 10;
-/// A page of byte arrays that is larger than this, stored or decompressed, is sifted and not loaded.
-const HUGE_PAGE_BYTES: u64 = 32 << 20;
-/// A sifted page is not cached, and DuckDB writes pages of 100 MiB even for short texts.
-const HUGE_NARROW_PAGE_BYTES: u64 = 128 << 20;
+/// A larger page of byte arrays is sifted and not loaded. Fetches neither share nor cache a sift, and
+/// DuckDB writes pages of 100 MiB even for short texts.
+const MOST_LOADED_BYTES: u64 = 128 << 20;
+/// The same for the stored size of a wide column's page, which is not cached anyway.
+const MOST_STORED_WIDE_BYTES: u64 = 32 << 20;
 
 /// The loads that are under way.
 pub struct Flights<T>(Arc<Mutex<HashMap<ObjectId, Flight<T>>>>);
@@ -117,9 +118,9 @@ impl Column {
         ObjectId::derived((self.id, page))
     }
 
-    /// Whether a page of so many `bytes` is sifted.
+    /// Whether a page that is stored in so many `bytes` is sifted.
     pub fn is_huge(&self, bytes: u64) -> bool {
-        let most_bytes = if self.is_wide { HUGE_PAGE_BYTES } else { HUGE_NARROW_PAGE_BYTES };
+        let most_bytes = if self.is_wide { MOST_STORED_WIDE_BYTES } else { MOST_LOADED_BYTES };
         self.leaf.width().is_none() && bytes > most_bytes
     }
 
@@ -239,7 +240,8 @@ impl Decoder<'_> {
         let is_indexed = pages.iter().any(|page| page.header.encoding == Encoding::Dictionary);
         let dictionary = self.dictionary.as_ref().filter(|_| is_indexed);
         let sizes = pages.iter().chain(dictionary).map(|page| page.header.uncompressed_bytes);
-        if codec.streams() && self.column.is_huge(sizes.sum::<usize>() as u64) {
+        let is_huge = sizes.sum::<usize>() as u64 > MOST_LOADED_BYTES;
+        if is_huge && leaf.width().is_none() && codec.streams() {
             return Ok(None);
         }
         if let (Some(stored), None) = (dictionary, &self.entries) {

@@ -135,11 +135,28 @@ async fn pictures_are_sifted_from_huge_pages_in_small_reads() {
     }
 }
 
+#[tokio::test]
+async fn fetches_share_a_page_that_is_large_only_once_it_is_decompressed() {
+    let logs = StringArray::from_iter_values((0..5000).map(|row| format!("{row:010000}")));
+    let (schema, batch) = table(vec![Arc::new(logs) as ArrayRef]);
+    let properties = WriterProperties::builder()
+        .set_compression(parquet::basic::Compression::ZSTD(Default::default()))
+        .set_dictionary_enabled(false)
+        .set_data_page_size_limit(1 << 30);
+    let file = TestFile::write(&batch, properties.build()).await;
+    let (projection, fetcher) = (every_field(&schema), uncached());
+    let (_, map) = file.scan(&projection, None).await.unwrap();
+    file.store.reads.lock().clear();
+    let (logs, positions) = ((&projection, batch.columns()), Vec::from_iter(0..20));
+    join_all(positions.chunks(1).map(|row| file.check_fetch(&fetcher, &map, logs, row))).await;
+    assert_eq!(file.store.reads.lock().len(), 1);
+}
+
 /// tests/fixtures/write.py made the file, and has the same formula.
 #[tokio::test]
 async fn rows_that_span_huge_pages_are_sifted_whole() {
     let file = TestFile::new(&include_bytes!("../fixtures/pyarrow-21-pictures.parquet")[..]).await;
-    let pictures = LargeBinaryArray::from_iter_values((0..45).map(|byte| vec![byte; 3_000_000]));
+    let pictures = LargeBinaryArray::from_iter_values((0..45).map(|byte| vec![byte; 11_000_000]));
     let element = field(100, "element", DataType::LargeBinary, true).into();
     let cameras =
         ListArray::new(element, OffsetBuffer::from_lengths([3; 15]), Arc::new(pictures), None);
