@@ -45,15 +45,21 @@ def reserved_mib(service):
     return int(found[1]) >> 20 if found else 0
 
 
+def waits_for_reader(service):
+    metrics = service.http.get(f"{service.urls[0]}/metrics").text
+    is_idle = 'lakepin_lane_running{lane="bulk"} 0' in metrics
+    return is_idle and re.search(r"^lakepin_query_memory_bytes [1-9]", metrics, re.M)
+
+
 def unread_reply(service, route, request, headers=None):
     url = f"{service.urls[0]}/v1/tables/robots.frames/{route}"
     return requests.post(url, data=json.dumps(request), headers=headers, stream=True, timeout=100)
 
 
-def watch(seconds):
+def watch(seconds, every=0.1):
     end = time.monotonic() + seconds
     while time.monotonic() < end:
-        yield time.sleep(0.1)
+        yield time.sleep(every)
 
 
 def test_a_long_text_that_repeats_is_not_expanded_for_the_cache(service):
@@ -102,10 +108,10 @@ def test_a_batch_of_frames_reserves_what_it_holds_for_its_reader(service):
     queries = [query | {"deadline_ms": 60_000} for query in queries]
     most_reserved, before = 0, peak_mib(service)
     with unread_reply(service, "batch", {"queries": queries}):
-        for _ in watch(60):
+        for _ in watch(60, every=0.005):
+            peak = peak_mib(service)
             most_reserved = max(most_reserved, reserved_mib(service))
-    # The peak is exact, but reservations are sampled, and a fetch's can fall between samples.
-    assert peak_mib(service) - before < most_reserved + 200
+            assert peak - before < most_reserved + 200
 
 
 def test_a_batch_of_large_answers_waits_for_its_reader(service):
@@ -117,9 +123,9 @@ def test_a_batch_of_large_answers_waits_for_its_reader(service):
     query = {"select": ["jpeg"], "limit": 10, "deadline_ms": 60_000}
     queries = [query | {"filter": f"id >= {number % 90}"} for number in range(350)]
     with unread_reply(service, "batch", {"queries": queries}, ARROW) as reply:
-        eventually(lambda: reserved_mib(service) > 600)
-        for _ in watch(3):
-            assert reserved_mib(service) < 900
+        eventually(lambda: waits_for_reader(service))
+        # That leaves room for the largest page, which a reader may ask for before it reads on.
+        assert reserved_mib(service) < 300
         hits = [len(pa.ipc.open_stream(reply.raw).read_all()) for _ in queries]
     assert hits == [10] * len(queries)
 
@@ -131,12 +137,8 @@ def test_a_batch_whose_reader_pauses_leaves_its_places_in_the_lane(service):
     queries = [{"filter": f"id = {number % 100}", "limit": 1} for number in range(5000)]
     with unread_reply(service, "batch", {"queries": queries}):
         eventually(lambda: reserved_mib(service) > 10)
-        idle = 'lakepin_lane_running{lane="bulk"} 0'
         # After a minute, the node would hang up on the reader.
-        assert any(
-            idle in service.http.get(f"{service.urls[0]}/metrics").text and reserved_mib(service)
-            for _ in watch(50)
-        )
+        assert any(waits_for_reader(service) for _ in watch(50))
 
 
 def test_groups_in_the_order_of_a_column_take_no_more_memory_on_many_segments(service):

@@ -6,7 +6,7 @@
 
 | Work | Cause | Fix |
 |---|---|---|
-| Batches | Four groups ran ahead of the reader, and a line under 512 KiB reserved nothing. When a shared fetch failed, hundreds of queries fetched alone at once | Each waiting line is charged, but only while its client holds less than is free. At the first line that finds no room the group's run stops, and the rest run when the reader has caught up. Sixteen queries of a group fetch alone at a time |
+| Batches | Four groups ran ahead of the reader, and a line under 512 KiB reserved nothing. When a shared fetch failed, hundreds of queries fetched alone at once | Each waiting line is charged, up to 32 MiB a batch and only while its client holds less than is free. At the first line that finds no room the group's run stops, and the rest run when the reader has caught up. Sixteen queries of a group fetch alone at a time |
 | Ordered groups | Every segment listed 64 ties a hit, with their keys, before any were merged | Ties and addresses are merged segment by segment, a segment stops at the last key so far, and the keys are charged as they are listed |
 | Exports | Not the queries' copies, as was thought: with freed pages given back at once, the same run took 1,125 MiB. jemalloc kept them for a minute, in each of its arenas | A thread that has allocated 8 MiB looks at the kept pages, and purges them if they take the process over 256 MiB beyond the most that it has had in use. Blocks of 128 KiB or more share one arena |
 | Facets as Arrow | The answer was turned into a tree of JSON values, at over 600 bytes for each value of a facet | It is written as text once, and split at its top level only |
@@ -18,13 +18,14 @@
 - Without `distinct_by`, a long sort key was copied for every hit with no reservation.
 
 **What failed.** A group that waited for its reader kept its place in the bulk lane, and the replies that arrived meanwhile were not counted. So a run stops and does not wait.
+At first, waiting lines could take half of the node's memory for queries. A model tester showed that `search --batch --all`, which asks for a next page before it reads on, was then refused that page.
 jemalloc's `retain:false` also gives addresses back, but a large cache could then run into the kernel's limit on mappings. A hook that unmapped only long runs of pages crashed a test.
 
 **Addresses.** `ulimit -d` counts addresses that jemalloc has given back or never touched, which were about twice the resident memory. An allocation that is refused now purges all kept pages and tries once more.
 With the documented bound as that limit, the tester's script passes, but on eight threads instead of two a node still aborted in one run of four, at under 1,500 MiB resident. Limit resident memory instead, as containers do.
 
-**Cost.** A stopped run loses the searches that it had begun, so the next starts only twice as many queries as had ended. A batch's second tries each wait for a place in the lane.
+**Cost.** A stopped run loses the searches that it had begun, so the next starts only as many queries as had ended. A batch's second tries each wait for a place in the lane.
 Purged pages must be faulted in again, and threads share one arena's lock for large blocks. Neither was benchmarked. Sorts on long keys and very large JSON can get 429. Keys within the Arrow metadata's JSON now have the order of the JSON answer.
 
 **Tests.** In `tests/test_memory_bounds.py`, those of batches, of groups in order, of JSON, of facets, and `test_a_long_text_that_repeats_is_refused_before_it_is_written_out`. The allocator's is in `crates/lakepin/tests/allocator.rs`.
-`test_a_batch_of_frames_reserves_what_it_holds_for_its_reader` compared the exact peak with sampled reservations at every sample, and so failed when a fetch's reservation fell between two. It now compares the same figures, with the same margin, after the last sample, and still fails without the fix.
+`test_a_batch_of_frames_reserves_what_it_holds_for_its_reader` now samples every 5 ms, since a fetch's reservation could fall between samples 100 ms apart. Its assertion is the same.

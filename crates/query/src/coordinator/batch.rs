@@ -19,7 +19,7 @@ use itertools::Itertools;
 use lakepin_segment::Address;
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
-use tokio::sync::RwLock;
+use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -53,6 +53,9 @@ const GROUP_ROWS: usize = 8_192;
 const SPARE_ROWS: usize = 22;
 /// While one group waits for the store, the others search.
 const GROUPS_AT_ONCE: usize = 4;
+/// The lines that may wait for the reader. It may ask for a hit's next page before it reads on, and
+/// the largest page needs most of what one client may hold.
+const AHEAD_BYTES: usize = 32 << 20;
 /// A query's time counts from when its group starts it.
 const QUERY_DEADLINE_MS: u64 = 30_000;
 /// A group may have to wait for the groups before it, however long those take.
@@ -66,8 +69,8 @@ type Member = (usize, std::result::Result<SearchRequest, QueryError>);
 
 /// How one try of a query, at its place in the batch, has ended.
 enum Tried {
-    /// With its line, and the memory for that if there was any to spare.
-    Line(usize, Bytes, Option<Reservation>),
+    /// With its line, and the room for that to wait in if there was any.
+    Line(usize, Bytes, Option<(OwnedSemaphorePermit, Reservation)>),
     Crowded(usize),
 }
 
@@ -93,6 +96,8 @@ struct Batch {
     encoding: Encoding,
     /// Queries share it for their first try, until their lines are read. A second try has it alone.
     turns: RwLock<()>,
+    /// What is left of [`AHEAD_BYTES`].
+    ahead: Arc<Semaphore>,
 }
 
 impl Node {
@@ -126,9 +131,9 @@ impl Node {
         let (node, now) = (self.clone(), resume.now);
         let latest =
             (version.clone(), Origin::new(&version, as_written, resume.tag.clone())).into();
-        let turns = RwLock::default();
+        let (turns, ahead) = (RwLock::default(), Arc::new(Semaphore::new(AHEAD_BYTES)));
         let batch =
-            Batch { node, table, version, as_written, latest, now, record, encoding, turns };
+            Batch { node, table, version, as_written, latest, now, record, encoding, turns, ahead };
         let batch = Arc::new(batch);
         let lines = stream::iter(queries.into_iter().enumerate())
             .chunks(SORTED_QUERIES)
@@ -210,8 +215,9 @@ impl Batch {
                 let Left { crowded, stopped } =
                     self.run(members, Some(&examples), &mut reader).await;
                 drop(turn);
-                // What was done for the stopped ones is lost, so the next run starts few more than ended.
-                at_once = 2 * (started - stopped.len()).max(1);
+                // What was done for the stopped ones is lost, so the next run starts no more than ended.
+                at_once =
+                    if stopped.is_empty() { 2 * started } else { (started - stopped.len()).max(1) };
                 waiting.splice(..0, stopped);
                 if !crowded.is_empty() {
                     let _turn = self.turns.write().await;
@@ -227,7 +233,7 @@ impl Batch {
 
     /// Runs `members` as one bulk query, in company if they share `examples`, and hands their lines to
     /// the `reader`. It never waits for the reader while it runs, since it has a place in the lane. It
-    /// stops instead, at the first line for which the node has no memory to spare.
+    /// stops instead, at the first line that finds no room to wait in.
     async fn run(
         self: &Arc<Self>,
         members: Vec<Arc<Member>>,
@@ -291,8 +297,9 @@ impl Batch {
         let has_max_distance = request.as_ref().is_ok_and(SearchRequest::has_max_distance);
         let line = outcome
             .unwrap_or_else(|error| self.refusal(*index, with_remedy(error, has_max_distance)));
-        let memory = self.node.admission.reserve_spare(line.len());
-        Tried::Line(*index, line, memory)
+        let ahead = self.ahead.clone().try_acquire_many_owned(line.len().min(AHEAD_BYTES) as u32);
+        let room = ahead.ok().zip(self.node.admission.reserve_spare(line.len()));
+        Tried::Line(*index, line, room)
     }
 
     async fn answer(
