@@ -11,11 +11,11 @@ ROWS, DIMENSIONS, CLIP_FRAMES, QUERIES = 200_000, 128, 10, 20
 LAYOUTS = [("cosine", 50_000), ("dot", 50_000), ("l2", 5_000), ("dot", 5_000)]
 
 
-def episodes(rng, rows, frames, scenes):
+def episodes(rng, rows, frames, scenes, offset=0.45):
     """A frame is its scene, plus its episode's own offset, plus a random walk."""
     steps = 0.04 * rng.standard_normal((rows // frames, frames, DIMENSIONS), np.float32)
     places = rng.standard_normal((scenes, DIMENSIONS))[rng.integers(scenes, size=len(steps))]
-    steps[:, 0] = places + 0.45 * rng.standard_normal(places.shape)
+    steps[:, 0] = places + offset * rng.standard_normal(places.shape)
     return steps.cumsum(axis=1).reshape(-1, DIMENSIONS)
 
 
@@ -29,10 +29,14 @@ def index(service, table, metric, segment_rows):
     service.index(table, *columns, f"--max-segment-rows={segment_rows}")
 
 
-def assert_recall(rng, service, table, exact, examples):
+def settle(service, table):
     service.catch_up(table)
     if service.status(table)["segments"] > 20:
         eventually(lambda: service.status(table)["uncovered_segments"] <= 1)
+
+
+def assert_recall(rng, service, table, exact, examples):
+    settle(service, table)
     rows, values = rng.choice(examples, QUERIES).tolist(), exact.stored
     odd = {"matches": np.arange(len(values)) % 2 == 1, "request": {"filter": "half = 1"}}
     kinds = {
@@ -66,6 +70,40 @@ def test_new_and_relabelled_rows_are_found(lake, service, metric, segment_rows):
     exact = ExactSearch(values, metric)
     for examples in [*commits, reviewed]:
         assert_recall(rng, service, table, exact, examples)
+
+
+@pytest.mark.parametrize(("metric", "segment_rows"), [*LAYOUTS[:3], ("cosine", 5_000)])
+def test_new_rows_are_found_by_queries_that_were_moved_away(lake, service, metric, segment_rows):
+    """The rows have a common mean, as real embeddings do."""
+    rng = np.random.default_rng(3)
+    values = 3 + episodes(rng, ROWS + 360, frames=20, scenes=4, offset=0.25)
+    old, new = np.arange(ROWS), np.arange(ROWS, len(values))
+    table = lake.create_table(f"mixed.moved_{metric}_{segment_rows}", rows_of(values, old))
+    index(service, table, metric, segment_rows)
+    for ids in np.split(new, 3):
+        table.append(rows_of(values, ids))
+        service.catch_up(table)
+    settle(service, table)
+
+    def some(rows, count):
+        return tuple(rng.choice(rows, count, replace=False).tolist())
+
+    def of_its_scene(row):
+        others = rng.choice(old, 200)
+        return others[np.linalg.norm(values[others] - values[row], axis=1).argsort()[:20]]
+
+    rows, mean = some(new, QUERIES), values.mean(axis=0)
+    kinds = {
+        "unlike one": [Ask(like=row, unlike=some(old, 1)) for row in rows],
+        "unlike ten": [Ask(like=row, unlike=some(old, 10)) for row in rows],
+        "unlike its scene": [Ask(like=row, unlike=some(of_its_scene(row), 3)) for row in rows],
+        "like three": [Ask(like=row, also_like=some(new, 2)) for row in rows],
+        "outwards": [Ask(mean + 1.5 * (values[row] - mean)) for row in rows],
+        "far outwards": [Ask(mean + 2 * (values[row] - mean)) for row in rows],
+    }
+    exact = ExactSearch(values, metric)
+    recalls = {kind: exact.mean_recall(service, table, asks) for kind, asks in kinds.items()}
+    assert min(recalls.values()) >= 0.95, recalls
 
 
 @pytest.mark.parametrize("metric", ["cosine", "dot"])

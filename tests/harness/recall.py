@@ -19,13 +19,22 @@ class Ask:
     request: dict = field(default_factory=dict)
     # Each row's value of the column that the request names in `distinct_by`.
     groups: np.ndarray | None = None
+    # More rows to be like, and those to be unlike.
+    also_like: tuple = ()
+    unlike: tuple = ()
+
+    @property
+    def liked(self):
+        return [] if self.like is None else [self.like, *self.also_like]
 
     def hits(self, service, table, column="embedding", node=None):
         vector = {"column": column}
         if self.like is None:
             vector["values"] = np.float32(self.values).astype(float).tolist()
         else:
-            vector["like"] = f"id = {self.like}"
+            vector["like"] = [f"id = {row}" for row in self.liked]
+        if self.unlike:
+            vector["unlike"] = [f"id = {row}" for row in self.unlike]
         return service.search(table, node, vector=vector, select=["id"], **self.request)["hits"]
 
 
@@ -35,8 +44,16 @@ class ExactSearch:
         self.values = unit(values.astype(float)) if metric == "cosine" else values.astype(float)
         self.squares = (self.values**2).sum(axis=1)
 
+    def query(self, ask):
+        if ask.like is None:
+            return ask.values
+        if not ask.also_like and not ask.unlike:
+            return self.stored[ask.like]
+        liked = self.values[ask.liked].mean(axis=0)
+        return 2 * liked - self.values[list(ask.unlike)].mean(axis=0) if ask.unlike else liked
+
     def distances(self, ask):
-        query = np.float32(ask.values if ask.like is None else self.stored[ask.like]).astype(float)
+        query = np.float32(self.query(ask)).astype(float)
         if self.metric == "cosine":
             scores = 1 - self.values @ unit(query)
         elif self.metric == "l2":
@@ -45,8 +62,7 @@ class ExactSearch:
             scores = -(self.values @ query)
         if ask.matches is not None:
             scores[~ask.matches] = np.inf
-        if ask.like is not None:
-            scores[ask.like] = np.inf
+        scores[[*ask.liked, *ask.unlike]] = np.inf
         return scores
 
     def recall(self, ask, hits):

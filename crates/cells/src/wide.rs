@@ -7,7 +7,7 @@ use std::f32::consts::FRAC_2_PI;
 
 use itertools::Itertools;
 use lakepin_segment::vector::kernels::dot;
-use lakepin_segment::vector::{CellId, kin_key, kin_key_of_direction};
+use lakepin_segment::vector::{CellId, Move};
 
 use crate::codes::{First, Second, end_of};
 use crate::lanes::{append, with_lanes};
@@ -59,9 +59,12 @@ impl Scan<'_> {
     pub fn surrounding(&mut self) -> Vec<(f32, CellId)> {
         let (mut found, tree) = (Vec::new(), self.stripe.tree);
         let origin = (self.ranking.origin / tree.space.unit) as f32;
+        let moved = self.moved();
         let key_of = |wide: &Wide, score: f32| match tree.space.axis() {
-            Some(_) => kin_key_of_direction(-origin - score, wide.length, wide.radius) - origin,
-            None => kin_key(score, wide.radius),
+            Some(_) => {
+                moved.kin_key_of_direction(-origin - score, wide.length, wide.radius) - origin
+            }
+            None => moved.kin_key(score, wide.radius),
         };
         for (member, matches) in self.members() {
             let matching = member.shard.wide(tree).iter().filter(|it| matches.contains(it.entry));
@@ -78,6 +81,16 @@ impl Scan<'_> {
             }
         }
         found
+    }
+
+    /// How far the query may have been moved from its kin.
+    fn moved(&self) -> Move {
+        let (Tree { space, habits, .. }, ranking) = (self.stripe.tree, &self.ranking);
+        let from_centre = match space.axis() {
+            Some(_) => (dot(&space.centre, &space.centre) - ranking.origin.powi(2)).max(0.0).sqrt(),
+            None => f64::from(ranking.probe.squared_length).sqrt() * space.unit,
+        };
+        Move::of(&self.search.request, from_centre, habits.spread.from_centre(), space.unit)
     }
 
     /// What both layers say of the centroids of `some` entries of a `member`.

@@ -156,7 +156,14 @@ impl Fixture {
 
     fn request(&self, query: &[f32]) -> Request {
         let query = Approximate { values: query.to_vec(), error: 0.0 };
-        Request { query, metric: self.metric, limit: 10, ceiling: f64::INFINITY, exhaustive: false }
+        Request {
+            query,
+            from_examples: None,
+            metric: self.metric,
+            limit: 10,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        }
     }
 
     /// Each stripe's listing of the segments that are `asked`, with nothing cached.

@@ -86,6 +86,7 @@ fn list(fixture: &Fixture, query: &[f32], sql: Option<&str>) -> Vec<Listing> {
         text: None,
         request: Request {
             query,
+            from_examples: None,
             metric: Metric::L2,
             limit: 10,
             ceiling: f64::INFINITY,

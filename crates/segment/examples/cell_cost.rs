@@ -205,7 +205,14 @@ fn drive<T>(
 impl Call {
     fn new(values: Vec<f32>, filter: Option<&str>, text: Option<&str>) -> Result<Self> {
         let (query, metric) = (Approximate { values, error: 0.0 }, Metric::Cosine);
-        let open = Request { query, metric, limit: 11, ceiling: f64::INFINITY, exhaustive: false };
+        let open = Request {
+            query,
+            from_examples: None,
+            metric,
+            limit: 11,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        };
         let filter =
             filter.map(|sql| Predicate::parse(sql, &world::schema(), &FILTERS)).transpose()?;
         let text = text.map(|query| TextQuery::parse(query, &[notes()])).transpose()?;

@@ -113,7 +113,14 @@ impl Mounted {
         let rows = &RowSet::intersection(&sets).and_not(self.mask.dead());
         let query = vector::Approximate { values: query.to_vec(), error: 0.0 };
         let (metric, ceiling) = (Metric::L2, f64::INFINITY);
-        let request = vector::Request { query, metric, limit: 10, ceiling, exhaustive: false };
+        let request = vector::Request {
+            query,
+            from_examples: None,
+            metric,
+            limit: 10,
+            ceiling,
+            exhaustive: false,
+        };
         let segments = vector::Segments {
             scopes: &[vector::Scope { segment: 0, object, part, rows }],
             group_of: None,

@@ -97,7 +97,14 @@ fn kept<T: Serialize + DeserializeOwned>(path: &Path, make: impl FnOnce() -> T) 
 
 fn request(values: Vec<f32>) -> Request {
     let (query, metric) = (Approximate { values, error: 0.0 }, Metric::Cosine);
-    Request { query, metric, limit: LIMIT, ceiling: f64::INFINITY, exhaustive: false }
+    Request {
+        query,
+        from_examples: None,
+        metric,
+        limit: LIMIT,
+        ceiling: f64::INFINITY,
+        exhaustive: false,
+    }
 }
 
 impl Options {

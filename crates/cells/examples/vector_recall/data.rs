@@ -213,6 +213,17 @@ impl Data {
         Self::from_groups(dimensions, groups, queries)
     }
 
+    pub fn shift(&mut self, mean: f32) {
+        let values = self.values.iter_mut().chain(self.held_out.iter_mut().flatten());
+        values.for_each(|value| *value += mean);
+    }
+
+    /// The mean of some `rows`.
+    pub fn mean(&self, rows: &[usize]) -> Vec<f32> {
+        let sum = |axis: usize| rows.iter().map(|row| self.row(*row)[axis]).sum::<f32>();
+        (0..self.dimensions).map(|axis| sum(axis) / rows.len() as f32).collect()
+    }
+
     pub fn shuffle(&mut self) {
         let mut order = Vec::from_iter(0..self.rows());
         Rng::with_seed(1).shuffle(&mut order);

@@ -18,6 +18,14 @@ pub enum Source {
     Like,
     /// An indexed row with noise, whose length is so many hundredths of the row's.
     Noisy(u8),
+    /// Like one row, and unlike so many others.
+    Unlike(usize),
+    /// The same, where each of those is the nearest of a hundred, and so of the same scene if scenes are few.
+    UnlikeNear(usize),
+    /// Like so many rows.
+    Likes(usize),
+    /// The values of a row that was moved to so many hundredths of its distance from the mean.
+    Outwards(u16),
     /// Mostly a direction that no row has, like a text prompt's among images.
     Far,
     /// A held-out row, moved across a gap that is the same for all queries, as between modalities.
@@ -28,6 +36,14 @@ pub enum Source {
     Event(usize),
     /// A row that shows such an event.
     LikeEvent(usize),
+}
+
+impl Source {
+    /// Whether its queries can be aimed at the rows of a commit.
+    pub fn is_aimed(self) -> bool {
+        use Source::*;
+        matches!(self, Like | Noisy(_) | Unlike(_) | UnlikeNear(_) | Likes(_) | Outwards(_))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +94,17 @@ pub const KINDS: &[Kind] = {
         kind("own", Noisy(0), Rows(1.0)),
         kind("own, noise 0.2", Noisy(20), Rows(1.0)),
         kind("own, noise 0.4", Noisy(40), Rows(1.0)),
+        kind("unlike 1", Unlike(1), Rows(1.0)),
+        kind("unlike 3", Unlike(3), Rows(1.0)),
+        kind("unlike 10", Unlike(10), Rows(1.0)),
+        kind("unlike 1 near", UnlikeNear(1), Rows(1.0)),
+        kind("unlike 3 near", UnlikeNear(3), Rows(1.0)),
+        kind("like 2", Likes(2), Rows(1.0)),
+        kind("like 3", Likes(3), Rows(1.0)),
+        kind("like 4", Likes(4), Rows(1.0)),
+        kind("outwards 1.2", Outwards(120), Rows(1.0)),
+        kind("outwards 1.5", Outwards(150), Rows(1.0)),
+        kind("outwards 2", Outwards(200), Rows(1.0)),
         kind("far", Far, Rows(1.0)),
         kind("far, rows 1%", Far, Rows(0.01)),
         kind("prompt", Prompt, Rows(1.0)),
@@ -98,7 +125,7 @@ pub const KINDS: &[Kind] = {
 
 pub struct Case {
     pub query: Vec<f32>,
-    pub like: Option<usize>,
+    pub like: Vec<usize>,
     /// By arrival.
     pub matches: RowSet,
     pub groups: Option<u32>,
@@ -144,17 +171,19 @@ pub fn cases(
                 scores.push(metric.distance(query, data.row(row)));
             }
         }
-        let of_query = |(seed, (query, like), scores): (usize, (Vec<f32>, _), Vec<f64>)| {
-            let case = |kind: &&Kind| {
-                let matches = matches(data, kind.filter, &scores, seed as u64, like);
-                let (query, groups) = (query.clone(), kind.groups);
-                let mut case = Case { query, like, matches, groups, best: Vec::new() };
-                let scored = case.matches.iter().map(|row| (scores[row as usize], row as usize));
-                case.best = case.best_of(data, scored, limit);
-                case
+        let of_query =
+            |(seed, (query, like), scores): (usize, (Vec<f32>, Vec<usize>), Vec<f64>)| {
+                let case = |kind: &&Kind| {
+                    let matches = matches(data, kind.filter, &scores, seed as u64, &like);
+                    let (query, like, groups) = (query.clone(), like.clone(), kind.groups);
+                    let mut case = Case { query, like, matches, groups, best: Vec::new() };
+                    let scored =
+                        case.matches.iter().map(|row| (scores[row as usize], row as usize));
+                    case.best = case.best_of(data, scored, limit);
+                    case
+                };
+                kinds.iter().map(case).collect_vec().into_iter()
             };
-            kinds.iter().map(case).collect_vec().into_iter()
-        };
         itertools::izip!(seeds, queries, scores).map(of_query).collect_vec()
     };
     let seeds = (0..data.held_out.len()).into_par_iter().chunks(QUERIES_A_SCAN);
@@ -167,18 +196,40 @@ fn query_of(
     aimed: Range<usize>,
     source: Source,
     index: usize,
-) -> (Vec<f32>, Option<usize>) {
+) -> (Vec<f32>, Vec<usize>) {
     let (mut rng, held_out) = (Rng::with_seed(!(index as u64) << 8), &data.held_out[index]);
     let size = (-Metric::Dot.distance(held_out, held_out) as f32 / data.dimensions as f32).sqrt();
+    let moved = |row: usize, from: &[usize], times: f32| {
+        let pairs = data.row(row).iter().zip(data.mean(from));
+        pairs.map(|(value, mean)| mean + times * (value - mean)).collect()
+    };
     match source {
-        Source::HeldOut => (held_out.clone(), None),
+        Source::HeldOut => (held_out.clone(), vec![]),
         Source::Like => {
             let row = rng.usize(aimed);
-            (data.row(row).to_vec(), Some(row))
+            (data.row(row).to_vec(), vec![row])
         }
         Source::Noisy(hundredths) => {
             let (row, noise) = (data.row(rng.usize(aimed)), size * f32::from(hundredths) / 100.0);
-            (row.iter().map(|value| value + noise * bell(&mut rng)).collect(), None)
+            (row.iter().map(|value| value + noise * bell(&mut rng)).collect(), vec![])
+        }
+        Source::Unlike(count) | Source::UnlikeNear(count) => {
+            let (row, tries) =
+                (rng.usize(aimed), if source == Source::Unlike(count) { 1 } else { 100 });
+            let distance = |other: &usize| Metric::L2.distance(data.row(row), data.row(*other));
+            let nearest = |_| {
+                let others = (0..tries).map(|_| rng.usize(..data.rows()));
+                others.min_by(|a, b| distance(a).total_cmp(&distance(b)))
+            };
+            (moved(row, &(0..count).filter_map(nearest).collect_vec(), 2.0), vec![row])
+        }
+        Source::Likes(count) => {
+            let rows = (0..count).map(|_| rng.usize(aimed.clone())).collect_vec();
+            (data.mean(&rows), rows)
+        }
+        Source::Outwards(hundredths) => {
+            let sample = (0..1000).map(|_| rng.usize(..data.rows())).collect_vec();
+            (moved(rng.usize(aimed), &sample, f32::from(hundredths) / 100.0), vec![])
         }
         Source::Difference => {
             let row = rng.usize(..data.rows());
@@ -188,16 +239,16 @@ fn query_of(
                 let pairs = query.iter_mut().zip(data.row(other));
                 pairs.for_each(|(value, other)| *value -= other / of_episode.len() as f32);
             }
-            (query, None)
+            (query, vec![])
         }
-        Source::Event(strength) => (data.events[strength][index].direction.clone(), None),
+        Source::Event(strength) => (data.events[strength][index].direction.clone(), vec![]),
         Source::LikeEvent(strength) => {
             let row = data.events[strength][index].row;
-            (data.row(row).to_vec(), Some(row))
+            (data.row(row).to_vec(), vec![row])
         }
         Source::Far => (
             held_out.iter().map(|value| 0.3 * value + 0.95 * size * bell(&mut rng)).collect(),
-            None,
+            vec![],
         ),
         Source::Prompt => {
             let mut gap = Rng::with_seed(data.values[0].to_bits().into());
@@ -206,18 +257,12 @@ fn query_of(
                     / data.held_out.len() as f32;
                 value - 0.75 * mean + size * (0.85 * bell(&mut gap) + 0.5 * bell(&mut rng))
             });
-            (moved.collect(), None)
+            (moved.collect(), vec![])
         }
     }
 }
 
-fn matches(
-    data: &Data,
-    filter: Filter,
-    scores: &[f64],
-    seed: u64,
-    left_out: Option<usize>,
-) -> RowSet {
+fn matches(data: &Data, filter: Filter, scores: &[f64], seed: u64, left_out: &[usize]) -> RowSet {
     let chance = |of: usize| Rng::with_seed(seed << 32 | of as u64).f64();
     let sample = scores
         .iter()
@@ -237,14 +282,14 @@ fn matches(
     let mut first_scores =
         vec![None; data.episodes.iter().max().map_or(0, |&last| last as usize + 1)];
     let is_match = |&row: &usize| match filter {
-        _ if Some(row) == left_out => false,
+        _ if left_out.contains(&row) => false,
         Filter::Rows(share) => chance(row) < share,
         Filter::Episodes(share) => chance(data.episodes[row] as usize) < share,
         Filter::Distant(..) => (from..to)
             .contains(first_scores[data.episodes[row] as usize].get_or_insert(scores[row])),
         Filter::Beyond(_) => scores[row] >= from,
         Filter::OtherEpisodes => {
-            left_out.is_none_or(|own| data.episodes[own] != data.episodes[row])
+            left_out.iter().all(|&own| data.episodes[own] != data.episodes[row])
         }
     };
     RowSet::from_sorted((0..data.rows()).filter(is_match).map(|row| row as u32))

@@ -72,6 +72,9 @@ struct Options {
     /// The scenes of a fleet.
     #[arg(long, default_value_t = 2)]
     scenes: usize,
+    /// Adds this to every value, as real embeddings have a common mean.
+    #[arg(long, default_value_t = 0.0)]
+    mean: f32,
     /// Commits of so many relabelled rows become segments of their own, and queries aim at each.
     #[arg(long, value_delimiter = ',')]
     commits: Vec<usize>,
@@ -137,6 +140,7 @@ struct Prepared {
     entries: Vec<Matches>,
     /// The case's query, or the example's code.
     query: Approximate,
+    from_examples: Option<f64>,
 }
 
 impl Index {
@@ -153,21 +157,19 @@ impl Index {
                 .for_each(|(_, &number)| rows.insert(number));
             rows.finish()
         };
-        let query =
-            case.like.map_or(Approximate { values: case.query.clone(), error: 0.0 }, |row| {
-                let segment =
-                    self.segments.iter().find(|segment| segment.rows.contains(&row)).unwrap();
-                let number = segment.numbering.number_of[row - segment.rows.start];
-                let decoded = segment.part.approximate(
-                    &Reads::new(self.cache.clone()),
-                    segment.object,
-                    number,
-                );
-                decoded.unwrap().unwrap()
-            });
+        let lone = case.like.first().copied().filter(|row| self.data.row(*row) == case.query);
+        let query = lone.map_or(Approximate { values: case.query.clone(), error: 0.0 }, |row| {
+            let segment = self.segments.iter().find(|segment| segment.rows.contains(&row)).unwrap();
+            let number = segment.numbering.number_of[row - segment.rows.start];
+            let decoded =
+                segment.part.approximate(&Reads::new(self.cache.clone()), segment.object, number);
+            decoded.unwrap().unwrap()
+        });
         let rows = self.segments.iter().map(matches).collect_vec();
         let entries = self.directory.iter().flat_map(|it| it.matches(&self.segments, &rows));
-        Prepared { entries: entries.collect(), rows, query, case }
+        let gap = |row: &usize| self.metric.gap(&case.query, self.data.row(*row));
+        let from_examples = case.like.iter().map(gap).reduce(f64::max);
+        Prepared { entries: entries.collect(), rows, query, from_examples, case }
     }
 
     fn arrival(&self, scope: usize, number: u32) -> usize {
@@ -202,7 +204,15 @@ impl Index {
             will_need: &|_, _| {},
         };
         let (query, metric, limit) = (prepared.query.clone(), self.metric, self.limit);
-        let request = Request { query, metric, limit, ceiling: f64::INFINITY, exhaustive: false };
+        let from_examples = prepared.from_examples;
+        let request = Request {
+            query,
+            from_examples,
+            metric,
+            limit,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        };
         let covered = if self.directory.is_some() { 1_000 } else { 0 };
         let coverage = Coverage { segments: covered, rows: 1_000_000, directory_rows: 0 };
         let mut search = Search::new(request, self.data.rows() as u64, coverage);
@@ -300,6 +310,7 @@ fn main() {
         }
         path => Data::npy(path, options.queries),
     };
+    data.shift(options.mean);
     if let Some(frames) = options.event_frames {
         data.add_events(frames);
     }
@@ -358,7 +369,7 @@ fn main() {
     report_all(&index, KINDS.iter().filter(is_wanted), 0..rows, options.cold);
     for commit in (count..ends.len() - 1).map(range) {
         println!("\nat the rows of a commit of {}", commit.len());
-        let is_aimed = |kind: &&Kind| matches!(kind.source, Source::Like | Source::Noisy(_));
+        let is_aimed = |kind: &&Kind| kind.source.is_aimed();
         report_all(&index, KINDS.iter().filter(is_wanted).filter(is_aimed), commit, options.cold);
     }
 }

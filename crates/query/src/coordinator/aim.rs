@@ -20,6 +20,8 @@ pub struct Aim {
     pub column: VectorColumn,
     /// The vector, or what the code of `lone_example` tells of it.
     pub query: Approximate,
+    /// Its greatest [`Metric::gap`] from the vectors that it is to be like, if it was made of examples.
+    pub from_examples: Option<f64>,
     /// The rows that `like` and `unlike` picked. None of them is a hit.
     pub examples: Vec<RowId>,
     /// The row whose vector is the query. It is read along with the candidates, which saves a wave.
@@ -57,19 +59,29 @@ impl Query<'_> {
         let picked = self.examples(session, plan).await?;
         self.examples.get_or_init(|| picked.iter().map(|it| it.address.clone()).collect());
         let examples = picked.iter().map(|example| example.row).collect();
-        let (query, lone_example) = match (&plan.values, &picked[..]) {
-            (Some(values), []) => (Approximate { values: values.clone(), error: 0.0 }, None),
+        let (query, from_examples, lone_example) = match (&plan.values, &picked[..]) {
+            (Some(values), []) => (Approximate { values: values.clone(), error: 0.0 }, None, None),
             (None, [Example { address, vector: Some(code), .. }]) if !self.needs_all_within() => {
-                (code.clone(), Some(address.clone()))
+                (code.clone(), Some(0.0), Some(address.clone()))
             }
             _ => {
-                let values = self.vector_of_examples(plan, &picked).await?;
-                (Approximate { values, error: 0.0 }, None)
+                let (values, gap) = self.vector_of_examples(plan, &picked).await?;
+                (Approximate { values, error: 0.0 }, Some(gap), None)
             }
         };
         let ceiling = self.plan.max_distance.unwrap_or(f64::INFINITY);
         let exhaustive = self.request.exact;
-        Ok(Aim { session, column, query, examples, lone_example, ceiling, exhaustive, among: None })
+        Ok(Aim {
+            session,
+            column,
+            query,
+            from_examples,
+            examples,
+            lone_example,
+            ceiling,
+            exhaustive,
+            among: None,
+        })
     }
 
     /// For each of the `filters`, the rows that it picks. Two show that it picks too many.
@@ -147,7 +159,12 @@ impl Query<'_> {
         Ok(found.unwrap_or_default())
     }
 
-    async fn vector_of_examples(&self, plan: &VectorPlan, picked: &[Example]) -> Result<Vec<f32>> {
+    /// The vector that the examples make, and its greatest gap from those that it is to be like.
+    async fn vector_of_examples(
+        &self,
+        plan: &VectorPlan,
+        picked: &[Example],
+    ) -> Result<(Vec<f32>, f64)> {
         let addresses = picked.iter().map(|example| &example.address).collect_vec();
         let rows = self.fetch(addresses, vec![plan.column.field]).await?;
         let vector = |example: &Example| example_vector(&rows, &example.address, plan.column);
@@ -155,14 +172,15 @@ impl Query<'_> {
         let unlike = like.split_off(plan.like.len());
         like.extend(plan.values.clone());
         if like.len() == 1 && unlike.is_empty() {
-            return Ok(like.swap_remove(0));
+            return Ok((like.swap_remove(0), 0.0));
         }
         let (metric, values) = (plan.column.metric, combined(plan.column.metric, &like, &unlike));
         if !metric.can_rank(&values) || metric == Metric::Dot && values.iter().all(|v| *v == 0.0) {
             let cause = "the examples cancel out, which leaves no direction to search in";
             return Err(bad("vector", cause).into());
         }
-        Ok(values)
+        let gap = like.iter().map(|row| metric.gap(&values, row)).fold(0.0, f64::max);
+        Ok((values, gap))
     }
 }
 

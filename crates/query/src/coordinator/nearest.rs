@@ -132,9 +132,9 @@ impl Query<'_> {
         depth: usize,
         distinct_by: Option<i32>,
     ) -> Result<Vec<Candidate>> {
-        let Aim { column, ceiling, exhaustive, .. } = *aim;
+        let Aim { column, from_examples, ceiling, exhaustive, .. } = *aim;
         let (query, metric) = (aim.query.clone(), column.metric);
-        let request = Request { query, metric, limit: depth, ceiling, exhaustive };
+        let request = Request { query, from_examples, metric, limit: depth, ceiling, exhaustive };
         let table_rows = self.version.root.segments.iter().map(|entry| u64::from(entry.rows)).sum();
         let holders = self.holders(column.field, self.vector_matching(Some(aim))).await;
         let mut search = Search::new(request, table_rows, holders.coverage);

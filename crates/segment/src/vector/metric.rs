@@ -29,6 +29,18 @@ impl Metric {
         }
     }
 
+    /// How far a `query` lies from being a `row`, as a length. Under cosine both have length 1, and under
+    /// dot the line through zero and the query stands for the query.
+    pub fn gap(self, query: &[f32], row: &[f32]) -> f64 {
+        let score = self.distance(query, row);
+        let squared = match self {
+            Self::Cosine => 2.0 * score,
+            Self::L2 => score,
+            Self::Dot => dot(row, row) - score * score / dot(query, query),
+        };
+        squared.max(0.0).sqrt()
+    }
+
     /// Whether `vector` has a score: it is not empty, it is finite, and under cosine it is not zero.
     pub fn can_rank(self, vector: &[f32]) -> bool {
         self.scale_of(vector).is_some()

@@ -71,4 +71,4 @@ pub use search::Search;
 pub use segments::{Scope, Segments};
 pub use stopping::chance_below;
 pub use summary::Listing;
-pub use surrounding::{kin_key, kin_key_of_direction};
+pub use surrounding::Move;

@@ -82,6 +82,11 @@ pub struct Spread {
 }
 
 impl Spread {
+    /// About how far rows lie from their mean.
+    pub fn from_centre(self) -> f64 {
+        (self.squared_distance / 2.0).max(0.0).sqrt()
+    }
+
     /// The distance within which rounding blurs the centroids near a query that lies so far `from_centre`.
     /// A segment's own centre may be as far from the query as another row.
     pub fn blur(self, from_centre: f64) -> f64 {

@@ -25,7 +25,7 @@ use super::rounds::{CellId, Request};
 use super::segments::{Scope, Segments};
 use super::shortlist::Cuts;
 use super::simd::prefetch;
-use super::surrounding::{kin_key, kin_key_of_direction};
+use super::surrounding::Move;
 use crate::RowSet;
 use crate::rows::Window;
 
@@ -80,6 +80,8 @@ pub(super) struct Target<'a> {
     pub arm: Vec<f32>,
     pub arm_length: f64,
     pub base: f64,
+    /// How far the query, or under dot its line, lies from that centre.
+    from_centre: f64,
 }
 
 impl Target<'_> {
@@ -204,6 +206,10 @@ impl<'a> Query<'a> {
             let squared = dot(&arm, &arm);
             (squared.sqrt(), squared)
         };
+        let from_centre = match self.is_dot {
+            true => (part.centre_length.powi(2) - (base / self.length).powi(2)).max(0.0).sqrt(),
+            false => arm_length,
+        };
         let places = order.places_of(rows);
         let all_below = if places.len() == places.end() { places.len() } else { 0 };
         let resident = part.resident.get();
@@ -219,6 +225,7 @@ impl<'a> Query<'a> {
             arm,
             arm_length,
             base,
+            from_centre,
         })
     }
 
@@ -277,14 +284,21 @@ impl<'a> Query<'a> {
         if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
     }
 
+    /// How far it may have been moved from its kin in a `target`, in this `unit`.
+    pub fn moved(&self, target: &Target, unit: f64) -> Move {
+        Move::of(self.request, target.from_centre, target.part.typical_length.into(), unit)
+    }
+
     /// The kin key of a cell that has this `pivot`, or infinity unless it surrounds the query.
     pub fn kin_key(&self, target: &Target, cell: u32, pivot: Pivot) -> f64 {
         let (part, unit) = (target.part, f64::from(target.part.typical_length));
         let [radius, norm] = [&part.sketch.outer_radii, &part.sketch.norms]
             .map(|column| (f64::from(column[cell as usize]) / unit) as f32);
-        let key = match self.is_dot {
-            true => kin_key_of_direction((-pivot.base / self.length / unit) as f32, norm, radius),
-            false => kin_key((pivot.base / unit / unit) as f32, radius),
+        let moved = self.moved(target, unit);
+        let key = if self.is_dot {
+            moved.kin_key_of_direction((-pivot.base / self.length / unit) as f32, norm, radius)
+        } else {
+            moved.kin_key((pivot.base / unit / unit) as f32, radius)
         };
         f64::from(key) * unit
     }

@@ -19,7 +19,7 @@ use super::floats::quantise;
 use super::query::{Query, Target};
 use super::rounds::CellId;
 use super::simd::{Rows, masked_sums, prefetch, vectorised};
-use super::surrounding::{Surrounding, kin_key, kin_key_of_direction};
+use super::surrounding::{Move, Surrounding};
 
 /// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems.
 const DOUBT_DEVIATIONS: f64 = 1.5;
@@ -150,7 +150,7 @@ pub(super) struct Best {
 pub(super) fn best_cells(query: &Query, listed: &[Listed], count: usize) -> Best {
     let mut floors = Vec::with_capacity(listed.iter().map(Listed::len).sum::<u64>() as usize);
     let mut scorer = Scorer::new(query);
-    listed.iter().for_each(|listed| scorer.score(listed, &mut floors));
+    listed.iter().for_each(|listed| scorer.score(query, listed, &mut floors));
     let stride = floors.len() / SAMPLED_FLOORS + 1;
     let mut sample = floors.iter().step_by(stride).copied().collect_vec();
 
@@ -277,6 +277,7 @@ struct Terms {
     arm_step: f32,
     arm_sum: i32,
     of_gain: f32,
+    moved: Move,
 }
 
 impl Scorer {
@@ -286,7 +287,7 @@ impl Scorer {
         Self { is_dot, hoped_cosine, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
     }
 
-    fn terms(&mut self, target: &Target) -> Terms {
+    fn terms(&mut self, query: &Query, target: &Target) -> Terms {
         let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
         let unit =
             (if self.is_dot { typical } else { typical + target.arm_length as f32 }).max(1e-35);
@@ -301,11 +302,12 @@ impl Scorer {
             arm_step: (f64::from(arm.step) / arm_unit) as f32,
             arm_sum: arm.sum,
             of_gain: (typical / unit).powi(2),
+            moved: query.moved(target, unit.into()),
         }
     }
 
-    fn score(&mut self, listed: &Listed, floors: &mut Vec<f32>) {
-        let (terms, sketch) = (self.terms(listed.target), &listed.target.part.sketch);
+    fn score(&mut self, query: &Query, listed: &Listed, floors: &mut Vec<f32>) {
+        let (terms, sketch) = (self.terms(query, listed.target), &listed.target.part.sketch);
         let signs = Rows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
         let columns = [&sketch.lengths, &sketch.scales, &sketch.outer_radii, &sketch.norms];
         let total = listed.len() as usize;
@@ -340,7 +342,7 @@ impl Scorer {
 
 vectorised! {
     fn write_floors(terms: Terms, sums: &[i32], columns: [&[f32]; 5], floors: &mut [f32]) {
-        let Terms { is_dot, hoped_cosine, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain } = terms;
+        let Terms { is_dot, hoped_cosine, doubt, unit, base, arm_length, arm_step, arm_sum, of_gain, moved } = terms;
         let ([lengths, scales, radii, gains, norms], per_unit) = (columns, 1.0 / unit);
         for (floor, &sum, length, scale, radius, gain, norm) in itertools::izip!(floors, sums, lengths, scales, radii, gains, norms) {
             let (length, radius) = (length * per_unit, radius * per_unit);
@@ -348,11 +350,11 @@ vectorised! {
             let product = signed_sum * arm_step * (scale * per_unit) + doubt * arm_length * length;
             let (key, kin) = if is_dot {
                 let along = product - base + base.abs() * 1e-6;
-                (-along - hoped_cosine * radius - gain, kin_key_of_direction(along, norm * per_unit, radius))
+                (-along - hoped_cosine * radius - gain, moved.kin_key_of_direction(along, norm * per_unit, radius))
             } else {
                 let squared = base * (1.0 - 1e-6) + length * length - 2.0 * product;
                 let pull = hoped_cosine * squared.abs().sqrt();
-                let kin = kin_key(squared, radius);
+                let kin = moved.kin_key(squared, radius);
                 let radius = if radius < pull { radius } else { pull };
                 let hope = squared + radius * (radius - 2.0 * pull) - gain * of_gain;
                 (hope.abs().sqrt().copysign(hope), kin)

@@ -17,6 +17,8 @@ use super::surrounding::Surrounding;
 pub struct Request {
     /// A rankable vector. The candidates' bounds cover its error.
     pub query: Approximate,
+    /// Its greatest [`Metric::gap`] from the rows that it is to be like, if it was made of any.
+    pub from_examples: Option<f64>,
     /// The metric that the parts were built for.
     pub metric: Metric,
     /// How many rows or groups are wanted.

@@ -8,7 +8,7 @@ use super::{Approximate, Candidate, CellId, Metric, Request, Round, Segments};
 impl Request {
     /// Asks for all rows that may score `ceiling` or less, with certain bounds.
     pub fn within(query: Approximate, metric: Metric, ceiling: f64) -> Self {
-        Self { query, metric, limit: usize::MAX, ceiling, exhaustive: true }
+        Self { query, from_examples: None, metric, limit: usize::MAX, ceiling, exhaustive: true }
     }
 }
 

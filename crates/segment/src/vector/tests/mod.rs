@@ -215,7 +215,14 @@ impl Table {
 
     fn ask<'a>(&self, query: &[f32], limit: usize) -> Ask<'a> {
         let (query, metric) = (Approximate { values: query.to_vec(), error: 0.0 }, self.metric);
-        let request = Request { query, metric, limit, ceiling: f64::INFINITY, exhaustive: false };
+        let request = Request {
+            query,
+            from_examples: None,
+            metric,
+            limit,
+            ceiling: f64::INFINITY,
+            exhaustive: false,
+        };
         Ask {
             request,
             group_of: None,
