@@ -22,7 +22,8 @@ At first, waiting lines could take half of the node's memory for queries. A mode
 jemalloc's `retain:false` also gives addresses back, but a large cache could then run into the kernel's limit on mappings. A hook that unmapped only long runs of pages crashed a test.
 
 **Addresses.** `ulimit -d` counts addresses that jemalloc has given back or never touched, which were about twice the resident memory. An allocation that is refused now purges all kept pages and tries once more.
-With the documented bound as that limit, the tester's script passes, but on eight threads instead of two a node still aborted in one run of four, at under 1,500 MiB resident. Limit resident memory instead, as containers do.
+With the documented bound as that limit, the tester's script passes, but on eight threads instead of two a node still aborted in three runs of four. Without that limit, 16 such batches on 32 threads peaked at 1,833 MiB resident and 4,676 MiB of addresses.
+How far the addresses spread depends on timing, so no test shows this every time. Cutting a fetch's calls by bytes, and not by rows, would remove the blocks of over 100 MiB that cause it.
 
 **Cost.** A stopped run loses the searches that it had begun, so the next starts only as many queries as had ended. A batch's second tries each wait for a place in the lane.
 Purged pages must be faulted in again, and threads share one arena's lock for large blocks. Neither was benchmarked. Sorts on long keys and very large JSON can get 429. Keys within the Arrow metadata's JSON now have the order of the JSON answer.
