@@ -1,4 +1,4 @@
-# B4: `as_of` and `at_least` refused snapshots that they should have served
+# B4: `as_of` and `at_least` refused snapshots that they should have served (partly open)
 
 **Found by** the history checker and a model tester of histories, at release 0.3.0.
 
@@ -11,7 +11,7 @@
 
 The table's own proof goes with its old metadata files, so each publication also copies into the index's log when each retained snapshot was the head (`version/reigns.rs`). `as_of` falls back on that.
 
-**Limit.** If the proof was gone before any indexer of this release published, nothing shows the head of that time, and `as_of` gets 410 rather than a guess. One publication looks up only the last four moves of `main`.
+**Limit.** If the proof was gone before any indexer of this release published, nothing shows the head of that time, and `as_of` gets 410 rather than a guess. One publication looks up only the last four moves of `main`, so that a long history delays no version. A model that tested the fix showed that the others are never tried: 3 of 8 times were refused. That is still open, and the look-ups belong in the planner's upkeep.
 
 **Cost.** One read for each 100 commits back, on every such query. An `at_least` that the served root cannot settle takes a second read of the catalog.
 A publication after a move of `main` reads an earlier metadata file. The state and the chunks of the log have a new list.

@@ -47,3 +47,8 @@ A lane of long queries now starts no more than a harmless number while a more ur
 The benchmark could not show what the fix gains, since on the machine at hand the mix alone had queries refused.
 
 **Tests.** `long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full` in `crates/serving/src/admission/tests.rs`, and the next one there, which is expected to panic.
+
+## A fault of the fix
+
+Once memory was counted by client, exports that held over half of it kept the same client's light queries with long filters from being planned, until their deadline. A model that tested the fix found that.
+A light query's planning now waits only for the client's light queries, within the limit of all lanes. `a_clients_exports_do_not_keep_its_light_queries_from_being_planned` in `crates/query/src/admission/memory.rs` shows it.

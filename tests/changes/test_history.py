@@ -16,7 +16,7 @@ from changes.checks import (
     path_of,
     refusal,
 )
-from harness import FRAME_INDEX, eventually, frames
+from harness import FRAME_INDEX, eventually, frames, known_bug
 from harness.rest import RestCatalog
 from pyiceberg.types import StringType
 
@@ -268,6 +268,33 @@ def test_as_of_finds_a_head_that_was_rolled_back_once_its_metadata_is_deleted(la
         if json.loads(file.read_text()).get("current-snapshot-id") == undone:
             file.unlink()
     assert service.search(table, **then)["snapshot"]["id"] == str(undone)
+
+
+@known_bug("B4")
+def test_as_of_finds_each_of_many_moves_between_two_publications(own_service):
+    service = own_service(nodes=1)
+    table = service.lake.create_table("robots.frames", frames(0, 10))
+    first = table.current_snapshot().snapshot_id
+    service.index(table, *FRAME_INDEX)
+    heads = [writer.append(table, frames(start, 10)) for start in range(10, 100, 10)]
+    service.catch_up(table)
+    stop_indexer(service)
+    times = []
+    for head in heads[:8]:
+        table.refresh().manage_snapshots().set_current_snapshot(snapshot_id=head).commit()
+        times.append(table.history()[-1].timestamp_ms)
+    service.start_indexer(0)
+    for start in (100, 110):
+        writer.append(table, frames(start, 10))
+        service.catch_up(table)
+    for head in heads[:8]:
+        check_exact(service, table, head)
+    table.refresh().maintenance.expire_snapshots().by_id(first).commit()
+    for entry in table.refresh().metadata.metadata_log:
+        path_of(service.lake, entry.metadata_file).unlink()
+    service.restart_node(0)
+    eventually(lambda: outcome(service, table) == "ok")
+    assert [outcome(service, table, **as_of(time_ms)) for time_ms in times] == ["ok"] * 8
 
 
 def test_as_of_finds_a_tagged_snapshot_whose_successors_have_expired(own_service):

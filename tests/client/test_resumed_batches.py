@@ -96,6 +96,7 @@ def test_both_filters_hold(table, handle, shell):
         "model = '(') OR (frame_id > 0",
         "/* /* */ ' */ frame_id = 1) OR (frame_id = 2 --'",
     ],
+    ids=["plain", "after a quoted one", "after a nested comment"],
 )
 def test_no_filter_undoes_the_other(handle, shell, own):
     code, said, _ = shell(["{}", json.dumps({"filter": own})], "--filter=frame_id = 3")

@@ -36,6 +36,8 @@ struct Pool {
 struct Ledger {
     free: u64,
     held: HashMap<ClientId, u64>,
+    /// The part of that which light queries hold.
+    held_lightly: HashMap<ClientId, u64>,
 }
 
 /// Some memory, until it is dropped.
@@ -80,7 +82,11 @@ pub struct Allowance {
 impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
-        let ledger = Mutex::new(Ledger { free: bytes, held: HashMap::default() });
+        let ledger = Mutex::new(Ledger {
+            free: bytes,
+            held: HashMap::default(),
+            held_lightly: HashMap::default(),
+        });
         Self(Arc::new(Pool { bytes, ledger, freed: Notify::new() }))
     }
 
@@ -124,11 +130,18 @@ impl Memory {
 
     fn take(&self, holder: Priority, bytes: u64, held_per_free: f64) -> Option<Reservation> {
         let ledger = &mut *self.0.ledger.lock();
-        let held = ledger.held.get(&holder.client).copied().unwrap_or(0).saturating_add(bytes);
-        let is_enough = |free: &u64| held as f64 <= held_per_free * *free as f64;
+        let [held, lightly] = [&ledger.held, &ledger.held_lightly]
+            .map(|it| it.get(&holder.client).copied().unwrap_or(0).saturating_add(bytes));
+        // Only the limit of all lanes counts a client's large queries against its light ones.
+        let is_light = holder.lane == Lane::Light;
+        let own = if is_light { lightly } else { held };
+        let is_enough = |&free: &u64| {
+            own as f64 <= held_per_free * free as f64 && held as f64 <= HELD_PER_FREE * free as f64
+        };
         let free = ledger.free.checked_sub(bytes).filter(is_enough)?;
         ledger.free = free;
         ledger.held.insert(holder.client, held);
+        ledger.held_lightly.extend(is_light.then_some((holder.client, lightly)));
         metrics::gauge!("lakepin_query_memory_bytes").increment(bytes as f64);
         Some(Reservation { memory: self.clone(), holder, bytes })
     }
@@ -193,8 +206,11 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let ledger = &mut *self.memory.0.ledger.lock();
         ledger.free += self.bytes;
-        let held = ledger.held.remove(&self.holder.client).unwrap_or(0) - self.bytes;
-        ledger.held.extend((held > 0).then_some((self.holder.client, held)));
+        let lightly = (self.holder.lane == Lane::Light).then_some(&mut ledger.held_lightly);
+        for all in [&mut ledger.held].into_iter().chain(lightly) {
+            let held = all.remove(&self.holder.client).unwrap_or(0) - self.bytes;
+            all.extend((held > 0).then_some((self.holder.client, held)));
+        }
         metrics::gauge!("lakepin_query_memory_bytes").decrement(self.bytes as f64);
         self.memory.0.freed.notify_waiters();
     }
@@ -205,6 +221,16 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_clients_exports_do_not_keep_its_light_queries_from_being_planned() {
+        let memory = Memory::new(4000);
+        let of = |lane| Priority { client: ClientId(1), lane };
+        let _exports = memory.reserve(of(Lane::Bulk), Use::Rows, 2500).unwrap();
+        let first = |lane, bytes| memory.reserve_first(of(lane), bytes).now_or_never();
+        assert!(first(Lane::Light, 100).is_some());
+        assert!(first(Lane::Bulk, 100).is_none() && first(Lane::Light, 600).is_none());
+    }
 
     #[test]
     fn greedy_clients_leave_room_for_the_next_and_give_all_back() {
