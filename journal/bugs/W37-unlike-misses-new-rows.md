@@ -12,6 +12,10 @@ The other rows of the scene were near enough not to be weak, so no closer look f
 With examples, the coordinator measures the move to the furthest `like` row. For `values`, each segment and the directory take how much further the query lies from their centre than rows do.
 Nothing stored changes, so it holds for stored segments.
 
+One commit of three clips then still had 0.925, although its cell was scanned. A clip's rows have nearly the same residual in such a cell, so their signs err alike, and one unlucky clip
+was lost to every query near it. The signs now keep the closer look's wider margin in cells that span much of their segment, which gave 0.995. No count of cells, candidates or cold reads changed
+on the reference table with commits of 200 and 2,000 rows. Where all cells are that wide, more second layers are read; that was not measured.
+
 **What failed.** That measure alone left 0.83 for `values` in a table of two scenes: a small segment's centre leans to one scene, whose rows then lie further in than most. So wide cells get more.
 
 | The extra allowance, for radius r and spread t | Cells for unfiltered `values` on the reference table (764 before) |
@@ -33,3 +37,4 @@ Where most cells are wide, it costs more. On 1.2M frames in episodes of 20 and 1
 from 1,700 cells to 6,100. Several `like` rows had 0.945 at worst before. A ranking takes one more root and a division for each cell. The request between nodes has a new field, in protocol 3.
 
 **Tests.** `tests/test_mixed_cells.py::test_new_rows_are_found_by_queries_that_were_moved_away` fails without the fix in all four layouts, with 0.35 to 0.94.
+`the_signs_lose_no_clip_of_a_small_commit` tries 1,000 commits. The worst had 0.903 without the wider margin, and has 0.953 with it.

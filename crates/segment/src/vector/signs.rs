@@ -1,5 +1,7 @@
 //! Estimates the scores of a cell's matching rows from their signs. Long searches spend their time here.
 
+use std::f64::consts::SQRT_2;
+
 use super::clustering::MAX_CELL_ROWS;
 use super::codes::Coarse;
 use super::floats::quantise;
@@ -9,7 +11,8 @@ use super::simd::{Rows, masked_sums, vectorised};
 /// A row's floor lies this many deviations of its signs' error below its estimate.
 const SIGN_DEVIATIONS: f64 = 2.3;
 /// A whole scan and a closer look can afford more, since they are small or spend their time elsewhere.
-/// They need it too: far queries share their errors, so one unlucky row is lost to all of them.
+/// They need it too: far queries share their errors, so one unlucky row is lost to all of them. So do the
+/// rows of one clip in a cell that spans much of its segment, since their residuals are nearly the same.
 const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
 /// Single precision moves a gain by less than this.
 const SLACK: f32 = 1e-5;
@@ -65,10 +68,13 @@ impl Signs {
         let (width, step, leverage) = (query.width as f64, f64::from(arm.step), query.leverage());
         let unit = outer.max(1e-35);
         let lever = (leverage * pivot.arm_length + if query.is_dot { 0.0 } else { unit }).max(step);
+        let is_spanning = outer * SQRT_2 > f64::from(target.part.typical_length);
         // The arm's bytes are each up to half a step off, and a scale is at most the radius.
         let (deviations, rounded) = match visit.is_certain {
             true => (1.0, 0.51 * step * width * outer),
-            false if query.has_wide_margin => (WIDE_SIGN_DEVIATIONS / width.sqrt(), step * outer),
+            false if query.has_wide_margin || is_spanning => {
+                (WIDE_SIGN_DEVIATIONS / width.sqrt(), step * outer)
+            }
             false => (SIGN_DEVIATIONS / width.sqrt(), step * outer),
         };
         let base = pivot.base - leverage * rounded - 10.0 * ROUNDING * lever * outer;

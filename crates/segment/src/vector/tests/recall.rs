@@ -23,6 +23,49 @@ fn recall_holds_on_awkward_data() {
     });
 }
 
+/// Three episodes of one scene, of which one clip each has been moved to a small commit.
+#[test]
+fn the_signs_lose_no_clip_of_a_small_commit() {
+    let recall_of = |seed: u64| {
+        let (mut rng, mut rows, mut clips) = (Rng::with_seed(seed), Vec::new(), Vec::new());
+        let scene = bell(&mut rng, 128, 1.0);
+        for _ in 0..3 {
+            let start = Some(plus(&scene, &bell(&mut rng, 128, 0.45)));
+            let step = |last: &Vec<f32>| Some(plus(last, &bell(&mut rng, 128, 0.04)));
+            let mut frames = std::iter::successors(start, step).take(100).collect_vec();
+            clips.extend(frames.drain(50..60));
+            rows.extend(frames);
+        }
+        let table = Table::new(Metric::L2, &[&rows[..], &clips].concat(), rows.len());
+        let (matches, reads) = (table.filter(|_| true), Reads::of_objects(table.objects()));
+        let scopes = table.scopes(&matches);
+        let cells = scopes.iter().flat_map(|&Scope { segment, part, .. }| {
+            (0..part.cells() as u32).map(move |cell| CellId { segment, cell })
+        });
+        let (cells, bar) = (cells.collect(), f64::INFINITY);
+        let round = Round::Scan { cells, bar, glances: false, is_close: false };
+        let address = |&row: &u32| Address { file: "".into(), position: row.into() };
+        let segments = Segments {
+            scopes: &scopes,
+            group_of: None,
+            addresses_of: &|_, rows| Ok(rows.iter().map(address).collect()),
+            will_need: &|_, _| {},
+        };
+        let hits = clips.iter().map(|frame| {
+            let query = frame.iter().map(|value| 1.5 * value).collect_vec();
+            let ask = table.ask(&query, 10);
+            let candidates = segments.run(&reads, &ask.request, &round).unwrap().candidates;
+            let found = Outcome { candidates, cells: 0, sent: 0, rounds: Default::default() };
+            let [hits, best] = table.compare(&query, &ask, &matches, &found);
+            hits.iter().filter(|&hit| Some(hit) <= best.last()).count()
+        });
+        hits.sum::<usize>() as f64 / (10 * clips.len()) as f64
+    };
+    let recalls: Vec<_> = (0..1000).into_par_iter().map(recall_of).collect();
+    let low = recalls.iter().enumerate().filter(|(_, recall)| **recall < 0.95).collect_vec();
+    assert!(low.is_empty(), "{low:?}");
+}
+
 #[test]
 fn the_codes_find_the_best_rows_whatever_the_scales_of_dimensions_and_rows() {
     for (metric, scale) in METRICS.into_iter().cartesian_product([1e3, 1e4]) {
