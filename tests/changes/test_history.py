@@ -282,7 +282,7 @@ def test_as_of_finds_each_of_many_moves_between_two_publications(own_service):
     times = []
     for head in heads[:8]:
         table.refresh().manage_snapshots().set_current_snapshot(snapshot_id=head).commit()
-        times.append(table.history()[-1].timestamp_ms)
+        times.append(table.history()[-1].timestamp_ms + 1)
     service.start_indexer(0)
     for start in (100, 110):
         writer.append(table, frames(start, 10))
