@@ -50,5 +50,5 @@ The benchmark could not show what the fix gains, since on the machine at hand th
 
 ## A fault of the fix
 
-Once memory was counted by client, exports that held over half of it kept the same client's light queries with long filters from being planned, until their deadline. A model that tested the fix found that.
-A light query's planning now waits only for the client's light queries, within the limit of all lanes. `a_clients_exports_do_not_keep_its_light_queries_from_being_planned` in `crates/query/src/admission/memory.rs` shows it.
+Once memory was counted by client, exports that held over half of it kept the same client's other queries with long filters from being planned, until their deadline. A model that tested the fix found that.
+Planning now waits only for the client's queries in the same lane, within the limit of all lanes. `a_clients_exports_do_not_keep_its_other_queries_from_being_planned` in `crates/query/src/admission/memory.rs` shows it.

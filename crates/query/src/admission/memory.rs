@@ -35,9 +35,15 @@ struct Pool {
 #[derive(Debug)]
 struct Ledger {
     free: u64,
-    held: HashMap<ClientId, u64>,
-    /// The part of that which light queries hold.
-    held_lightly: HashMap<ClientId, u64>,
+    /// By client, and then by lane.
+    held: HashMap<ClientId, [u64; 3]>,
+}
+
+/// What a client would hold in all and in one lane, and what would be free, after a reservation.
+struct After {
+    held: f64,
+    in_lane: f64,
+    free: f64,
 }
 
 /// Some memory, until it is dropped.
@@ -82,21 +88,17 @@ pub struct Allowance {
 impl Memory {
     /// A pool of this size.
     pub fn new(bytes: u64) -> Self {
-        let ledger = Mutex::new(Ledger {
-            free: bytes,
-            held: HashMap::default(),
-            held_lightly: HashMap::default(),
-        });
+        let ledger = Mutex::new(Ledger { free: bytes, held: HashMap::default() });
         Self(Arc::new(Pool { bytes, ledger, freed: Notify::new() }))
     }
 
-    /// Waits for memory, which only a query that holds none may do. It takes no more than is left
+    /// Waits for memory, which only a query that holds none may do. Its lane takes no more than is left
     /// free, so that the queries that are under way can go on. So it gets half of the pool at most.
     pub async fn reserve_first(&self, holder: Priority, bytes: u64) -> Reservation {
         let bytes = bytes.min(self.0.bytes / 2);
         loop {
             let freed = self.0.freed.notified();
-            match self.take(holder, bytes, 1.0) {
+            match self.take(holder, bytes, |after| after.in_lane <= after.free) {
                 Some(reservation) => return reservation,
                 None => freed.await,
             }
@@ -110,16 +112,12 @@ impl Memory {
         purpose: Use,
         bytes: u64,
     ) -> Result<Reservation, QueryError> {
-        let held_per_free = match holder.lane {
-            Lane::Light => HELD_PER_FREE,
-            Lane::Heavy | Lane::Bulk => HELD_PER_FREE_BY_LARGE_QUERIES,
-        };
-        self.take(holder, bytes, held_per_free).ok_or_else(|| purpose.refusal(bytes))
+        self.take(holder, bytes, |_| true).ok_or_else(|| purpose.refusal(bytes))
     }
 
-    /// For what could as well wait. Like [`Self::reserve_first`], it takes no more than is left free.
+    /// For what could as well wait. The client then holds no more than is left free.
     pub fn reserve_spare(&self, holder: Priority, bytes: u64) -> Option<Reservation> {
-        self.take(holder, bytes, 1.0)
+        self.take(holder, bytes, |after| after.held <= after.free)
     }
 
     /// What is small needs no room, so that large things cannot crowd it out.
@@ -128,20 +126,22 @@ impl Memory {
         Allowance { memory, holder, purpose, covered_bytes: SMALL_ROW_BYTES, held }
     }
 
-    fn take(&self, holder: Priority, bytes: u64, held_per_free: f64) -> Option<Reservation> {
+    fn take(&self, holder: Priority, bytes: u64, fits: fn(&After) -> bool) -> Option<Reservation> {
         let ledger = &mut *self.0.ledger.lock();
-        let [held, lightly] = [&ledger.held, &ledger.held_lightly]
-            .map(|it| it.get(&holder.client).copied().unwrap_or(0).saturating_add(bytes));
-        // Only the limit of all lanes counts a client's large queries against its light ones.
-        let is_light = holder.lane == Lane::Light;
-        let own = if is_light { lightly } else { held };
-        let is_enough = |&free: &u64| {
-            own as f64 <= held_per_free * free as f64 && held as f64 <= HELD_PER_FREE * free as f64
+        let free = ledger.free.checked_sub(bytes)?;
+        let mut lanes = ledger.held.get(&holder.client).copied().unwrap_or_default();
+        lanes[holder.lane as usize] += bytes;
+        let [held, in_lane] = [lanes.iter().sum(), lanes[holder.lane as usize]].map(|it| it as f64);
+        let held_per_free = match holder.lane {
+            Lane::Light => HELD_PER_FREE,
+            Lane::Heavy | Lane::Bulk => HELD_PER_FREE_BY_LARGE_QUERIES,
         };
-        let free = ledger.free.checked_sub(bytes).filter(is_enough)?;
+        let after = After { held, in_lane, free: free as f64 };
+        if after.held > held_per_free * after.free || !fits(&after) {
+            return None;
+        }
         ledger.free = free;
-        ledger.held.insert(holder.client, held);
-        ledger.held_lightly.extend(is_light.then_some((holder.client, lightly)));
+        ledger.held.insert(holder.client, lanes);
         metrics::gauge!("lakepin_query_memory_bytes").increment(bytes as f64);
         Some(Reservation { memory: self.clone(), holder, bytes })
     }
@@ -206,11 +206,9 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let ledger = &mut *self.memory.0.ledger.lock();
         ledger.free += self.bytes;
-        let lightly = (self.holder.lane == Lane::Light).then_some(&mut ledger.held_lightly);
-        for all in [&mut ledger.held].into_iter().chain(lightly) {
-            let held = all.remove(&self.holder.client).unwrap_or(0) - self.bytes;
-            all.extend((held > 0).then_some((self.holder.client, held)));
-        }
+        let mut lanes = ledger.held.remove(&self.holder.client).unwrap_or_default();
+        lanes[self.holder.lane as usize] -= self.bytes;
+        ledger.held.extend((lanes != [0; 3]).then_some((self.holder.client, lanes)));
         metrics::gauge!("lakepin_query_memory_bytes").decrement(self.bytes as f64);
         self.memory.0.freed.notify_waiters();
     }
@@ -223,12 +221,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_clients_exports_do_not_keep_its_light_queries_from_being_planned() {
+    fn a_clients_exports_do_not_keep_its_other_queries_from_being_planned() {
         let memory = Memory::new(4000);
         let of = |lane| Priority { client: ClientId(1), lane };
         let _exports = memory.reserve(of(Lane::Bulk), Use::Rows, 2500).unwrap();
         let first = |lane, bytes| memory.reserve_first(of(lane), bytes).now_or_never();
-        assert!(first(Lane::Light, 100).is_some());
+        assert!(first(Lane::Light, 100).is_some() && first(Lane::Heavy, 100).is_some());
         assert!(first(Lane::Bulk, 100).is_none() && first(Lane::Light, 600).is_none());
     }
 
