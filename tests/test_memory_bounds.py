@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from harness import LAKEPIN, Lake, Refused, Service, eventually
+from harness import LAKEPIN, Lake, Refused, Service, eventually, known_bug
 
 NO_STATISTICS = {"write.metadata.metrics.default": "none"}
 ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
@@ -210,15 +210,20 @@ def test_an_indexer_takes_turns_with_huge_pages_of_text(service):
     assert peak_mib(service, indexer) < 512 + 256
 
 
-def test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory(service):
-    logs = [f"{row} {'the cup slipped ' * 1000}" for row in range(20_000)]
+@pytest.mark.parametrize(
+    "repeats, most_mib", [(1000, 200), pytest.param(400, 80, marks=known_bug("H17"))]
+)
+def test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory(
+    service, repeats, most_mib
+):
+    logs = [f"{row} {'the cup slipped ' * repeats}" for row in range(20_000)]
     table = service.lake.create_table("robots.frames", pa.table({"id": range(20_000), "log": logs}))
     service.index(table, "--filter=id")
     before = peak_mib(service)
     for row in (7, 2500):
         [hit] = service.search(table, filter=f"id = {row}", select=["log"])["hits"]
         assert hit["row"]["log"] == logs[row]
-    assert peak_mib(service) - before < 200
+    assert peak_mib(service) - before < most_mib
 
 
 def test_one_client_holds_three_quarters_of_the_memory_for_queries_at_most(service):

@@ -1,4 +1,4 @@
-# H17: stated limits of memory and disk did not hold
+# H17: stated limits of memory and disk did not hold (partly open)
 
 **Found by** a model tester, at release 0.3.0.
 
@@ -40,3 +40,6 @@ A scan took 16 rows at a time, which long entries of a dictionary could make exc
 Smaller pages are still held whole. Sifting them would keep DuckDB's pages of short texts out of the cache. A first fix sifted wide pages from 32 MiB decompressed, and a model tester showed that 128 look-ups in one page of 60 MiB then each read it, and timed out.
 
 **Tests.** `test_a_page_of_lists_of_pictures_is_read_in_bounded_memory` and `test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory` in `tests/test_memory_bounds.py`, and the tests of sifting in `crates/pages/tests/pages/fetching.rs`.
+
+**Still open.** A page that takes 32 to 128 MiB only once it is decompressed is held whole. Sifting such pages was tried, but concurrent look-ups then no longer shared the read, and up to half of them timed out.
+The smaller case of `test_a_page_that_is_huge_only_once_it_is_decompressed_is_read_in_bounded_memory` must fail.

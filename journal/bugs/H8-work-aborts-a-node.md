@@ -1,4 +1,4 @@
-# H8: ordinary work aborted a node
+# H8: ordinary work aborted a node (partly open)
 
 **Found by** a model tester, at release 0.3.0.
 
