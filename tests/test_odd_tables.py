@@ -44,7 +44,6 @@ def add_file(table, rows, metadata=None):
     table.add_files([path])
 
 
-@known_bug("W52")
 def test_a_named_zone_follows_its_present_rules(service, indexed):
     table = indexed(seen=[datetime(2027, 1, 5, hour, tzinfo=UTC) for hour in (16, 17)])
     # DuckDB has Vancouver seven hours behind UTC in that winter.

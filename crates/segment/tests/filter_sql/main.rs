@@ -233,6 +233,8 @@ fn escapes_subtractions_and_late_times_are_read_as_in_duckdb() {
         ("2100-10-31", "02:30", "01:30"),
         ("2104-02-29", "12:00", "11:00"),
         ("12000-07-01", "09:00", "07:00"),
+        ("290000-02-29", "09:00", "08:00"),
+        ("0800-07-01", "09:00", "08:06:32"),
     ];
     let times = times.map(|(day, local, utc)| {
         format!("TIMESTAMPTZ '{day} {local}:00 Europe/Berlin' = '{day} {utc}'")

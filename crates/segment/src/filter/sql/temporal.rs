@@ -2,8 +2,8 @@
 //!
 //! Chrono's and Arrow's parsers differ from it in what they take and in what they make of offsets.
 
-use chrono::{DateTime, Offset, TimeDelta, TimeZone};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use jiff::Timestamp;
+use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
 
 use crate::filter::calendar::{Day, INFINITE_DATE, INFINITE_MICROS, INFINITE_NANOS};
 use crate::filter::key::{NANOS_PER_DAY, NANOS_PER_MICRO, NANOS_PER_SECOND};
@@ -85,8 +85,7 @@ fn offset_seconds(zone: &str, local: i128) -> Option<i128> {
         return Some(0);
     }
     let Some(sign) = take_mark(&mut zone, &['+', '-']) else {
-        let named = TZ_VARIANTS.iter().find(|known| known.name().eq_ignore_ascii_case(zone))?;
-        return named_offset_seconds(*named, local);
+        return named_offset_seconds(zone, local);
     };
     let mut seconds = i128::from(take_number(&mut zone, 2..=2)?) * 3_600;
     for unit in [60, 1] {
@@ -99,27 +98,27 @@ fn offset_seconds(zone: &str, local: i128) -> Option<i128> {
 }
 
 /// A time that clocks show twice is the later. One that they skip has the offset from before.
-fn named_offset_seconds(zone: Tz, local: i128) -> Option<i128> {
-    let local = in_a_listed_year(local)?;
-    let seconds = i64::try_from(local.div_euclid(NANOS_PER_SECOND)).ok()?;
-    let local = DateTime::from_timestamp(seconds, 0)?.naive_utc();
-    let offset_at = |local| zone.offset_from_local_datetime(&local).latest();
-    let day_before = || offset_at(local.checked_sub_signed(TimeDelta::days(1))?);
-    Some(offset_at(local).or_else(day_before)?.fix().local_minus_utc().into())
+fn named_offset_seconds(name: &str, local: i128) -> Option<i128> {
+    // The machines' own rules may be of several editions, and their nodes would then disagree.
+    let zone = TimeZoneDatabase::bundled().get(name).ok().filter(|zone| !zone.is_unknown())?;
+    let seconds = i64::try_from(in_a_near_year(local)?.div_euclid(NANOS_PER_SECOND)).ok()?;
+    let local = Offset::UTC.to_datetime(Timestamp::from_second(seconds).ok()?);
+    let (AmbiguousOffset::Unambiguous { offset }
+    | AmbiguousOffset::Fold { after: offset, .. }
+    | AmbiguousOffset::Gap { before: offset, .. }) = zone.to_ambiguous_timestamp(local).offset();
+    Some(offset.seconds().into())
 }
 
-/// The zones' tables end with 2099, and their last rules go on. Those name months and days of the
-/// week, so a later time has the offset of the last listed one that falls on the same days.
-fn in_a_listed_year(local: i128) -> Option<i128> {
-    const LAST_LISTED_YEAR: i128 = 2099;
+/// A time with the same offset in a year of four digits, which is all that Jiff takes. No zone has
+/// a change before 1600 or a new rule after 2400, and the calendar repeats itself every 400 years.
+fn in_a_near_year(local: i128) -> Option<i128> {
     let Day { year, month, day } = Day::of(local);
-    if year <= LAST_LISTED_YEAR {
-        return Some(local);
-    }
-    let midnights =
-        (1970..=LAST_LISTED_YEAR).rev().filter_map(|year| Day { year, month, day }.midnight());
-    let mut times = midnights.map(|midnight| midnight + local.rem_euclid(NANOS_PER_DAY));
-    times.find(|time| (local - time) % (7 * NANOS_PER_DAY) == 0)
+    let year = match year {
+        ..1600 => 1200 + year.rem_euclid(400),
+        2400.. => 2400 + year % 400,
+        _ => year,
+    };
+    Some(Day { year, month, day }.midnight()? + local.rem_euclid(NANOS_PER_DAY))
 }
 
 fn take_mark(text: &mut &str, marks: &[char]) -> Option<char> {
