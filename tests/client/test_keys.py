@@ -82,3 +82,34 @@ def test_a_key_that_is_named_twice_is_refused(handle, shell, tmp_path):
     for flags in [], ["--batch-key=id"], ["--batch-key=ID"]:
         refused = shell(f"--batch={path}", *flags, check=False)
         assert refused.returncode == 2 and "twice" in refused.stderr
+
+
+def test_a_csv_key_keeps_its_white_space(lake, service, tmp_path):
+    names = ["a,b", " a,b", "a,b ", "a\r\nb", "a\nb", " "]
+    rows = {"id": range(6), "name": names, " name": ["x,", "x", "", None, "y", "z"]}
+    rows["embedding"] = vectors(np.eye(6, dtype=np.float32))
+    rows["key"] = pa.array([uuid.UUID(int=n).bytes for n in range(6)], pa.binary(16))
+    rows |= {"key": rows["key"].cast(pa.uuid()), "good": [True] * 6}
+    table = lake.create_table("robots.spaced", pa.table(rows))
+    service.index(table, "--vector=embedding", '--filter=id,name," name",key,good')
+    handle = lakepin.Client(service.urls).table("robots.spaced")
+
+    def shell(*flags, **options):
+        return lake.lakepin("search", handle.name, f"--url={service.urls[0]}", *flags, **options)
+
+    def check(file, text, expected):
+        (path := tmp_path / file).write_bytes(text.encode())
+        assert picked(handle, path) == picked_in_shell(shell, path) == expected
+
+    check("quoted.csv", "\r\n".join(f'"{it}"' for it in ["name", *names]), [*range(6)])
+    check("bare.tsv", "name\n a,b\na,b \n", [1, 2])
+    check("typed.csv", f"id , good, key\n 1 , true, {uuid.UUID(int=1)} \n \n", [1])
+    check("header.csv", '" name"\nx\n', [1])
+    check("comma.tsv", '" name"\nx,\n', [0])
+    check("empty.csv", 'id," name"\n2,""\n3,\n3,""\n', [2, 3, 3])
+
+    # This cell stands for empty text and for null.
+    (path := tmp_path / "either.csv").write_text('" name"\n""\n')
+    with pytest.raises(lakepin.BadRequest):
+        handle.batch(path)
+    assert shell(f"--batch={path}", check=False).returncode == 6

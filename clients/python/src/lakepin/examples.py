@@ -1,8 +1,5 @@
 """Examples and queries from the forms in which people hold them."""
 
-import codecs
-import csv
-import io
 import os
 from collections.abc import Iterable, Mapping
 from itertools import pairwise
@@ -11,11 +8,11 @@ from typing import Any, Protocol, TypeAlias, cast
 
 import pyarrow as pa
 
+from .csv_rows import Cell, rows_of
 from .errors import BadRequest
 from .export import FilePath
 from .query import Array, Query, plain
 
-DELIMITERS = ",;\t"
 # In CSV, lakepin writes an apostrophe before text that starts with one of these.
 FORMULA_STARTS = tuple("=+-@\t\r")
 
@@ -80,52 +77,33 @@ def _read(path: Path) -> Any:
 
 def _read_csv(path: Path) -> list[Query]:
     """Cells stay text, which takes the type of the column that it is compared with."""
-    try:
-        lines = [row for row in _cells_in(path.read_bytes()) if not _is_blank(row)]
-    except (UnicodeDecodeError, csv.Error) as cause:
-        raise BadRequest(f"{path} is not UTF-8 text whose quotes are closed: {cause}") from cause
-    rows = [[cell.strip() for cell in row] for row in lines]
-    # A row of empty cells between others is a missing key, and keeps its place.
-    filled = [place for place, row in enumerate(rows) if any(row)]
-    header, *body = rows[filled[0] : filled[-1] + 1] if filled else [[]]
-    if any(name.lstrip("-").isdigit() for name in header):
+    rows = rows_of(path)
+    header, *body = rows or [[]]
+    columns = [cell.name for cell in header]
+    if any(name.lstrip("-").isdigit() for name in columns):
         raise BadRequest(f"the first row of {path} must name its columns")
-    if wide := next((row for row in body if any(row[len(header) :])), None):
-        raise BadRequest(f"a row of {path} has more cells than the first: {wide}")
-    names = [name for name in header if name]
+    for row in body:
+        if any(cell.text.strip() for cell in row[len(header) :]):
+            texts = [cell.text for cell in row]
+            raise BadRequest(f"a row of {path} has more cells than the first: {texts}")
+    names = [name for name in columns if name]
     _check_unique(names, f"the first row of {path}")
-    keys = {key: header.index(key) for key in _keys_among(names)}
-    body = [row + [""] * len(header) for row in body]
+    keys = {key: columns.index(key) for key in _keys_among(names)}
+    body = [row + [Cell("", is_quoted=False)] * len(header) for row in body]
     tests = ([_cell_equality(key, row[at]) for key, at in keys.items()] for row in body)
     return [{"like": " AND ".join(row)} for row in tests]
 
 
-def _cell_equality(column: str, cell: str) -> str:
-    if cell.startswith("'") and cell[1:].startswith(FORMULA_STARTS):
-        # The apostrophe may also be the key's own. If both rows exist, the example is refused.
-        return f"({_equality(column, cell[1:])} OR {_equality(column, cell)})"
-    return _equality(column, cell or None)
-
-
-def _cells_in(content: bytes) -> list[list[str]]:
-    is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-    lines = io.StringIO(
-        content.decode("utf-16" if is_wide else "utf-8-sig"), newline=""
-    ).readlines()
-    first = next((line for line in lines if line.strip()), "")
-    delimiter = next((mark for mark in first if mark in DELIMITERS), ",")
-    rows = list(csv.reader(lines, delimiter=delimiter))
-    # A cell spans lines. One whose quote is left open would take all further rows.
-    return (
-        list(csv.reader(lines, delimiter=delimiter, strict=True))
-        if len(rows) < len(lines)
-        else rows
-    )
-
-
-def _is_blank(row: list[str]) -> bool:
-    """Whether its line has no cells. pandas writes a single empty one as `""`."""
-    return not row or (len(row) == 1 and row[0].isspace())
+def _cell_equality(column: str, cell: Cell) -> str:
+    """If a cell stands for two values and both rows exist, the example is refused."""
+    text = cell.text
+    if text.startswith("'") and text[1:].startswith(FORMULA_STARTS):
+        # The apostrophe may also be the key's own.
+        return f"({_equality(column, text[1:])} OR {_equality(column, text)})"
+    if cell.is_quoted and not text:
+        # This is also how pandas and others write a null.
+        return f"({_equality(column, '')} OR {_equality(column, None)})"
+    return _equality(column, text or None)
 
 
 def _equality(column: str, value: Any) -> str:

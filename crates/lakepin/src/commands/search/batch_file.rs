@@ -8,6 +8,7 @@ use itertools::Itertools;
 use lakepin_query::api::{SearchRequest, VectorSearch};
 use lakepin_segment::filter::check_syntax;
 
+use super::csv_rows::{self, Cell, Row};
 use super::query::Query;
 use super::vector_file;
 use crate::exit;
@@ -15,14 +16,11 @@ use crate::exit;
 /// By their place in the file, from 0.
 type Queries = BTreeMap<usize, SearchRequest>;
 
-const DELIMITERS: [u8; 3] = *b",;\t";
-const LONGEST_TITLE_LINES: usize = 5;
-
 /// The queries in `file`, each with the `flags` applied. With `keys`, it is a CSV file whatever its name.
 pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Result<Queries> {
-    let has_csv_name = file.extension().is_some_and(|extension| {
-        ["csv", "tsv"].iter().any(|it| extension.eq_ignore_ascii_case(it))
-    });
+    let ends_in = |it| file.extension().is_some_and(|extension| extension.eq_ignore_ascii_case(it));
+    let has_csv_name = ends_in("csv") || ends_in("tsv");
+    let delimiter = if ends_in("tsv") { b'\t' } else { b',' };
     let read = || {
         let bytes = super::read_input(file)?;
         if vector_file::is_npy(&bytes) {
@@ -32,7 +30,7 @@ pub fn read(file: &Path, keys: Option<Vec<String>>, flags: &Query) -> anyhow::Re
         ensure!(!is_damaged, "it is not UTF-8 text");
         // Lines of filters have always been read from a file of any name.
         let is_csv = keys.is_some() || has_csv_name && !starts_with_query(&text);
-        if is_csv { from_csv(&text, keys) } else { from_lines(&text) }
+        if is_csv { from_csv(&text, keys, delimiter) } else { from_lines(&text) }
     };
     let queries = read().context(exit::usage(format!("cannot read {}", file.display())))?;
     queries.into_iter().map(|(place, query)| Ok((place, with_flags(query, flags)?))).collect()
@@ -85,12 +83,13 @@ fn from_matrix(bytes: &[u8]) -> anyhow::Result<Queries> {
 
 /// Each row picks an example by the columns `keys`, or by all that the header names. A single key
 /// needs no header.
-fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
-    let rows = rows_of(text, keys.as_deref().unwrap_or_default())?;
-    let Some(((_, header), body)) = rows.split_first() else { return Ok(Queries::new()) };
-    let places_of = |key: &str| match header.iter().positions(|name| name == key).collect_vec() {
+fn from_csv(text: &str, keys: Option<Vec<String>>, delimiter: u8) -> anyhow::Result<Queries> {
+    let rows = csv_rows::read(text, keys.as_deref().unwrap_or_default(), delimiter)?;
+    let Some((header, body)) = rows.split_first() else { return Ok(Queries::new()) };
+    let header = header.cells.iter().map(Cell::name).collect_vec();
+    let places_of = |key: &str| match header.iter().positions(|name| *name == key).collect_vec() {
         exact if !exact.is_empty() => exact,
-        _ => header.iter().positions(|name| name.eq_ignore_ascii_case(key)).collect(),
+        _ => header.iter().positions(|name| name.trim().eq_ignore_ascii_case(key)).collect(),
     };
     let (keys, rows) = match keys.as_deref() {
         Some([key]) if header.len() == 1 && places_of(key).is_empty() => {
@@ -110,7 +109,7 @@ fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
             bail!("its first row names no columns: add a header, or give --batch-key")
         }
         None => {
-            let named = header.iter().map(str::to_owned).zip(0..);
+            let named = header.iter().map(|name| name.to_string()).zip(0..);
             let named = named.filter(|(name, _)| !name.is_empty()).collect_vec();
             (address_among(&named).unwrap_or(&named).to_vec(), body)
         }
@@ -118,13 +117,15 @@ fn from_csv(text: &str, keys: Option<Vec<String>>) -> anyhow::Result<Queries> {
     if let Some((key, _)) = keys.iter().find(|(key, _)| places_of(key).len() > 1) {
         bail!("its first row names `{key}` twice");
     }
-    let query = |(line, row): &(usize, csv::StringRecord)| {
+    let missing = Cell::default();
+    let query = |Row { line, cells }: &Row| {
         ensure!(
-            row.iter().skip(header.len()).all(str::is_empty),
+            cells.iter().skip(header.len()).all(|cell| cell.text.trim().is_empty()),
             "line {} has more cells than the first row",
             line + 1
         );
-        let tests = keys.iter().map(|(key, place)| equality(key, row.get(*place).unwrap_or("")));
+        let tests =
+            keys.iter().map(|(key, place)| equality(key, cells.get(*place).unwrap_or(&missing)));
         Ok((*line, like(tests.collect_vec().join(" AND "))))
     };
     rows.iter().map(query).collect()
@@ -137,77 +138,16 @@ fn address_among(columns: &[(String, usize)]) -> Option<&[(String, usize)]> {
     columns.windows(2).rfind(|pair| is(&pair[0].0, "file") && is(&pair[1].0, "position"))
 }
 
-/// The rows that are not empty, each with its line from 0. Any title above a line that names the
-/// `keys` is left out.
-fn rows_of(text: &str, keys: &[String]) -> anyhow::Result<Vec<(usize, csv::StringRecord)>> {
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let title_lines = title_lines(&text, keys)?;
-    let text = text.lines().skip(title_lines).join("\n");
-    let first = text.trim_start().lines().next().unwrap_or_default();
-    let delimiter = first.bytes().find(|byte| DELIMITERS.contains(byte)).unwrap_or(b',');
-    let mut reader = csv::ReaderBuilder::new();
-    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
-    let mut rows = Vec::new();
-    for row in reader.from_reader(text.as_bytes()).into_records() {
-        let row = row?;
-        let start = row.position().context("a row has no place")?;
-        // A row's position lies before the blank lines that were passed over.
-        let blank = text[start.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
-        let line = title_lines + start.line() as usize - 1 + blank;
-        let is_closed = |cell: &str| {
-            let after = text[start.byte() as usize..].split_once(&cell.replace('"', "\"\""));
-            after.is_some_and(|(_, after)| after.trim_start().starts_with('"'))
-        };
-        // The reader would take all further rows for the rest of such a cell.
-        ensure!(
-            row.iter().filter(|cell| cell.contains('\n')).all(is_closed),
-            "line {} opens a quote, and does not close it at the end of a cell",
-            line + 1
-        );
-        if row.iter().any(|cell| !cell.is_empty()) {
-            rows.push((line, row));
-        }
-    }
-    Ok(rows)
-}
-
-/// The lines above the one that names the `keys`. They must not be what could as well be rows.
-fn title_lines(text: &str, keys: &[String]) -> anyhow::Result<usize> {
-    fn cells(line: &str) -> impl Iterator<Item = &str> {
-        line.split(DELIMITERS.map(char::from)).map(|it| it.trim().trim_matches('"'))
-    }
-    let places_of_keys = |line| -> Option<Vec<usize>> {
-        keys.iter().map(|key| cells(line).position(|it| it.eq_ignore_ascii_case(key))).collect()
-    };
-    let mut lines = text.lines().enumerate();
-    let Some((header, places)) = lines.find_map(|(at, line)| Some((at, places_of_keys(line)?)))
-    else {
-        return Ok(0);
-    };
-    let is_id = |cell: &str| cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(' ');
-    let is_row = |line: &&str| {
-        places.iter().all(|&place| cells(line).nth(place).is_some_and(is_id))
-            || cells(line).any(|cell| cell.starts_with(|c: char| c.is_ascii_digit()))
-    };
-    let is_filled = |line: &&str| cells(line).any(|cell| !cell.is_empty());
-    let title = text.lines().take(header).filter(is_filled).collect_vec();
-    ensure!(
-        title.len() <= LONGEST_TITLE_LINES && !title.iter().any(is_row),
-        "line {} names the columns, but rows stand above it: move it to the top, or remove it",
-        header + 1
-    );
-    // A key of letters alone cannot be told from a title, so none is left out in silence.
-    title.iter().for_each(|line| eprintln!("passed over as a title: {line:?}"));
-    Ok(header)
-}
-
-/// Quoted text takes the type of the column, so `007` is a number only where the column is one.
-fn equality(column: &str, cell: &str) -> String {
+/// Quoted text takes the type of the column, so `007` is a number, and spaces mean nothing, only
+/// where the column is one.
+fn equality(column: &str, Cell { text: cell, is_quoted }: &Cell) -> String {
     let name = column.trim_matches('"').split('.').map(|it| it.replace('"', "\"\"")).join("\".\"");
     let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
     match super::csv::unguarded(cell) {
         // The apostrophe may also be the key's own. If both rows exist, the example is refused.
         Some(text) => format!("\"{name}\" IN ({}, {})", literal(text), literal(cell)),
+        // `""` is empty text, and also how pandas and others write a null.
+        None if cell.is_empty() && *is_quoted => format!("(\"{name}\" = '' OR \"{name}\" IS NULL)"),
         None if cell.is_empty() => format!("\"{name}\" IS NULL"),
         None => format!("\"{name}\" = {}", literal(cell)),
     }
@@ -225,14 +165,14 @@ mod tests {
     fn filters(text: &str, keys: &[&str]) -> anyhow::Result<Vec<(usize, String)>> {
         let keys = (!keys.is_empty()).then(|| keys.iter().map(|it| it.to_string()).collect());
         let filter = |query: SearchRequest| query.vector.unwrap().like.remove(0);
-        Ok(from_csv(text, keys)?.into_iter().map(|(line, it)| (line, filter(it))).collect())
+        Ok(from_csv(text, keys, b',')?.into_iter().map(|(line, it)| (line, filter(it))).collect())
     }
 
     #[test]
     fn a_csv_is_read_as_spreadsheets_and_pandas_save_it() {
         for (text, keys, line) in [
             ("id\n7\n", &[][..], 1),
-            ("\r\n\"id\"\r\n\r\n 7 \r\n,\r\n", &[], 3),
+            ("\r\n\"id\"\r\n\r\n7\r\n ,\r\n", &[], 3),
             (",id\n0,7", &[], 1),
             ("note;ID\r\"a;b\";7\r", &["id"], 1),
             ("id\tnote\n7\ta, b\n", &["id"], 1),
@@ -242,6 +182,8 @@ mod tests {
         ] {
             assert_eq!(filters(text, keys).unwrap(), [(line, r#""id" = '7'"#.into())], "{text}");
         }
+        let spaced = r#""id" = ' 7 ' AND " a" = ' b'"#;
+        assert_eq!(filters(" id ,\" a\"\n 7 , b\n", &[]).unwrap(), [(1, spaced.into())]);
         let both = r#""a"."b" = 'it''s' AND "c" IS NULL"#;
         assert_eq!(filters("a.b,c\nit's,\n", &[]).unwrap(), [(1, both.into())]);
         for (text, keys, cause) in [

@@ -4,6 +4,7 @@ mod batch;
 mod batch_file;
 mod client;
 mod csv;
+mod csv_rows;
 mod draft;
 mod output;
 mod query;

@@ -147,7 +147,7 @@ impl Kind {
     pub fn parse(self, text: &str) -> Option<Key> {
         let trimmed = text.trim_ascii();
         Some(Key::Number(match self {
-            Self::Boolean => match text.to_ascii_lowercase().as_str() {
+            Self::Boolean => match trimmed.to_ascii_lowercase().as_str() {
                 "true" | "t" | "yes" | "y" | "1" => 1,
                 "false" | "f" | "no" | "n" | "0" => 0,
                 _ => return None,
@@ -160,7 +160,7 @@ impl Kind {
             Self::Time => temporal::time(trimmed)?,
             Self::Text => return Some(Key::Bytes(text.as_bytes().into())),
             Self::Uuid => {
-                return Some(Key::Bytes(uuid::Uuid::try_parse(text).ok()?.into_bytes().into()));
+                return Some(Key::Bytes(uuid::Uuid::try_parse(trimmed).ok()?.into_bytes().into()));
             }
             Self::Binary => return unescaped(text).map(Key::Bytes),
         }))
