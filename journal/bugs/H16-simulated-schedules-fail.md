@@ -1,4 +1,4 @@
-# H16: simulated serving schedules miss their bounds (partly open)
+# H16: simulated serving schedules missed their bounds
 
 **Found by** the serving simulation, before release 0.3.0.
 
@@ -70,15 +70,15 @@ The model's shrinking disk is harsher than the real one, which tells the plan it
 
 **Fix.** It is cut to their recent peak. In 6,000 spans of 3 s without faults, on three or four nodes, those with a p99 over 300 ms fell from 14 to none.
 
-## What is left: the p99 in bursts (3588, 4166, 6818, 7456)
+## The p99 in bursts (3588, 4166, 6818, 7456)
 
-Seeds 513, 4166, 4249 and 6699 were traced, and all but 4166 pass now. Their misses came long after the faults. A burst of costly queries fills the busiest nodes, and a query passes through three to five queues. The same happens with no fault at all.
+Seeds 513, 4166, 4249 and 6699 were traced, and all but 4166 passed after those fixes. Their misses came long after the faults. A burst of costly queries fills the busiest nodes, and a query passes through three to five queues. The same happens with no fault at all.
 The table is of 200 schedules of the directory's workload on three to six nodes, without faults, and counts overlapping spans of 3 s.
 
 | Policy | Mean p99, ms | Spans over 400 ms, of 6,000 |
 |---|---|---|
 | As it was, with two sets of schedules | 238, 239 | 9, 25 |
-| As it is now | 238 | 17 |
+| After the fixes above | 238 | 17 |
 | Every query is admitted | 239 | 21 |
 | A target queue of 15 or of 50 ms | 242, 239 | 60, 40 |
 | A double window while uncongested | 240 | 33 |
@@ -89,13 +89,30 @@ The table is of 200 schedules of the directory's workload on three to six nodes,
 
 On 20 schedules of 300 nodes or more, admitting everything or a least window of four moved the mean p99 by 2%, and not its tail. Hedging stragglers early was not tried there, and might help, since second owners are mostly idle.
 
-**An argument for someone else to check.** Some 580 of the schedules are of the first kind, and three in a thousand of their spans miss without any fault. So about two misses are to be expected of any such policy, and routing that no node could do would
-still leave a chance of a third to a half. A p99 of 600 queries is the sixth slowest, which one burst decides. The judge is unchanged. A replacement that is as strict about recovery could run each schedule beside its twin without faults, and require
-that no query fails, that the p99 of the 12 s from the same moment is under 400 ms, and that over all schedules the first 3 s miss 400 ms no more often than their twins do. That was not run.
+None of those helped, and it was guessed that no policy could and that the judge should change. That was wrong: all of them left alone the order in which a node serves its calls.
 
-**The last run.** There was no time for all 10,000 on the last policy. It ran 8,961 of the 9,000 with under 100 nodes. Four of that kind miss the p99, with up to 468 ms: 3588, 4166, 6818 and 7456.
-None fails a query after recovery or misses another bound, and the worst share that fails in 3 s is 0.32. Of the 1,000 larger ones it ran only 13, which pass: the ten among the first 100, and 4249, 5869 and 6699.
-Before the fix of the window, 573 larger ones were run. All passed, and at most 14 nodes read one segment.
+**Cause.** Each round of a query went to the back of a node's queue. A backlog of 80 ms thus cost a query up to five times that, while queries that had only just come went before it.
 
-**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, and `the_p99_after_recovery_is_within_its_bound`, which is expected to panic.
+**Fix.** The call of the oldest query goes first. The node and the model share that `RunQueue`, and a call carries its query's age. The judge, the workload and the seeds are as they were.
+The table is of 300 schedules of the same kind from seed 20,000 on, without faults, which have 9,000 spans.
+
+| Policy | Mean p99, ms | Spans over 300, 350 and 400 ms | Queries refused |
+|---|---|---|---|
+| Calls in the order of their arrival | 237 | 486, 93, 33 | 12 |
+| That, and every query is admitted | 237 | 463, 118, 29 | 0 |
+| That, and a coordinator ignores its own queue | 237 | 483, 104, 31 | 1 |
+| That, and routing does not double a second owner's queue | 235 | 408, 106, 33 | 2 |
+| The oldest query first, as it is now | 220 | 111, 9, 1 | 0 |
+| That, and every query is admitted | 219 | 69, 4, 0 | 0 |
+
+The four seeds went from 449, 468, 416 and 410 ms to 262, 293, 250 and 218. A span can still miss, about thirty times less often.
+
+**On a real node,** brief searches ran as their calls were read, so the queue stood in the sockets and in the runtime, where nothing can order it. They now take one turn for each core, and a query node has one more async thread, which reads calls meanwhile.
+A turn is held only while a brief search computes. Longer computations have turns of their own, so no brief one waits for them. A fetch of rows takes no turn, whereas the model lets it wait, and so is the harsher.
+Yielding to the runtime before each search would have saved the thread, but a task that has yielded cannot be stolen from a worker that then computes for long.
+
+**Cost.** A thread, two locks for each search, and a few bytes in each call. Debug builds on three busy cores answered 160 and 134 q/s under overload before, and 164 and 165 after. That shows no harm, but the gain in the p99 was measured only in the model.
+
+**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, and `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`.
+In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
 In `crates/serving/src`: two in `residency/plan.rs`, `nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back` and `a_short_queue_before_a_lull_leaves_room_for_the_usual_load`.

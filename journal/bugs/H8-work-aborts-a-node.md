@@ -35,6 +35,7 @@ The guess was that blocks of over 100 MiB spread the addresses, and that a fetch
 That run mapped 3,881 MiB of data and 20,521 MiB in all before. With the first three fixes and 128 threads a lane, it mapped at most 2,432 and 2,782 MiB, with 1,731 MiB resident.
 Crowds that export answers of up to 250 MiB came closer, so the lanes got fewer threads, JSON starts with the room that it has reserved, and a large reply stays charged until it is sent or read.
 The margin is thin. With 24 to 300 such clients, a node survived `ulimit -v` at the bound of 3,200 MiB, but aborted in three runs of four at 2,800. Arrow's encoder briefly maps four times the rows, for which three are reserved.
+Those runs had four cores. The test of batches under that limit also passed its one run with 32 cores visible to the node.
 
 **Cost.** A stopped run loses the searches that it had begun, so the next starts only as many queries as had ended. A batch's second tries each wait for a place in the lane.
 A lane's pieces wait in line while all its threads compute. Under a limit on addresses, memory is mapped anew more often, and under `ulimit -v` a read of the disk cache takes two more system calls. A limit that is set after the start is not noticed.

@@ -4,6 +4,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::os::fd::AsFd;
 
+use lakepin_query::SPARE_WORKERS;
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::runtime::{Builder, Runtime};
@@ -18,17 +19,22 @@ const SPARE_THREADS_UNDER_LIMIT: usize = 64;
 
 /// Raises the limit on open files, since every store read in flight has a socket, and starts the
 /// worker threads.
-pub fn runtime(threads: Option<NonZeroUsize>, is_query_node: bool) -> io::Result<Runtime> {
+pub fn runtime(asked: Option<NonZeroUsize>, is_query_node: bool) -> io::Result<Runtime> {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 20) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let (mut runtime, workers) =
-        (Builder::new_multi_thread(), threads.map_or_else(cores, usize::from));
+    let (mut runtime, workers) = (Builder::new_multi_thread(), threads(asked));
     // Other commands scan many files at once, and a scan holds a thread while its local reads need more.
     if is_query_node && crate::allocator::address_limit().is_some() {
         runtime.max_blocking_threads(SPARE_THREADS_UNDER_LIMIT + workers.max(cores()));
     }
-    runtime.worker_threads(workers).enable_all().build()
+    let spare_workers = if is_query_node { SPARE_WORKERS } else { 0 };
+    runtime.worker_threads(workers + spare_workers).enable_all().build()
+}
+
+/// The threads that compute at once: as many as were `asked` for, or one for each core.
+pub fn threads(asked: Option<NonZeroUsize>) -> usize {
+    asked.map_or_else(cores, usize::from)
 }
 
 /// The cores that this process may use.

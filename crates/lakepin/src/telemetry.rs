@@ -7,7 +7,6 @@ use lakepin_cluster::NodeCache;
 use lakepin_query::Node;
 use metrics::{counter, gauge, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use tokio::runtime::Handle;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::prelude::*;
 
@@ -53,12 +52,12 @@ pub fn start_logs(settings: &Settings) -> WorkerGuard {
 }
 
 /// Records every crate's metrics from now on.
-pub fn start_metrics() -> anyhow::Result<PrometheusHandle> {
+pub fn start_metrics(settings: &Settings) -> anyhow::Result<PrometheusHandle> {
     let handle = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &BUCKETS_SECONDS)?
         .install_recorder()?;
     gauge!("lakepin_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
-    gauge!("lakepin_cores").set(Handle::current().metrics().num_workers() as f64);
+    gauge!("lakepin_cores").set(crate::process::threads(settings.threads) as f64);
     gauge!("lakepin_query_memory_bytes").set(0);
     COUNTERS.into_iter().for_each(|name| counter!(name).increment(0));
     _ = [histogram!("lakepin_query_seconds"), histogram!("lakepin_store_wait_seconds")];

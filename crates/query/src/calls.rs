@@ -35,6 +35,8 @@ struct Terms {
     priority: Priority,
     /// How long the caller will wait. The callee counts from later on, so it never stops too soon.
     patience: Option<Duration>,
+    /// How long ago the query came to the caller. The searches of older queries go first.
+    query_age: Duration,
 }
 
 /// Calls the cluster's nodes, this one included.
@@ -102,8 +104,11 @@ pub struct Ended<T> {
 impl Calls<'_> {
     pub fn send(&mut self, peer: NodeId, call: &Call) {
         let now = Instant::now();
-        let terms =
-            Terms { priority: meter::priority(), patience: self.until.map(|until| until - now) };
+        let terms = Terms {
+            priority: meter::priority(),
+            patience: self.until.map(|until| until - now),
+            query_age: meter::query_came().elapsed(),
+        };
         let request = Bytes::from(encode(&(terms, call)));
         self.sent.push((peer, now, request.len()));
         if peer != self.me {
@@ -152,10 +157,10 @@ pub async fn serve<F: Future<Output = Result<Bytes>> + Send + 'static>(
     caller: Patience,
     answer: impl FnOnce(Call) -> F + Send + 'static,
 ) -> Bytes {
-    let (began, Terms { priority, patience }) =
+    let (began, Terms { priority, patience, query_age }) =
         (Instant::now(), decode(&request).unwrap_or_default());
     let deadline = patience.and_then(|it| began.into_std().checked_add(it));
-    let meter = Meter::new(priority, caller.until(deadline));
+    let meter = Meter::of_call(priority, caller.until(deadline), query_age);
     let lag = admission.lag.at(began);
     let work = without_panic(async move {
         let reserve = || admission.reserve(Use::Request, request.len() * DECODED_REQUEST_COPIES);
@@ -213,6 +218,44 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next() {
+        let (admission, order) =
+            (Admission::start(), Arc::new(parking_lot::Mutex::new(Vec::new())));
+        let (arrived, mut has_arrived) = tokio::sync::mpsc::unbounded_channel();
+        let (resume, may_resume) = std::sync::mpsc::channel::<()>();
+        let (mut may_resume, mut calls) = (Some(may_resume), Vec::new());
+        for age_s in [0, 100, 300, 200] {
+            let terms = Terms { query_age: Duration::from_secs(age_s), ..Terms::default() };
+            let (node, order, arrived) = (admission.clone(), order.clone(), arrived.clone());
+            let may_resume = may_resume.take();
+            let answer = move |_| async move {
+                let mut search = std::pin::pin!(node.cores.search(true, || {
+                    order.lock().push(age_s);
+                    may_resume.map(|it| (arrived.send(()), it.recv()))
+                }));
+                if futures::poll!(&mut search).is_pending() {
+                    arrived.send(()).unwrap();
+                    search.await;
+                } else if age_s > 0 {
+                    arrived.send(()).unwrap();
+                }
+                Ok(Bytes::new())
+            };
+            let request = encode(&(terms, Call::Tables)).into();
+            calls.push(tokio::spawn(serve(
+                admission.clone(),
+                request,
+                Patience::default(),
+                answer,
+            )));
+            has_arrived.recv().await;
+        }
+        resume.send(()).unwrap();
+        futures::future::try_join_all(calls).await.unwrap();
+        assert_eq!(*order.lock(), [0, 300, 200, 100]);
+    }
 
     #[tokio::test]
     async fn a_large_reply_keeps_its_memory_until_it_is_dropped() {

@@ -33,6 +33,7 @@ mod sampler;
 mod watchers;
 
 pub use activity::{Entry, Record};
+pub use admission::cores::SPARE_WORKERS;
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
 pub use coordinator::Arrival;
 pub use node::Node;

@@ -31,7 +31,8 @@ pub struct Args {
 pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let stop = process::stop_request()?;
     if let Some(listen) = args.metrics_listen {
-        let routes = http::indexer_routes(telemetry::start_metrics()?, Access::new(settings)?);
+        let routes =
+            http::indexer_routes(telemetry::start_metrics(settings)?, Access::new(settings)?);
         tokio::spawn(Server::bind(listen, settings)?.run(routes, stop.clone(), Duration::ZERO));
     }
     let catalog = settings.connect().await?;

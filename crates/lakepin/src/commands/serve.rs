@@ -53,7 +53,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let access = Access::new(settings)?;
     let mut server = Server::bind(args.listen, settings)?;
     let url = url_of(server.address, settings);
-    let metrics = telemetry::start_metrics()?;
+    let metrics = telemetry::start_metrics(settings)?;
     let catalog = settings.connect().await?;
     let CacheSizes { cache_disk, cache_memory } = args.cache;
     let cache = Arc::new(NodeCache::open(args.cache_dir.as_deref(), cache_memory.0, cache_disk.0));

@@ -6,7 +6,7 @@ use std::future::poll_fn;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::thread::available_parallelism;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_task::Runnable;
 use futures::future::BoxFuture;
@@ -18,7 +18,12 @@ use tokio::task::block_in_place;
 use tracing::Instrument;
 
 use super::meter::{self, Meter};
+use super::turns::Turns;
 use super::{Lane, Priority};
+
+/// A node has so many async threads beside one for each core. While searches fill the cores, calls are
+/// still read, and so wait in an order that the node chooses and not in their sockets.
+pub const SPARE_WORKERS: usize = 1;
 
 /// A lane has so many threads beside one for each core, so that short pieces need not wait for long ones
 /// or for streams of pages. Each thread's stack maps 2 MiB.
@@ -33,17 +38,41 @@ pub struct Cores {
     pub count: usize,
     /// One for each core, for the longer computations of light queries.
     turns: Semaphore,
+    /// One for each core, for their brief searches, which must not wait for those.
+    brief_turns: Turns,
     turn_wait: Histogram,
 }
 
 impl Cores {
     pub fn new() -> Self {
-        let count = Handle::current().metrics().num_workers();
+        let count = Handle::current().metrics().num_workers().saturating_sub(SPARE_WORKERS).max(1);
         Self {
             count,
             turns: Semaphore::new(count),
+            brief_turns: Turns::new(count),
             turn_wait: histogram!("lakepin_core_wait_seconds"),
         }
+    }
+
+    /// The same as [`Self::compute`] for a call's search, which takes most of a node's time. When brief
+    /// ones fill the cores, those of the query that came first go first.
+    pub async fn search<T>(&self, is_brief: bool, search: impl FnOnce() -> T) -> T {
+        if !is_brief || meter::priority().lane != Lane::Light {
+            return self.compute(is_brief, search).await;
+        }
+        let (_turn, waited) = self.brief_turns.take(meter::query_came()).await;
+        waited.inspect(|waited| self.note_wait(*waited));
+        meter::watched(search)
+    }
+
+    /// How long the brief search that is next has waited for a core.
+    pub(super) fn backlog(&self) -> Duration {
+        self.brief_turns.wait_of_next()
+    }
+
+    fn note_wait(&self, waited: Duration) {
+        meter::note_queued(waited);
+        self.turn_wait.record(waited);
     }
 
     /// Runs `compute` right here if it `is_brief`, which saves two thread switches. Otherwise it runs
@@ -55,9 +84,7 @@ impl Cores {
         }
         let asked_at = Instant::now();
         let _turn = self.turns.acquire().await;
-        let waited = asked_at.elapsed();
-        meter::note_queued(waited);
-        self.turn_wait.record(waited);
+        self.note_wait(asked_at.elapsed());
         // Handing this worker's tasks to another thread leaves both with cold caches.
         if self.turns.available_permits() < self.count.div_ceil(2) {
             return block_in_place(compute);
@@ -138,7 +165,7 @@ mod tests {
     use super::super::ClientId;
     use super::*;
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    #[tokio::test(flavor = "multi_thread", worker_threads = 5)]
     async fn long_computations_on_every_core_hold_up_no_timer_and_no_task() {
         let (cores, (started, mut has_started)) =
             (Arc::new(Cores::new()), tokio::sync::mpsc::unbounded_channel());

@@ -20,6 +20,8 @@ pub struct Meter {
     pub priority: Priority,
     /// That of the client, or of the caller.
     pub(super) patience: Patience,
+    /// When the query came to its coordinator.
+    query_came: Instant,
     reading: Mutex<Reading>,
 }
 
@@ -50,7 +52,14 @@ pub struct InStage {
 
 impl Meter {
     pub fn new(priority: Priority, patience: Patience) -> Arc<Self> {
-        Arc::new(Self { priority, patience, reading: Mutex::default() })
+        Self::of_call(priority, patience, Duration::ZERO)
+    }
+
+    /// The meter of a call, whose query came to its coordinator `query_age` ago.
+    pub fn of_call(priority: Priority, patience: Patience, query_age: Duration) -> Arc<Self> {
+        let now = Instant::now();
+        let query_came = now.checked_sub(query_age).unwrap_or(now);
+        Arc::new(Self { priority, patience, query_came, reading: Mutex::default() })
     }
 
     pub fn read(&self) -> Reading {
@@ -105,6 +114,11 @@ pub fn charge_read(bytes: u64) {
 /// The priority of the running task. A node's own work has the default.
 pub fn priority() -> Priority {
     METER.try_with(|meter| meter.priority).unwrap_or_default()
+}
+
+/// When the running task's query came to its coordinator. A node's own work is always new.
+pub fn query_came() -> Instant {
+    METER.try_with(|meter| meter.query_came).unwrap_or_else(|_| Instant::now())
 }
 
 /// Runs `compute`, which stops once nobody waits for the running task any longer.

@@ -11,6 +11,7 @@ mod lanes;
 mod memory;
 pub mod meter;
 mod thread_clock;
+mod turns;
 
 use std::sync::Arc;
 
@@ -207,7 +208,8 @@ impl Drop for Ticket {
         bill.took = now - self.began.unwrap_or(now);
         (bill.is_answered, bill.found_no_room) =
             (self.ending == Ending::Answered, self.ending == Ending::Full);
-        bill.add_own(Timing { queued: own.queued + admission.lag.at(now), ..own });
+        let queued = own.queued + admission.lag.at(now) + admission.cores.backlog();
+        bill.add_own(Timing { queued, ..own });
         admission.lanes.learn(self.shape, longest_piece, bill.is_answered);
         if self.began.is_some() {
             admission.gauges[self.meter.priority.lane as usize].charge(&bill);

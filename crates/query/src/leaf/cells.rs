@@ -47,7 +47,7 @@ impl Searcher {
             session.admit(&wave)?;
             objects.fetch_wave(reads, wave, drop).await
         };
-        let compute = || self.admission.cores.compute(is_brief, || session.timed(list));
+        let compute = || self.admission.cores.search(is_brief, || session.timed(list));
         let value = reads.run(compute, fetch).await.inspect_err(|_| objects.note_damage(reads))?;
         Ok(reply(Reply { value, cost: session.take_cost() }))
     }

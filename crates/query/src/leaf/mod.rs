@@ -234,8 +234,7 @@ impl Leaf<'_> {
     ) -> Result<T> {
         let (reads, objects) = (&session.reads, self.objects);
         let is_light = self.step.is_light() && self.segments.len() <= LIGHT_SEGMENTS;
-        let in_turn =
-            || self.searcher.admission.cores.compute(is_light, || session.timed(&compute));
+        let in_turn = || self.searcher.admission.cores.search(is_light, || session.timed(&compute));
         let fetch = |wave| async move {
             match session.admit(&wave) {
                 Ok(()) => objects.fetch_wave(reads, wave, arrived).await,

@@ -123,7 +123,7 @@ impl RunLeaf<'_> {
         let (Self { session, .. }, cores) = (self, &self.searcher.admission.cores);
         let (reads, mut disk_waves, mut store_waves) = (&session.reads, 0, 0);
         while disk_waves <= MOST_DISK_WAVES {
-            match cores.compute(is_light, || session.timed(|| compute(reads))).await {
+            match cores.search(is_light, || session.timed(|| compute(reads))).await {
                 Err(Error::Pending) => {}
                 found => return Ok(found?),
             }

@@ -3,6 +3,7 @@
 mod bill;
 mod gate;
 mod priority;
+mod run_queue;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -10,3 +11,4 @@ mod window;
 pub use bill::{Bill, Timing};
 pub use gate::{Gate, Occupancy, QueryId, Refused};
 pub use priority::{ClientId, Lane, Priority};
+pub use run_queue::RunQueue;

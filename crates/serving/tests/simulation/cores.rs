@@ -1,6 +1,6 @@
 //! A node's cores, the calls that wait for them, and the times when something else has them.
 
-use std::collections::VecDeque;
+use lakepin_serving::admission::RunQueue;
 
 use crate::queries::Request;
 use crate::schedule::{MS, Time, Trouble};
@@ -14,7 +14,7 @@ pub struct Cores {
     count: usize,
     pub free: usize,
     /// Each with the time when it came.
-    pub queue: VecDeque<(Request, Time)>,
+    pub queue: RunQueue<(Request, Time)>,
     /// The CPU time that those will take.
     pub backlog: Time,
     /// All stalls so far, to the end of the last.
@@ -24,12 +24,19 @@ pub struct Cores {
 
 impl Cores {
     pub fn new(count: usize) -> Self {
-        Self { count, free: count, queue: VecDeque::new(), backlog: 0, stolen: 0, stalled_until: 0 }
+        Self {
+            count,
+            free: count,
+            queue: RunQueue::default(),
+            backlog: 0,
+            stolen: 0,
+            stalled_until: 0,
+        }
     }
 
     /// The next call, if a core can start on one.
     pub fn next(&mut self, now: Time) -> Option<(Request, Time)> {
-        self.queue.pop_front_if(|_| self.free > 0 && now >= self.stalled_until)
+        (self.free > 0 && now >= self.stalled_until).then(|| self.queue.pop())?
     }
 
     /// How long a task waits for a core, if one stall is left out.

@@ -129,11 +129,11 @@ fn small_disks_keep_the_only_copy_of_a_segment() {
     });
 }
 
-/// Known bug H16.
 #[test]
-#[should_panic(expected = "p99 after recovery")]
-fn the_p99_after_recovery_is_within_its_bound() {
-    assert_eq!(run(&Schedule::new(4166)).violations(), [""; 0]);
+fn the_p99_is_within_its_bound_in_a_burst_of_costly_queries() {
+    [3588, 4166, 6818, 7456].into_par_iter().for_each(|seed| {
+        assert_eq!(run(&Schedule::new(seed)).violations(), [""; 0], "seed {seed}");
+    });
 }
 
 #[test]

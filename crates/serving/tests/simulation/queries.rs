@@ -419,13 +419,13 @@ impl World {
     }
 
     fn enqueue(&mut self, node: usize, mut request: Request) {
+        let query = &self.queries[&request.query];
         if request.phase == Phase::New {
-            let query = &self.queries[&request.query];
             let items = query.calls[request.call as usize].items.len();
             request.cpu = self.load.call_cpu(&query.script, query.step(), items) as u32;
         }
         let cores = &mut self.nodes[node].cores;
-        cores.queue.push_back((request, self.now));
+        cores.queue.push(self.epoch + Duration::from_micros(query.due), (request, self.now));
         cores.backlog += Time::from(request.cpu);
         self.start_work(node);
     }

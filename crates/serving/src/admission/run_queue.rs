@@ -1,0 +1,37 @@
+//! The order in which the calls of light queries get a node's cores.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+/// Work that waits for a core. That of the query which came first goes first.
+///
+/// A query makes several rounds of calls. If each went to the back, it would wait for the same
+/// backlog in every round, and those that a burst catches would take several times as long as it lasts.
+pub struct RunQueue<T> {
+    waiting: BTreeMap<(Instant, u64), T>,
+    pushed: u64,
+}
+
+impl<T> Default for RunQueue<T> {
+    fn default() -> Self {
+        Self { waiting: BTreeMap::new(), pushed: 0 }
+    }
+}
+
+impl<T> RunQueue<T> {
+    /// Adds `work` of a query that came to its coordinator at `query_came`.
+    pub fn push(&mut self, query_came: Instant, work: T) {
+        self.pushed += 1;
+        self.waiting.insert((query_came, self.pushed), work);
+    }
+
+    /// Takes out the work that is to run next.
+    pub fn pop(&mut self) -> Option<T> {
+        self.waiting.pop_first().map(|(_, work)| work)
+    }
+
+    /// The work that is to run next.
+    pub fn peek(&self) -> Option<&T> {
+        self.waiting.values().next()
+    }
+}
