@@ -116,9 +116,9 @@ impl Node {
                 self.tables.table_for_peer(&table).await?.serves(generation).await;
                 Ok(reply(()))
             }
-            Call::Resolve { table, wanted } => {
+            Call::Resolve { table, wanted, generation } => {
                 let table = self.tables.table_for_peer(&table).await?;
-                Ok(reply(Box::pin(table.resolve_here(&self.tables, &wanted)).await?))
+                Ok(reply(Box::pin(table.resolve_here(&self.tables, &wanted, generation)).await?))
             }
             Call::Relay { table, object } => {
                 Ok(reply(self.tables.table_for_peer(&table).await?.objects().whole(object).await?))

@@ -27,7 +27,8 @@ pub enum Call {
     /// the last node that has offered to be the watchers' `stand_in`.
     Observe { table: Arc<str>, known: Option<ObjectRef>, stand_in: Option<NodeId> },
     /// A `Resolution` and the table's `Report`, from a catalog read that starts after this call.
-    Resolve { table: Arc<str>, wanted: Wanted },
+    /// The index's state is read too, unless the node has one of at least this generation.
+    Resolve { table: Arc<str>, wanted: Wanted, generation: u64 },
     /// Nothing, once the node serves a version of at least this generation.
     Served { table: Arc<str>, generation: u64 },
     /// The bytes of a small object that every node needs.

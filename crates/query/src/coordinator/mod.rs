@@ -150,12 +150,16 @@ impl Node {
             let successor = Box::pin(last.successor(self, &table, &lost, deadline)).await;
             origin = Some(successor.map_err(for_client)?.1);
         }
+        let mut lost = None;
         loop {
-            let pinned = self.pin(&table, request.snapshot.as_ref(), deadline).await;
+            let pinned = self.pin_after(&table, request.snapshot.as_ref(), lost, deadline).await;
             let version = pinned.map_err(for_client)?;
             match run(version.clone(), None, encode.clone()).await {
                 Err(Failure::Vanished(_) | Failure::IndexLost(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
+                Err(Failure::IndexLost(_)) if names_snapshot && lost != Some(version.name.root) => {
+                    lost = Some(version.name.root);
+                }
                 outcome => {
                     let (encoded, has_cursor) = outcome.map_err(for_client)?;
                     if names_snapshot && has_cursor {

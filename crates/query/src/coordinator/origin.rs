@@ -47,13 +47,14 @@ impl Origin {
         let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
         let mut cause = "the table's columns or its index have changed".to_owned();
         for choice in self.tag.clone().map(SnapshotChoice::Ref).into_iter().chain(exact) {
-            let version = match node.pin(table, Some(&choice), deadline).await {
-                Err(Failure::Query(error)) if matches!(error.status(), 404 | 410) => {
-                    cause = error.message;
-                    continue;
-                }
-                version => version?,
-            };
+            let version =
+                match node.pin_after(table, Some(&choice), Some(self.root), deadline).await {
+                    Err(Failure::Query(error)) if matches!(error.status(), 404 | 410) => {
+                        cause = error.message;
+                        continue;
+                    }
+                    version => version?,
+                };
             if version.name.root == self.root {
                 // It is still the snapshot's version, so the indexers will repair it.
                 return Err(Failure::IndexLost(lost.to_owned()));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, SubsecRound, Utc};
+use lakepin_blocks::ObjectRef;
 use lakepin_version::Resolution::{Aside, NotIndexedYet, Unknown, Untraced};
 use lakepin_version::{Entry, Resolution, Wanted};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -29,6 +30,18 @@ impl Node {
         choice: Option<&SnapshotChoice>,
         deadline: Instant,
     ) -> Result<Arc<Version>> {
+        self.pin_after(table, choice, None, deadline).await
+    }
+
+    /// The same once a file of the version with the root `lost` is gone. That version comes again only if
+    /// the latest state still names it, so that the indexers will repair it.
+    pub(super) async fn pin_after(
+        &self,
+        table: &Arc<Table>,
+        choice: Option<&SnapshotChoice>,
+        mut lost: Option<ObjectRef>,
+        deadline: Instant,
+    ) -> Result<Arc<Version>> {
         let wanted = match choice {
             None => return fresh(table, deadline).await,
             Some(SnapshotChoice::AtLeast(id)) => {
@@ -40,18 +53,27 @@ impl Node {
         };
         if let (Wanted::Exact(id), Some(version)) = (&wanted, table.subscribe().borrow().fresh())
             && version.snapshot_id() == Some(*id)
+            && lost.is_none()
         {
             return Ok(version.clone());
         }
         let named = async {
-            let resolution = table.resolve(&self.tables, &wanted).await?;
-            if let Some(SnapshotChoice::AsOf(time)) = choice {
-                // Only now is the table's last commit known.
-                check_past(*time, table.subscribe().borrow().last_commit())?;
-            }
-            match resolution {
-                Resolution::Root(entry) => table.version(entry.root).await,
-                resolution => Err(refusal(table, &wanted, resolution)),
+            loop {
+                let resolution = match lost {
+                    None => table.resolve(&self.tables, &wanted).await?,
+                    Some(_) => table.resolve_anew(&self.tables, &wanted).await?,
+                };
+                if let Some(SnapshotChoice::AsOf(time)) = choice {
+                    // Only now is the table's last commit known.
+                    check_past(*time, table.subscribe().borrow().last_commit())?;
+                }
+                let Resolution::Root(Entry { root, .. }) = resolution else {
+                    return Err(refusal(table, &wanted, resolution));
+                };
+                match table.version(root).await {
+                    Err(Failure::IndexLost(_)) if lost != Some(root) => lost = Some(root),
+                    version => return version,
+                }
             }
         };
         let late = |_| {

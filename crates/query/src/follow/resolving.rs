@@ -1,6 +1,8 @@
 //! Finds the version of a snapshot that a query names, by a read of the catalog that begins after it.
+//!
+//! A node's own copy of the index's state may be of any age. It answers only if it is as new as what the
+//! asking node has heard of, and never again once it has named a version that is gone.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -20,25 +22,40 @@ const ASK_NEXT_AFTER: Duration = Duration::from_millis(500);
 /// Another address may have just come to lead to another catalog. Its answer counts only if this
 /// node's own catalog has given none within this time.
 const OWN_CATALOG_WAIT: Duration = Duration::from_secs(1);
-/// A node that does not watch the table reads its state again after this, if the store answers promptly.
-const STATE_TRUSTED_FOR: Duration = Duration::from_secs(5);
 
 impl Table {
-    /// What the catalog now says of a snapshot. The watchers are asked first, then this node's own
-    /// catalog, and then any other node that reads it.
-    pub async fn resolve(self: &Arc<Self>, tables: &Tables, wanted: &Wanted) -> Result<Resolution> {
+    /// What the catalog now says of a snapshot.
+    pub async fn resolve(&self, tables: &Tables, wanted: &Wanted) -> Result<Resolution> {
+        let generation = self.state.borrow().observation.facts.generation;
+        self.resolve_by(tables, wanted, generation).await
+    }
+
+    /// The same by a new read of the state, since a file of the version that it named is gone.
+    pub async fn resolve_anew(&self, tables: &Tables, wanted: &Wanted) -> Result<Resolution> {
+        self.resolve_by(tables, wanted, u64::MAX).await
+    }
+
+    /// The watchers are asked first, then this node's own catalog, and then any other node that reads it.
+    async fn resolve_by(
+        &self,
+        tables: &Tables,
+        wanted: &Wanted,
+        generation: u64,
+    ) -> Result<Resolution> {
         let (peers, me) = (&tables.peers, tables.peers.cluster.me());
         let others = self.other_readers(peers).into_iter();
         let others = others.filter(|node| !peers.cluster.is_suspect(*node));
         let nodes = peers.watchers_to_ask(&self.name).into_iter().chain([me]).chain(others);
         let mut unasked = nodes.unique().collect_vec().into_iter();
-        let own = async { Ok(self.resolve_here(tables, wanted).await?.0) }.boxed().shared();
+        let own =
+            async { Ok(self.resolve_here(tables, wanted, generation).await?.0) }.boxed().shared();
         let own_until = Instant::now() + OWN_CATALOG_WAIT;
         let ask = async |node| {
             if node == me {
                 return own.clone().await.map_err(Some);
             }
-            let call = Call::Resolve { table: self.name.clone(), wanted: wanted.clone() };
+            let call =
+                Call::Resolve { table: self.name.clone(), wanted: wanted.clone(), generation };
             let sent_at = Instant::now();
             let (resolution, report) =
                 peers.call::<(_, Report)>(node, &call).await.or(Err(None))?;
@@ -64,23 +81,24 @@ impl Table {
             .unwrap_or_else(|| ErrorCode::CatalogUnavailable.because("no answer").into()))
     }
 
+    /// It reads the state first if its own is older than `generation`.
     pub async fn resolve_here(
         &self,
         tables: &Tables,
         wanted: &Wanted,
+        generation: u64,
     ) -> Result<(Resolution, Report)> {
         let asked_at = Instant::now();
         self.read_since(tables, asked_at).await?;
-        // A merge replaces a snapshot's version, and clean-up then deletes the one that an old state names.
-        if self.reader.lock().await.state_read_at.elapsed() > STATE_TRUSTED_FOR {
-            let _ = timeout(ASK_NEXT_AFTER, self.read_state(tables)).await;
-        }
         let follower = self.reader.lock().await.follower.clone();
+        if follower.latest().state.generation < generation {
+            self.read_state(tables).await?;
+        }
         let resolve = async || {
             lakepin_version::resolve(&follower.latest(), wanted).await.map_err(Failure::from)
         };
         let has_state = !matches!(wanted, Wanted::Ref(name) if !follower.has_state_for(name));
-        // A known version stays right, unless its snapshot is about to get one of another definition.
+        // A known version has the right rows, and will do unless its snapshot is about to get one of another definition.
         let mut resolution = resolve().await;
         let is_settled = matches!(resolution, Ok(Resolution::Root(_)))
             && follower.latest().state.pending.is_none()
