@@ -14,8 +14,8 @@ use uuid::Uuid;
 
 use crate::{IndexState, properties};
 
-/// A catalog that shows an older table is a replica that lags. Once it has done so for this long
-/// with no one writing the state, it was restored from a backup instead.
+/// A catalog that shows an older table is a replica that lags. If a read still does so after this
+/// long with no one writing the state, it was restored from a backup instead.
 pub(crate) const LONGEST_CATALOG_LAG: Duration = Duration::from_secs(30);
 /// How long files are spared for a catalog that may come back.
 pub(crate) const LAPSE_MS: i64 = 30 * 24 * 3_600_000;

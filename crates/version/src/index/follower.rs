@@ -111,7 +111,7 @@ impl Follower {
     /// Likewise, for as long as the index `shows_lag`.
     pub(crate) async fn outwait(&self, shows_lag: impl Fn(&Index) -> bool) -> Result<()> {
         let began = Instant::now();
-        while shows_lag(&self.latest.borrow()) && began.elapsed() <= LONGEST_CATALOG_LAG {
+        while shows_lag(&self.latest.borrow()) && self.latest.borrow().may_predate(began) {
             tokio::time::sleep(LONGEST_CATALOG_LAG / 30).await;
             self.refresh().await?;
         }
@@ -139,11 +139,11 @@ impl Follower {
     /// Reads the table from the catalog, and says whether it has changed.
     pub async fn refresh_table(&self) -> Result<bool> {
         let _turn = self.reading_table.lock().await;
-        let known = self.latest();
+        let (known, began) = (self.latest(), Instant::now());
         let table = self.catalog.load(&known.table.name).await?;
         if table.metadata_location == known.table.metadata_location {
             self.latest.send_if_modified(|index| {
-                index.note_order(&table);
+                index.note_order(&table, began);
                 false
             });
             return Ok(false);
@@ -161,8 +161,9 @@ impl Follower {
                 self.latest.send_if_modified(|index| {
                     if index.receded.as_ref().is_none_or(|(later, _)| precedes(later, &index.table))
                     {
-                        index.note_order(&table);
+                        index.note_order(&table, began);
                     }
+                    index.table_read_at = began;
                     false
                 });
                 let may_lag = precedes(&table, &known.table) && self.latest.borrow().may_lag();
@@ -177,7 +178,7 @@ impl Follower {
             if let Some(state) = recorded.filter(|state| !index.file.is_whole && is_news(state)) {
                 (index.state, index.file.foreign) = (state, None);
             }
-            index.note_order(&table);
+            index.note_order(&table, began);
             index.table = table;
             if let Some(stored) = index.file.foreign.take() {
                 index.choose_state(Arc::unwrap_or_clone(stored));

@@ -29,6 +29,8 @@ pub struct Index {
     pub(crate) address: Arc<str>,
     /// A later state of the table that this process has seen, and when the catalog went back from it.
     receded: Option<(Table, Instant)>,
+    /// When the last good read of the table began.
+    table_read_at: Instant,
 }
 
 /// How a table stands to the index that it names, or that its marker holds.
@@ -94,9 +96,14 @@ impl Index {
         let state = self.of_another_catalog().filter(is_ours).unwrap_or(&self.state);
         // A mark adds no sequence number, and its time may be earlier than a writer's.
         let is_ahead = state.is_ahead_of(&self.table) || state.has_alter_unknown_to(&self.table);
-        let is_recent = |since: &Instant| since.elapsed() < LONGEST_CATALOG_LAG;
-        self.receded.as_ref().is_some_and(|(_, since)| is_recent(since))
-            || (is_ahead && is_recent(&self.file.known_since))
+        self.receded.as_ref().is_some_and(|(_, since)| self.may_predate(*since))
+            || (is_ahead && self.may_predate(self.file.known_since))
+    }
+
+    /// Whether the last read of the table may have missed what was committed at `time`. Only a later
+    /// read shows that a lag has lasted, and time that passes without one does not.
+    fn may_predate(&self, time: Instant) -> bool {
+        self.table_read_at < time + LONGEST_CATALOG_LAG
     }
 
     /// Whether a snapshot that has a version, and is not in the table, has really expired.
@@ -104,12 +111,12 @@ impl Index {
         !self.may_lag() && self.state.is_continued_by(&self.table)
     }
 
-    /// Notes whether the catalog goes back by showing `table`.
-    fn note_order(&mut self, table: &Table) {
-        let is_over = |(later, since): &mut (Table, Instant)| {
-            !precedes(table, later) || since.elapsed() >= LONGEST_CATALOG_LAG
-        };
-        self.receded.take_if(is_over);
+    /// Notes whether the catalog goes back by showing `table` to a read that `began` then.
+    fn note_order(&mut self, table: &Table, began: Instant) {
+        self.table_read_at = began;
+        let goes_on =
+            |(later, since): &(Table, Instant)| precedes(table, later) && self.may_predate(*since);
+        self.receded = self.receded.clone().filter(goes_on);
         if self.receded.is_none() && precedes(table, &self.table) {
             self.receded = Some((self.table.clone(), Instant::now()));
         }
@@ -205,7 +212,9 @@ impl Index {
         }
         let (store, address) =
             (IndexStore::new(&table, &state.definition), catalog.fingerprint().into());
-        let mut index = Self { table, state: state.clone(), store, file, address, receded: None };
+        let (receded, table_read_at) = (None, file.known_since);
+        let mut index =
+            Self { table, state: state.clone(), store, file, address, receded, table_read_at };
         index.choose_state(state);
         Ok(Standing::Owns(Box::new(index)))
     }

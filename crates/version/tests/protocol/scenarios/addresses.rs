@@ -254,3 +254,18 @@ async fn an_alter_outlives_a_lagging_replica_although_a_writers_clock_is_fast() 
     let head = scene.publish_append().await;
     assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_outlives_a_planner_that_loses_the_catalog_after_one_lagging_read() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    scene.idle(5).await;
+    scene.world.lag();
+    let altered = Scene::new(&scene.world.without_lag()).alter(&["notes"]).await;
+    scene.planner.follower.refresh().await.unwrap();
+    scene.world.catch_up();
+    sleep(Duration::from_secs(40)).await;
+    scene.planner.publisher.tend().await.ok();
+    let head = scene.publish_append().await;
+    assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
+}
