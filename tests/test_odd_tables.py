@@ -176,6 +176,15 @@ def test_decimals_keep_their_values_when_their_scale_grows(lake, service, filter
 
 
 @known_bug("B45")
+def test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, indexed):
+    table = indexed(force=decimals(9, 2, "1.25", "3"))
+    table.refresh().update_schema().update_column("force", DecimalType(12, 4)).commit()
+    head = {"exact": str(table.metadata.current_snapshot_id)}
+    assert [row["id"] for row in rows_of(service, table, filter="force = 1.25", snapshot=head)] == [
+        0
+    ]
+
+
 def test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown(lake, service, indexed):
     table = indexed(force=decimals(9, 2, "1.25", "3"))
     lake.lakepin("keep", ".".join(table.name()), "good")

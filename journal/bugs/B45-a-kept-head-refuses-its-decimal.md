@@ -1,9 +1,16 @@
-# B45: a kept name on the head refuses a decimal whose scale has grown (open)
+# B45: a kept name on the head refused a decimal whose scale had grown (fixed for tags, open for `exact`)
 
 **Found by** a model tester.
 
 **How it showed.** After `keep`, PyIceberg changed a decimal(9,2) to (12,4) and wrote nothing. A filter by it on `ref`, and `--repeat`, got 400 "not a filter column" until shortly after the next commit of data. No row was wrong.
 
-**Cause.** It has not been traced. The head's version is built again for the new schema, and the tag shares that version. No fix has been tried.
+**Cause.** A segment holds a column's values as one schema reads them. The head's version is built again for the new schema, and the tag shared that version. The indexers replace such a version only once its snapshot is no longer the head.
 
-**Test.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py` is expected to fail.
+**Fix.** When the head gets a version that lacks a column of its snapshot, its tags stay bound to the version that they had.
+
+**Still open.** `exact`, `as_of`, branches, and tags that are set after the change get the head's version. It is also the one that a cursor, a batch or a repeat of a plain query finds by the snapshot's id, so the id cannot simply name the other.
+The head would need two versions, chosen by a query's reading, and one of them may have to be built from nothing. That was judged too much for a refusal that the next commit ends.
+
+**Cost.** The earlier version's files stay until the snapshot is no longer the head.
+
+**Tests.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py`. `test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown` is expected to fail.

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 from changes import writer
 from changes.catalogs import NAME, await_record, copy_catalog, stop
-from changes.checks import ids, index_folder, index_objects, outcome
+from changes.checks import ids, index_folder, index_objects, outcome, refusal
 from harness import eventually, known_bug
 from harness.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
@@ -149,13 +149,21 @@ def test_a_repair_keeps_the_later_schema_that_answers_were_read_with(own_service
     assert outcome(service, table, filter="id = 1", snapshot=PAPER) == "ok"
 
 
+def with_two_of_each(first):
+    """`FIRSTS` find the first row by the first column of their kind, and else the second."""
+    vectors = pa.array([[1, 0], [0, 1]], pa.list_(pa.float32()))
+    columns = {"old": vectors, "new": vectors[::-1], "said": ["a", "b"], "meant": ["b", "a"]}
+    return pa.table({"frame_id": [first, first + 1], **columns})
+
+
+FIRSTS = ({"vector": {"values": [1, 0]}}, {"text": {"query": "a"}})
+
+
 @pytest.mark.parametrize("is_mapped", [False, True], ids=["plain", "with a name mapping"])
 def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
     lake, service, name, is_mapped
 ):
-    vectors = pa.array([[1, 0], [0, 1]], pa.list_(pa.float32()))
-    columns = {"old": vectors, "new": vectors[::-1], "said": ["a", "b"], "meant": ["b", "a"]}
-    table = lake.create_table(name, pa.table({"frame_id": [0, 1], **columns}))
+    table = lake.create_table(name, with_two_of_each(0))
     if is_mapped:
         mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
         table.transaction().set_properties(mapping).commit_transaction()
@@ -164,9 +172,36 @@ def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
     with table.refresh().update_schema() as update:
         update.delete_column("old").delete_column("said").add_column("label", StringType())
     service.catch_up(table)
-    for request in ({"vector": {"values": [1, 0]}}, {"text": {"query": "a"}}):
+    for request in FIRSTS:
         assert ids(service.search(table, **request, limit=1)) == [1]
         assert ids(service.search(table, **request, limit=1, snapshot=PAPER)) == [0]
+
+
+def test_a_version_that_lacks_its_first_column_is_not_searched_by_another(own_service):
+    service = own_service(nodes=1)
+    lake, table = service.lake, service.lake.create_table(NAME, with_two_of_each(0))
+    service.index(table, "--vector=old,new", "--text=said,meant")
+    stop(service.indexers[0])
+    skipped = writer.append(table, with_two_of_each(2))
+    # The rollback is to come before this snapshot has a version.
+    its_files = table.current_snapshot().manifest_list.rpartition("/")[2]
+    table.update_schema().delete_column("old").delete_column("said").commit()
+    table.append(with_two_of_each(4).drop_columns(["old", "said"]))
+    lake.store("faults", [{"fault": "forbidden", "key": its_files, "client": "^indexer$"}])
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    service.catch_up(table)
+    stop(service.indexers[0])
+    lake.store("faults", [])
+    table.refresh().manage_snapshots().set_current_snapshot(skipped).commit()
+    service.start_indexer(0)
+    service.catch_up(table)
+    exact = {"snapshot": {"exact": str(skipped)}, "limit": 2}
+    for request in FIRSTS:
+        assert "was dropped" in refusal(service, table, **request, **exact).message
+    table.append(with_two_of_each(6).drop_columns(["old", "said"]))
+    for request in FIRSTS:
+        eventually(lambda it=request: outcome(service, table, **it, **exact) == "ok")
+        assert sorted(ids(service.search(table, **request, **exact))) == [0, 2]
 
 
 def test_each_tag_can_be_read_with_the_schema_of_its_time(own_service):

@@ -106,6 +106,7 @@ fn roots_and_file_lists() {
         cells: Vec::new(),
         coming_cells: Vec::new(),
         is_trusted: true,
+        declared_as_written: Default::default(),
         key_runs: vec![vec![object; 2]],
     };
     fuzz_header(&root, Root::open);

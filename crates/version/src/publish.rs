@@ -135,7 +135,9 @@ impl Publisher {
             }
             next.redefining.clear();
             publication.older.iter().for_each(|root| next.remember_definition_of(root));
-            let (added, redefined) = add_entries(&mut next, table, &log, older, current);
+            let is_narrowed = publication.current.is_some_and(Root::is_narrowed);
+            let (added, redefined) =
+                add_entries(&mut next, table, &log, older, current, is_narrowed);
             if added.is_empty() {
                 return Ok(base.state);
             }
@@ -262,13 +264,15 @@ fn check_succession(
 /// other definitions that they replace.
 ///
 /// No tag ever gets a version of another definition than it had: when a snapshot is indexed again
-/// with a new one, its tags are bound to the version that they had.
+/// with a new one, its tags are bound to the version that they had. So they are when the `current` one
+/// [`is_narrowed`](Root::is_narrowed).
 fn add_entries(
     state: &mut IndexState,
     table: &Table,
     log: &Versions,
     older: &[Entry],
     current: Option<Entry>,
+    is_narrowed: bool,
 ) -> (Vec<ObjectRef>, Vec<Entry>) {
     let mut redefined = Vec::new();
     let served = state.current.and_then(|entry| entry.snapshot_id);
@@ -291,9 +295,10 @@ fn add_entries(
         let written_with = table.metadata.snapshot_by_id(id).and_then(|it| it.schema_id());
         // A repair has that schema again, unless it had to fall back on the snapshot's.
         let loses_schema = |old: &Entry| {
-            (Some(entry) == current || written_with != Some(entry.schema_id))
+            let loses_later = (Some(entry) == current || written_with != Some(entry.schema_id))
                 && old.schema_id != entry.schema_id
-                && written_with != Some(old.schema_id)
+                && written_with != Some(old.schema_id);
+            loses_later || (Some(entry) == current && is_narrowed)
         };
         let mut is_bound = false;
         for bound in state.bound.values_mut().filter(|it| is_alike(it) && !loses_schema(it)) {

@@ -74,6 +74,19 @@ pub struct Root {
     /// Such a version serves only until it has been built again from the table.
     #[serde(deserialize_with = "since_format_4")]
     pub is_trusted: bool,
+    /// The columns of its definition that `snapshot_schema` has. Its segments may lack one that was
+    /// dropped or changed since. There are none in a root that does not say.
+    pub declared_as_written: Trailing<Columns>,
+}
+
+/// The last field of a header, which one that was stored earlier may end without.
+#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+pub struct Trailing<T>(pub T);
+
+impl<'a, T: Deserialize<'a> + Default> Deserialize<'a> for Trailing<T> {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> std::result::Result<Self, D::Error> {
+        Ok(Self(T::deserialize(from).unwrap_or_default()))
+    }
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -223,6 +236,7 @@ impl Root {
         let parent_of = |id: &i64| metadata.snapshot_by_id(*id)?.parent_snapshot_id();
         let written_with =
             snapshot.and_then(|snapshot| metadata.schema_by_id(snapshot.schema_id()?));
+        let written_with = written_with.unwrap_or(metadata.current_schema());
         Ok(Self {
             definition: definition.id,
             snapshot: snapshot.map(|snapshot| SnapshotInfo::of(snapshot)),
@@ -231,7 +245,7 @@ impl Root {
                 .take(MAX_ANCESTORS)
                 .collect(),
             schema: metadata.current_schema().clone(),
-            snapshot_schema: written_with.unwrap_or(metadata.current_schema()).clone(),
+            snapshot_schema: written_with.clone(),
             last_column_id: metadata.last_column_id(),
             name_mapping: table.name_mapping()?,
             columns: definition.columns.clone(),
@@ -247,6 +261,7 @@ impl Root {
             cells: Vec::new(),
             coming_cells: Vec::new(),
             is_trusted: true,
+            declared_as_written: Trailing(definition.columns_in(metadata, written_with)),
         })
     }
 
@@ -277,6 +292,17 @@ impl Root {
             Signature::of(schema, field).is_some_and(|it| Some(it) == self.signature(field))
         };
         self.columns.only(is_alike)
+    }
+
+    /// Whether it lacks one of the `columns` as `schema` reads them.
+    pub fn lacks_any(&self, schema: &Schema, columns: &Columns) -> bool {
+        let held = self.columns_in(schema).fields();
+        columns.fields().iter().any(|field| !held.contains(field))
+    }
+
+    /// Whether it lacks a column that its snapshot should be searched by.
+    pub(crate) fn is_narrowed(&self) -> bool {
+        self.lacks_any(&self.snapshot_schema, &self.declared_as_written.0)
     }
 
     /// The rows that it serves.

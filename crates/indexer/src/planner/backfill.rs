@@ -6,11 +6,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::spec::{Schema, SnapshotRef};
+use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_segment::Columns;
 use lakepin_version::{Definition, Entry, Index, IndexState, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -170,7 +169,7 @@ impl Planner {
             {
                 let root = self.read::<Root>(entry.root).await?;
                 let wanted = definition.columns_in(&table.metadata, schema);
-                if root.is_some_and(|root| lacks_any(&root, schema, &wanted)) {
+                if root.is_some_and(|root| root.lacks_any(schema, &wanted)) {
                     self.spoiled_roots.lock().insert(entry.root.id);
                 }
                 checked.insert(entry.root.id);
@@ -229,15 +228,9 @@ impl Planner {
             Some(build(wide, at_hand).await?)
         };
         let base = build(served, at_hand).await?;
-        if lacks_any(&base.version.root, schema, &as_written.columns) {
+        if base.version.root.lacks_any(schema, &as_written.columns) {
             return build(as_written, Some(base)).await;
         }
         Ok(base)
     }
-}
-
-/// Whether `root` lacks one of the `columns` as `schema` reads them.
-fn lacks_any(root: &Root, schema: &Schema, columns: &Columns) -> bool {
-    let held = root.columns_in(schema).fields();
-    columns.fields().iter().any(|field| !held.contains(field))
 }

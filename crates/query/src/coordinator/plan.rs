@@ -64,7 +64,8 @@ impl Plan {
     ) -> Result<Self> {
         let now = Now::new(fixed_now.or(request.now).unwrap_or_else(Utc::now));
         let (schema, columns) = (version.schema(as_written), version.columns(as_written));
-        let names = Names { root: &version.root, schema, columns, now };
+        let declared = if as_written { &version.root.declared_as_written.0 } else { columns };
+        let names = Names { root: &version.root, schema, columns, declared, now };
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());
         let matching = Matching {
@@ -151,14 +152,15 @@ struct Names<'a> {
     root: &'a Root,
     schema: &'a Schema,
     columns: &'a Columns,
+    /// Those of the index's definition that the schema has. The version may lack some.
+    declared: &'a Columns,
     now: Now,
 }
 
 impl Names<'_> {
     fn vector(&self, search: &VectorSearch) -> Result<VectorPlan> {
-        let columns = &self.columns.vectors;
-        let column =
-            self.one_of("vector", search.column.as_deref(), columns, |column| column.field)?;
+        let name = search.column.as_deref();
+        let column = self.one_of("vector", name, |it| &it.vectors, |it| it.field)?;
         if search.values.is_some() != search.like.is_empty() {
             return Err(bad("vector", "give either `values` or `like`"));
         }
@@ -214,7 +216,7 @@ impl Names<'_> {
             (_, Some(names)) => names.iter().map(|name| Some(&**name)).collect(),
             (name, None) => vec![name.as_deref()],
         };
-        let column = |name| self.one_of("text", name, &self.columns.texts, |it| it.field);
+        let column = |name| self.one_of("text", name, |it| &it.texts, |it| it.field);
         let columns: Vec<_> = names.into_iter().map(column).try_collect()?;
         let query = match search.mode {
             None | Some(TextMode::Grammar) => TextQuery::parse(&search.query, &columns),
@@ -273,17 +275,27 @@ impl Names<'_> {
         &self,
         kind: &str,
         name: Option<&str>,
-        columns: &[C],
+        of_kind: fn(&Columns) -> &Vec<C>,
         field_of: fn(&C) -> i32,
     ) -> Result<C> {
         let wanted = name.map(|name| self.field(&format!("{kind}.column"), name)).transpose()?;
-        let present =
-            columns.iter().filter(|column| self.schema.field_by_id(field_of(column)).is_some());
+        let is_present = |column: &&C| self.schema.field_by_id(field_of(column)).is_some();
+        let present = of_kind(self.columns).iter().filter(is_present);
+        let mut declared = of_kind(self.declared).iter().filter(is_present).map(field_of);
+        let wanted = wanted.or(declared.clone().next());
         let is_named = |column: &&C| wanted.is_none_or(|field| field == field_of(column));
         present.clone().find(is_named).copied().ok_or_else(|| {
             let known =
                 present.map(|column| format!("`{}`", self.name(field_of(column)))).join(", ");
             match name {
+                _ if let Some(lacking) = declared.find(|field| Some(*field) == wanted) => {
+                    let cause = format!(
+                        "`{}` was dropped or changed after this snapshot, which cannot be searched \
+                         by it until shortly after the table's next commit of data",
+                        self.name(lacking)
+                    );
+                    bad(kind, cause)
+                }
                 Some(name) if !known.is_empty() => {
                     bad(kind, format!("`{name}` is not one of the index's {kind} columns: {known}"))
                 }
