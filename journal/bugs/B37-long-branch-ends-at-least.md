@@ -15,5 +15,8 @@ They become links of `main` when that takes them up. This covers staged and tagg
 
 **Test.** `test_at_least_outlasts_the_fast_forward_of_a_long_branch` in `tests/changes/test_history.py`.
 
-**Still open.** A second model tester got the same 410 when a branch's snapshot expired before the planner's next publication. PyIceberg clears the parent of that snapshot's child, and `new_side_links` reads only the present metadata.
-It should look into the metadata log, as `new_links` does. No fix has been tried. `test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen` is expected to fail.
+## A branch's snapshot that expired before a publication
+
+A second model tester got the same 410 that way. PyIceberg clears the parent of such a snapshot's child, and side links were taken only from the present metadata.
+They are now traced through the metadata log by the search that traces `main`, so the same limit holds for both. A gap is recorded, so that it is searched for once.
+If an earlier file cannot be read, the side links wait for the next publication, and this one goes ahead. `test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen` shows it.

@@ -265,7 +265,6 @@ def test_at_least_outlasts_the_fast_forward_of_a_long_branch(lake, service, name
     assert service.search(table, **at_least(first))["snapshot"]["id"] == str(tip)
 
 
-@known_bug("B37")
 def test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen(own_service):
     service = own_service(nodes=1)
     short_log = {"write.metadata.previous-versions-max": "8"}
@@ -288,6 +287,20 @@ def test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen(own_service):
     roll_back(table, last)
     service.catch_up(table)
     assert outcome(service, table, **at_least(first)) == "ok"
+
+
+def test_history_that_expired_unseen_is_refused_for_that_reason(own_service):
+    service = own_service(nodes=1)
+    table, kept, _ = kept_and_superseded_unseen(service)
+    gone = [writer.append(table, frames(start, 10)) for start in (30, 40)][0]
+    writer.expire(table)
+    delete_earlier_metadata(service, table)
+    service.start_indexer(0)
+    service.catch_up(table)
+    for snapshot in ({"at_least": kept}, {"at_least": str(gone)}, {"exact": str(gone)}):
+        refused = refusal(service, table, snapshot=snapshot, deadline_ms=2000)
+        assert "expired before an indexer saw it" in refused.message
+    assert outcome(service, table, snapshot={"exact": kept}) == "ok"
 
 
 def test_a_head_from_before_the_index_is_kept_only_once_it_has_a_version(own_service):

@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use iceberg::spec::{Snapshot, TableMetadata};
 use lakepin_lake::Table;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use crate::{Result, Versions};
+use crate::{Result, Trailing, Versions};
 
 const PARALLEL_METADATA_READS: usize = 8;
 
@@ -33,15 +33,8 @@ impl Link {
 }
 
 /// The links of snapshots that `main` had not held when they were seen, such as those of a branch. It may
-/// take them up long after they have expired. A stored chunk may end without them.
-#[derive(Debug, Clone, Default, Serialize)]
-pub(crate) struct SideLinks(pub Vec<Link>);
-
-impl<'a> Deserialize<'a> for SideLinks {
-    fn deserialize<D: Deserializer<'a>>(from: D) -> std::result::Result<Self, D::Error> {
-        Ok(Self(Vec::deserialize(from).unwrap_or_default()))
-    }
-}
+/// take them up long after they have expired.
+pub(crate) type SideLinks = Trailing<Vec<Link>>;
 
 /// What the table and the log together know of ancestry.
 #[derive(Clone, Copy)]
@@ -53,7 +46,8 @@ pub(crate) struct Lineage<'a> {
 impl Lineage<'_> {
     /// The log goes first, since it keeps a parent that the table has forgotten.
     pub fn link(&self, id: i64) -> Option<Link> {
-        self.log.link(id).or_else(|| Some(Link::of(self.table.snapshot_by_id(id)?)))
+        let recorded = self.log.link(id).or_else(|| self.log.side_link(id));
+        recorded.or_else(|| Some(Link::of(self.table.snapshot_by_id(id)?)))
     }
 
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.
@@ -65,58 +59,74 @@ impl Lineage<'_> {
     }
 }
 
-/// The snapshots that `main` has held and that `log` lacks, oldest first. Those that expired
-/// unseen are looked for in the table's earlier metadata files. A gap that is recorded is final, so
-/// it fails while one of those may still be read.
+/// The snapshots that `main` has held and that `log` lacks, oldest first.
 pub(crate) async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
-    let mut search = Search { log, found: HashMap::new(), wanted: Vec::new() };
-    search.add(&table.metadata);
-    let files = table.metadata.metadata_log().iter().rev();
-    let reads: Vec<_> = files.map(|file| table.earlier_metadata(&file.metadata_file)).collect();
-    let mut earlier = stream::iter(reads).buffered(PARALLEL_METADATA_READS);
-    while !search.wanted.is_empty() {
-        match earlier.next().await {
-            Some(Ok(metadata)) => search.add(&metadata),
-            Some(Err(error)) if error.is_transient() => return Err(error.into()),
-            Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
-            None => break,
-        }
-    }
-    let mut found: Vec<_> = search.found.into_values().collect();
-    found.sort_unstable_by_key(|(at_ms, link)| (link.sequence_number, *at_ms, link.id));
-    Ok(found.into_iter().map(|(_, link)| link).collect())
+    let heads = |metadata: &TableMetadata| {
+        let heads = metadata.history().iter().map(|entry| entry.snapshot_id);
+        let heads = heads.chain(metadata.current_snapshot_id());
+        heads.filter(|&id| metadata.snapshot_by_id(id).is_some()).collect()
+    };
+    Search::new(log, |id| log.link(id).is_some()).run(table, heads).await
 }
 
-/// The links of the table's snapshots that neither `log` nor `new_links` has, oldest first.
-pub(crate) fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link> {
+/// The table's other snapshots and their ancestors, unless `log` or `new_links` has them, oldest first.
+pub(crate) async fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link> {
     let on_main: HashSet<_> = new_links.iter().map(|link| link.id).collect();
     let is_known =
         |id| log.link(id).or_else(|| log.side_link(id)).is_some() || on_main.contains(&id);
-    let links = table.metadata.snapshots().map(|snapshot| Link::of(snapshot));
-    let mut new: Vec<_> =
-        links.filter(|link| !link.may_be_orphan() && !is_known(link.id)).collect();
-    new.sort_unstable_by_key(|link| (link.sequence_number, link.id));
-    new
+    let mut search = Search::new(log, is_known);
+    search.wanted.extend(table.metadata.snapshots().map(|snapshot| snapshot.snapshot_id()));
+    // No query needs them yet, so they wait for the next publication and do not hold up this one.
+    let found = search.run(table, |_| Vec::new()).await;
+    found.inspect_err(|error| tracing::warn!(%error, "cannot trace a branch")).unwrap_or_default()
 }
 
-struct Search<'a> {
+/// Follows snapshots back to those that are known.
+struct Search<'a, F> {
     log: &'a Versions,
+    is_known: F,
     found: HashMap<i64, (i64, Link)>,
     /// Snapshots that are not known yet, or whose parents an earlier file may still name.
     wanted: Vec<i64>,
 }
 
-impl Search<'_> {
-    fn add(&mut self, metadata: &TableMetadata) {
-        let heads = metadata.history().iter().map(|entry| entry.snapshot_id);
-        let heads = heads.chain(metadata.current_snapshot_id());
+impl<'a, F: Fn(i64) -> bool> Search<'a, F> {
+    fn new(log: &'a Versions, is_known: F) -> Self {
+        Self { log, is_known, found: HashMap::new(), wanted: Vec::new() }
+    }
+
+    /// Those that expired unseen are looked for in the table's earlier metadata files, each of which may
+    /// give `more` to follow. A gap that is recorded is final, so it fails while one may still be read.
+    async fn run(
+        mut self,
+        table: &Table,
+        more: fn(&TableMetadata) -> Vec<i64>,
+    ) -> Result<Vec<Link>> {
+        self.add(&table.metadata, more(&table.metadata));
+        let files = table.metadata.metadata_log().iter().rev();
+        let reads: Vec<_> = files.map(|file| table.earlier_metadata(&file.metadata_file)).collect();
+        let mut earlier = stream::iter(reads).buffered(PARALLEL_METADATA_READS);
+        while !self.wanted.is_empty() {
+            match earlier.next().await {
+                Some(Ok(metadata)) => self.add(&metadata, more(&metadata)),
+                Some(Err(error)) if error.is_transient() => return Err(error.into()),
+                Some(Err(error)) => tracing::debug!(%error, "cannot read earlier metadata"),
+                None => break,
+            }
+        }
+        let mut found: Vec<_> = self.found.into_values().collect();
+        found.sort_unstable_by_key(|(at_ms, link)| (link.sequence_number, *at_ms, link.id));
+        Ok(found.into_iter().map(|(_, link)| link).collect())
+    }
+
+    fn add(&mut self, metadata: &TableMetadata, more: Vec<i64>) {
         let mut open = std::mem::take(&mut self.wanted);
-        open.extend(heads.filter(|&id| metadata.snapshot_by_id(id).is_some()));
+        open.extend(more);
         let mut visited = HashSet::new();
         while let Some(id) = open.pop() {
             let found = self.found.get(&id).map(|(_, link)| link);
             let is_settled = found.is_some_and(|link| !link.may_be_orphan());
-            if is_settled || self.log.link(id).is_some() || !visited.insert(id) {
+            if is_settled || (self.is_known)(id) || !visited.insert(id) {
                 continue;
             }
             let snapshot = metadata.snapshot_by_id(id);

@@ -17,7 +17,9 @@ use crate::lineage::{Link, SideLinks, new_links, new_side_links};
 use crate::reigns::{Reign, Reigns, plain_reigns};
 use crate::store::in_parallel;
 use crate::tags::wall_clock_ms;
-use crate::{Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, report_damage};
+use crate::{
+    Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, Trailing, report_damage,
+};
 
 const MAX_RECENT_ENTRIES: usize = 8;
 const MAX_RECENT_LINKS: usize = 32;
@@ -38,7 +40,7 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    fn new((entries, links, Reigns(reigns), SideLinks(side_links)): Stored) -> Arc<Self> {
+    fn new((entries, links, Reigns(reigns), Trailing(side_links)): Stored) -> Arc<Self> {
         let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
         Arc::new(Self {
             entries: entries.into_iter().filter_map(by_snapshot).collect(),
@@ -102,7 +104,7 @@ impl Versions {
             state.recent.values().copied().collect(),
             state.links.clone(),
             Reigns(state.reigns.clone()),
-            SideLinks(state.side_links.clone()),
+            Trailing(state.side_links.clone()),
         );
         Self {
             chunks: vec![Chunk::new(recent)],
@@ -187,7 +189,7 @@ impl Versions {
         table: &Table,
     ) -> Result<()> {
         let links = new_links(table, self).await?;
-        state.side_links.extend(new_side_links(table, self, &links));
+        state.side_links.extend(new_side_links(table, self, &links).await);
         state.links.extend(links);
         state.reigns.extend(plain_reigns(table, self));
         self.chunks.pop();
@@ -280,7 +282,7 @@ impl Versions {
         side_links.drain(..side_links.len().saturating_sub(MAX_LINKS));
         reigns.retain(|reign| table.metadata.snapshot_by_id(reign.snapshot_id).is_some());
         let stored: Stored =
-            (entries.into_values().collect(), links, Reigns(reigns), SideLinks(side_links));
+            (entries.into_values().collect(), links, Reigns(reigns), Trailing(side_links));
         let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
         store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
         state.log.push(chunk);
@@ -303,7 +305,7 @@ impl Publisher {
                 known.entries.values().copied().collect(),
                 known.links.clone(),
                 Reigns(known.reigns.clone()),
-                SideLinks(known.side_links.clone()),
+                Trailing(known.side_links.clone()),
             );
             let _turn = self.fence.lock().await;
             let base = self.follower.latest();

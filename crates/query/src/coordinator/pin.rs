@@ -219,12 +219,12 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         Wanted::AsOf(_) => "the snapshot that was the head at that time".to_owned(),
     };
     Failure::from(match (resolution, wanted) {
-        (Unknown, Wanted::AtLeast(_) | Wanted::Line { .. }) => {
-            behind(format!("the catalog does not have {name} yet"))
-        }
-        (Unknown, Wanted::Exact(_) | Wanted::Protected(_)) => {
-            ErrorCode::NotFound.because(format!("the table has no {name}"))
-        }
+        (Unknown, Wanted::AtLeast(_) | Wanted::Line { .. }) => behind(format!(
+            "the catalog does not have {name} yet, or it expired before an indexer saw it"
+        )),
+        (Unknown, Wanted::Exact(_) | Wanted::Protected(_)) => ErrorCode::NotFound.because(format!(
+            "the table has no {name}: it never had, or that expired before an indexer saw it"
+        )),
         (Unknown, Wanted::Ref(tag)) => {
             ErrorCode::NotFound.because(format!("the table has no tag or branch `{tag}`"))
         }
@@ -253,6 +253,10 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
         (Resolution::Expired, Wanted::AsOf(_)) => ErrorCode::SnapshotExpired.because(
             "the table's history no longer shows a retained snapshot as the head at that time",
         ),
+        (Resolution::Expired, Wanted::AtLeast(_)) => ErrorCode::SnapshotExpired.because(format!(
+            "the history between {name} and the head expired before an indexer saw it, so nothing \
+             shows that the head descends from it"
+        )),
         (Resolution::Expired, _) => {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }

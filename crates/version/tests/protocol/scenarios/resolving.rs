@@ -163,3 +163,19 @@ async fn as_of_does_not_take_a_visit_to_an_expired_leaf_for_a_fast_forward() {
     assert_eq!(scene.ask(AsOf(at + 35)), Err(Expired));
     assert_eq!((scene.ask(AsOf(at + 20)), scene.ask(AsOf(at + 45))), (Ok(left), Ok(staged)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_a_branch_that_expired_unseen_is_known_for_what_it_was() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    let [first, second, _] = [(); 3].map(|()| scene.world.append_to("audit"));
+    scene.world.expire();
+    scene.world.forget_expired_parents();
+    assert!(scene.planner.step(false).await.unwrap());
+    for id in [first, second] {
+        assert_eq!(scene.ask(Exact(id)), Err(Expired));
+        assert_eq!(scene.ask(AtLeast(id)), Err(Aside(Some("audit".into()))));
+    }
+    scene.world.remove_refs(|name| name == "audit");
+    assert_eq!(scene.ask(AtLeast(first)), Err(Stranded));
+}
