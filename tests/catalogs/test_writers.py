@@ -1,12 +1,16 @@
 """What lakepin commits does not fail the commits of a table's writers."""
 
 from contextlib import suppress
+from signal import SIGSTOP
 
 import pyarrow as pa
 import pytest
-from changes.checks import index_folder, outcome, pins
+from changes import writer
+from changes.catalogs import stop
+from changes.checks import ids, index_folder, outcome, pins
 from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from harness.job import behind_rest
+from harness.rest import RestCatalog
 from history.rig import FAKETIME, remove_faketime_files
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.table.update import SetPropertiesUpdate
@@ -67,32 +71,84 @@ def test_on_rest_a_pin_goes_only_when_no_staged_snapshot_can_be_a_minute_old(own
         write_until_released(idle, pinned)
 
 
+def idle_after_an_overwrite(lake, is_held=False):
+    """A table, its first snapshot, and a service to whose indexer the table is idle."""
+    table = lake.create_table(NAME, frames(0, 10))
+    service = Service(lake, 0, 1, LAKEPIN_HOLD_SECONDS="130" if is_held else "1")
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+    older = table.metadata.current_snapshot_id
+    table.refresh().overwrite(frames(10, 10))
+    head = table.metadata.current_snapshot_id
+    pinned = {head, older} if is_held else {head}
+    eventually(lambda: pins(table) == pinned and f"lakepin.version.{head}" in table.properties)
+    stop(service.indexers[0])
+    service = Service(lake, 1, 0, memory="0", disk="0")
+    service.start_indexer(0, **TWO_MINUTES_AHEAD)
+    service.callback(remove_faketime_files, service.indexers[0].pid)
+    return table, older, service
+
+
+def await_reader(service, table, older):
+    """Reads `older` until the planner has listed it for readers, and returns the last cursor."""
+    state = index_folder(service.lake, table) / "state.json"
+
+    def listed():
+        pages = service.pages(table, snapshot={"exact": str(older)}, limit=5)
+        next(pages)
+        return '"is_prompt":false' in state.read_text() and pages
+
+    return eventually(listed)
+
+
 @pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
 def test_on_rest_readers_get_no_commit_when_a_staged_snapshot_can_be_a_minute_old(own_lake):
-    lake, table = own_lake, own_lake.create_table(NAME, frames(0, 10))
-    with behind_rest(lake):
-        service = Service(lake, 0, 0, LAKEPIN_HOLD_SECONDS="1")
-        service.start_indexer(0)
-        lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
-        older = table.metadata.current_snapshot_id
-        table.refresh().overwrite(frames(10, 10))
-        head = table.metadata.current_snapshot_id
-        eventually(lambda: pins(table) == {head} and f"lakepin.version.{head}" in table.properties)
-        service.indexers[0].terminate()
-        service.indexers[0].wait()
-        service = Service(lake, 1, 0)
-        service.start_indexer(0, **TWO_MINUTES_AHEAD)
-        service.callback(remove_faketime_files, service.indexers[0].pid)
-        state, before = index_folder(lake, table) / "state.json", table.refresh().metadata_location
-
-        def is_listed():
-            service.search(table, snapshot={"exact": str(older)}, limit=1)
-            return '"is_prompt":false' in state.read_text()
-
-        eventually(is_listed)
+    with behind_rest(own_lake):
+        table, older, service = idle_after_an_overwrite(own_lake)
+        before = table.refresh().metadata_location
+        await_reader(service, table, older)
         assert table.refresh().metadata_location == before
         table.append(frames(20, 10))
         eventually(lambda: older in pins(table))
+
+
+@known_bug("B3")
+@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
+@pytest.mark.parametrize("is_held", [False, True], ids=["with no pin", "once its pin is too old"])
+def test_a_cursor_outlasts_an_expiry_on_an_idle_rest_table(own_lake, is_held):
+    with behind_rest(own_lake):
+        table, older, service = idle_after_an_overwrite(own_lake, is_held)
+        earlier = [name for name, ref in table.refs().items() if ref.snapshot_id == older]
+        pages = await_reader(service, table, older)
+        # Java's expiry removes the tags that are past their maximum age in the same commit.
+        service.indexers[0].send_signal(SIGSTOP)
+        for name in set(earlier) & set(table.refresh().refs()):
+            table.manage_snapshots().remove_tag(name).commit()
+        writer.expire(table)
+        assert len(ids(next(pages))) == 5
+
+
+class Outraced(RestCatalog):
+    """Its next commits lose their races with writers."""
+
+    races = 0
+
+    def answer(self, method, target, headers, body):
+        if method == "POST" and self.races:
+            self.races -= 1
+            raise CommitFailedException("the table was changed meanwhile")
+        return super().answer(method, target, headers, body)
+
+
+def test_keep_repeats_a_commit_that_has_lost_a_race_on_rest(own_lake):
+    table, catalog = own_lake.create_table(NAME, frames(0, 10)), Outraced(own_lake.catalog)
+    with catalog.serving() as uri:
+        own_lake.environment["LAKEPIN_CATALOG"] = uri
+        with Service(own_lake, nodes=0):
+            own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+        for flags, is_kept in [([], True), (["--release"], False)]:
+            catalog.races = 3
+            own_lake.lakepin("keep", NAME, "paper", *flags)
+            assert ("paper" in table.refresh().refs(), catalog.races) == (is_kept, 0)
 
 
 def test_our_properties_leave_the_metastores_entry(own_lake, metastore):

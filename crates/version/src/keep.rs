@@ -4,6 +4,7 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
 
+use crate::admin::is_worth_another_try;
 use crate::copies::spare_others;
 use crate::tags::{is_our_name, may_tag};
 use crate::{
@@ -78,7 +79,32 @@ pub async fn keep(
     Ok(snapshot_id)
 }
 
+/// A REST catalog leaves it to its client to repeat a commit that has lost a race.
 async fn set_tag(
+    catalog: &Catalog,
+    table: &Table,
+    index: Option<&Index>,
+    name: &str,
+    snapshot_id: i64,
+) -> Result<()> {
+    let (mut table, mut index) = (table.clone(), index.cloned());
+    for tries in 1.. {
+        match try_to_set_tag(catalog, &table, index.as_ref(), name, snapshot_id).await {
+            Err(Error::Lake(error)) if is_worth_another_try(&error, tries) => {}
+            outcome => return outcome,
+        }
+        table = match &mut index {
+            Some(index) => {
+                *index = Index::load(catalog, &table.name).await?;
+                index.table.clone()
+            }
+            None => catalog.load(&table.name).await?,
+        };
+    }
+    unreachable!("the tries are counted")
+}
+
+async fn try_to_set_tag(
     catalog: &Catalog,
     table: &Table,
     index: Option<&Index>,
@@ -172,7 +198,17 @@ async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -
 pub async fn release(catalog: &Catalog, table: &Table, tag: &Kept) -> Result<()> {
     spare_others(catalog, table).await?;
     let update = TableUpdate::RemoveSnapshotRef { ref_name: tag.name.clone() };
-    catalog.commit(table, vec![unmoved(table, &tag.name)], vec![update]).await?;
+    for tries in 1.. {
+        match catalog.commit(table, vec![unmoved(table, &tag.name)], vec![update.clone()]).await {
+            Ok(_) => break,
+            Err(error) if is_worth_another_try(&error, tries) => {}
+            Err(error) => return Err(error.into()),
+        }
+        // The commit may have landed, although its reply did not say so.
+        if !catalog.load(&table.name).await?.refs.contains_key(&tag.name) {
+            break;
+        }
+    }
     Ok(())
 }
 
