@@ -188,12 +188,14 @@ def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(
 
 
 @known_bug("B3")
-def test_a_cursor_outlasts_an_expiry_that_follows_the_removal_of_its_tag(own_service):
+@pytest.mark.parametrize("is_moved", [False, True], ids=["removed", "moved"])
+def test_a_cursor_outlasts_an_expiry_that_follows_the_loss_of_its_tag(own_service, is_moved):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
     table.refresh().manage_snapshots().create_tag(older.snapshot_id, "paper").commit()
     pages = service.pages(table, snapshot={"ref": "paper"}, limit=200)
     first = next(pages)
-    table.refresh().manage_snapshots().remove_tag("paper").commit()
+    tags, head = table.refresh().manage_snapshots(), table.metadata.current_snapshot_id
+    (tags.create_tag(head, "paper") if is_moved else tags.remove_tag("paper")).commit()
     writer.expire(table)
     assert len(ids(first) + ids(next(pages))) == 300

@@ -187,6 +187,9 @@ impl Invariants {
         if was_written {
             let follows = new.replaced == old.generation && new.generation > old.generation;
             require(follows, "a commit overwrote another")?;
+        } else if old != new {
+            let is_alike = without_recalled_tags(old) == without_recalled_tags(new);
+            require(is_alike, "the state changed without a write")?;
         }
         let kept = before
             .versioned
@@ -315,4 +318,13 @@ impl Invariants {
         };
         require(now(store.list()).unwrap().iter().all(is_used), "garbage was never collected")
     }
+}
+
+/// A view of the state takes a tag's definition from the table's record, without any write.
+fn without_recalled_tags(state: &IndexState) -> serde_json::Value {
+    let mut fields = serde_json::to_value(state).unwrap();
+    for recalled in ["tagged", "retired"] {
+        fields.as_object_mut().unwrap().remove(recalled).unwrap();
+    }
+    fields
 }
