@@ -110,6 +110,28 @@ def test_a_column_that_comes_back_with_an_unfit_type_is_not_indexed(service, tab
     check_exact(service, table, before)
 
 
+def test_a_table_that_drops_its_only_indexed_column_stays_searchable(lake, service, name):
+    def rows(*keys, **more):
+        return pa.table({"frame_id": keys, **more})
+
+    table = lake.create_table(name, rows(0, 1, 2, notes=["cup", "pan", "cup"]))
+    service.index(table, "--text=notes")
+    table.refresh().update_schema().delete_column("notes").commit()
+    writer.append(table, rows(3, 4, 5))
+    table.refresh().delete("frame_id IN (1, 4)")
+    service.catch_up(table)
+    assert sorted(ids(service.search(table, select=["frame_id"]))) == [0, 2, 3, 5]
+    lake.lakepin("verify", name)
+
+    table.refresh().update_schema().add_column("notes", StringType()).commit()
+    writer.append(table, rows(6, 7, notes=["cup", "pan"]))
+    table.refresh().delete("frame_id = 3")
+    service.catch_up(table)
+    assert sorted(ids(service.search(table, select=["frame_id"]))) == [0, 2, 5, 6, 7]
+    assert ids(service.search(table, text={"query": "cup"}, select=["frame_id"])) == [6]
+    lake.lakepin("verify", name)
+
+
 def test_a_vector_column_comes_back_with_other_dimensions(service, table):
     before = table.metadata.current_snapshot_id
     table.update_schema().delete_column("embedding").commit()

@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use iceberg::spec::Schema;
-use itertools::{Either, Itertools};
+use itertools::Either;
 use lakepin_blocks::{Error, ObjectId, ObjectRef, ObjectWriter, Reads};
 use serde::{Deserialize, Serialize};
 
@@ -189,13 +189,17 @@ impl SegmentBuilder {
 
     /// Adds the next rows, given as one array for each of [`Columns::fields`].
     pub fn push(&mut self, batch: &[ArrayRef]) -> Result<(), BuildError> {
-        let rows = batch.iter().map(|array| array.len()).all_equal_value();
-        let (Ok(rows), true) = (rows, batch.len() == self.column_count) else {
+        self.push_rows(batch.first().map_or(0, |array| array.len()), batch)
+    }
+
+    /// The same with the number of rows, for a table that may have dropped every indexed column.
+    pub fn push_rows(&mut self, rows: usize, batch: &[ArrayRef]) -> Result<(), BuildError> {
+        if batch.len() != self.column_count || batch.iter().any(|array| array.len() != rows) {
             let wanted = self.column_count;
             return Err(BuildError::Values(format!(
                 "a batch needs columns of one length, {wanted} in all"
             )));
-        };
+        }
         if rows > (MAX_SEGMENT_ROWS - self.rows) as usize {
             return Err(BuildError::Values(format!(
                 "a segment holds at most {MAX_SEGMENT_ROWS} rows"

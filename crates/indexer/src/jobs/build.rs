@@ -163,7 +163,7 @@ impl Draft {
 
     fn push(&mut self, file: u32, positions: &[u64], columns: &[ArrayRef]) -> Result<()> {
         let (pushed, fingerprints) = rayon::join(
-            || self.builder.push(columns),
+            || self.builder.push_rows(positions.len(), columns),
             || fingerprint::of_rows(&self.fields, columns, positions.len()),
         );
         pushed?;
