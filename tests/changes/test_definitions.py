@@ -142,6 +142,33 @@ def test_a_column_that_takes_a_dropped_ones_name_keeps_its_own_options(lake, ser
     assert [it["metric"] for it in service.status(table)["index"]["vector"]] == ["l2"]
 
 
+def test_an_alter_leaves_older_snapshots_a_column_that_was_added_again(lake, service, name):
+    table = lake.create_table(name, rows())
+    service.index(table, "--text=notes,task", "--stem=notes", "--filter=id")
+    first = str(table.current_snapshot().snapshot_id)
+    table.refresh().update_schema().delete_column("notes").delete_column("id").commit()
+    table.update_schema().add_column("notes", StringType()).add_column("id", LongType()).commit()
+    for column in ["wrist", "head"]:
+        added = alter(lake, name, f"--add-vector={column}")
+        assert added[0] == f"adds vector column {column} (cosine)"
+        request = {"vector": {"column": column, "values": [1, 0]}, "snapshot": {"exact": first}}
+        eventually(lambda it=request: outcome(service, table, **it) == "ok")
+        assert set(towels(service, table, exact=first)) == {2}
+        assert outcome(service, table, filter="id = 1", snapshot={"exact": first}) == "ok"
+
+
+def test_a_later_rename_leaves_a_kept_name_its_default_column(lake, service, name):
+    table = lake.create_table(name, rows().append_column("draft", rows()["notes"]))
+    service.index(table, "--text=task,notes", "--stem=notes")
+    table.refresh().update_schema().delete_column("task").commit()
+    writer.append(table, rows(3).drop_columns("task").append_column("draft", rows()["notes"]))
+    service.catch_up(table)
+    lake.lakepin("keep", name, "paper")
+    table.refresh().update_schema().rename_column("draft", "task").commit()
+    eventually(lambda: set(towels(service, table)) == {2})
+    assert set(towels(service, table, ref="paper")) == {4}
+
+
 def test_an_alter_leaves_a_column_whose_namesake_is_unfit(lake, service, name):
     table = lake.create_table(name, rows())
     service.index(table, "--text=notes", "--filter=id")

@@ -1,5 +1,7 @@
 //! Which columns an index covers, and how.
 
+use std::collections::HashSet;
+
 use iceberg::spec::Schema;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,18 @@ impl Columns {
             vectors: interleaved(&self.vectors, &earlier.vectors, schema, |column| column.field),
             texts: interleaved(&self.texts, &earlier.texts, schema, |column| column.field),
             filters: interleaved(&self.filters, &earlier.filters, schema, |field| *field),
+        }
+    }
+
+    /// Those of these whose fields `other` has as the same kind, in its order.
+    pub fn like(&self, other: &Self) -> Self {
+        let vector = |it: &VectorColumn| self.vectors.iter().find(|own| own.field == it.field);
+        let text = |it: &TextColumn| self.texts.iter().find(|own| own.field == it.field);
+        let filters: HashSet<_> = self.filters.iter().collect();
+        Self {
+            vectors: other.vectors.iter().filter_map(vector).copied().collect(),
+            texts: other.texts.iter().filter_map(text).copied().collect(),
+            filters: other.filters.iter().filter(|it| filters.contains(it)).copied().collect(),
         }
     }
 

@@ -11,6 +11,7 @@ use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
 use serde::{Deserialize, Serialize};
 
+use crate::follow::Step;
 use crate::{Error, Result, Root};
 
 /// An index as a user asks for it, with column names as they were typed.
@@ -42,10 +43,10 @@ pub struct Definition {
     /// The folder of the index's files. It differs after every `create`, and stays on `alter`.
     pub location: String,
     since: Since,
-    /// By indexed field, the columns that have stood for it since, each with its last name, the
-    /// latest first. Expiry may remove the schemas that show this.
+    /// By indexed field, the columns and names that have stood for it since. Expiry may remove the
+    /// schemas that show this.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) followed: BTreeMap<i32, Vec<(i32, String)>>,
+    pub(crate) followed: BTreeMap<i32, Vec<Step>>,
 }
 
 /// The table at one moment, such as when the index was created.
@@ -118,7 +119,7 @@ impl Definition {
         let (vector, text) = (vectors.first().map(|it| it.field), texts.first().map(|it| it.field));
         new.columns.vectors.sort_by_key(|column| Some(column.field) != vector);
         new.columns.texts.sort_by_key(|column| Some(column.field) != text);
-        Ok(new.inheriting(latest, &spec.dropped, schema))
+        Ok(new.inheriting(latest, &spec.dropped, &table.metadata))
     }
 
     fn of(

@@ -1,10 +1,16 @@
 //! Follows the indexed columns as the schema changes.
 
+mod line;
+#[cfg(test)]
+mod tests;
+
 use iceberg::spec::{Schema, TableMetadata, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{check_indexable, column_type, is_shape, shapes_of};
 use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
+use self::line::Line;
+pub(crate) use self::line::Step;
 use crate::Definition;
 use crate::definition::{can_be_vector, is_text};
 
@@ -13,18 +19,8 @@ impl Definition {
     /// Once it is dropped, a column that takes its name takes its place, if its type allows.
     pub fn columns_in(&self, table: &TableMetadata, schema: &Schema) -> Columns {
         let Columns { vectors, texts, filters } = &self.columns;
-        // An heir that is indexed in its own right keeps its own options.
-        let vector = |column: &VectorColumn| {
-            let field = self.fit_heir(table, schema, column.field, can_be_vector)?;
-            let own = vectors.iter().find(|it| it.field == field);
-            Some(VectorColumn { field, ..*own.unwrap_or(column) })
-        };
-        let text = |column: &TextColumn| {
-            let field = self.fit_heir(table, schema, column.field, is_text)?;
-            let own = texts.iter().find(|it| it.field == field);
-            Some(TextColumn { field, ..*own.unwrap_or(column) })
-        };
-        let (vectors, texts) = (vectors.iter().filter_map(vector), texts.iter().filter_map(text));
+        let vectors = self.heirs(table, schema, vectors, |it| it.field, can_be_vector);
+        let texts = self.heirs(table, schema, texts, |it| it.field, is_text);
         let (shapes, named): (Vec<i32>, Vec<i32>) = filters.iter().partition(|it| is_shape(**it));
         let heirs = named.into_iter().filter_map(|field| self.filter_heir(table, schema, field));
         let mut filters = heirs.unique().collect_vec();
@@ -32,10 +28,34 @@ impl Definition {
             filters.extend(shapes_of(schema, &filters));
         }
         Columns {
-            vectors: vectors.unique_by(|column| column.field).collect(),
-            texts: texts.unique_by(|column| column.field).collect(),
+            vectors: vectors.map(|(field, it)| VectorColumn { field, ..*it }).collect(),
+            texts: texts.map(|(field, it)| TextColumn { field, ..*it }).collect(),
             filters,
         }
+    }
+
+    /// The columns of `schema` that stand for the `declared` ones, each with the one whose options
+    /// it has. Of several, that is the one that it stood for first, so no rename changes them.
+    fn heirs<'a, T>(
+        &self,
+        table: &TableMetadata,
+        schema: &Schema,
+        declared: &'a [T],
+        field: fn(&T) -> i32,
+        fits: fn(&Type) -> bool,
+    ) -> impl Iterator<Item = (i32, &'a T)> + use<'a, T> {
+        let with_heir = |it| Some((self.fit_heir(table, schema, field(it), fits)?, it));
+        let mut heirs: Vec<(i32, &T)> = Vec::new();
+        for (heir, column) in declared.iter().filter_map(with_heir) {
+            let arrivals = |it| self.line(table, schema, field(it)).arrivals();
+            match heirs.iter_mut().find(|(other, _)| *other == heir) {
+                Some((_, first)) => {
+                    *first = std::cmp::min_by_key(*first, column, |it| arrivals(it))
+                }
+                None => heirs.push((heir, column)),
+            }
+        }
+        heirs.into_iter()
     }
 
     /// The indexed columns that no column of the table's current schema stands for.
@@ -66,70 +86,60 @@ impl Definition {
         self.follow(table, schema, field).filter(|&heir| check_indexable(schema, heir).is_ok())
     }
 
-    /// This, with the `dropped` columns of an `earlier` definition in the places that they had there.
-    pub(crate) fn inheriting(mut self, earlier: &Self, dropped: &Columns, schema: &Schema) -> Self {
-        let is_gone = |field: i32| schema.field_by_id(field.abs()).is_none();
+    /// This, with those columns of an `earlier` definition that the table has dropped, in the places
+    /// that they had there: the `dropped` ones, and those whose heirs stay indexed. Older snapshots
+    /// still have them.
+    pub(crate) fn inheriting(
+        mut self,
+        earlier: &Self,
+        dropped: &Columns,
+        table: &TableMetadata,
+    ) -> Self {
+        let schema = table.current_schema();
+        let stays = |field: i32, is_indexed: &dyn Fn(i32) -> bool| {
+            schema.field_by_id(field.abs()).is_some()
+                || earlier.follow(table, schema, field).is_some_and(is_indexed)
+        };
+        let Columns { vectors, texts, filters } = &self.columns;
         let mut staying = earlier.columns.clone();
-        staying.vectors.retain(|it| !is_gone(it.field) || dropped.vectors.contains(it));
-        staying.texts.retain(|it| !is_gone(it.field) || dropped.texts.contains(it));
-        staying.filters.retain(|it| !is_gone(*it) || dropped.filters.contains(it));
+        staying.vectors.retain(|old| {
+            dropped.vectors.contains(old)
+                || stays(old.field, &|heir| vectors.iter().any(|it| it.field == heir))
+        });
+        staying.texts.retain(|old| {
+            dropped.texts.contains(old)
+                || stays(old.field, &|heir| texts.iter().any(|it| it.field == heir))
+        });
+        (staying.filters).retain(|old| {
+            dropped.filters.contains(old) || stays(*old, &|it| filters.contains(&it))
+        });
         self.columns = self.columns.with_dropped(&staying, schema);
-        for field in dropped.fields() {
+        for field in self.columns.only(|it| schema.field_by_id(it.abs()).is_none()).fields() {
             self.names.extend(earlier.names.get(&field).map(|name| (field, name.clone())));
             self.followed.extend(earlier.followed.get(&field).map(|line| (field, line.clone())));
         }
         self
     }
 
-    /// Writes down which column stands for each indexed one in the table's current schema.
+    /// Writes down the lines of the indexed columns that were renamed or dropped.
     pub(crate) fn note_columns(&mut self, table: &TableMetadata) {
-        let schema = table.current_schema();
+        let Some(newest) = table.schemas_iter().max_by_key(|it| it.schema_id()) else { return };
         for field in self.columns.fields().into_iter().filter(|field| !is_shape(*field)) {
-            let Some(heir) = self.follow(table, schema, field) else { continue };
-            let name = schema.name_by_field_id(heir).unwrap_or_default().to_owned();
-            let mut line = self.followed.remove(&field).unwrap_or_default();
-            // A restore undoes the later ones, whose ids it gives out again.
-            line.retain(|(other, _)| *other < heir);
-            if heir != field || self.names.get(&field) != Some(&name) {
-                line.insert(0, (heir, name));
-                self.followed.insert(field, line);
+            if newest.name_by_field_id(field) != self.names.get(&field).map(String::as_str) {
+                self.followed.insert(field, self.line(table, newest, field).into_notes());
             }
         }
     }
 
-    /// Iceberg gives an earlier schema's id to an equal one, so the ids do not tell in which order
-    /// the schemas came, nor which name was a column's last. Any name that it has had counts.
+    /// The column of `target` that stands for `field`.
     fn follow(&self, table: &TableMetadata, target: &Schema, field: i32) -> Option<i32> {
-        let noted = self.followed.get(&field).map_or(&[][..], Vec::as_slice);
-        let mut line = noted.iter().map(|(heir, _)| *heir).chain([field]).unique().collect_vec();
-        if let Some(&oldest) = line.iter().rfind(|&&it| target.field_by_id(it).is_some()) {
-            return Some(oldest);
-        }
-        let schemas = table.schemas_iter().map(|schema| &**schema).chain([target]);
-        let schemas = schemas.sorted_by_key(|schema| schema.schema_id()).collect_vec();
-        let mut next = 0;
-        while let Some(&field) = line.get(next) {
-            let last_name = noted.iter().find(|(it, _)| *it == field).map(|(_, name)| name);
-            let names = last_name.into_iter().chain(self.names.get(&field)).map(String::as_str);
-            let heirs = heirs(&schemas, field, &names.collect_vec());
-            line.extend(heirs.into_iter().filter(|heir| !line.contains(heir)).collect_vec());
-            next += 1;
-        }
-        line.into_iter().find(|&heir| target.field_by_id(heir).is_some())
+        let present = |column: i32| target.field_by_id(column).map(|_| column);
+        present(field).or_else(|| present(self.line(table, target, field).column()))
     }
-}
 
-/// The columns that took a name of `field` in a schema that lacks it, those with its latest names
-/// first. A column that had the name beside it did not take it from it.
-fn heirs(schemas: &[&Schema], field: i32, noted_as: &[&str]) -> Vec<i32> {
-    let has_it = |schema: &&Schema| schema.field_by_id(field).is_some();
-    let added_at = schemas.iter().position(has_it).unwrap_or(0);
-    let (with, without): (Vec<_>, Vec<_>) = schemas[added_at..].iter().copied().partition(has_it);
-    let names = with.iter().rev().filter_map(|schema| schema.name_by_field_id(field));
-    let takers = |name| {
-        let had_it = |heir: &i32| with.iter().any(|it| it.field_id_by_name(name) == Some(*heir));
-        let named = without.iter().filter_map(|schema| schema.field_id_by_name(name));
-        named.filter(|heir| !had_it(heir)).collect_vec()
-    };
-    names.chain(noted_as.iter().copied()).unique().flat_map(takers).unique().collect()
+    fn line(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {
+        let name = self.names.get(&field).map_or("", String::as_str);
+        let noted = self.followed.get(&field).map_or(&[][..], Vec::as_slice);
+        Line::up_to(target, table, (field, name), noted)
+    }
 }

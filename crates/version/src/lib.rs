@@ -66,9 +66,7 @@ pub use publish::{Publication, Publisher};
 pub use readers::{Protection, request_pin};
 pub use reports::{DAMAGE_EXTENSION, WANTED_EXTENSION, report_damage, request_version};
 pub use resolve::{Resolution, Wanted, resolve};
-pub use root::{
-    Coming, FileEntry, FileList, Root, RunEntry, SegmentEntry, SnapshotInfo, Trailing, as_json,
-};
+pub use root::{Coming, FileEntry, FileList, Root, RunEntry, SegmentEntry, SnapshotInfo, as_json};
 pub use state::{ColumnsDigest, Entry, IndexState, IndexerError};
 pub use store::IndexStore;
 pub use strays::{Strays, Vectors};

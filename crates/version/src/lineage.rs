@@ -7,7 +7,8 @@ use iceberg::spec::{Snapshot, TableMetadata};
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Trailing, Versions};
+use crate::log::Trailing;
+use crate::{Result, Versions};
 
 const PARALLEL_METADATA_READS: usize = 8;
 

@@ -17,9 +17,7 @@ use crate::lineage::{Link, SideLinks, new_links, new_side_links};
 use crate::reigns::{Reign, Reigns, plain_reigns};
 use crate::store::in_parallel;
 use crate::tags::wall_clock_ms;
-use crate::{
-    Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, Trailing, report_damage,
-};
+use crate::{Definition, Entry, Index, IndexState, IndexStore, Publisher, Result, report_damage};
 
 const MAX_RECENT_ENTRIES: usize = 8;
 const MAX_RECENT_LINKS: usize = 32;
@@ -340,4 +338,14 @@ pub(crate) fn oldest_first(table: &Table) -> Vec<i64> {
     let mut snapshots: Vec<_> = table.metadata.snapshots().collect();
     snapshots.sort_unstable_by_key(|s| (s.sequence_number(), s.timestamp_ms(), s.snapshot_id()));
     snapshots.iter().map(|snapshot| snapshot.snapshot_id()).collect()
+}
+
+/// The last field of a header, which one that was stored earlier may end without.
+#[derive(Debug, Clone, Default, PartialEq, serde::Serialize)]
+pub(crate) struct Trailing<T>(pub T);
+
+impl<'a, T: serde::Deserialize<'a> + Default> serde::Deserialize<'a> for Trailing<T> {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> std::result::Result<Self, D::Error> {
+        Ok(Self(T::deserialize(from).unwrap_or_default()))
+    }
 }

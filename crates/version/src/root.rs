@@ -74,19 +74,10 @@ pub struct Root {
     /// Such a version serves only until it has been built again from the table.
     #[serde(deserialize_with = "since_format_4")]
     pub is_trusted: bool,
-    /// The columns of its definition that `snapshot_schema` has. Its segments may lack one that was
-    /// dropped or changed since. There are none in a root that does not say.
-    pub declared_as_written: Trailing<Columns>,
-}
-
-/// The last field of a header, which one that was stored earlier may end without.
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
-pub struct Trailing<T>(pub T);
-
-impl<'a, T: Deserialize<'a> + Default> Deserialize<'a> for Trailing<T> {
-    fn deserialize<D: Deserializer<'a>>(from: D) -> std::result::Result<Self, D::Error> {
-        Ok(Self(T::deserialize(from).unwrap_or_default()))
-    }
+    /// The columns that its definition gives under `snapshot_schema`. Its segments may lack one that
+    /// was dropped or changed since, and a later rename may have added others or changed their order.
+    #[serde(deserialize_with = "since_format_4")]
+    pub declared_as_written: Option<Columns>,
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -261,7 +252,7 @@ impl Root {
             cells: Vec::new(),
             coming_cells: Vec::new(),
             is_trusted: true,
-            declared_as_written: Trailing(definition.columns_in(metadata, written_with)),
+            declared_as_written: Some(definition.columns_in(metadata, written_with)),
         })
     }
 
@@ -302,7 +293,13 @@ impl Root {
 
     /// Whether it lacks a column that its snapshot should be searched by.
     pub(crate) fn is_narrowed(&self) -> bool {
-        self.lacks_any(&self.snapshot_schema, &self.declared_as_written.0)
+        self.declared_as_written.iter().any(|it| self.lacks_any(&self.snapshot_schema, it))
+    }
+
+    /// The columns by which `exact` and `ref` search it.
+    pub fn columns_as_written(&self) -> Columns {
+        let held = self.columns_in(&self.snapshot_schema);
+        self.declared_as_written.as_ref().map(|declared| held.like(declared)).unwrap_or(held)
     }
 
     /// The rows that it serves.

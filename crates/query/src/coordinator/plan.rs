@@ -64,7 +64,8 @@ impl Plan {
     ) -> Result<Self> {
         let now = Now::new(fixed_now.or(request.now).unwrap_or_else(Utc::now));
         let (schema, columns) = (version.schema(as_written), version.columns(as_written));
-        let declared = if as_written { &version.root.declared_as_written.0 } else { columns };
+        let declared =
+            version.root.declared_as_written.as_ref().filter(|_| as_written).unwrap_or(columns);
         let names = Names { root: &version.root, schema, columns, declared, now };
         let vector = request.vector.as_ref().map(|vector| names.vector(vector)).transpose()?;
         let filter = request.filter.as_deref().filter(|filter| !filter.trim().is_empty());

@@ -82,7 +82,7 @@ impl Version {
             directory,
             cells: stripes::Cells::of(&root),
             masked: RowSet::from_sorted(masked.map(|(index, _)| index)),
-            columns_as_written: root.columns_in(&root.snapshot_schema),
+            columns_as_written: root.columns_as_written(),
             readings: [&root.schema, &root.snapshot_schema].map(|it| reading::of(&root, it)),
             live_rows: vec![OnceLock::new(); root.segments.len()],
             lowest_addresses: OnceCell::new(),

@@ -1,0 +1,111 @@
+//! The columns that have stood for one indexed field, one after another.
+//!
+//! A line up to a schema depends on no later schema, so no later change alters an old snapshot's columns.
+
+use std::collections::BTreeSet;
+
+use iceberg::spec::{Schema, TableMetadata};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+/// From one schema on, `column` stands for the field, under `name`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Step {
+    schema_id: i32,
+    column: i32,
+    name: String,
+    /// The other columns that have had this name beside the line, and so did not take it from it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    namesakes: BTreeSet<i32>,
+}
+
+impl Step {
+    fn new(schema_id: i32, column: i32, name: &str) -> Self {
+        Self { schema_id, column, name: name.to_owned(), namesakes: BTreeSet::new() }
+    }
+}
+
+/// It begins with the field as it was declared.
+pub(super) struct Line(Vec<Step>);
+
+impl Line {
+    /// The line of `field` up to `target`: the `noted` steps, and those that later schemas show.
+    pub fn up_to(
+        target: &Schema,
+        table: &TableMetadata,
+        (field, name): (i32, &str),
+        noted: &[Step],
+    ) -> Self {
+        let earlier = table.schemas_iter().filter(|it| it.schema_id() < target.schema_id());
+        let schemas = earlier.map(|schema| &**schema).chain([target]);
+        let schemas = schemas.sorted_by_key(|schema| schema.schema_id()).collect_vec();
+        // After a restore or an expiry, the id of a schema may be given to another.
+        let stands = |step: &&Step| {
+            let schema = schemas.iter().find(|schema| schema.schema_id() == step.schema_id);
+            step.schema_id <= target.schema_id()
+                && schema.is_none_or(|it| it.name_by_field_id(step.column) == Some(&step.name))
+        };
+        let mut line = Self(noted.iter().take_while(stands).cloned().collect());
+        if line.0.is_empty() {
+            line.0.push(Step::new(i32::MIN, field, name));
+        }
+        let added_at = schemas.iter().position(|schema| schema.field_by_id(field).is_some());
+        for (at, schema) in schemas.iter().enumerate().skip(added_at.unwrap_or(0)) {
+            let step = line.step_to(schema).filter(|it| it.schema_id > line.last().schema_id);
+            let unseen = if step.is_some() { 0 } else { at };
+            line.0.extend(step);
+            schemas[unseen..=at].iter().for_each(|schema| line.note_namesakes(schema));
+        }
+        line
+    }
+
+    /// The column that stands for the field, or stood for it last.
+    pub fn column(&self) -> i32 {
+        self.last().column
+    }
+
+    /// The schema in which each of its columns joined the line, the latest first.
+    pub fn arrivals(&self) -> Vec<i32> {
+        let firsts = self.0.iter().dedup_by(|one, next| one.column == next.column);
+        firsts.map(|step| step.schema_id).collect_vec().into_iter().rev().collect()
+    }
+
+    /// What must be noted for the line to outlast the schemas that show it.
+    pub fn into_notes(self) -> Vec<Step> {
+        self.0
+    }
+
+    fn last(&self) -> &Step {
+        &self.0[self.0.len() - 1]
+    }
+
+    fn step_to(&self, schema: &Schema) -> Option<Step> {
+        let last = self.last();
+        let (column, name) = match schema.name_by_field_id(last.column) {
+            Some(name) => (name != last.name).then_some((last.column, name))?,
+            None => self.heir_in(schema)?,
+        };
+        Some(Step::new(schema.schema_id(), column, name))
+    }
+
+    /// Iceberg gives an earlier schema's id to an equal one, so the ids do not tell which name was a
+    /// column's last. Any name of the line counts.
+    fn heir_in(&self, schema: &Schema) -> Option<(i32, &str)> {
+        self.0.iter().rev().find_map(|Step { name, .. }| {
+            let heir = schema.field_id_by_name(name)?;
+            let had_it = self.0.iter().any(|it| it.name == *name && it.namesakes.contains(&heir));
+            (!had_it).then_some((heir, name.as_str()))
+        })
+    }
+
+    fn note_namesakes(&mut self, schema: &Schema) {
+        let standing = self.0.iter().rfind(|step| step.schema_id <= schema.schema_id());
+        let standing = standing.map(|step| step.column);
+        if standing.is_some_and(|column| schema.field_by_id(column).is_some()) {
+            for step in &mut self.0 {
+                let other = schema.field_id_by_name(&step.name).filter(|it| Some(*it) != standing);
+                step.namesakes.extend(other);
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# W56: a later rename changed the columns of a kept snapshot
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** The table dropped the indexed `e`, and a snapshot was kept, whose default column was then `e2`. Later the unindexed `e3` was renamed to `e`. The tag silently searched `e3`: at once if its snapshot was still the head,
+and otherwise after a repair or an upgrade. In another order the tag lost its vector column.
+
+**Cause.** There were two. The search for a dropped column's heir looked at all schemas, also those after the snapshot's, and its notes did not say when an heir had come.
+And a root had one list of columns for both the current schema and the snapshot's.
+
+**Fix.** The columns under a schema now follow from that schema and the earlier ones alone (`version/follow/line.rs`). The notes are the steps of that walk, each with its schema's id, so an expiry of old schemas changes nothing.
+A root also holds the columns that the definition gives under its snapshot's schema, and `exact` and `ref` use those.
+
+**Cost.** The root and the definition's notes have other fields, within format 4. Iceberg gives an equal schema its old id, so undoing the rename by which a column became indexed also undoes that.
+
+**Tests.** `no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot` in `crates/version/src/follow/tests.rs`, which also found that an expiry made a namesake an heir,
+and `test_a_later_rename_leaves_a_kept_name_its_default_column` in `tests/changes/test_definitions.py`.
