@@ -288,6 +288,50 @@ def test_no_folder_or_earlier_index_shows_another_teams_rows(tmp_path, settings,
         assert search(service, "hush", "people.pay").ok == (folder not in ("people/pay", None))
 
 
+def test_no_change_of_the_policy_opens_a_copy_of_another_teams_table(tmp_path, settings, token):
+    policy, ada = tmp_path / "policy.toml", token("ada", groups=["robotics"])
+
+    def let_search_the_copy(*groups):
+        rules = "[[allow]]\ngroups = ['hr']\ntables = ['people.*']\n"
+        (tmp_path / "new").write_text(
+            f"{rules}[[allow]]\ngroups = {[*groups]}\ntables = ['copy.*']"
+        )
+        (tmp_path / "new").replace(policy)
+
+    def is_refused_for(cause):
+        reply = search(service, ada, "copy.pay")
+        assert reply.status_code == 403, reply.text
+        return cause in reply.text
+
+    def body_that_outlasts_the_rule():
+        yield b"{"
+        let_search_the_copy("hr")
+        eventually(
+            lambda: is_refused_for("does not let") and search(service, "hush", "copy.pay").ok
+        )
+        yield b"}"
+
+    let_search_the_copy("hr")
+    with Lake(tmp_path) as lake:
+        theirs = lake.create_table("people.pay", frames(0, 10))
+        lake.catalog.create_namespace("copy")
+        copy = lake.catalog.register_table("copy.pay", theirs.metadata_location)
+        lake.environment |= settings | {
+            "LAKEPIN_TOKEN": "hush",
+            "LAKEPIN_ACCESS_POLICY": str(policy),
+        }
+        service = Service(lake, nodes=1)
+        service.http.headers["Authorization"] = "Bearer hush"
+        service.index(copy, *FRAME_INDEX)
+        let_search_the_copy("hr", "robotics")
+        eventually(lambda: is_refused_for("another table's"), every=0.01)
+
+        url = f"{service.urls[0]}/v1/tables/copy.pay/search"
+        headers = {"Authorization": f"Bearer {ada}"}
+        reply = requests.post(url, data=body_that_outlasts_the_rule(), headers=headers)
+        assert reply.status_code == 403, reply.text
+
+
 def test_a_table_in_the_parent_folder_of_another_is_not_indexed_with_its_files(lake, service):
     theirs = lake.catalog.load_table("people.reviews")
     parent = theirs.location().rpartition("/")[0]

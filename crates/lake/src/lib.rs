@@ -27,7 +27,7 @@ pub use snapshot::{
     Scope,
 };
 pub use storage::{
-    Confines, Found, Properties, Readers, Revision, Storage, StoredFile, is_ignored_in_tables,
-    is_within, longest_store_wait,
+    Confines, Found, Properties, Readers, ReadingPolicy, Revision, Storage, StoredFile,
+    is_ignored_in_tables, is_within, longest_store_wait,
 };
 pub use table::Table;

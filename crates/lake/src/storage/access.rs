@@ -24,7 +24,7 @@ pub(super) struct Access {
     grants: Arc<[Grant]>,
     /// None for a storage that is no table's.
     pub scope: Option<Arc<Scope>>,
-    /// Until when the scope is taken to know of every table that it must keep readers from.
+    /// Until when the scope is taken to know of every other table.
     pub assured_until: Option<Instant>,
     transport: Arc<Mutex<Option<Transport>>>,
     aws: Arc<Sessions>,

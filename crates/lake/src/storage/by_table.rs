@@ -10,7 +10,8 @@ use uuid::Uuid;
 
 use super::Storage;
 use super::access::Access;
-use super::homes::{Doubt, Home, Neighbourhood, Neighbours, Readers};
+use super::homes::{Doubt, Home, Neighbourhood, Neighbours};
+use super::readers::Readers;
 use super::scope::{Allowed, Folders, Scope};
 use crate::{Loaded, TableName};
 
@@ -45,7 +46,7 @@ impl TableStorages {
         doubts.flatten().collect()
     }
 
-    /// Confines every table anew, by `neighbours` and by the policy as it is now.
+    /// Confines every table anew, by `neighbours`.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
         *self.neighbours.lock() = Arc::new(neighbours);
         let in_use = self.in_use.lock().clone();
@@ -68,8 +69,7 @@ impl TableStorages {
             return (Scope { folders, neighbourhood: None }, None);
         };
         let neighbours = self.neighbours.lock().clone();
-        let is_sure = neighbours.unknown.iter().all(|other| other == name || readers(name, other));
-        (folders.among(name, &neighbours, readers), neighbours.valid_until.filter(|_| is_sure))
+        (folders.among(name, &neighbours, readers), neighbours.valid_until)
     }
 
     /// The folders of the `table` that was `loaded`, whose metadata gives that UUID and `location`.

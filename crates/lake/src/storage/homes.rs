@@ -13,10 +13,8 @@ use uuid::Uuid;
 
 use super::own_folder::{DATA, is_named_after};
 use super::place::Place;
+use super::readers::{ByPolicy, Readers};
 use crate::TableName;
-
-/// Says whether all who may read the first table may also read the second.
-pub type Readers = Arc<dyn Fn(&TableName, &TableName) -> bool + Send + Sync>;
 
 /// The folders within its own in which Iceberg puts a table's files.
 const STANDARD_FOLDERS: [&str; 2] = [DATA, "metadata"];
@@ -114,12 +112,23 @@ impl Home {
     }
 }
 
-/// One table, and the folders near its own of tables that some of its readers may not see.
-#[derive(Debug, Clone, PartialEq, Eq)]
+type Tenants = BTreeMap<Place, Vec<(TableName, Layout)>>;
+
+/// One table, and the folders near its own of other tables, whoever may read those.
+#[derive(Debug, PartialEq, Eq)]
 pub(super) struct Neighbourhood {
     table: TableName,
     folder: Place,
-    rivals: BTreeMap<Place, Vec<(TableName, Layout)>>,
+    near: Tenants,
+    /// The other tables that could lie anywhere.
+    unknown: Vec<TableName>,
+    rivals: ByPolicy<Rivals>,
+}
+
+/// Those of a table's neighbours that some of its readers may not see.
+struct Rivals {
+    near: Tenants,
+    are_all_known: bool,
 }
 
 impl Neighbourhood {
@@ -128,10 +137,10 @@ impl Neighbourhood {
         table: &TableName,
         folder: Place,
         reach: &[Place],
-        Neighbours { homes, vacant, .. }: &Neighbours,
+        Neighbours { homes, vacant, unknown, .. }: &Neighbours,
         readers: &Readers,
     ) -> Self {
-        let mut rivals = BTreeMap::<_, Vec<_>>::new();
+        let mut near = Tenants::new();
         let overlaps = |theirs: &Place| reach.iter().any(|it| it.holds(theirs) || theirs.holds(it));
         let around: Vec<_> = folder.folders().collect();
         for other in homes.iter().filter(|other| other.table != *table) {
@@ -142,13 +151,34 @@ impl Neighbourhood {
                     folders.remove(&theirs);
                 }
             }
-            if !folders.is_empty() && !readers(table, &other.table) {
-                for (folder, layout) in folders {
-                    rivals.entry(folder).or_default().push((other.table.clone(), layout));
-                }
+            for (folder, layout) in folders {
+                near.entry(folder).or_default().push((other.table.clone(), layout));
             }
         }
-        Self { table: table.clone(), folder, rivals }
+        let unknown = unknown.iter().filter(|other| *other != table).cloned().collect();
+        Self { table: table.clone(), folder, near, unknown, rivals: ByPolicy::new(readers) }
+    }
+
+    fn rivals(&self) -> Arc<Rivals> {
+        self.rivals.get(|policy| {
+            let is_open = |other: &TableName| policy.opens_to_readers_of(&self.table, other);
+            let mut near = self.near.clone();
+            near.retain(|_, tables| {
+                tables.retain(|(other, _)| !is_open(other));
+                !tables.is_empty()
+            });
+            Rivals { near, are_all_known: self.unknown.iter().all(is_open) }
+        })
+    }
+
+    /// Whether it is known where all tables lie that some of this one's readers may not see.
+    pub fn knows_all_rivals(&self) -> bool {
+        self.rivals().are_all_known
+    }
+
+    /// That of the policy.
+    pub fn edition(&self) -> u64 {
+        self.rivals.edition()
     }
 
     /// What would have to be settled for the `table` at `folder`.
@@ -161,21 +191,21 @@ impl Neighbourhood {
         let around: Vec<_> = folder.folders().collect();
         let others = homes.iter().filter(|other| other.table != *table);
         let doubts = others.flat_map(|other| other.doubts(table, &around)).map(|(_, doubt)| doubt);
-        doubts.filter(|doubt| !readers(table, &doubt.table)).collect()
+        doubts.filter(|doubt| !readers.opens_to_readers_of(table, &doubt.table)).collect()
     }
 
     /// The table that `file` may belong to instead. Of two equal claims neither holds. An `allowed`
     /// folder around the file sets aside the claims of the folders that it lies in, and of no others.
-    pub fn rival_for(&self, file: &Place, allowed: &[Place]) -> Option<&TableName> {
-        let needed = claim(&self.folder, file).max(Claim::Inside);
+    pub fn rival_for(&self, file: &Place, allowed: &[Place]) -> Option<TableName> {
+        let (rivals, needed) = (self.rivals(), claim(&self.folder, file).max(Claim::Inside));
         let is_waived = |folder: &Place| allowed.iter().any(|it| folder.holds(it));
         file.folders().filter(|folder| !is_waived(folder)).find_map(|folder| {
             let is_inner = folder != self.folder && self.folder.holds(&folder);
             let holds = |layout: Layout| {
                 (layout == Layout::Free && is_inner) || claim(&folder, file) >= needed
             };
-            let mut rivals = self.rivals.get(&folder)?.iter();
-            rivals.find(|(_, layout)| holds(*layout)).map(|(table, _)| table)
+            let mut rivals = rivals.near.get(&folder)?.iter();
+            rivals.find(|(_, layout)| holds(*layout)).map(|(table, _)| table.clone())
         })
     }
 

@@ -13,6 +13,7 @@ mod local;
 mod location;
 mod own_folder;
 mod place;
+mod readers;
 mod scope;
 pub(crate) mod settings;
 pub(crate) mod tls;
@@ -34,12 +35,12 @@ use self::access::Access;
 pub(crate) use self::by_table::TableStorages;
 pub use self::conditional::{Found, Revision};
 pub(crate) use self::grant::{Grants, Renew};
-pub use self::homes::Readers;
 pub(crate) use self::homes::{Doubt, Home, Neighbours};
 pub use self::http::waits::longest_store_wait;
 use self::location::Location;
 pub use self::location::is_within;
 pub(crate) use self::own_folder::{ANY_TABLE, folder_of};
+pub use self::readers::{Readers, ReadingPolicy};
 pub use self::scope::Confines;
 use self::scope::Purpose;
 pub(crate) use self::scope::{Allowed, indexes_beside};
@@ -127,13 +128,15 @@ impl Storage {
     /// may not see could lie anywhere.
     pub fn confines(&self) -> Result<Option<Confines>> {
         let access = self.access.read();
-        let has_rivals = access.scope.as_ref().is_some_and(|scope| scope.neighbourhood.is_some());
-        if has_rivals && access.assured_until.is_none_or(|end| end <= Instant::now()) {
+        let confines = access.scope.clone().map(Confines::new);
+        let neighbourhood = access.scope.as_ref().and_then(|scope| scope.neighbourhood.as_ref());
+        let is_recent = || access.assured_until.is_some_and(|end| Instant::now() < end);
+        if neighbourhood.is_some_and(|it| !is_recent() || !it.knows_all_rivals()) {
             let cause = "the access policy needs to know where other tables lie, and not all of \
                          them could be listed and loaded: the node's log names them";
             return Err(Error::Catalog(cause.into()));
         }
-        Ok(access.scope.clone().map(Confines))
+        Ok(confines)
     }
 
     fn store(&self, located: &Location, location: &str) -> Result<Arc<dyn ObjectStore>> {

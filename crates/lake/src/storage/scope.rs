@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use uuid::Uuid;
 
-use super::homes::{Neighbourhood, Neighbours, Readers};
+use super::homes::{Neighbourhood, Neighbours};
 use super::location::Location;
 use super::own_folder::{OwnFolder, folder_of};
 use super::place::Place;
+use super::readers::Readers;
 use crate::{Error, Result, TableName};
 
 /// The name of the folder, beside a table's, that holds indexes by default.
@@ -55,7 +56,7 @@ pub(super) enum Purpose {
 }
 
 /// The folders that may be read and written for one table.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(super) struct Scope {
     pub folders: Folders,
     /// None if all tables have the same readers.
@@ -80,13 +81,20 @@ pub(super) struct Folders {
 
 /// Where a table's files may lie, as of one moment. Equal ones judge alike.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Confines(pub(super) Arc<Scope>);
+pub struct Confines {
+    scope: Arc<Scope>,
+    policy_edition: Option<u64>,
+}
 
 impl Confines {
+    pub(super) fn new(scope: Arc<Scope>) -> Self {
+        Self { policy_edition: scope.neighbourhood.as_ref().map(Neighbourhood::edition), scope }
+    }
+
     /// Why the table's readers may not see the rows of this file, in words that name no other table.
     pub fn objection_to(&self, location: &str) -> Option<String> {
         let objection = match Location::parse(location) {
-            Ok(parsed) => self.0.objection(&parsed.without_links(), Purpose::Rows)?,
+            Ok(parsed) => self.scope.objection(&parsed.without_links(), Purpose::Rows)?,
             Err(error) => return Some(error.to_string()),
         };
         Some(match objection {
@@ -99,9 +107,9 @@ impl Confines {
     }
 }
 
-enum Objection<'a> {
+enum Objection {
     Outside,
-    Rival(&'a TableName),
+    Rival(TableName),
     Nested,
 }
 
@@ -177,7 +185,7 @@ impl Folders {
         self.own().map_or_else(Place::nowhere, Place::of)
     }
 
-    /// The scope of `table`, without the files of `neighbours` that its readers may not see.
+    /// The scope of `table`, without the files of those `neighbours` that its readers may not see at the time.
     pub fn among(self, table: &TableName, neighbours: &Neighbours, readers: &Readers) -> Scope {
         let reach: Vec<_> = self.all().map(Place::of).collect();
         let neighbourhood =
@@ -205,7 +213,7 @@ impl Scope {
         Err(Error::Unreadable(format!("{spelled}{} {objection}", link.unwrap_or_default())))
     }
 
-    fn objection(&self, file: &Location, purpose: Purpose) -> Option<Objection<'_>> {
+    fn objection(&self, file: &Location, purpose: Purpose) -> Option<Objection> {
         let holds = |folder: &Location| file.is_within(folder);
         if purpose == Purpose::Other && self.folders.may_be_of_index(file) {
             return None;
@@ -244,7 +252,7 @@ mod tests {
         allowed: &Allowed,
         file: &str,
     ) -> bool {
-        let readers: Readers = Arc::new(|a, b| a.namespace == b.namespace);
+        let readers: Readers = Arc::new(|a: &TableName, b: &TableName| a.namespace == b.namespace);
         let (table, metadata_file) = (&table.parse().unwrap(), format!("{folder}/metadata/1.json"));
         let folders = Folders::new((table, None), &metadata_file, folder, [].into_iter(), allowed);
         let neighbours = Neighbours { homes: vec![other.clone()], ..Neighbours::default() };

@@ -576,7 +576,7 @@ impl Guarded {
             writer.create_table(&name, creation("s3://lake/frames".into())).await.unwrap();
         }
         set_faults(&mut server.lock());
-        let readers: Readers = Arc::new(|a, b| a.namespace == b.namespace);
+        let readers: Readers = Arc::new(|a: &TableName, b: &TableName| a.namespace == b.namespace);
         let config = CatalogConfig { readers: Some(readers), ..config };
         let catalog = Catalog::connect(&config).await.unwrap();
         let table = catalog.load(&"arms.t".parse().unwrap()).await.unwrap();

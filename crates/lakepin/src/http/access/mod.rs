@@ -98,6 +98,15 @@ impl Access {
         sign_in::routes(self.oidc.as_ref().map(|(provider, _)| provider.clone()))
     }
 
+    fn under_current_policy(&self, caller: &Caller) -> Caller {
+        match (caller, &self.oidc) {
+            (Caller::Subject(identity, _), Some((_, policy))) => {
+                Caller::Subject(identity.clone(), policy.current())
+            }
+            _ => caller.clone(),
+        }
+    }
+
     async fn identify(&self, headers: &HeaderMap) -> Result<Caller, QueryError> {
         let refuse = |cause| ErrorCode::Unauthorized.because(cause);
         let text = |name| {
@@ -142,7 +151,11 @@ async fn admit(State(access): State<Access>, mut request: Request, next: Next) -
     let mut line = (route != "/v1/tables").then(|| AccessLine::new(subject, route, table));
     let response = match caller.check(route, table) {
         Ok(()) => {
-            next.run(request).instrument(tracing::span!(Level::WARN, "caller", subject)).await
+            let span = tracing::span!(Level::WARN, "caller", subject);
+            let response = next.run(request).instrument(span).await;
+            // A table's files are judged by the policy of a later moment, which must allow the caller too.
+            let still_allowed = access.under_current_policy(&caller).check(route, table);
+            still_allowed.map_or_else(|error| ErrorBody::from(error).into_response(), |()| response)
         }
         Err(error) => refuse(request, error).await,
     };

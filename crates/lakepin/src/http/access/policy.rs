@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use lakepin_lake::{ReadingPolicy, TableName};
 use lakepin_query::api::{ErrorCode, QueryError};
 use parking_lot::RwLock;
 use serde::Deserialize;
@@ -157,21 +158,32 @@ fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
     claims.get(name).or_else(|| name.split('.').try_fold(claims, |outer, part| outer.get(part)))
 }
 
-/// The policy in a file, as that was when it could last be read.
-pub struct PolicyFile(RwLock<Arc<Policy>>);
+/// The policy in a file, as that was when it could last be read, and how often it has changed.
+pub struct PolicyFile(RwLock<(Arc<Policy>, u64)>);
 
 impl PolicyFile {
     /// Reads `file` now, and again every few seconds.
     pub fn follow(file: &Path) -> anyhow::Result<Arc<Self>> {
         let unreadable = |cause| usage(format!("cannot read {}: {cause:#}", file.display()));
-        let followed = Arc::new(Self(RwLock::new(Policy::read(file).map_err(unreadable)?.into())));
+        let policy = Policy::read(file).map_err(unreadable)?;
+        let followed = Arc::new(Self(RwLock::new((policy.into(), 0))));
         let (weak, file) = (Arc::downgrade(&followed), file.to_owned());
         std::thread::spawn(move || reload(weak, file));
         Ok(followed)
     }
 
     pub fn current(&self) -> Arc<Policy> {
-        self.0.read().clone()
+        self.0.read().0.clone()
+    }
+}
+
+impl ReadingPolicy for PolicyFile {
+    fn opens_to_readers_of(&self, table: &TableName, other: &TableName) -> bool {
+        self.current().lets_readers_search(&table.to_string(), &other.to_string())
+    }
+
+    fn edition(&self) -> u64 {
+        self.0.read().1
     }
 }
 
@@ -184,7 +196,8 @@ fn reload(followed: Weak<PolicyFile>, file: PathBuf) {
         let complaint = policy.as_ref().err().cloned();
         match policy {
             Ok(policy) if policy != *followed.current() => {
-                *followed.0.write() = Arc::new(policy);
+                let next = (Arc::new(policy), followed.edition() + 1);
+                *followed.0.write() = next;
                 tracing::info!("the access policy has changed");
             }
             Err(error) if complaint != last_complaint => {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use lakepin_lake::Readers;
+use lakepin_lake::{Readers, TableName};
 
 use super::policy::PolicyFile;
 use crate::exit::{Failure, usage};
@@ -60,11 +60,10 @@ impl OidcSettings {
     /// Which tables the policy gives the same readers, if there is one. To an indexer or a command
     /// that cannot read it, none have.
     pub fn readers(&self) -> Option<Readers> {
-        let policy = self.policy(self.access_policy.as_ref()?).ok();
-        Some(Arc::new(move |table, other| {
-            let (table, other) = (table.to_string(), other.to_string());
-            policy.as_ref().is_some_and(|it| it.current().lets_readers_search(&table, &other))
-        }))
+        Some(match self.policy(self.access_policy.as_ref()?) {
+            Ok(policy) => policy,
+            Err(_) => Arc::new(|_: &TableName, _: &TableName| false),
+        })
     }
 
     pub fn audiences(&self) -> impl Iterator<Item = &str> {
