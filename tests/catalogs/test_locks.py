@@ -7,6 +7,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier, Event
 
+import pytest
 import sqlalchemy
 from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
 from harness.outside import postgres
@@ -56,6 +57,26 @@ def test_an_indexer_frees_the_hive_lock_of_one_that_was_killed(own_lake, metasto
     metastore.locks |= {-3: "lakepin-command-1", -2: "Iceberg-1", -1: "lakepin-indexer-1"}
     eventually(lambda: -1 not in metastore.locks, timeout=60)
     assert {-3, -2} <= set(metastore.locks)
+
+
+@pytest.mark.parametrize("others", [{}, {-1: "Iceberg-1"}], ids=["holding", "waiting"])
+def test_an_indexer_that_is_stopped_in_a_commit_leaves_no_hive_lock(own_lake, metastore, others):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    metastore.locks |= others
+    service, is_locked = Service(own_lake, nodes=1, indexers=0), Event()
+
+    def slow_down_under_the_lock(piece):
+        if b"check_lock" in piece:
+            is_locked.set()
+        time.sleep(0.3 if is_locked.is_set() else 0)
+
+    with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before = slow_down_under_the_lock
+        service.start_indexer(0, LAKEPIN_CATALOG=uri)
+        assert is_locked.wait(120)
+        service.indexers[0].terminate()
+        assert service.indexers[0].wait(60) == 0 and metastore.locks == others
 
 
 def test_an_indexer_that_is_paused_under_sqlites_lock_stops_no_writer(own_lake):

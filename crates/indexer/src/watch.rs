@@ -63,7 +63,8 @@ pub async fn run(
         () = shutdown => stop.cancel(),
         () = discover => {}
     }
-    timeout(HANDOVER_TIMEOUT, futures::future::join_all(followed.into_values())).await.ok();
+    let handover = timeout(HANDOVER_TIMEOUT, futures::future::join_all(followed.into_values()));
+    _ = tokio::join!(handover, catalog.close());
     Ok(())
 }
 

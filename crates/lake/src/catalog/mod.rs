@@ -89,6 +89,9 @@ pub trait Backend: Send + Sync {
     /// See [`Catalog::free_abandoned_locks`].
     fn free_abandoned_locks(&self, _: &Table) {}
 
+    /// See [`Catalog::close`].
+    async fn close(&self) {}
+
     /// For how long our commits have kept the table's writers waiting at a lock since the last call.
     fn take_writers_wait(&self, _: &TableName) -> Duration {
         Duration::ZERO
@@ -282,6 +285,12 @@ impl Catalog {
     /// For how long our commits have kept the table's writers waiting at a lock since the last call.
     pub fn take_writers_wait(&self, name: &TableName) -> Duration {
         self.backend.take_writers_wait(name)
+    }
+
+    /// Waits a while for the commits whose locks would outlast the process, which is about to end.
+    /// Those that have no lock yet give up.
+    pub async fn close(&self) {
+        self.backend.close().await;
     }
 
     /// Whether its requests are scarce, so that an idle table should be loaded seldom.

@@ -26,7 +26,7 @@ const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) const LONGEST_TURN: Duration = Duration::from_secs(4);
 /// A lock that cannot be given up is tried again at this pace, for as long as the process runs.
 const UNLOCK_PAUSE: Duration = Duration::from_millis(500);
-/// How long a commit waits for that, since a command may exit straight after it.
+/// How long a commit waits for that, since a command may exit straight after it. So does a process that stops.
 const UNLOCK_PATIENCE: Duration = Duration::from_secs(15);
 
 /// A change of a table's pointer from one metadata file to another.
@@ -77,6 +77,9 @@ pub(super) trait Pointers: Send + Sync + 'static {
     async fn unlock(&self, _lock: i64) -> Result<()> {
         Ok(())
     }
+
+    /// Takes no more locks that would outlast the process, and waits until it has none.
+    async fn close(&self) {}
 
     /// As [`Backend::free_abandoned_locks`].
     fn free_abandoned_locks(&self, _: &Table) {}
@@ -275,6 +278,12 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
 
     fn free_abandoned_locks(&self, table: &Table) {
         self.pointers.free_abandoned_locks(table);
+    }
+
+    async fn close(&self) {
+        if timeout(UNLOCK_PATIENCE, self.pointers.close()).await.is_err() {
+            tracing::warn!("cannot give up a table's lock, so its writers wait");
+        }
     }
 
     async fn list(&self) -> Result<Vec<Listed>> {

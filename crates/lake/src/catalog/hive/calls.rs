@@ -245,11 +245,17 @@ impl Connection {
 
     /// Waits until the `lock` that was asked for is ours. That also keeps it from lapsing.
     pub fn await_lock(&mut self, lock: i64) -> Result<()> {
+        self.await_lock_unless(lock, || false)
+    }
+
+    /// The same, but it waits for no other holder once it `gives_up`.
+    pub fn await_lock_unless(&mut self, lock: i64, gives_up: impl Fn() -> bool) -> Result<()> {
         let started = Instant::now();
+        let is_patient = || started.elapsed() < LOCK_LIMIT && !gives_up();
         loop {
             match self.demand("check_lock", vec![lock_id(lock)])?.field(2) {
                 Some(state) if *state == LOCK_ACQUIRED => return Ok(()),
-                Some(state) if *state == LOCK_WAITING && started.elapsed() < LOCK_LIMIT => {
+                Some(state) if *state == LOCK_WAITING && is_patient() => {
                     std::thread::sleep(LOCK_POLL)
                 }
                 _ => return Err(Error::Conflict("another writer holds the table's lock".into())),

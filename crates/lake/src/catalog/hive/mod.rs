@@ -6,6 +6,7 @@
 
 mod abandoned;
 mod calls;
+mod own_locks;
 mod pool;
 mod thrift;
 
@@ -16,6 +17,7 @@ use async_trait::async_trait;
 use tokio::time::{sleep, timeout};
 
 use self::abandoned::Looks;
+use self::own_locks::OwnLocks;
 use self::pool::{COMMAND, INDEXER, Pool};
 use self::thrift::Connection;
 use super::metastore::{self, database};
@@ -41,6 +43,7 @@ pub(super) struct Hive {
     takes_locks: bool,
     is_command: bool,
     looks: Arc<Looks>,
+    own_locks: OwnLocks,
 }
 
 impl Hive {
@@ -60,6 +63,7 @@ impl Hive {
             pool: Arc::new(Pool::new(servers)),
             is_command: config.is_command,
             looks: Arc::default(),
+            own_locks: OwnLocks::default(),
             takes_locks: flag(&settings, TAKES_LOCKS).unwrap_or(true),
         })
     }
@@ -134,13 +138,25 @@ impl Pointers for Hive {
         let request = move |pool: &Pool| pool.request_lock(&database, &name, role);
         let id = match *lock {
             Some(id) => id,
-            None => *lock.insert(self.blocking(request).await?),
+            None => {
+                self.own_locks.add()?;
+                *lock.insert(self.blocking(request).await.inspect_err(|_| self.own_locks.remove())?)
+            }
         };
-        self.blocking(move |pool| pool.repeatable(|hive| hive.await_lock(id))).await
+        let own_locks = self.own_locks.clone();
+        let wait =
+            move |hive: &mut Connection| hive.await_lock_unless(id, || own_locks.is_closed());
+        self.blocking(move |pool| pool.repeatable(wait)).await
     }
 
     async fn unlock(&self, lock: i64) -> Result<()> {
-        self.blocking(move |pool| pool.repeatable(|hive| hive.unlock(lock))).await
+        self.blocking(move |pool| pool.repeatable(|hive| hive.unlock(lock))).await?;
+        self.own_locks.remove();
+        Ok(())
+    }
+
+    async fn close(&self) {
+        self.own_locks.close().await;
     }
 
     fn free_abandoned_locks(&self, table: &Table) {
