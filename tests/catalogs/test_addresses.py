@@ -1,18 +1,15 @@
 """What a catalog's address leads to may be silent, may be a redirect, or may change."""
 
-import os
 import socket
 import sqlite3
-import subprocess
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 from threading import Event
 
 import pytest
-from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.job import behind_rest
-from harness.outside import postgres, program
+from harness.outside import postgres
 from harness.processes import in_background
 from harness.relay import Relay
 
@@ -121,25 +118,3 @@ def test_a_sqlite_path_may_have_escapes_or_be_a_uri(tmp_path):
             name = f"{NAME}{number}"
             lake.create_table(name, frames(0, 10))
             lake.lakepin("index", "create", name, *FRAME_INDEX, f"--catalog=sqlite:///{path}")
-
-
-@known_bug("B17")
-def test_postgres_is_reached_over_tls_with_a_certificate_of_version_1(tmp_path):
-    def openssl(words):
-        subprocess.run([program("openssl"), *words.split()], cwd=data, check=True)
-
-    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake:
-        lake.create_table(NAME, frames(0, 10))
-        with lake.catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT") as sql:
-            data = Path(sql.exec_driver_sql("SHOW data_directory").scalar())
-            openssl("req -new -nodes -out server.csr -keyout server.key -subj /CN=localhost")
-            openssl("x509 -req -in server.csr -key server.key -out server.crt")
-            if b"Version: 1" not in subprocess.check_output(
-                [program("openssl"), "x509", "-text", "-in", data / "server.crt"]
-            ):
-                pytest.xfail("this OpenSSL makes no certificate of version 1")
-            os.chown(data / "server.key", data.stat().st_uid, -1)
-            sql.exec_driver_sql("ALTER SYSTEM SET ssl = on")
-            sql.exec_driver_sql("SELECT pg_reload_conf()")
-            eventually(lambda: sql.exec_driver_sql("SHOW ssl").scalar() == "on")
-        lake.lakepin("index", "create", NAME, *FRAME_INDEX, f"--catalog={uri}?sslmode=require")

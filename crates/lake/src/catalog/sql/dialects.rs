@@ -8,13 +8,13 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sqlx::pool::PoolOptions;
+use sqlx::pool::{Pool, PoolConnection, PoolOptions};
 use sqlx::postgres::PgConnectOptions;
 use sqlx::sqlite::SqliteConnectOptions;
 use sqlx::{AssertSqlSafe, ColumnIndex, Connection, Database, Decode, Postgres, Sqlite, Type};
 use tracing::subscriber::{NoSubscriber, with_default};
 
-use super::{STATEMENT_LIMIT, Uri};
+use super::{STATEMENT_LIMIT, Uri, relay};
 use crate::catalog::pointer::LONGEST_TURN;
 use crate::catalog::{CatalogConfig, Listed};
 use crate::{Error, Result, TableName};
@@ -39,6 +39,10 @@ pub trait Dialect: Database {
     /// Keeps a connection from outliving what the URI names, which would show an old table for ever.
     fn pool() -> PoolOptions<Self>;
 
+    async fn acquire(pool: &Pool<Self>) -> sqlx::Result<PoolConnection<Self>> {
+        pool.acquire().await
+    }
+
     /// The constant whose value is `text`.
     fn literal(text: &str) -> String;
 
@@ -61,6 +65,16 @@ impl Dialect for Postgres {
 
     fn pool() -> PoolOptions<Self> {
         PoolOptions::new().max_lifetime(CONNECTION_LIFE)
+    }
+
+    async fn acquire(pool: &Pool<Self>) -> sqlx::Result<PoolConnection<Self>> {
+        match pool.acquire().await {
+            Err(cause) if cause.to_string().contains("UnsupportedCertVersion") => {
+                relay::start(pool)?;
+                pool.acquire().await
+            }
+            outcome => outcome,
+        }
     }
 
     /// With `E`, backslashes mean the same whatever `standard_conforming_strings` says.

@@ -1,8 +1,11 @@
 //! The SQL catalog of PyIceberg and of Java's `JdbcCatalog`, on SQLite or PostgreSQL.
 
+mod certificate;
 mod dialects;
 mod holder;
+mod relay;
 mod uri;
+mod verifier;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -153,7 +156,7 @@ impl<D: Dialect> Pointers for Sql<D> {
         }
         let row = self.row_of(name)?;
         let lock = async {
-            let mut connection = self.for_changes.acquire().await?;
+            let mut connection = D::acquire(&self.for_changes).await?;
             // That also rolls back a transaction that is given up.
             connection.close_on_drop();
             let locking = format!("{}; {TOUCH} {row} RETURNING *", D::begin());
@@ -246,7 +249,7 @@ async fn run<D: Dialect>(
     statement: String,
     failed: fn(String) -> Error,
 ) -> Result<Vec<Row>> {
-    let mut lent = Lent(pool.acquire().await.map_err(|cause| blame(cause, failed))?);
+    let mut lent = Lent(D::acquire(pool).await.map_err(|cause| blame(cause, failed))?);
     in_time(D::run(&mut lent.0, statement), failed).await
 }
 
@@ -267,9 +270,6 @@ fn blame(cause: sqlx::Error, failed: fn(String) -> Error) -> Error {
     match &cause {
         sqlx::Error::PoolTimedOut => silence(failed),
         _ if code.is_some_and(|code| DENIALS.contains(&&*code)) => Error::Denied(cause.to_string()),
-        _ if cause.to_string().contains("UnsupportedCertVersion") => failed(format!(
-            "{cause}: give the server a certificate of X.509 version 3, which is one with an extension"
-        )),
         _ => failed(cause.to_string()),
     }
 }

@@ -1,0 +1,68 @@
+//! The fields that X.509 certificates of every version have, as RFC 5280 lays them out in 4.1.
+
+use std::ops::RangeInclusive;
+
+use der::asn1::{AnyRef, BitStringRef, GeneralizedTime, UtcTime};
+use der::{Decode, ErrorKind, Reader, SliceReader};
+
+/// The first byte of the field `version`, which version 1 leaves out.
+const VERSION_TAG: u8 = 0xa0;
+/// The identifier 2.5.4.3.
+const COMMON_NAME: &[u8] = &[6, 3, 0x55, 4, 3];
+
+/// Its names and its key are in DER.
+pub struct Certificate<'a> {
+    pub is_version_1: bool,
+    pub issuer: &'a [u8],
+    /// In seconds since 1970.
+    pub validity: RangeInclusive<u64>,
+    pub subject: &'a [u8],
+    pub key: &'a [u8],
+    pub signed: &'a [u8],
+    pub signature: &'a [u8],
+}
+
+impl<'a> Certificate<'a> {
+    pub fn parse(der: &'a [u8]) -> der::Result<Self> {
+        let [signed, _, signature] = exactly(&parts_of(der)?)?;
+        let fields = parts_of(signed)?;
+        let is_version_1 = fields.first().is_some_and(|field| field[0] != VERSION_TAG);
+        let common = if is_version_1 { &fields } else { fields.get(1..7).unwrap_or_default() };
+        let [_, _, issuer, validity, subject, key] = exactly(common)?;
+        let [start, end] = exactly(&parts_of(validity)?)?;
+        let validity = seconds(start)?..=seconds(end)?;
+        let signature = BitStringRef::from_der(signature)?.raw_bytes();
+        Ok(Self { is_version_1, issuer, validity, subject, key, signed, signature })
+    }
+
+    /// The first one in its subject.
+    pub fn common_name(&self) -> Option<&'a str> {
+        for set in parts_of(self.subject).ok()? {
+            for attribute in parts_of(set).ok()? {
+                if let [COMMON_NAME, name] = parts_of(attribute).ok()?[..] {
+                    return str::from_utf8(AnyRef::from_der(name).ok()?.value()).ok();
+                }
+            }
+        }
+        None
+    }
+}
+
+/// The members of a sequence or a set, each with its tag and length.
+fn parts_of(der: &[u8]) -> der::Result<Vec<&[u8]>> {
+    let (mut reader, mut parts) = (SliceReader::new(AnyRef::from_der(der)?.value())?, Vec::new());
+    while !reader.is_finished() {
+        parts.push(reader.tlv_bytes()?);
+    }
+    Ok(parts)
+}
+
+fn exactly<'a, const N: usize>(parts: &[&'a [u8]]) -> der::Result<[&'a [u8]; N]> {
+    parts.try_into().map_err(|_| ErrorKind::Failed.into())
+}
+
+fn seconds(time: &[u8]) -> der::Result<u64> {
+    let short = UtcTime::from_der(time).map(|time| time.to_unix_duration());
+    let long = |_| GeneralizedTime::from_der(time).map(|time| time.to_unix_duration());
+    Ok(short.or_else(long)?.as_secs())
+}

@@ -1,0 +1,157 @@
+//! TLS to PostgreSQL where a certificate is of X.509 version 1, as those of its manual often are.
+//!
+//! `sqlx` refuses such a certificate in every mode, and takes neither a verifier nor a stream of
+//! ours. So it talks in the clear to a socket that serves only this process, and we do the TLS.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use sqlx::postgres::{PgConnectOptions, PgSslMode};
+use sqlx::{ConnectOptions, PgPool};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink, split};
+use tokio::net::{TcpStream, UnixListener, UnixStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+use super::verifier::Verifier;
+use super::{PING_LIMIT, STATEMENT_LIMIT};
+
+/// The protocol's `SSLRequest`.
+const ASK_FOR_TLS: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The server, and how to reach it.
+struct Server {
+    address: (String, u16),
+    name: ServerName<'static>,
+    tls: TlsConnector,
+    may_be_plain: bool,
+}
+
+/// Sends the further connections of `pool` through a relay, which ends with it.
+pub fn start(pool: &PgPool) -> io::Result<()> {
+    let options = pool.connect_options();
+    if options.get_socket().is_some() {
+        return Ok(());
+    }
+    let server = Arc::new(Server::of(&options)?);
+    // The NUL makes it a name in Linux's abstract namespace, which leaves no file behind.
+    let folder = format!("\0lakepin-{}", uuid::Uuid::new_v4());
+    let listener = UnixListener::bind(format!("{folder}/.s.PGSQL.{}", options.get_port()))?;
+    let mut closed = pool.close_event();
+    tokio::spawn(async move { closed.do_until(accept(listener, server)).await });
+    pool.set_connect_options((*options).clone().socket(folder).ssl_mode(PgSslMode::Disable));
+    Ok(())
+}
+
+async fn accept(listener: UnixListener, server: Arc<Server>) {
+    // Any process may connect to such a name, and would log in with our certificate.
+    let is_ours = |client: &UnixStream| {
+        client.peer_cred().is_ok_and(|peer| peer.pid() == Some(std::process::id().cast_signed()))
+    };
+    loop {
+        match listener.accept().await {
+            Ok((client, _)) if is_ours(&client) => _ = tokio::spawn(server.clone().relay(client)),
+            Ok(_) => {}
+            Err(_) => sleep(PING_LIMIT).await,
+        }
+    }
+}
+
+impl Server {
+    fn of(options: &PgConnectOptions) -> io::Result<Self> {
+        // Only this URL shows the files. It would not escape an odd login or host.
+        let url = options.clone().username("any").host("any").to_url_lossy();
+        let given: HashMap<_, _> = url.query_pairs().collect();
+        let pem = |key: &str| given.get(key).map(|value| read_pem(value)).transpose();
+        let (mode, host) = (options.get_ssl_mode(), options.get_host().trim_matches(['[', ']']));
+        #[allow(deprecated, reason = "`sqlx` uses ring too")]
+        let provider = Arc::new(ring::default_provider());
+        let authorities = match mode {
+            PgSslMode::VerifyCa | PgSslMode::VerifyFull => pem("sslrootcert")?,
+            _ => None,
+        };
+        let authorities = authorities.map(|pem| certificates_in(&pem)).transpose()?;
+        let config = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Verifier::new(
+                mode,
+                authorities,
+                &provider,
+            )?));
+        let config = match pem("sslcert")?.zip(pem("sslkey")?) {
+            Some((chain, key)) => {
+                let key = PrivateKeyDer::from_pem_slice(&key).map_err(io::Error::other)?;
+                let key = provider.key_provider.load_private_key(key).map_err(io::Error::other)?;
+                // The usual way would parse our own certificate, and refuse version 1 too.
+                let own = SingleCertAndKey::from(CertifiedKey::new(certificates_in(&chain)?, key));
+                config.with_client_cert_resolver(Arc::new(own))
+            }
+            None => config.with_no_client_auth(),
+        };
+        let address = given.get("hostaddr").map_or(host, |address| address);
+        Ok(Self {
+            address: (address.to_owned(), options.get_port()),
+            name: host.to_owned().try_into().map_err(io::Error::other)?,
+            tls: Arc::new(config).into(),
+            may_be_plain: matches!(mode, PgSslMode::Prefer),
+        })
+    }
+
+    /// It ends as soon as either side does, since the other may be silent for ever.
+    async fn relay(self: Arc<Self>, mut client: UnixStream) -> io::Result<u64> {
+        let (mut from_client, mut to_client) = client.split();
+        match timeout(STATEMENT_LIMIT, self.connect()).await? {
+            Ok(server) => {
+                let (mut from_server, mut to_server) = split(server);
+                tokio::select! {
+                    ended = copy(&mut from_client, &mut to_server) => ended,
+                    ended = copy(&mut from_server, &mut to_client) => ended,
+                }
+            }
+            Err(cause) => {
+                to_client.write_all(&error_response(&cause)).await?;
+                copy(&mut from_client, &mut sink()).await
+            }
+        }
+    }
+
+    async fn connect(&self) -> io::Result<Box<dyn Stream>> {
+        let mut stream = TcpStream::connect(self.address.clone()).await?;
+        stream.set_nodelay(true)?;
+        stream.write_all(&ASK_FOR_TLS).await?;
+        match stream.read_u8().await? {
+            b'S' => Ok(Box::new(self.tls.connect(self.name.clone(), stream).await?)),
+            b'N' if self.may_be_plain => Ok(Box::new(stream)),
+            _ => Err(io::Error::other("the server does not offer TLS")),
+        }
+    }
+}
+
+/// The protocol's `ErrorResponse`, by which `sqlx` learns why there is no connection.
+fn error_response(cause: &io::Error) -> Vec<u8> {
+    // The pool waits for a server that is starting, as it does for one that refuses it.
+    let code = if cause.kind() == ErrorKind::ConnectionRefused { "57P03" } else { "08001" };
+    let cause = cause.to_string().replace('\0', "");
+    let fields = format!("SFATAL\0VFATAL\0C{code}\0Mcannot connect: {cause}\0\0");
+    [b"E", &(fields.len() as u32 + 4).to_be_bytes()[..], fields.as_bytes()].concat()
+}
+
+/// `sqlx` shows a file's name after `file: `, and anything else is the text itself.
+fn read_pem(shown: &str) -> io::Result<Vec<u8>> {
+    shown.strip_prefix("file: ").map_or_else(|| Ok(shown.into()), std::fs::read)
+}
+
+fn certificates_in(pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().map_err(io::Error::other)
+}

@@ -1,0 +1,176 @@
+//! Checks a PostgreSQL server's certificate as `sslmode` asks, also if it is of X.509 version 1.
+//!
+//! Later versions are left to `webpki`. Version 1 has no extensions, so all there is to check is its
+//! dates, its issuer's signature and its common name. No chain is built for it.
+
+use std::io;
+use std::sync::Arc;
+
+use sqlx::postgres::PgSslMode;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::{
+    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
+};
+use tokio_rustls::rustls::crypto::{
+    CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key,
+};
+use tokio_rustls::rustls::pki_types::{
+    CertificateDer, ServerName, SignatureVerificationAlgorithm, SubjectPublicKeyInfoDer, UnixTime,
+};
+use tokio_rustls::rustls::{
+    CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+};
+use webpki::{RawPublicKeyEntity, anchor_from_trusted_cert};
+
+use super::certificate::Certificate;
+
+#[derive(Debug)]
+pub struct Verifier {
+    /// None if any certificate will do.
+    trust: Option<Trust>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+#[derive(Debug)]
+struct Trust {
+    /// Those of `sslrootcert`. The system's vouch for no certificate of version 1.
+    authorities: Vec<CertificateDer<'static>>,
+    of_later_versions: Arc<WebPkiServerVerifier>,
+    checks_name: bool,
+}
+
+impl Verifier {
+    pub fn new(
+        mode: PgSslMode,
+        authorities: Option<Vec<CertificateDer<'static>>>,
+        provider: &Arc<CryptoProvider>,
+    ) -> io::Result<Self> {
+        let algorithms = provider.signature_verification_algorithms;
+        let checks_name = match mode {
+            PgSslMode::VerifyFull => true,
+            PgSslMode::VerifyCa => false,
+            PgSslMode::Disable | PgSslMode::Allow | PgSslMode::Prefer | PgSslMode::Require => {
+                return Ok(Self { trust: None, algorithms });
+            }
+        };
+        let mut roots = RootCertStore::empty();
+        let of_system = || rustls_native_certs::load_native_certs().certs;
+        roots.add_parsable_certificates(authorities.clone().unwrap_or_else(of_system));
+        let builder = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+        let trust = Trust {
+            authorities: authorities.unwrap_or_default(),
+            of_later_versions: builder.build().map_err(io::Error::other)?,
+            checks_name,
+        };
+        Ok(Self { trust: Some(trust), algorithms })
+    }
+
+    fn check_version_1(
+        &self,
+        trust: &Trust,
+        certificate: &Certificate,
+        host: &ServerName,
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        let has_issued = |der: &CertificateDer| {
+            let Ok(authority) = parse(der) else { return false };
+            let Certificate { issuer, signed, signature, .. } = *certificate;
+            authority.subject == issuer
+                && authority.validity.contains(&now.as_secs())
+                && anchor_from_trusted_cert(der).is_ok_and(|it| it.name_constraints.is_none())
+                && has_signed(&authority, signed, signature, self.algorithms.all)
+        };
+        let cause = if !certificate.validity.contains(&now.as_secs()) {
+            "it has expired, or is not valid yet"
+        } else if !trust.authorities.iter().any(has_issued) {
+            "`sslrootcert` must hold the very authority that signed it"
+        } else if trust.checks_name && !is_named(certificate, &host.to_str()) {
+            "its common name is not the host's"
+        } else {
+            return Ok(());
+        };
+        Err(Error::General(format!("the server's X.509 version 1 certificate is refused: {cause}")))
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        der: &CertificateDer,
+        chain: &[CertificateDer],
+        host: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        use CertificateError::{NotValidForName, NotValidForNameContext};
+        let Some(trust) = &self.trust else { return Ok(ServerCertVerified::assertion()) };
+        let certificate = parse(der)?;
+        if certificate.is_version_1 {
+            self.check_version_1(trust, &certificate, host, now)?;
+            return Ok(ServerCertVerified::assertion());
+        }
+        // The name is checked last.
+        match trust.of_later_versions.verify_server_cert(der, chain, host, ocsp, now) {
+            Err(Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }))
+                if !trust.checks_name =>
+            {
+                Ok(ServerCertVerified::assertion())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        der: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let known = self.algorithms.mapping.iter().find(|(scheme, _)| *scheme == signed.scheme);
+        let algorithms = known.map_or(&[][..], |(_, algorithms)| algorithms);
+        match has_signed(&parse(der)?, message, signed.signature(), algorithms) {
+            true => Ok(HandshakeSignatureValid::assertion()),
+            false => Err(CertificateError::BadSignature.into()),
+        }
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        der: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let key = parse(der)?.key.into();
+        verify_tls13_signature_with_raw_key(message, &key, signed, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+fn parse(der: &[u8]) -> Result<Certificate<'_>, Error> {
+    Certificate::parse(der).map_err(|_| CertificateError::BadEncoding.into())
+}
+
+fn has_signed(
+    signer: &Certificate,
+    message: &[u8],
+    signature: &[u8],
+    algorithms: &[&dyn SignatureVerificationAlgorithm],
+) -> bool {
+    let key = SubjectPublicKeyInfoDer::from(signer.key);
+    RawPublicKeyEntity::try_from(&key).is_ok_and(|key| {
+        algorithms.iter().any(|it| key.verify_signature(*it, message, signature).is_ok())
+    })
+}
+
+/// As in libpq, the first common name counts, and `*` stands for the first label.
+fn is_named(certificate: &Certificate, host: &str) -> bool {
+    certificate.common_name().is_some_and(|name| {
+        match name.strip_prefix("*.").zip(host.split_once('.')) {
+            Some((domain, (_, hosts_domain))) => domain.eq_ignore_ascii_case(hosts_domain),
+            None => name.eq_ignore_ascii_case(host),
+        }
+    })
+}

@@ -1,0 +1,134 @@
+"""PostgreSQL is reached with certificates of X.509 version 1, and `sslmode` still holds."""
+
+import os
+import ssl
+import subprocess
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import padding
+from harness import FRAME_INDEX, Lake, eventually, frames
+from harness.outside import postgres, program
+
+NAME = "robots.frames"
+
+
+def openssl(folder, words):
+    command = [program("openssl"), *words.split()]
+    subprocess.run(command, cwd=folder, check=True, capture_output=True)
+
+
+def sequence(content):
+    return b"\x30\x82" + len(content).to_bytes(2) + content
+
+
+def issue(folder, name, common_name, by="root", days=9):
+    """OpenSSL makes version 3 from its release 3.2 on, so this cuts the later fields off."""
+    request = f"-subj /CN={common_name} -keyout {name}.key -out {name}.csr"
+    openssl(folder, f"req -new -nodes {request}")
+    signer = f"-key {name}.key" if by == name else f"-CA {by}.crt -CAkey {by}.key"
+    openssl(folder, f"x509 -req -in {name}.csr {signer} -days {days} -out {name}.crt")
+    made = x509.load_pem_x509_certificate((folder / f"{name}.crt").read_bytes())
+    fields = made.tbs_certificate_bytes[4:].removeprefix(bytes([0xA0, 3, 2, 1, 2]))
+    key = made.public_key().public_bytes(
+        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    signed = sequence(fields[: fields.index(key) + len(key)])
+    signer = serialization.load_pem_private_key((folder / f"{by}.key").read_bytes(), None)
+    signature = signer.sign(signed, padding.PKCS1v15(), hashes.SHA256())
+    between = made.public_bytes(serialization.Encoding.DER)[
+        4 + len(made.tbs_certificate_bytes) : -len(signature)
+    ]
+    der = sequence(signed + between + signature)
+    assert x509.load_der_x509_certificate(der).version == x509.Version.v1
+    (folder / f"{name}.crt").write_text(ssl.DER_cert_to_PEM_cert(der))
+
+
+class Database:
+    def __init__(self, lake, sql, folder):
+        self.lake, self.sql, self.folder = lake, sql, folder
+        self.data = Path(sql.exec_driver_sql("SHOW data_directory").scalar())
+
+    def serve(self, name, **settings):
+        settings = {"ssl": "on", "ssl_max_protocol_version": "", "ssl_ca_file": ""} | settings
+        for part, suffix in [("cert", "crt"), ("key", "key")]:
+            settings[f"ssl_{part}_file"] = self.copy(f"{name}.{suffix}")
+        for setting, value in settings.items():
+            self.sql.exec_driver_sql(f"ALTER SYSTEM SET {setting} = '{value}'")
+        self.sql.exec_driver_sql("SELECT pg_reload_conf()")
+        show = self.sql.exec_driver_sql
+        eventually(lambda: all(show(f"SHOW {it}").scalar() == settings[it] for it in settings))
+
+    def copy(self, file):
+        (copy := self.data / file).write_bytes((self.folder / file).read_bytes())
+        copy.chmod(0o600)
+        os.chown(copy, self.data.stat().st_uid, -1)
+        return file
+
+    def refusal(self, mode, host="localhost", user="lake", **files):
+        """Empty if the catalog is reached."""
+        query = "".join(f"&ssl{key}={self.folder / file}" for key, file in files.items())
+        port = self.lake.catalog.engine.url.port
+        uri = f"postgresql://{user}@{host}:{port}/postgres?hostaddr=127.0.0.1&sslmode={mode}{query}"
+        name = f"{NAME}{len(self.lake.catalog.list_tables('robots'))}"
+        self.lake.create_table(name, frames(0, 10))
+        create = ["index", "create", name, *FRAME_INDEX, f"--catalog={uri}"]
+        done = self.lake.lakepin(*create, check=False)
+        return done.stderr if done.returncode else ""
+
+
+@pytest.fixture(scope="module")
+def database(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("tls")
+    # The second has the first's name, and another key.
+    for name in "root", "forged":
+        openssl(folder, f"req -x509 -nodes -subj /CN=root -keyout {name}.key -out {name}.crt")
+    issue(folder, "signed", "localhost")
+    with (
+        postgres() as uri,
+        Lake(folder, catalog_uri=uri) as lake,
+        lake.catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT") as sql,
+    ):
+        lake.create_table(NAME, frames(0, 10))
+        yield Database(lake, sql, folder)
+
+
+@pytest.mark.parametrize("newest", ["TLSv1.2", "TLSv1.3"])
+def test_postgres_is_reached_over_tls_with_a_certificate_of_version_1(database, newest):
+    issue(database.folder, "own", "localhost", by="own")
+    database.serve("own", ssl_max_protocol_version=newest)
+    assert database.refusal("prefer") == database.refusal("require") == ""
+    assert database.refusal("verify-full", rootcert="own.crt") == ""
+    assert "authority" in database.refusal("verify-ca", rootcert="root.crt")
+
+
+def test_such_a_certificate_is_verified_as_the_mode_asks(database):
+    database.serve("signed")
+    assert database.refusal("verify-full", rootcert="root.crt") == ""
+    assert database.refusal("verify-ca", "127.0.0.1", rootcert="root.crt") == ""
+    assert "common name" in database.refusal("verify-full", "127.0.0.1", rootcert="root.crt")
+    for mode in "verify-ca", "verify-full":
+        assert "authority" in database.refusal(mode, rootcert="forged.crt")
+        assert "authority" in database.refusal(mode)
+    issue(database.folder, "expired", "localhost", days=0)
+    database.serve("expired")
+    eventually(lambda: "expired" in database.refusal("verify-ca", rootcert="root.crt"))
+
+
+def test_a_clients_certificate_may_be_of_version_1(database):
+    issue(database.folder, "client", "holder")
+    later = "-subj /CN=localhost -addext subjectAltName=DNS:localhost -CA root.crt -CAkey root.key"
+    later += " -addext basicConstraints=CA:FALSE -keyout later.key -out later.crt"
+    openssl(database.folder, f"req -x509 -nodes {later}")
+    rules = database.data / "pg_hba.conf"
+    rules.write_text("hostssl all holder all cert\n" + rules.read_text())
+    database.sql.exec_driver_sql("CREATE ROLE holder SUPERUSER LOGIN")
+    database.serve("later", ssl_ca_file=database.copy("root.crt"))
+    own = {"user": "holder", "cert": "client.crt", "key": "client.key"}
+    assert "certificate" in database.refusal("require", user="holder")
+    assert database.refusal("verify-full", rootcert="root.crt", **own) == ""
+    assert database.refusal("verify-ca", "127.0.0.1", rootcert="root.crt", **own) == ""
+    assert "name" in database.refusal("verify-full", "127.0.0.1", rootcert="root.crt", **own)
+    assert "certificate" in database.refusal("verify-ca", rootcert="forged.crt", **own)
