@@ -265,18 +265,26 @@ def test_an_unreadable_data_file_is_named_and_holds_up_no_other_table(lake, serv
     assert index_status(lake, broken)["error"] is None
 
 
-@pytest.mark.parametrize("damage", [scramble, cut_short, spoil_pages])
+def cut_to_its_mark(path):
+    path.write_bytes(b"PAR1")
+
+
+@pytest.mark.parametrize("damage", [scramble, cut_short, cut_to_its_mark, spoil_pages])
 def test_a_data_file_that_rots_after_indexing_gives_no_wrong_row(own_service, damage):
     service = own_service(memory="0", disk="0")
     table = service.lake.create_table("robots.frames", frames(0, 300))
     service.index(table, *FRAME_INDEX)
     oracle, (file,) = Oracle.of(table), writer.locations(table)
     damage(path_of(service.lake, file))
+    # Without it, each refusal would first wait for a newer snapshot.
+    named = {"exact": str(table.metadata.current_snapshot_id)}
     for request in frame_queries():
         try:
-            oracle.check(request, service.search(table, **request))
+            oracle.check(request, service.search(table, **request, snapshot=named))
         except Refused as refused:
-            assert refused.status == 503 and file in refused.message
+            assert (refused.status, refused.code) == (422, "corrupt_file")
+            assert file in refused.message
+    assert refusal(service, table, select=["jpeg"], limit=300).code == "corrupt_file"
 
 
 def test_a_vector_of_the_wrong_length_is_named(lake, service, name):

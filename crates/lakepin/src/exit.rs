@@ -73,7 +73,7 @@ fn of_query(error: &QueryError) -> u8 {
         BadRequest | TooLarge => WRONG_USAGE,
         NotFound | SnapshotAbandoned | SnapshotExpired => NOT_FOUND,
         Unauthorized | Forbidden => UNAUTHORIZED,
-        Internal | Cancelled | TypeMismatch => FAILED,
+        Internal | Cancelled | TypeMismatch | CorruptFile => FAILED,
         Overloaded | IndexBehind | CatalogUnavailable | IdentityUnavailable | StoreUnavailable
         | NodeUnavailable | DeadlineExceeded => WORTH_A_RETRY,
     }

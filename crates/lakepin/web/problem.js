@@ -25,6 +25,7 @@ const CODES = {
   snapshot_abandoned: ["That snapshot was rolled back", "newest"],
   snapshot_expired: ["That snapshot is gone", "newest"],
   too_large: ["The answer is too large"],
+  corrupt_file: ["A file of the table is damaged"],
   overloaded: ["The service is busy", "retry"],
   index_behind: ["The index is behind", "retry"],
   catalog_unavailable: ["The catalog is out of reach", "retry"],

@@ -63,6 +63,9 @@ impl FileSource {
     fn failed(&self, error: object_store::Error) -> Error {
         match error {
             object_store::Error::NotFound { .. } => Error::NotFound { file: self.location.clone() },
+            other if is_past_the_end(&other) => {
+                self.corrupt(format!("it lacks some of the {} bytes in its manifest", self.size))
+            }
             other => self.unavailable(other),
         }
     }
@@ -70,6 +73,12 @@ impl FileSource {
     fn unavailable(&self, cause: impl Display) -> Error {
         Error::Unavailable { file: self.location.clone(), cause: cause.to_string() }
     }
+}
+
+/// `object_store` has no kind of error for it, over HTTP or for a local file.
+fn is_past_the_end(error: &object_store::Error) -> bool {
+    let message = error.to_string();
+    ["status code: 416 ", "Requested range was invalid"].iter().any(|it| message.contains(it))
 }
 
 impl fmt::Debug for FileSource {

@@ -28,6 +28,9 @@ pub enum Failure {
     /// The node declined a call, since it cannot read the store while other nodes can.
     #[error("the node cannot read the table's store")]
     NoStore,
+    /// A data file is damaged, so only a newer snapshot or another node's copy can answer.
+    #[error("{0}. Restore the file, or remove it from the table")]
+    Corrupt(String),
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -49,6 +52,7 @@ impl Failure {
             Self::Query(error) => error,
             Self::Unanswered(_) | Self::Cold(_) => ErrorCode::NodeUnavailable.because(self),
             Self::NoStore => ErrorCode::StoreUnavailable.because(self),
+            Self::Corrupt(_) => ErrorCode::CorruptFile.because(self),
             Self::Vanished(cause) if named => ErrorCode::SnapshotExpired.because(cause),
             Self::Vanished(cause) | Self::IndexLost(cause) => {
                 ErrorCode::StoreUnavailable.because(cause)
@@ -70,6 +74,7 @@ impl From<lakepin_pages::Error> for Failure {
     fn from(error: lakepin_pages::Error) -> Self {
         match error {
             lakepin_pages::Error::NotFound { .. } => Self::Vanished(error.to_string()),
+            lakepin_pages::Error::Corrupt { .. } => Self::Corrupt(error.to_string()),
             lakepin_pages::Error::Mistyped { .. } => ErrorCode::TypeMismatch
                 .because(format!("{error}. Rewrite the file, or leave the column out of `select`"))
                 .into(),

@@ -57,6 +57,8 @@ pub enum ErrorCode {
     Cancelled,
     /// A data file holds values that the table's type for their column cannot stand for.
     TypeMismatch,
+    /// A data file is damaged, or is not the one that was indexed.
+    CorruptFile,
 }
 
 impl ErrorCode {
@@ -87,7 +89,7 @@ impl QueryError {
             ErrorCode::SnapshotAbandoned | ErrorCode::Cancelled => 409,
             ErrorCode::SnapshotExpired => 410,
             ErrorCode::TooLarge => 413,
-            ErrorCode::TypeMismatch => 422,
+            ErrorCode::TypeMismatch | ErrorCode::CorruptFile => 422,
             ErrorCode::Overloaded => 429,
             ErrorCode::IndexBehind
             | ErrorCode::CatalogUnavailable

@@ -155,7 +155,7 @@ impl Node {
             let pinned = self.pin_after(&table, request.snapshot.as_ref(), lost, deadline).await;
             let version = pinned.map_err(for_client)?;
             match run(version.clone(), None, encode.clone()).await {
-                Err(Failure::Vanished(_) | Failure::IndexLost(_))
+                Err(Failure::Vanished(_) | Failure::IndexLost(_) | Failure::Corrupt(_))
                     if !names_snapshot && table.moves_on_from(&version, deadline).await => {}
                 Err(Failure::IndexLost(_)) if names_snapshot && lost != Some(version.name.root) => {
                     lost = Some(version.name.root);
