@@ -20,4 +20,7 @@ So counting the progress ourselves, in place of `TCP_USER_TIMEOUT`, sees no more
 **Why it is open.** For 65 s a slow reader and a stopped one send the node the same packets, so it cannot drop the one in that time and keep the other. A longer limit only lowers the speed at which
 this happens, and lets stopped clients hold memory for longer. The answer lacks its `done` line, so the loss is never silent, and `resume` gets the rest.
 
+We also built a node that keeps such a client until a query lacks memory, 32 others are paused too, or an hour has passed. The test below then passed.
+It was not kept, since it gives up the promise that a client which takes no byte for 65 s is disconnected, and lets a stopped batch pin its snapshot for that hour.
+
 **Test.** `test_a_batch_that_is_read_slowly_arrives_whole` in `tests/test_slow_readers.py`, which must fail.

@@ -8,17 +8,19 @@ import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import LAKEPIN, Service, eventually, frames, known_bug, vectors
+from harness import LAKEPIN, Service, eventually, frames, vectors
 
 import lakepin
 from lakepin.export import Digest
 
 ROWS = 12_000
+WITHOUT_TMPFILE = [sys.executable, Path(__file__).with_name("without_tmpfile.py")]
 # It ends in the middle of the table, and moves on by a frame every 33 ms.
 MOVING = "captured_at < now() - INTERVAL '{} seconds'"
 
@@ -284,22 +286,28 @@ def test_an_export_needs_pages_that_hold_rows(handle, tmp_path):
     assert not any(tmp_path.iterdir())
 
 
+@pytest.fixture(params=[[], WITHOUT_TMPFILE], ids=["with O_TMPFILE", "without O_TMPFILE"])
+def file_system(request):
+    """What goes before a command to make it see such a one."""
+    return request.param
+
+
 @pytest.mark.parametrize("cause", [signal.SIGINT, signal.SIGKILL])
-def test_an_interrupted_export_leaves_no_draft(tmp_path, cause):
+def test_an_interrupted_export_leaves_no_draft(tmp_path, file_system, cause):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         silent.settimeout(60)
         url = f"--url=127.0.0.1:{silent.getsockname()[1]}"
         command = [LAKEPIN, "search", "robots.frames", url, "-o", tmp_path / "hits.parquet"]
         # A run in the background has SIGINT ignored, and would pass that on.
-        command = ["env", "--default-signal=INT", *command]
-        with subprocess.Popen(command) as export, silent.accept()[0]:
-            export.send_signal(cause)
+        command = ["env", "--default-signal=INT", *file_system, *command]
+        with subprocess.Popen(command, start_new_session=True) as export, silent.accept()[0]:
+            assert any(tmp_path.iterdir()) == bool(file_system)
+            os.killpg(export.pid, cause)
             assert export.wait() == -cause
-    assert not any(tmp_path.iterdir())
+    eventually(lambda: not any(tmp_path.iterdir()))
 
 
-@known_bug("B41")
-def test_a_python_export_that_is_terminated_leaves_no_draft(service, handle, tmp_path):
+def test_a_python_export_that_is_terminated_leaves_no_draft(service, handle, tmp_path, file_system):
     script = """
 import os, signal, sys, lakepin
 url, table, path = sys.argv[1:]
@@ -309,10 +317,17 @@ lakepin.Client([url]).table(table).export(path, limit=10)
 """
     command = [sys.executable, "-c", script, service.urls[0], handle.name, tmp_path / "a.parquet"]
     environment = os.environ | {"PYTHONPATH": os.path.dirname(lakepin.__path__[0])}
-    status = subprocess.run(command, env=environment, check=False).returncode
-    if status != -signal.SIGTERM:
-        raise RuntimeError(f"the export ended with {status}")
-    assert not list(tmp_path.iterdir())
+    ended = subprocess.run([*file_system, *command], env=environment, check=False)
+    assert ended.returncode == -signal.SIGTERM
+    eventually(lambda: not any(tmp_path.iterdir()))
+
+
+def test_an_export_is_whole_without_o_tmpfile(service, handle, tmp_path, monkeypatch):
+    search = [LAKEPIN, "search", handle.name, f"--url={service.urls[0]}", "--limit=7"]
+    subprocess.run([*WITHOUT_TMPFILE, *search, "-o", tmp_path / "a.parquet"], check=True)
+    monkeypatch.delattr(os, "O_TMPFILE")
+    handle.export(tmp_path / "b.parquet", limit=7)
+    assert [len(pq.read_table(path)) for path in tmp_path.iterdir()] == [7, 7]
 
 
 def test_other_positions_with_the_same_sum_are_other_rows():

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use tempfile::{Builder, TempPath};
 
+use super::sweeper::Sweeper;
+
 const PREFIX: &str = ".lakepin-";
 
 /// It is removed unless it is published.
@@ -16,6 +18,8 @@ pub struct Draft {
     file: File,
     /// Only where the file system has no nameless files, which go however the process ends.
     name: Option<TempPath>,
+    /// Of that name, if there is a shell to run it.
+    _sweeper: Option<Sweeper>,
     destination: PathBuf,
 }
 
@@ -49,9 +53,10 @@ impl Draft {
                 named.map(|it| it.into_parts()).map(|(file, name)| (file, Some(name)))?
             }
         };
+        let _sweeper = name.as_ref().and_then(|name| Sweeper::of(name).ok());
         // The umask has narrowed them. Some file systems have none to set.
         kept.and_then(|kept| file.set_permissions(kept).ok());
-        Ok((file.try_clone()?, Some(Self { file, name, destination })))
+        Ok((file.try_clone()?, Some(Self { file, name, _sweeper, destination })))
     }
 
     pub fn publish(self) -> io::Result<()> {

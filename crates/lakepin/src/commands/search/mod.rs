@@ -11,6 +11,7 @@ mod query;
 mod record;
 mod repeat;
 mod summary;
+mod sweeper;
 mod trust;
 mod vector_file;
 
