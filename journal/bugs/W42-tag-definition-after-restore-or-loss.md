@@ -21,6 +21,7 @@ A model tester found that it skipped an alter from before the first version, whi
 
 **What is open.** If the whole folder is lost there, the alters since the last `keep` are undone, and an engine's tags of that time get the earlier definition. Only the table could hold them, and the takeover happens after `index alter` has ended,
 in an indexer that may not commit. A commit by the command could only name the pending definition, which does not tell which tags came after the takeover. On Hive without HIVE-26882 it would also put the user's table at risk once more.
+Two more ways were weighed and left. A commit at the end of `index alter --wait` would do only what a `keep` after it does, and at that same risk. A copy beside the folder is likely to be lost or restored with it.
 
 **Cost.** One more read whenever an index is opened, and one more write for each such change. An engine's tag that is removed and set again on its snapshot before the record has followed keeps its old definition.
 

@@ -1,6 +1,7 @@
 """A kept snapshot is read as it was, whatever later happens to its table and its index."""
 
 import shutil
+from contextlib import contextmanager
 
 import pyarrow as pa
 import pytest
@@ -59,6 +60,19 @@ def test_a_tag_keeps_its_definition_when_the_whole_folder_is_lost(own_service):
     assert towels(service, table) == 2
 
 
+def test_a_kept_snapshot_from_before_the_index_outlasts_the_whole_folder(own_service):
+    service = own_service(nodes=1, memory="0", disk="0")
+    table = service.lake.create_table(NAME, rows(0))
+    first = table.metadata.current_snapshot_id
+    writer.append(table, rows(100))
+    service.index(table, "--text=notes")
+    table.refresh().manage_snapshots().set_current_snapshot(first).commit()
+    service.catch_up(table)
+    service.lake.lakepin("keep", NAME, "paper")
+    lose_the_folder_after_many_commits(service, table)
+    assert towels(service, table) == 1
+
+
 @pytest.mark.parametrize("is_seen", [True, False], ids=["seen", "hidden by later commits"])
 @pytest.mark.parametrize("backup", ["before the alter", "after the alter"])
 def test_a_tag_that_a_restore_brings_back_has_its_definition(own_service, backup, is_seen):
@@ -93,39 +107,73 @@ class ClosedToIndexers(RestCatalog):
         return super().answer(method, target, headers, body)
 
 
+@pytest.fixture
+def closed_service(own_lake, own_service):
+    """A service whose commands may commit, and whose indexers may not."""
+    with ClosedToIndexers(own_lake.catalog).serving() as uri:
+        own_lake.environment["LAKEPIN_CATALOG"] = uri
+        service = own_service(nodes=1, memory="0", disk="0")
+        stop(service.indexers[0])
+        service.start_indexer(0, LAKEPIN_CATALOG_TOKEN="indexer")
+        yield service
+
+
+@contextmanager
+def stopped(service):
+    stop(service.indexers[0])
+    yield
+    service.restart_node(0)
+    service.start_indexer(0, LAKEPIN_CATALOG_TOKEN="indexer")
+
+
 @pytest.mark.parametrize(
     "loss",
     [
         "no state",
         "an older state",
         "no folder",
+        "an older folder",
         pytest.param("no folder or keep", marks=known_bug("W42")),
     ],
 )
-def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(own_lake, own_service, loss):
-    with ClosedToIndexers(own_lake.catalog).serving() as uri:
-        own_lake.environment["LAKEPIN_CATALOG"] = uri
-        service = own_service(nodes=1, memory="0", disk="0")
-        stop(service.indexers[0])
-        service.start_indexer(0, LAKEPIN_CATALOG_TOKEN="indexer")
-        table = indexed(service)
-        state = index_folder(own_lake, table) / "state.json"
-        older, head = state.read_bytes(), table.metadata.current_snapshot_id
-        own_lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
-        if loss == "no folder":
-            own_lake.lakepin("keep", NAME, "paper")
-        else:
-            table.refresh().manage_snapshots().create_tag(head, "paper").commit()
-        commit(service, table, 2)
-        assert towels(service, table) == 2
-        stop(service.indexers[0])
-        state.write_bytes(older) if loss == "an older state" else state.unlink()
+def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_service, loss):
+    service, lake, table = closed_service, closed_service.lake, indexed(closed_service)
+    state = index_folder(lake, table) / "state.json"
+    older, head = state.read_bytes(), table.metadata.current_snapshot_id
+    lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
+    if loss in ("no folder", "an older folder"):
+        lake.lakepin("keep", NAME, "paper")
+    else:
+        table.refresh().manage_snapshots().create_tag(head, "paper").commit()
+    commit(service, table, 2)
+    assert towels(service, table) == 2
+    with stopped(service):
+        state.write_bytes(older) if loss.startswith("an older") else state.unlink()
+        if loss == "an older folder":
+            state.with_name("definitions.json").unlink()
         if loss.startswith("no folder"):
             shutil.rmtree(state.parent)
-        service.restart_node(0)
-        service.start_indexer(0, LAKEPIN_CATALOG_TOKEN="indexer")
-        commit(service, table, 4)
-        assert towels(service, table) == 2
+    commit(service, table, 4)
+    assert towels(service, table) == 2
+
+
+@pytest.mark.parametrize("loss", ["no state", "no state or keep", "no folder"])
+def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_service, loss):
+    service, lake, table = closed_service, closed_service.lake, indexed(closed_service)
+    table.refresh().update_schema().add_column("label", StringType()).commit()
+    service.catch_up(table)
+    reading, head = service.search(table)["reading"], table.metadata.current_snapshot_id
+    if loss == "no state or keep":
+        table.manage_snapshots().create_tag(head, "paper").commit()
+    else:
+        lake.lakepin("keep", NAME, "paper")
+    for first in (2, 4):
+        commit(service, table, first)
+    folder = index_folder(lake, table)
+    with stopped(service):
+        shutil.rmtree(folder) if loss == "no folder" else (folder / "state.json").unlink()
+    assert towels(service, table) == 1
+    assert outcome(service, table, snapshot=PAPER, reading=reading) == "ok"
 
 
 @pytest.mark.parametrize("change", ["add", "drop"])

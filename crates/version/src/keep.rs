@@ -121,7 +121,7 @@ async fn try_to_set_tag(
     }
     if existing.is_none_or(|tag| tag.retention != ENDLESS) {
         let record = match index {
-            Some(index) => record_of_definitions(index, name, snapshot_id).await?,
+            Some(index) => record_for_tag(index, name, snapshot_id).await?,
             None => Vec::new(),
         };
         // No later commit would make the upgrades, once the record is of today's format.
@@ -136,32 +136,30 @@ async fn try_to_set_tag(
     Ok(())
 }
 
-/// The updates that record the index's definitions and that of the new tag, unless its indexers keep
-/// the record up to date. Where they may not commit, these would be lost with the index's folder.
-async fn record_of_definitions(index: &Index, name: &str, id: i64) -> Result<Vec<TableUpdate>> {
+/// The updates that record the state with the new tag, unless its indexers keep the record up to date.
+/// Where they may not commit, what the tag is read with would be lost with the index's folder.
+async fn record_for_tag(index: &Index, name: &str, id: i64) -> Result<Vec<TableUpdate>> {
     let Index { table, state, store, .. } = index;
     let is_left_behind = |record: &IndexState| {
         record.definition.location == state.definition.location
             && (record.current.is_none() || record.definition.id != state.definition.id)
     };
-    // An alter before the first version retires no definition.
-    let is_due = |record: &IndexState| {
-        state.seen.is_some()
-            && (state.has_several_definitions() || record.latest().id != state.latest().id)
-    };
-    let Some(recorded) = properties::recorded(table)?.filter(|it| is_due(it) && is_left_behind(it))
-    else {
-        return Ok(Vec::new());
-    };
-    let mut noted = state.clone();
+    let recorded = properties::recorded(table)?.filter(is_left_behind);
+    let Some(recorded) = recorded.filter(|_| state.seen.is_some()) else { return Ok(Vec::new()) };
+    // It names no current version, which would never be brought up to date.
+    let mut record = IndexState { current: None, error: None, ..state.clone() };
     let log = Versions::load(state, store).await?;
-    noted.note_tags(table, &log);
-    if !table.refs.contains_key(name) {
-        noted.note_tag(name.to_owned(), id, table, &log);
+    let irreplaceable = state.irreplaceable(table, Some(id), |id| log.entry(id));
+    // An alter before the first version retires no definition.
+    let is_altered = state.has_several_definitions() || recorded.latest().id != state.latest().id;
+    if !is_altered && irreplaceable.is_empty() {
+        return Ok(Vec::new());
     }
-    let IndexState { definition, pending, retired, tagged, owner, .. } = noted;
-    let record =
-        IndexState { definition, pending, retired, tagged, owner, current: None, ..recorded };
+    record.recent.extend(irreplaceable);
+    record.note_tags(table, &log);
+    if is_altered && !table.refs.contains_key(name) {
+        record.note_tag(name.to_owned(), id, table, &log);
+    }
     Ok(properties::recording(table, &record, true))
 }
 

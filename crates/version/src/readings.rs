@@ -1,8 +1,9 @@
-//! Keeps in the table's record the later schema that a kept snapshot's answers were read with.
+//! Keeps in the table's record what only the entry of a kept snapshot's version can tell.
 //!
-//! A version that was made after a change of the schema can be read with that schema too. Only its root
-//! and its entry say so, and the record holds only the entries that are not in the log. So those of
-//! tagged snapshots stay in the state, and outlast the index's folder.
+//! A version that was made after a change of the schema can be read with that schema too, and a snapshot
+//! from before the index has a version only if `main` has returned to it. The record holds only the
+//! entries that are not in the log. So those of such tagged snapshots stay in the state, and outlast the
+//! index's folder.
 
 use std::collections::BTreeMap;
 
@@ -10,22 +11,28 @@ use lakepin_lake::Table;
 
 use crate::{Entry, IndexState, Publisher, Result, Versions, kept};
 
-/// Of the versions that `entry_of` gives for tagged snapshots, those that have a later schema.
-pub(crate) fn kept_readings(
-    table: &Table,
-    entry_of: impl Fn(i64) -> Option<Entry>,
-) -> BTreeMap<i64, Entry> {
-    let with_later_schema = |id| {
-        let written_with = table.metadata.snapshot_by_id(id)?.schema_id();
-        Some((id, entry_of(id).filter(|entry| Some(entry.schema_id) != written_with)?))
-    };
-    kept(table).into_iter().filter_map(|tag| with_later_schema(tag.snapshot_id)).collect()
-}
-
 impl IndexState {
+    /// Of the versions that `entry_of` gives for the tagged snapshots and `one_more`, those that the
+    /// table and the definition alone would not bring back.
+    pub(crate) fn irreplaceable(
+        &self,
+        table: &Table,
+        one_more: Option<i64>,
+        entry_of: impl Fn(i64) -> Option<Entry>,
+    ) -> BTreeMap<i64, Entry> {
+        let unless_usual = |id| {
+            let (snapshot, entry) = (table.metadata.snapshot_by_id(id)?, entry_of(id)?);
+            let is_usual =
+                Some(entry.schema_id) == snapshot.schema_id() && self.definition.covers(snapshot);
+            (!is_usual).then_some((id, entry))
+        };
+        let tagged = kept(table).into_iter().map(|tag| tag.snapshot_id);
+        tagged.chain(one_more).filter_map(unless_usual).collect()
+    }
+
     /// Those that it holds itself.
     pub(crate) fn kept_readings(&self, table: &Table) -> BTreeMap<i64, Entry> {
-        kept_readings(table, |id| self.recent.get(&id).copied())
+        self.irreplaceable(table, None, |id| self.recent.get(&id).copied())
     }
 }
 
@@ -36,7 +43,7 @@ impl Publisher {
             let base = self.follower.latest();
             let mut next = base.state.clone();
             let log = Versions::load_what_is_left(&mut next, &base.store).await?;
-            next.recent.extend(kept_readings(&base.table, |id| log.entry(id)));
+            next.recent.extend(base.state.irreplaceable(&base.table, None, |id| log.entry(id)));
             if next.recent == base.state.recent {
                 return Ok(());
             }

@@ -3,6 +3,7 @@
 //! The state changes only by a conditional write of its file, so of two changes that overlap in time
 //! one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,7 +20,7 @@ use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::owner::{Owner, original};
 use crate::state_file::{Contents, definitions_in, record_in};
 use crate::tags::wall_clock_ms;
-use crate::{Error, IndexState, Result, Versions, properties};
+use crate::{Entry, Error, IndexState, Result, Versions, properties};
 
 /// How long no planner must tend an index before an indexer takes it from a rival catalog. The rival's
 /// own indexers take a free lease sooner.
@@ -38,6 +39,8 @@ pub struct Follower {
     /// The table as it was known before the last read of the state.
     table_before_state: Arc<parking_lot::Mutex<Option<Table>>>,
     has_written: Arc<AtomicBool>,
+    /// The [kept versions](crate::readings) in the last state that this process wrote.
+    written_readings: Arc<parking_lot::Mutex<BTreeMap<i64, Entry>>>,
     pub(crate) held: Arc<crate::ages::Held>,
 }
 
@@ -50,13 +53,15 @@ impl Follower {
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
         catalog.learn_homes(properties::DEFINITION).await?;
         let latest = watch::Sender::new(*index);
-        let (reading_table, table_before_state, has_written, held) = Default::default();
+        let (reading_table, table_before_state, has_written, written_readings, held) =
+            Default::default();
         let follower = Self {
             catalog: catalog.clone(),
             latest,
             reading_table,
             table_before_state,
             has_written,
+            written_readings,
             held,
         };
         follower.refresh().await?;
@@ -292,7 +297,11 @@ impl Follower {
                 }
                 // The last writer may have died before it had made its copy.
                 let is_first = !self.has_written.swap(true, Relaxed);
+                let readings = next.kept_readings(&base.table);
+                let earlier =
+                    std::mem::replace(&mut *self.written_readings.lock(), readings.clone());
                 let is_due = !next.has_the_definitions_of(&base.state)
+                    || readings != earlier
                     || (is_first && next.has_several_definitions());
                 self.take(before.as_ref(), Some(next), Some(revision));
                 let copy = match base.is_recorded() {
