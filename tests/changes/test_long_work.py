@@ -85,6 +85,21 @@ def test_a_batch_goes_on_with_its_snapshots_next_version(own_service):
     assert outcomes(lines) == [10] * 12
 
 
+def test_a_batch_is_resumed_although_its_branch_has_moved_past_the_index(own_service):
+    service = own_service(nodes=1)
+    table = service.lake.create_table("robots.frames", frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+
+    def post(**request):
+        url = f"{service.urls[0]}/v1/tables/{name_of(table)}/batch"
+        return requests.post(url, json={"queries": [{"count": True}]} | request)
+
+    resume = post(snapshot={"ref": "main"}).headers["Lakepin-Resume"]
+    service.indexers[0].kill()
+    writer.append(table, frames(300, 100))
+    assert json.loads(post(resume=resume).text.splitlines()[0]).get("count") == 300
+
+
 def outlast_hold(table):
     """Waits until a snapshot that nobody reads has been pinned and released."""
     witness = writer.compact(table)

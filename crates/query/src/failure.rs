@@ -41,6 +41,11 @@ impl Failure {
         matches!(self, Self::Query(error) if error.code == ErrorCode::Overloaded)
     }
 
+    /// Whether a snapshot or a name was not found, or has expired.
+    pub fn is_absence(&self) -> bool {
+        matches!(self, Self::Query(error) if matches!(error.status(), 404 | 410))
+    }
+
     /// Whether the cause lies with some data, and not with the request.
     pub fn is_skippable(&self) -> bool {
         !matches!(self, Self::Query(error) if matches!(error.status(), 400 | 413))

@@ -46,15 +46,21 @@ impl Origin {
     ) -> Result<(Arc<Version>, Self)> {
         let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
         let mut cause = "the table's columns or its index have changed".to_owned();
+        let mut passing = None;
         for choice in self.tag.clone().map(SnapshotChoice::Ref).into_iter().chain(exact) {
-            let version =
-                match node.pin_after(table, Some(&choice), Some(self.root), deadline).await {
-                    Err(Failure::Query(error)) if matches!(error.status(), 404 | 410) => {
-                        cause = error.message;
-                        continue;
-                    }
-                    version => version?,
-                };
+            let pinned = node.pin_after(table, Some(&choice), Some(self.root), deadline).await;
+            let version = match pinned {
+                Ok(version) => version,
+                Err(failure) if failure.is_absence() => {
+                    cause = failure.for_client(true).message;
+                    continue;
+                }
+                // The name may have moved to a snapshot that is not served yet.
+                Err(failure) => {
+                    passing = Some(failure);
+                    continue;
+                }
+            };
             if version.name.root == self.root {
                 // It is still the snapshot's version, so the indexers will repair it.
                 return Err(Failure::IndexLost(lost.to_owned()));
@@ -67,7 +73,8 @@ impl Origin {
                 return Ok((version, origin));
             }
         }
-        Err(ErrorCode::SnapshotExpired.because(format!("{cause}, and {lost}")).into())
+        let expired = || ErrorCode::SnapshotExpired.because(format!("{cause}, and {lost}")).into();
+        Err(passing.unwrap_or_else(expired))
     }
 }
 

@@ -72,15 +72,17 @@ impl Resume {
             (version.snapshot_id(), searched(version)) == (self.snapshot_id, self.searched)
         };
         let by_name = match self.tag.clone().map(SnapshotChoice::Ref) {
-            Some(name) => match node.pin(table, Some(&name), deadline).await {
-                Err(Failure::Query(error)) if error.code == ErrorCode::NotFound => None,
-                version => Some(version?).filter(|version| is_alike(version)),
-            },
+            Some(name) => Some(node.pin(table, Some(&name), deadline).await),
             None => None,
         };
         let version = match by_name {
-            Some(version) => version,
-            None => self.by_snapshot(node, table, deadline).await?,
+            Some(Ok(version)) if is_alike(&version) => version,
+            // The name may have moved to a snapshot that is not served yet, or may still be the only way.
+            Some(Err(failure)) if !failure.is_absence() => {
+                let version = self.by_snapshot(node, table, deadline).await;
+                version.ok().filter(|version| is_alike(version)).ok_or(failure)?
+            }
+            _ => self.by_snapshot(node, table, deadline).await?,
         };
         if version.snapshot_id() != self.snapshot_id {
             return Err(bad("resume", "the table got its first snapshot during the batch").into());
@@ -103,17 +105,14 @@ impl Resume {
     ) -> Result<Arc<Version>> {
         let exact = self.snapshot_id.map(|id| SnapshotChoice::Exact(SnapshotId(id)));
         let gone = match node.pin(table, exact.as_ref(), deadline).await {
-            Err(Failure::Query(error))
-                if matches!(error.status(), 404 | 410)
-                    && signature_of(node, self.root) == self.signature =>
-            {
-                error
+            Err(gone) if gone.is_absence() && signature_of(node, self.root) == self.signature => {
+                gone
             }
             version => return version,
         };
         let late = |_| ErrorCode::DeadlineExceeded.because("the index was not read in time");
         match timeout_at(deadline, table.version(self.root)).await.map_err(late)? {
-            Err(Failure::IndexLost(_)) => Err(gone.into()),
+            Err(Failure::IndexLost(_)) => Err(gone),
             version => version,
         }
     }
