@@ -2,7 +2,9 @@
 
 import json
 import re
+import time
 from datetime import UTC, datetime
+from unittest.mock import Mock, patch
 
 import pytest
 from changes import writer
@@ -147,6 +149,22 @@ def test_as_of_serves_the_head_of_that_time(lake, service, table):
     flags = [f"--url={service.urls[0]}", f"--as-of={as_of(appended)['snapshot']['as_of']}"]
     found = lake.lakepin("search", ".".join(table.name()), *flags, "--all", "--format=jsonl")
     assert len(found.stdout.splitlines()) == 400
+
+
+def test_a_rollback_does_not_put_a_past_time_in_the_future(own_service):
+    service = own_service(nodes=1)
+    table = service.lake.create_table("robots.frames", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    first, later = table.metadata.current_snapshot_id, time.time() + 600
+    # To this writer, the node's clock is ten minutes slow.
+    with patch("pyiceberg.table.snapshots.time", Mock(time=lambda: later)):
+        undone = writer.append(table, frames(100, 100))
+    service.catch_up(table)
+    then = as_of(table.history()[-1].timestamp_ms)
+    assert service.search(table, **then)["snapshot"]["id"] == str(undone)
+    roll_back(table, first)
+    service.catch_up(table)
+    assert outcome(service, table, **then) == "ok"
 
 
 def test_at_least_says_why_main_lacks_a_snapshot(service, table):

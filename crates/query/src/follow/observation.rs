@@ -22,6 +22,8 @@ pub struct Facts {
     pub identity: ObjectId,
     /// Stands for the table's metadata file.
     pub metadata_file: ObjectId,
+    /// When the table last changed, by its writers' clocks.
+    pub last_commit_ms: i64,
     /// Rises with each version.
     pub generation: u64,
     /// The newest version's root.
@@ -131,6 +133,7 @@ mod tests {
         let facts = Facts {
             identity: ObjectId::random(),
             metadata_file: ObjectId::random(),
+            last_commit_ms: 0,
             generation: 1,
             root: None,
             indexed: Some(Indexed { head, sequence_number: Some(sequence_number) }),

@@ -209,9 +209,9 @@ impl State {
             .any(|snapshot| Some(snapshot.id.0) == version.snapshot_id())
     }
 
-    /// When the newest snapshot of `main` was committed, by its writer's clock.
+    /// When the table last changed, by its writers' clocks.
     pub fn last_commit(&self) -> Option<chrono::DateTime<chrono::Utc>> {
-        self.observation.facts.snapshots.iter().filter_map(|it| it.committed_at.parse().ok()).max()
+        chrono::DateTime::from_timestamp_millis(self.observation.facts.last_commit_ms)
     }
 
     /// Whether the newest version, once mounted, can be served.

@@ -158,9 +158,11 @@ impl Reader {
             .filter_map(|(name, found)| Some((name, metadata.snapshot_by_id(found.snapshot_id)?)))
             .k_largest_by_key(LISTED_TAGS, |(name, snapshot)| (snapshot.timestamp_ms(), *name))
             .map(|(name, snapshot)| TagStatus { name: name.clone(), snapshot: name_of(snapshot) });
+        let commits = metadata.snapshots().map(|snapshot| snapshot.timestamp_ms());
         let facts = Facts {
             identity: ObjectId::derived((metadata.uuid(), &state.definition.location)),
             metadata_file: ObjectId::derived(&table.metadata_location),
+            last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
             root: state.current.map(|entry| entry.root),
             indexed,
