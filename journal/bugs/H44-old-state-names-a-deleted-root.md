@@ -15,7 +15,7 @@ With the first fix undone, the one node of four that did not watch refused a rep
 - Every node hears of the state's newest generation from the watchers. It sends that with each question, and the node that answers, itself included, reads the state first if its own is older. If it cannot, the next node is asked.
 - A query on `exact`, `ref` or `as_of`, a cursor or a batch that meets a lost index file resolves its snapshot again, by a new read of the state. It fails only if that still names the same root, which the indexers then repair.
 
-**Cost.** One read of the state for each new generation on a node that resolves for itself, and one for each query that meets a lost file. The call between nodes has one more field.
+**Cost.** One read of the state for each new generation on a node that resolves for itself, and one when a query meets a lost file. Queries that come together share a read. The call between nodes has one more field.
 If the only node that has read the newest state dies while the store is down, named snapshots are refused until the store is back.
 
 **Tests.** `tests/changes/test_old_states.py`.

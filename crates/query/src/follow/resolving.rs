@@ -91,8 +91,13 @@ impl Table {
         let asked_at = Instant::now();
         self.read_since(tables, asked_at).await?;
         let follower = self.reader.lock().await.follower.clone();
-        if follower.latest().state.generation < generation {
-            self.read_state(tables).await?;
+        let is_outdated = || follower.latest().state.generation < generation;
+        if is_outdated() {
+            // The queries that wait here share one read, since each would also load the table.
+            let _turn = self.catching_up.lock().await;
+            if is_outdated() && self.reader.lock().await.state_read_at < asked_at {
+                self.read_state(tables).await?;
+            }
         }
         let resolve = async || {
             lakepin_version::resolve(&follower.latest(), wanted).await.map_err(Failure::from)

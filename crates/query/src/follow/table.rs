@@ -38,6 +38,8 @@ pub struct Table {
     pub name: Arc<str>,
     pub(super) state: watch::Sender<State>,
     pub(super) reader: tokio::sync::Mutex<Reader>,
+    /// Held by the query that reads an outdated state again.
+    pub(super) catching_up: tokio::sync::Mutex<()>,
     pub(super) stand_in: Mutex<StandIn>,
     pub(super) source: Arc<Source>,
     pub(super) keeping: Keeping,
@@ -97,11 +99,12 @@ impl Table {
             gone: false,
         };
         let (state, reader) = (watch::Sender::new(state), reader.into());
-        let (stand_in, keeping, versions) = Default::default();
+        let (catching_up, stand_in, keeping, versions) = Default::default();
         Ok(Arc::new(Self {
             name,
             state,
             reader,
+            catching_up,
             stand_in,
             source,
             keeping,
