@@ -1,4 +1,4 @@
-# H16: simulated serving schedules missed their bounds
+# H16: simulated serving schedules miss their bounds (partly open)
 
 **Found by** the serving simulation, before release 0.3.0.
 
@@ -105,7 +105,7 @@ The table is of 300 schedules of the same kind from seed 20,000 on, without faul
 | The oldest query first, as it is now | 220 | 111, 9, 1 | 0 |
 | That, and every query is admitted | 219 | 69, 4, 0 | 0 |
 
-The four seeds went from 449, 468, 416 and 410 ms to 262, 293, 250 and 218. A span can still miss, about thirty times less often.
+The four seeds went from 449, 468, 416 and 410 ms to 262, 293, 250 and 218.
 
 **On a real node,** brief searches ran as their calls were read, so the queue stood in the sockets and in the runtime, where nothing can order it. They now take one turn for each core, and a query node has one more async thread, which reads calls meanwhile.
 A turn is held only while a brief search computes. Longer computations have turns of their own, so no brief one waits for them. A fetch of rows takes no turn, whereas the model lets it wait, and so is the harsher.
@@ -113,6 +113,25 @@ Yielding to the runtime before each search would have saved the thread, but a ta
 
 **Cost.** A thread, two locks for each search, and a few bytes in each call. Debug builds on three busy cores answered 160 and 134 q/s under overload before, and 164 and 165 after. That shows no harm, but the gain in the p99 was measured only in the model.
 
-**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, and `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`.
+## What is left: seed 9845
+
+All 10,000 were then run, and 9,999 pass. Seed 9845 has a p99 of 426 ms. The worst share that fails in 3 s is 0.42, a node holds at most 1,546 calls, and at most 18 nodes read one segment.
+
+Five of its six slowest queries cost 7 to 18 times the mean, and did not wait in line. The other waited 196 ms there, beside idle cores, since a very costly query that ends in a lull cuts a window to twice the queries that run just then.
+So a better scheduler could meet the bound. Cutting to twice their recent peak halved the long waits in line, and that seed passed with 296 ms. But seed 3588 then missed with 414 ms, and the tail of other seeds was no better, so it was not kept.
+Any change of policy also changes a schedule's random stream, so only many seeds can tell. The table is of 600 schedules from seed 40,000 on, without faults, which have 18,000 spans.
+
+| Policy | Spans over 300, 350 and 400 ms | Waits in line of over 50 ms |
+|---|---|---|
+| As it is now | 192, 18, 0 | 1,986 |
+| A window is cut to twice the recent peak | 215, 25, 10 | 861 |
+| That, and routing's margin times 1.5 | 174, 34, 12 | 1,038 |
+| That cut, and a double window at rest | 197, 36, 7 | 437 |
+| That cut, and a reply tells its node's backlog in CPU time, which routing takes unsmoothed | 122, 9, 0 | 912 |
+| That cut, and routing knows every backlog at every instant | 80, 5, 0 | 635 |
+
+The next thing to try is thus fresher news for routing. A real node does not know what its waiting calls will cost, so it would have to send their number times a mean. Sending only the wait of the next call gained nothing at 92% of the peak.
+
+**Tests.** In `crates/serving/tests/simulation`: `most_queries_are_answered_while_both_owners_of_a_segment_are_away`, `small_disks_keep_the_only_copy_of_a_segment`, `the_p99_is_within_its_bound_in_a_burst_of_costly_queries`, and `the_p99_after_recovery_is_within_its_bound`, which is expected to panic.
 In `crates/query`: `while_searches_fill_the_cores_calls_are_read_and_the_oldest_query_goes_next`.
 In `crates/serving/src`: two in `residency/plan.rs`, `nodes_that_were_cut_off_agree_on_who_reads_the_store_once_they_are_back` and `a_short_queue_before_a_lull_leaves_room_for_the_usual_load`.

@@ -136,6 +136,13 @@ fn the_p99_is_within_its_bound_in_a_burst_of_costly_queries() {
     });
 }
 
+/// Known bug H16.
+#[test]
+#[should_panic(expected = "p99 after recovery")]
+fn the_p99_after_recovery_is_within_its_bound() {
+    assert_eq!(run(&Schedule::new(9845)).violations(), [""; 0]);
+}
+
 #[test]
 fn a_seed_replays() {
     for schedule in (0..4).map(Schedule::new) {
