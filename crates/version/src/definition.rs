@@ -152,6 +152,11 @@ impl Definition {
         is_same_place(parent_of(&self.location), parent)
     }
 
+    /// Whether it is the one that the index was created with, which names the folder.
+    pub(crate) fn is_first(&self) -> bool {
+        self.location.ends_with(&self.id.to_string())
+    }
+
     /// Whether both ask for the same index.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)

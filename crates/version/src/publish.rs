@@ -115,6 +115,7 @@ impl Publisher {
             }
             log.record_ancestry(&mut next, table).await?;
             next.settle_alters(table);
+            publication.older.iter().for_each(|root| next.remember_definition_of(root, &log));
             next.note_tags(table, &log);
             if let Some(entry) = current {
                 if !state.is_defined(entry.definition) {
@@ -134,7 +135,6 @@ impl Publisher {
                 });
             }
             next.redefining.clear();
-            publication.older.iter().for_each(|root| next.remember_definition_of(root));
             let is_narrowed = publication.current.is_some_and(Root::is_narrowed);
             let (added, redefined) =
                 add_entries(&mut next, table, &log, older, current, is_narrowed);

@@ -137,6 +137,10 @@ pub struct IndexState {
     /// The definition of each tag, once the index has had more than one.
     #[serde(default)]
     pub(crate) tagged: BTreeMap<String, Tagged>,
+    /// The same for the tags that came with a record of formats 1 to 3, which does not name their
+    /// definitions. They stay after a release, since a backup may bring them back with that record.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) inherited: BTreeMap<String, Tagged>,
     /// The snapshots whose files queries may be reading, oldest first.
     #[serde(default)]
     pub(crate) served: Vec<Served>,
@@ -189,6 +193,7 @@ impl IndexState {
             retired: Vec::new(),
             bound: BTreeMap::new(),
             tagged: BTreeMap::new(),
+            inherited: BTreeMap::new(),
             served: Vec::new(),
             readings: Vec::new(),
             spent: BTreeSet::new(),

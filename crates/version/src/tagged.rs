@@ -58,13 +58,17 @@ impl IndexState {
             Some(version) => version.definition,
             None => self.definition_for(snapshot, None).id,
         };
-        self.tagged.insert(name, Tagged { snapshot_id, definition });
+        let tagged = Tagged { snapshot_id, definition };
+        if properties::are_before_format_4(table) {
+            self.inherited.insert(name.clone(), tagged);
+        }
+        self.tagged.insert(name, tagged);
     }
 
     /// Takes from the record in `table` the definitions of the tags that have come back.
     ///
     /// A tag that the record names has its definition from there, since a restore need not show. The
-    /// others have the record's only definition if the table is known to have gone back.
+    /// others have the one of the record's time if the table is known to have gone back.
     pub(crate) fn recall_tags(&mut self, table: &Table) {
         let forgotten = self.unnoted_tags(table);
         if forgotten.is_empty() {
@@ -78,8 +82,8 @@ impl IndexState {
         for Kept { name, snapshot_id, .. } in forgotten {
             let noted = record.tagged_as(&name, table).map(|it| it.definition);
             let bound = self.bound_to(&name, table).or(record.bound_to(&name, table));
-            let only = (is_restored && record.retired.is_empty()).then_some(record.definition.id);
-            let Some(definition) = bound.map(|it| it.definition).or(noted).or(only) else {
+            let implied = || self.implied_by(&record, &name, table).filter(|_| is_restored);
+            let Some(definition) = bound.map(|it| it.definition).or(noted).or_else(implied) else {
                 continue;
             };
             if self.known(definition).is_none() {
@@ -89,6 +93,19 @@ impl IndexState {
             }
             self.tagged.insert(name, Tagged { snapshot_id, definition });
         }
+    }
+
+    /// The definition that the tag `name` had at the time of a `record` that does not name it.
+    fn implied_by(&self, record: &Self, name: &str, table: &Table) -> Option<ObjectId> {
+        let (id, is_old) =
+            (table.refs.get(name)?.snapshot_id, properties::are_before_format_4(table));
+        let inherited = self.inherited.get(name).filter(|it| is_old && it.snapshot_id == id);
+        // Format 1 kept no retired definitions.
+        let is_only = record.retired.is_empty() && (!is_old || record.definition.is_first());
+        let of_version = record.recent.get(&id).map(|version| version.definition);
+        (is_only.then_some(record.definition.id))
+            .or(of_version)
+            .or(inherited.map(|it| it.definition))
     }
 
     /// Forgets the tags that have gone or moved.
@@ -101,6 +118,8 @@ impl IndexState {
         };
         self.bound.retain(|name, entry| points_at(name, entry.snapshot_id));
         self.tagged.retain(|name, tagged| points_at(name, Some(tagged.snapshot_id)));
+        let is_retained = |id| may_return || table.metadata.snapshot_by_id(id).is_some();
+        self.inherited.retain(|_, tagged| is_retained(tagged.snapshot_id));
     }
 
     /// The definition of the tag `name`, if `version` of its snapshot has another.
@@ -170,10 +189,12 @@ impl IndexState {
         self.tagged.get(name).copied().filter(|tagged| tagged.snapshot_id == tag.snapshot_id)
     }
 
-    /// Takes a definition that format 1 has forgotten from a `root` that a tag keeps.
-    pub(crate) fn remember_definition_of(&mut self, root: &Root) {
-        let is_bound = self.bound.values().any(|entry| entry.definition == root.definition);
-        if is_bound && self.known(root.definition).is_none() {
+    /// Takes a definition that format 1 has forgotten from a `root` that rebuilds one of its versions.
+    /// Any of those may get a tag later.
+    pub(crate) fn remember_definition_of(&mut self, root: &Root, log: &Versions) {
+        let (id, latest) = (root.definition, root.snapshot_id().and_then(|id| log.entry(id)));
+        let is_in_use = self.bound.values().chain(&latest).any(|entry| entry.definition == id);
+        if is_in_use && !self.is_defined(id) && self.known(id).is_none() {
             self.retired.insert(0, Retired::first(self.definition.as_in(root)));
         }
     }

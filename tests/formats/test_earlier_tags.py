@@ -1,0 +1,118 @@
+"""A tag of an earlier release keeps its definition when something is lost after the upgrade.
+
+The archives are written with the binaries of 0.1.0 and 0.3.0:
+
+    PYTHONPATH=tests python tests/formats/test_earlier_tags.py BINARY_010 BINARY_030
+"""
+
+import shutil
+import sys
+import tempfile
+from contextlib import chdir
+from pathlib import Path
+
+import harness.lake
+import harness.service
+import pyarrow as pa
+from changes import writer
+from changes.catalogs import await_record, copy_catalog, stop
+from changes.checks import index_folder, index_status, outcome
+from harness import Lake, Service, eventually
+from harness.archives import TABLE, restore, save
+
+ARCHIVES = Path(__file__).absolute().parent / "tagged"
+# More than the table's record lists.
+MANY_COMMITS = 10
+# At another address, the index would keep its old state for a catalog from before the upgrade.
+SAME_ADDRESS = "sqlite:///catalog.db"
+
+
+def towels(service, table, tag):
+    """There are two with stemming, and one without."""
+    request = {"text": {"query": "towels"}, "count": True, "snapshot": {"ref": tag}}
+    eventually(lambda: outcome(service, table, **request) == "ok", timeout=90)
+    return service.search(table, **request)["count"]
+
+
+def commit(service, table, times=1):
+    for _ in range(times):
+        writer.append(table, pa.table({"id": [0], "notes": ["a cup"]}))
+        service.catch_up(table)
+
+
+def upgraded(lake, table):
+    service = Service(lake, nodes=1, memory="0", disk="0", LAKEPIN_COMMIT_GAP_MS="100")
+    eventually(lambda: not index_status(lake, table)["rebuilding"], timeout=60)
+    return service
+
+
+def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES / "format-1.tar.gz")
+        service = upgraded(lake, table)
+        lake.lakepin("keep", TABLE, "later", f"--snapshot={table.refs()['paper'].snapshot_id}")
+        commit(service, table, MANY_COMMITS)
+        await_record(lake, table)
+        folder = index_folder(lake, table)
+        stop(service.indexers[0])
+        shutil.rmtree(folder)
+        service.restart_node(0)
+        service.start_indexer(0)
+        assert [towels(service, table, tag) for tag in ("paper", "later")] == [1, 1]
+
+
+def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path):
+    with chdir(tmp_path), Lake(tmp_path, catalog_uri=SAME_ADDRESS) as lake:
+        table, tags = restore(lake, ARCHIVES / "format-3.tar.gz"), ("paper", "head")
+        copy_catalog(lake, "catalog", "backup")
+        service = upgraded(lake, table)
+        lake.lakepin("index", "alter", TABLE, "--stem=notes", "--filter=id", "--wait")
+        older = table.refresh().refs()["paper"].snapshot_id
+        table.manage_snapshots().rollback_to_snapshot(older).commit()
+        service.catch_up(table)
+        for tag in tags:
+            lake.lakepin("keep", TABLE, tag, "--release")
+        commit(service, table)
+        state = index_folder(lake, table) / "state.json"
+        eventually(lambda: '"bound":{},"tagged":{}' in state.read_text())
+        await_record(lake, table)
+        copy_catalog(lake, "backup", "catalog")
+        service.restart_node(0)
+        assert [towels(service, table, tag) for tag in tags] == [1, 1]
+
+
+def write_archive(binary, name, history):
+    harness.lake.LAKEPIN = harness.service.LAKEPIN = binary
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        chdir(folder),
+        Lake(folder, catalog_uri=SAME_ADDRESS) as lake,
+    ):
+        service = Service(lake, nodes=1)
+        rows = pa.table({"id": [1, 2], "notes": ["two towels", "one towel"]})
+        table = lake.create_table(TABLE, rows)
+        service.index(table, "--text=notes")
+        history(service, table)
+        stop(service.indexers[0])
+        service.close()
+        save(lake, table, ARCHIVES / name)
+
+
+def altered_after_the_tag(service, table):
+    service.lake.lakepin("keep", TABLE, "paper")
+    commit(service, table)
+    service.lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
+
+
+def altered_before_the_tags(service, table):
+    service.lake.lakepin("index", "alter", TABLE, "--add-filter=id", "--wait")
+    commit(service, table)
+    service.lake.lakepin("keep", TABLE, "paper")
+    commit(service, table, MANY_COMMITS)
+    service.lake.lakepin("keep", TABLE, "head")
+    await_record(service.lake, table)
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1], "format-1.tar.gz", altered_after_the_tag)
+    write_archive(sys.argv[2], "format-3.tar.gz", altered_before_the_tags)
