@@ -19,7 +19,7 @@ const BUSY_TASK_ROWS: u64 = 20_000;
 /// Runs or levels of this many rows are merged in a few seconds.
 const MOST_PROMPT_ROWS: u64 = 32_000_000;
 const LOWEST_PRIORITY: i32 = 19;
-/// Each task and each file that it has opened ahead holds a thread, so none may wait for one.
+/// Each task holds a thread while its reads need others, so none may wait for one.
 const MOST_BLOCKING_THREADS: usize = 1 << 16;
 
 /// Whether queries are waiting for a task.

@@ -24,7 +24,6 @@ pub fn runtime(asked: Option<NonZeroUsize>, is_query_node: bool) -> io::Result<R
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let (mut runtime, workers) = (Builder::new_multi_thread(), threads(asked));
-    // Other commands scan many files at once, and a scan holds a thread while its local reads need more.
     if is_query_node && crate::allocator::address_limit().is_some() {
         runtime.max_blocking_threads(SPARE_THREADS_UNDER_LIMIT + workers.max(cores()));
     }

@@ -70,7 +70,7 @@ impl FileSource {
         }
     }
 
-    fn unavailable(&self, cause: impl Display) -> Error {
+    pub(crate) fn unavailable(&self, cause: impl Display) -> Error {
         Error::Unavailable { file: self.location.clone(), cause: cause.to_string() }
     }
 }

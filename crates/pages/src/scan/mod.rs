@@ -14,7 +14,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::error::{Error, Fault, Parsed, Result};
@@ -51,7 +51,7 @@ pub struct ScanOptions {
     pub page_map: Option<PageMap>,
 }
 
-/// A stream of a file's rows. A blocking thread decodes them, and ends when this is dropped.
+/// A stream of a file's rows. A thread of its own decodes them, and ends when this is dropped.
 pub struct Scan {
     source: FileSource,
     file_rows: u64,
@@ -100,7 +100,7 @@ impl PlannedScan {
         let (file_rows, maps_pages) = (work.layout.rows(), work.maps_pages);
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
         let decoder = Decoder { work, reads, batch_rows: FIRST_BATCH_ROWS, batches: sender };
-        let decoder = Some(tokio::task::spawn_blocking(|| decoder.run()));
+        let decoder = Some(tokio::spawn(decoder.run_apart()));
         Ok(Scan { source, file_rows, maps_pages, batches, decoder, outcome: None })
     }
 }
@@ -231,6 +231,19 @@ struct Decoder {
 }
 
 impl Decoder {
+    /// Runs on a new thread, once there is something to decode. It waits for reads and for the caller,
+    /// and both need the runtime's blocking threads, so it must never keep one of those.
+    async fn run_apart(mut self) -> Parsed<Layout> {
+        self.reads.await_first().await?;
+        let (source, (sender, outcome)) = (self.reads.source.clone(), oneshot::channel());
+        let run = move || _ = sender.send(self.run());
+        // A thread gets the priority of the one that starts it.
+        let started = tokio::task::spawn_blocking(|| std::thread::Builder::new().spawn(run)).await;
+        let started = started.map_err(|_| source.abandoned())?;
+        started.map_err(|cause| source.unavailable(format!("cannot start a thread: {cause}")))?;
+        outcome.await.map_err(|_| Fault::malformed("its decoder panicked"))?
+    }
+
     fn run(mut self) -> Parsed<Layout> {
         for index in 0..self.work.layout.groups.len() {
             self.row_group(index)?;

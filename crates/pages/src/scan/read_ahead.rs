@@ -34,7 +34,7 @@ enum State {
 
 /// Serves the bytes of chunks that are read front to back, side by side within a row group.
 pub struct ReadAhead {
-    source: FileSource,
+    pub source: FileSource,
     runtime: Handle,
     /// In the order of the file.
     windows: Vec<Window>,
@@ -78,15 +78,21 @@ impl ReadAhead {
         Ok(reads)
     }
 
+    /// Waits for the bytes that are needed first.
+    pub async fn await_first(&mut self) -> Result<()> {
+        let sent = self.windows.iter_mut().filter(|it| matches!(it.state, State::Sent(_)));
+        let Some(first) = sent.min_by_key(|window| window.due) else { return Ok(()) };
+        first.arrive(&self.source).await
+    }
+
     /// The bytes of `range`, which lies in the part of a chunk that is not yet released. Blocks.
     pub fn bytes(&mut self, range: Range<u64>) -> Parsed<Bytes> {
         let touched = self.touched(&range);
         touched.clone().for_each(|index| self.send(index));
         let mut parts = Vec::new();
         for window in &mut self.windows[touched] {
-            if let State::Sent(request) = &mut window.state {
-                let reply = self.runtime.block_on(request);
-                window.state = State::Arrived(reply.map_err(|_| self.source.abandoned())??);
+            if matches!(window.state, State::Sent(_)) {
+                self.runtime.block_on(window.arrive(&self.source))?;
             }
             let State::Arrived(bytes) = &window.state else {
                 unreachable!("a chunk is read front to back")
@@ -134,6 +140,13 @@ impl ReadAhead {
 }
 
 impl Window {
+    async fn arrive(&mut self, source: &FileSource) -> Result<()> {
+        if let State::Sent(request) = &mut self.state {
+            self.state = State::Arrived(request.await.map_err(|_| source.abandoned())??);
+        }
+        Ok(())
+    }
+
     /// The part of `range` that lies in this window, counted from the window's start.
     fn overlap(&self, range: &Range<u64>) -> Range<usize> {
         let within =

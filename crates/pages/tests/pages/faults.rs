@@ -1,6 +1,7 @@
 //! Corrupt files, failing stores and corrupt caches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array};
 use fastrand::Rng;
@@ -137,4 +138,29 @@ async fn a_corrupt_cache_is_read_around() {
             1
         );
     }
+}
+
+#[test]
+fn waiting_scans_leave_the_blocking_threads_to_others() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.max_blocking_threads(1).enable_all().build().unwrap();
+    let scanning = async {
+        let (schema, batch) = table(vec![Arc::new(Int64Array::from_iter_values(0..100_000))]);
+        let file = TestFile::write(&batch, Default::default()).await;
+        let (projection, mut scans) = (every_field(&schema), Vec::new());
+        for _ in 0..3 {
+            let scan = Scan::open(&file.source, &projection, &file.facts, ScanOptions::default());
+            let mut scan = scan.await.unwrap();
+            let rows = scan.next().await.unwrap().unwrap().num_rows();
+            scans.push((scan, rows));
+        }
+        for (mut scan, mut rows) in scans.into_iter().rev() {
+            while let Some(batch) = scan.next().await.unwrap() {
+                rows += batch.num_rows();
+            }
+            assert_eq!(rows, batch.num_rows());
+        }
+    };
+    runtime
+        .block_on(async { tokio::time::timeout(Duration::from_secs(60), scanning).await.unwrap() });
 }
