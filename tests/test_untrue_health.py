@@ -8,7 +8,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
-from changes.checks import index_folder, index_objects, path_of
+from changes.catalogs import stop
+from changes.checks import index_folder, index_objects, index_status, path_of
 from harness import Lake, Service, eventually
 from harness.archives import TABLE, restore
 from harness.processes import LAKEPIN
@@ -108,3 +109,17 @@ def test_doctor_finds_a_stopped_indexer_where_the_table_keeps_no_time(lake, chan
     change(table.refresh())
     done = lake.lakepin("doctor", TABLE, "--strict", check=False)
     assert done.returncode == 7 and "has waited" in done.stdout
+
+
+def test_status_says_that_an_index_whose_root_is_lost_is_failing(lake):
+    table = lake.create_table(TABLE, pa.table(ROWS))
+    service = Service(lake, nodes=0)
+    lake.lakepin("index", "create", TABLE, *INDEX, "--wait")
+    stop(service.indexers[0])
+    for path in index_objects(index_folder(lake, table)):
+        path.unlink()
+    status = index_status(lake, table)
+    assert status["state"] == "failing" and "damaged" in status["error"]
+    service.start_indexer(0)
+    eventually(lambda: index_status(lake, table)["state"] == "current")
+    assert index_status(lake, table)["rows"] == 3

@@ -16,6 +16,7 @@ use crate::exit;
 
 /// What to say of an index that [`is_rebuilding`].
 pub const REBUILDING: &str = "an earlier release built some versions, whose rows may be wrong until the indexers have built them again";
+const DAMAGED: &str = "the current version is damaged until an indexer has repaired it";
 
 #[derive(serde::Serialize)]
 struct Status {
@@ -87,18 +88,30 @@ pub async fn is_rebuilding(table: &Table, state: &IndexState, store: &IndexStore
 impl Status {
     async fn of(index: Index) -> anyhow::Result<Self> {
         let Index { ref table, state, store, .. } = index;
+        let mut error = state.error.as_ref().map(|error| error.message.clone());
+        let mut note_loss = |cause: lakepin_version::Error| {
+            if !cause.is_loss() {
+                return Err(cause);
+            }
+            error.get_or_insert_with(|| format!("{DAMAGED}: {cause}"));
+            Ok(())
+        };
         let root = match state.current {
-            Some(entry) => Some(store.run(|reads| Root::open(reads, entry.root)).await?),
+            Some(entry) => {
+                let root = store.run(|reads| Root::open(reads, entry.root)).await;
+                root.map(Some).or_else(|cause| note_loss(cause).map(|()| None))?
+            }
             None => None,
         };
         let head = table.metadata.current_snapshot_id();
         let is_current = state.is_caught_up(table);
-        let is_settled = is_current && state.upcoming().is_none();
+        let is_settled = is_current && root.is_some() && state.upcoming().is_none();
         let (warnings, without_vector) = match &root {
             Some(root) => {
                 // A damaged segment is for `error` to tell of.
                 let without_vector = Vectorless::count(root, &store).await.unwrap_or_default();
-                (root.describe_strays(&store).await?, without_vector)
+                let strays = root.describe_strays(&store).await;
+                (strays.or_else(|cause| note_loss(cause).map(|()| Vec::new()))?, without_vector)
             }
             None => Default::default(),
         };
@@ -107,7 +120,7 @@ impl Status {
             without_vector,
             name: table.name.to_string(),
             state: match state.current {
-                _ if state.error.is_some() => "failing",
+                _ if error.is_some() => "failing",
                 None => "building",
                 Some(_) if is_current => "current",
                 Some(_) => "behind",
@@ -122,7 +135,7 @@ impl Status {
             segments: root.as_ref().map_or(0, |root| root.segments.len()),
             index_bytes: root.as_ref().map_or(0, |root| root.index_bytes),
             progress: if is_settled { None } else { progress(&store).await },
-            error: state.error.map(|error| error.message),
+            error,
         })
     }
 
