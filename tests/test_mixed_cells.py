@@ -151,3 +151,31 @@ def test_a_busy_scene_among_many_is_found_through_the_directory(lake, service):
     in_turn = np.arange(len(old), len(values)).reshape(-1, 100).T.ravel()
     table.append(rows_of(values, in_turn))
     assert_recall(rng, service, table, ExactSearch(values, "cosine"), in_turn)
+
+
+def test_a_tight_scene_that_came_after_the_directory_is_searched_whole(lake, service):
+    """Its centroids are coded against far groups, with errors that outweigh their differences."""
+    rng = np.random.default_rng(6)
+    old = episodes(rng, ROWS, frames=100, scenes=200)
+    new = episodes(rng, 160_000, frames=40, scenes=1, offset=0.1, step=0.009)
+    values, ids = np.concatenate([old, new]), np.arange(len(old) + len(new))
+    table = lake.create_table("mixed.unseen", rows_of(values, ids[:ROWS]))
+    index(service, table, "cosine", 8_000)
+    settle(service, table)
+    table.append(rows_of(values, ids[ROWS:]))
+    settle(service, table)
+
+    def in_other_episodes(row):
+        first = row - row % 40
+        request = {"filter": f"id < {first} OR id >= {first + 40}"}
+        return Ask(like=row, matches=ids // 40 != row // 40, request=request)
+
+    rows = rng.choice(ids[ROWS:], (2 * QUERIES, 3)).tolist()
+    kinds = {
+        "other episodes": [in_other_episodes(row) for row, *_ in rows],
+        "like three": [Ask(like=row, also_like=tuple(more)) for row, *more in rows],
+        "with noise": [Ask(rng.normal(values[row], 0.5)) for row, *_ in rows],
+    }
+    exact = ExactSearch(values, "cosine")
+    recalls = {kind: exact.mean_recall(service, table, asks) for kind, asks in kinds.items()}
+    assert min(recalls.values()) >= 0.95, recalls

@@ -18,9 +18,9 @@ Such a cell allows for any move, so only its radius rules it out. Nothing stored
 | The next full cell on either side is, which is used | About ten more cells a query on the reference table of 1M rows |
 
 **A fault of the fix.** Under dot, overlapping cells pushed a good cell out of the 256 surrounding ones that a first scan takes, and `test_new_rows_are_found_by_queries_that_were_moved_away` fell to 0.94.
-Giving every surrounding cell its radius's bound did not help. A scan now takes up to 512. That is no cure for larger scenes: the closer look missed that cell too, probably because wide cells' hopes crowd it out. No table is known on which that still takes recall under 0.95.
+Giving every surrounding cell its radius's bound did not help. Taking 512 made the test pass, but was no cure for larger scenes. [W60](W60-centroid-signs-hide-a-cell.md) found the cause, and a scan takes 256 again.
 
 **Cost.** On tables of shuffled or interleaved episodes, `values` cost what `like` does, which is a closer look at their scene. A mounted segment takes 5 more bytes a cell, and compares each centroid with two others.
 
 **Test.** `test_shuffled_frames_are_found_by_vectors_far_from_them` in `tests/test_mixed_cells.py`.
-`rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak` allowed no surrounding cell in a strong query's first scan, and now allows 16. That scan grew from at most 336 cells to 341.
+`rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak` allowed 16 more cells for a while. It has its old bound of 336 again, and its queries scan 333.

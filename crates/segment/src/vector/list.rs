@@ -4,6 +4,7 @@ use itertools::Itertools;
 
 use super::moments::{Spread, Standing};
 use super::ranking::{Effort, Ranked, by_key};
+use super::stopping::{GROWTH, Verdict};
 use super::summary::Listing;
 use super::surrounding::{Surrounding, Unscanned};
 
@@ -21,6 +22,8 @@ pub(super) struct Ranking {
     /// The others, best first.
     pub rest: Vec<Ranked>,
     pub is_complete: bool,
+    /// The best plain key among its last cells, which stand for those behind it. A complete ranking has none.
+    pub last_plain: Option<f32>,
     pub surrounding: Unscanned,
     /// How many cells were asked for.
     pub wanted: usize,
@@ -50,6 +53,22 @@ impl Ranking {
         self.scanned = scanned.merge(next.iter().map(|(key, ..)| *key)).collect();
         next
     }
+
+    /// What is left to do whatever the gaps say, since those may come from cells of another kind: no cell may
+    /// remain whose plain key beats the `cut`.
+    pub fn owed(&self, cut: f64) -> Verdict {
+        let beats = |plain: f32| f64::from(plain) < cut;
+        match self.rest.iter().rposition(|it| beats(it.2)) {
+            _ if self.last_plain.is_some_and(beats) => Verdict::RankMore,
+            Some(last) => Verdict::Scan(last + 1),
+            None => Verdict::Stop,
+        }
+    }
+}
+
+/// The best plain key among the last of a ranking's `cells`.
+pub(super) fn last_plain(cells: &[Ranked]) -> Option<f32> {
+    cells.iter().rev().take(cells.len().div_ceil(GROWTH)).map(|it| it.2).reduce(f32::min)
 }
 
 /// One ranking of the `wanted` best cells that segments have `ranked`, and of the directory's. It ends

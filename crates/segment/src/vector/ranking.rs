@@ -18,10 +18,13 @@ use super::entries::{self, Lifts};
 use super::floats::quantise;
 use super::query::{Query, Target};
 use super::rounds::CellId;
+use super::signs::WIDE_SIGN_DEVIATIONS;
 use super::simd::{Rows, masked_sums, prefetch, vectorised};
 use super::surrounding::{Move, Surrounding};
 
-/// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems.
+/// A floor takes the centroid to be this many deviations of its signs' error nearer than it seems. That is
+/// ample for a near query, on which little of the error acts. Under dot and in a closer look all of it does, and
+/// alike for many queries, so centroids then get the wide margin of rows.
 const DOUBT_DEVIATIONS: f64 = 1.5;
 /// Cells are scored this many at a time, in room that stays in the processor's cache.
 const CHUNK: usize = 256;
@@ -287,7 +290,9 @@ impl Scorer {
         Self { is_dot, hoped_cosine, bytes, picks: [0; _], sums: [0; _], gathered: [[0.0; _]; _] }
     }
 
-    fn terms(&mut self, query: &Query, target: &Target) -> Terms {
+    fn terms(&mut self, query: &Query, Listed { target, lifts, .. }: &Listed) -> Terms {
+        let is_far = self.is_dot || lifts.is_some();
+        let deviations = if is_far { WIDE_SIGN_DEVIATIONS } else { DOUBT_DEVIATIONS };
         let (arm, typical) = (quantise(&target.arm, &mut self.bytes), target.part.typical_length);
         let unit =
             (if self.is_dot { typical } else { typical + target.arm_length as f32 }).max(1e-35);
@@ -295,7 +300,7 @@ impl Scorer {
         Terms {
             is_dot: self.is_dot,
             hoped_cosine: self.hoped_cosine,
-            doubt: (DOUBT_DEVIATIONS * (SIGN_NOISE / self.bytes.len() as f64).sqrt()) as f32,
+            doubt: (deviations * (SIGN_NOISE / self.bytes.len() as f64).sqrt()) as f32,
             unit,
             base: (target.base / arm_unit / f64::from(unit)) as f32,
             arm_length: (target.arm_length / arm_unit) as f32,
@@ -307,7 +312,7 @@ impl Scorer {
     }
 
     fn score(&mut self, query: &Query, listed: &Listed, floors: &mut Vec<f32>) {
-        let (terms, sketch) = (self.terms(query, listed.target), &listed.target.part.sketch);
+        let (terms, sketch) = (self.terms(query, listed), &listed.target.part.sketch);
         let signs = Rows { bytes: &sketch.signs, stride: self.bytes.len() / 8 };
         let columns =
             [&sketch.lengths, &sketch.scales, &sketch.outer_radii, &sketch.norms, &sketch.overlaps];

@@ -18,7 +18,7 @@ use super::Metric;
 use super::candidate::Candidate;
 use super::coverage::{Coverage, MILLISECOND};
 use super::glance::Glance;
-use super::list::{Ranking, merged};
+use super::list::{Ranking, last_plain, merged};
 use super::moments::{Moments, Spread, Standing};
 use super::ranking::Ranked;
 use super::rounds::{CellId, Found, Request, Round, Yield};
@@ -27,10 +27,6 @@ use super::surrounding::Unscanned;
 
 /// The first scan takes at least this many cells, of a ranking that is [`GROWTH`] times as long.
 pub(super) const FIRST_CELLS: usize = 256;
-
-/// A scan also takes up to so many surrounding cells. Overlapping ones have the best kin keys, and must
-/// leave room for the others.
-const SURROUNDING_CELLS: usize = 2 * FIRST_CELLS;
 
 /// How a search spends its work. None of this ends a search early.
 #[derive(Clone, Copy)]
@@ -203,6 +199,7 @@ impl Search {
             return (!segments.is_empty()).then_some(Round::ScanAll);
         }
         let (mut cells, is_complete) = merged(ranked, wanted, &listings, &mut surrounding);
+        self.ranking.last_plain = last_plain(&cells).filter(|_| !is_complete);
         let unscanned = surrounding.into_iter().filter(|(_, cell)| !self.keys.contains_key(cell));
         self.ranking.surrounding = Unscanned::new(unscanned);
         let ends = listings.iter().map(|it| it.origin + it.unit * f64::from(it.head_end));
@@ -259,7 +256,11 @@ impl Search {
         }
         let rest = rest.iter().map(|(key, ..)| *key).collect_vec();
         let more = GROWTH * listed.max(self.ranking.wanted);
-        match judge(scanned, &rest, *is_complete, &evidence) {
+        let verdict = match judge(scanned, &rest, *is_complete, &evidence) {
+            Verdict::Stop => self.ranking.owed(evidence.cut),
+            verdict => verdict,
+        };
+        match verdict {
             Verdict::Stop => None,
             _ if *by_directory && !self.coverage.favours_directory_for(self.listed_for(first)) => {
                 Some(self.rank(first, false, false))
@@ -297,7 +298,7 @@ impl Search {
             self.bar = guess.unwrap_or(f64::NEG_INFINITY);
         }
         let new = self.hand_out(count);
-        self.scan_with(new, SURROUNDING_CELLS, glances)
+        self.scan_with(new, FIRST_CELLS, glances)
     }
 
     /// Scans some `new` cells, and so many of the best that surround the query. Those have no key, since

@@ -14,7 +14,7 @@ const SIGN_DEVIATIONS: f64 = 2.3;
 /// They need it too: far queries share their errors, so one unlucky row is lost to all of them. So do the
 /// rows of one clip in a cell that spans much of its segment, since their residuals are nearly the same.
 /// Under dot all queries are far, and mostly point one way.
-const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
+pub(super) const WIDE_SIGN_DEVIATIONS: f64 = 3.3;
 /// Single precision moves a gain by less than this.
 const SLACK: f32 = 1e-5;
 

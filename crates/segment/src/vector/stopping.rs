@@ -3,6 +3,10 @@
 //! Each scanned cell shows how far its best row lay from its key. The lower tail of those gaps gives
 //! each unscanned cell its chance of a row that beats the cut. That takes in whatever the keys do not
 //! know: how many rows match, how they spread, and how good the keys are for this query.
+//!
+//! Keys are estimates, and a ranking begins with the lucky ones. Where their errors outweigh the differences
+//! between the cells, later cells are about as good as earlier ones. So the gaps are measured from a line that
+//! is fitted to the scanned cells, and a key counts only for as much as it has shown itself to tell.
 
 /// A search ends once the unscanned cells are expected to hold this share of the hits at most.
 const MISSED_SHARE: f64 = 0.06;
@@ -76,16 +80,14 @@ pub(super) fn judge(
         late.count() as f64 <= LATE_WINNERS.0 + LATE_WINNERS.1 * evidence.winners.len() as f64;
     let Some(gaps) = Gaps::fit(evidence, early, later).filter(|_| evidence.cut.is_finite()) else {
         let are_early = !scanned.is_empty() && evidence.winners.iter().all(|key| *key < early);
-        return if evidence.cut.is_finite() && are_early {
-            Verdict::Stop
-        } else {
-            grow(scanned, rest)
-        };
+        // Cells may have had no row to score for lack of matches, which says nothing of later ones.
+        let is_hopeless = rest.first().or(scanned.last()).is_some_and(|key| evidence.cut < *key);
+        return if are_early && is_hopeless { Verdict::Stop } else { grow(scanned, rest) };
     };
     let stride = (scanned.len() + rest.len()).div_ceil(SAMPLED_CELLS);
     let chances = |keys: &[f64]| -> Vec<f64> {
         let of_some =
-            |some: &[f64]| some.len() as f64 * gaps.chance(evidence.cut - some[some.len() / 2]);
+            |some: &[f64]| some.len() as f64 * gaps.chance(evidence.cut, some[some.len() / 2]);
         keys.chunks(stride).map(of_some).collect()
     };
     let (seen, unseen) = (chances(scanned), chances(rest));
@@ -124,6 +126,8 @@ fn beyond(chances: &[f64]) -> f64 {
 struct Gaps {
     /// The share of the cells that have a row to score.
     share: f64,
+    /// A gap is a cell's best score less so many times its key.
+    slope: f64,
     median: f64,
     deviation: f64,
 }
@@ -132,10 +136,11 @@ impl Gaps {
     /// From the `cells` whose keys are not below `early`. A tail that is heavier than a bell curve's
     /// gives the greater deviation.
     fn fit(evidence: &Evidence, early: f64, cells: usize) -> Option<Self> {
-        let later = evidence.bests.iter().filter(|(key, _)| *key >= early);
-        let mut gaps: Vec<f64> =
-            later.map(|(key, best)| best - key).filter(|it| it.is_finite()).collect();
-        let count = Some(gaps.len()).filter(|count| *count >= FEWEST_GAPS)?;
+        let is_later = |(key, best): &(f64, f64)| *key >= early && (best - key).is_finite();
+        let mut later: Vec<_> = evidence.bests.iter().copied().filter(is_later).collect();
+        let count = Some(later.len()).filter(|count| *count >= FEWEST_GAPS)?;
+        let slope = slope(&mut later);
+        let mut gaps: Vec<f64> = later.iter().map(|(key, best)| best - slope * key).collect();
         let (lower, &mut median, _) = gaps.select_nth_unstable_by(count / 2, f64::total_cmp);
         lower.sort_unstable_by(f64::total_cmp);
         let tails =
@@ -144,14 +149,27 @@ impl Gaps {
             .filter(|(tail, _)| tail.len() >= FEWEST_IN_TAIL)
             .map(|(tail, depth)| (median - tail.iter().sum::<f64>() / tail.len() as f64) / depth);
         let deviation = deviations.fold(f64::MIN_POSITIVE, f64::max);
-        Some(Self { share: count as f64 / cells.max(count) as f64, median, deviation })
+        Some(Self { share: count as f64 / cells.max(count) as f64, slope, median, deviation })
     }
 
-    /// The chance that a cell has a row with at most this `gap`.
-    fn chance(&self, gap: f64) -> f64 {
+    /// The chance that a cell of this `key` has a row that beats the `cut`.
+    fn chance(&self, cut: f64, key: f64) -> f64 {
+        let gap = cut - self.slope * key;
         let deviations = ((gap - self.median) / self.deviation).clamp(-12.0, 12.0);
         self.share * f64::from(chance_below(deviations as f32))
     }
+}
+
+/// How much of a difference between the keys of some `cells` shows in their best scores, from none to all.
+/// It is that of the line through the medians of the outer thirds.
+fn slope(cells: &mut [(f64, f64)]) -> f64 {
+    cells.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    let third = cells.len() / 3;
+    let [first, last] = [&cells[..third], &cells[cells.len() - third..]].map(|cells| {
+        let mut bests: Vec<f64> = cells.iter().map(|(_, best)| *best).collect();
+        (cells[third / 2].0, *bests.select_nth_unstable_by(third / 2, f64::total_cmp).1)
+    });
+    if last.0 > first.0 { ((last.1 - first.1) / (last.0 - first.0)).clamp(0.0, 1.0) } else { 1.0 }
 }
 
 #[cfg(test)]

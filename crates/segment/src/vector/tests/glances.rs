@@ -13,15 +13,9 @@ pub(super) fn listing(
     cells: usize,
     guess: f64,
 ) -> lakepin_blocks::Result<Listing> {
-    let segments = Segments {
-        scopes,
-        group_of: None,
-        addresses_of: &|_, _| Ok(vec![]),
-        will_need: &|_, _| {},
-    };
     let round = Round::Rank { cells, quick_bytes_a_row: 0.0, by_entries: false };
     let (Found { ranked, surrounding, open, .. }, blurred) =
-        segments.begin(reads, request, &round)?;
+        without_rows(scopes).begin(reads, request, &round)?;
     let listed = ranked.iter().map(|&(key, cell, plain)| (key as f32, cell, plain));
     Ok(Listing {
         cells: listed.chain(blurred.iter().flatten().map(|&cell| (0.0, cell, 0.0))).collect(),

@@ -4,6 +4,7 @@ mod cells;
 mod glances;
 mod guarantees;
 mod recall;
+mod unlike_cells;
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -103,6 +104,8 @@ struct Ask<'a> {
     pass_cells: usize,
     /// If set, a directory ranks the cells, and expects the last hit to have this score.
     guess: Option<f64>,
+    /// The rows that the directory takes to match, if it cannot judge the filter.
+    listed: Option<&'a [RowSet]>,
 }
 
 #[derive(Debug)]
@@ -128,7 +131,12 @@ impl Ask<'_> {
         while let Some(round) = search.round() {
             rounds.push(round.clone());
             if let Some((cells, guess)) = search.cells_from_directory().zip(self.guess) {
-                let listing = glances::listing(reads, scopes, search.request(), cells, guess)?;
+                let listed = scopes.iter().map(|scope| Scope {
+                    rows: self.listed.map_or(scope.rows, |all| &all[scope.segment as usize]),
+                    ..*scope
+                });
+                let listed = listed.collect_vec();
+                let listing = glances::listing(reads, &listed, search.request(), cells, guess)?;
                 search.advance([listing.into()]);
                 continue;
             }
@@ -166,6 +174,11 @@ impl Ask<'_> {
         }
         Ok(Outcome { cells: search.scanned_cells(), candidates: search.finish(), sent, rounds })
     }
+}
+
+/// Segments that are only asked to rank their cells.
+fn without_rows<'a>(scopes: &'a [Scope]) -> Segments<'a> {
+    Segments { scopes, group_of: None, addresses_of: &|_, _| Ok(vec![]), will_need: &|_, _| {} }
 }
 
 fn row_of(candidate: &Candidate) -> (usize, u32) {
@@ -230,6 +243,7 @@ impl Table {
             holders: 1,
             pass_cells: usize::MAX,
             guess: None,
+            listed: None,
         }
     }
 

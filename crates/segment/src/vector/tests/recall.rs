@@ -210,8 +210,7 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
         let recall: f64 =
             events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
         assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
-        let surrounding = 16;
-        let first_scan = (FIRST_CELLS + PROBES + PLAINEST + surrounding) as u64;
+        let first_scan = (FIRST_CELLS + PROBES + PLAINEST) as u64;
         assert!(table.search(&ask(&rows[5]), &matches).cells <= first_scan, "{metric}");
     }
 }
