@@ -10,7 +10,7 @@ the rule stopped because no late cell had won. It took cells without a match for
 **Fix.** Without gaps, a search stops only if the last hit beats the key of every unscanned cell. Whatever the gaps say, it goes on while the plain key of an unscanned cell beats the last hit, or that of a cell
 at the list's end (`Ranking::owed` in `segment/vector/list.rs`). The tester's table has 0.997.
 
-**Twin.** `max_distance` gave a cut with no winner at all, and the same stop.
+**Twins.** The tester also had 0.92 under a narrow range of a float, where a few listed cells hold a match. That has 1.0 now. By reading, `max_distance` gave a cut with no winner at all, and the same stop.
 
 **Cost.** Such a query asks for a second ranking, as it did in 0.3.0.
 

@@ -5,6 +5,7 @@
 //! whose best rows are weak also scans the outliers, which their groups hide. One that no group
 //! is near scans all entries. Every query tests the `wide` ones.
 
+use itertools::Itertools;
 use lakepin_segment::vector::{Listing, Standing};
 
 use crate::meter::Stage;
@@ -15,6 +16,11 @@ use crate::tree::Tree;
 const LEAST_GROUPS: f32 = 8.0;
 /// At least so many matching entries are scanned for each cell that must be listed.
 const LEAST_ENTRIES_A_CELL: usize = 16;
+/// Codes cannot rank cells that lie nearer to the query than this share of their way to their groups. Where
+/// the tree fits, the best cells lie at least twice as far.
+const BLURRED_OFFSET: f64 = 0.5;
+/// The usual offset of the best entries is that of so many.
+const SAMPLED_OFFSETS: usize = 31;
 
 impl Scan<'_> {
     /// The best cells of the stripe.
@@ -106,6 +112,16 @@ impl Scan<'_> {
         }
     }
 
+    /// The key within which the codes of the best entries say too little, as those of a tight scene do that
+    /// the tree has never seen.
+    fn blur_of_codes(&self) -> f64 {
+        let (space, found) = (&self.stripe.tree.space, self.sieve.found.iter());
+        let best = found.k_smallest_by(SAMPLED_OFFSETS, |a, b| a.key.total_cmp(&b.key));
+        let factors = best.map(|entry| entry.factor).sorted_by(f32::total_cmp).collect_vec();
+        let factor = factors.get(factors.len() / 2).copied().unwrap_or(0.0);
+        BLURRED_OFFSET * f64::from(space.squared_offset(factor)).sqrt() * space.unit
+    }
+
     fn finish(mut self) -> Listing {
         self.goal.prune(&mut self.sieve);
         let surrounding = self.surrounding();
@@ -130,7 +146,7 @@ impl Scan<'_> {
             },
             blur: match ranking.probe.terms.is_dot {
                 true => f64::NEG_INFINITY,
-                false => tree.habits.spread.blur(from_centre),
+                false => tree.habits.spread.blur(from_centre).max(self.blur_of_codes()),
             },
             effort: tree.habits.effort.times(matching as f64),
             scanned: sieve.scanned as u64,

@@ -22,6 +22,8 @@ pub struct Entry {
     /// The key of a row that does not lean at all.
     pub plain: f32,
     pub radius: f32,
+    /// What a set bit of its first layer stands for.
+    pub factor: f32,
     pub cell: CellId,
 }
 
@@ -219,7 +221,7 @@ impl Sieve {
             terms,
             (layers, 1),
             #[inline(always)]
-            |Scored { scores, radii, count, .. }, ends| {
+            |Scored { scores, radii, factors, count, .. }, ends| {
                 let keys = each(|it| terms.key(terms.hope(scores[it], radii[it], *cosine)));
                 let plains = each(|it| terms.key(terms.hope(scores[it], radii[it], 0.0)));
                 for it in ones((lanes.at_most(keys, *limit) & first_lanes(count)).into()) {
@@ -227,7 +229,7 @@ impl Sieve {
                     let Some(segment) = member.indexes[second.segment as usize] else { continue };
                     let (key, plain, radius, cell) =
                         (keys[it], plains[it], radii[it], CellId { segment, cell: second.cell() });
-                    found.push(Entry { key, plain, radius, cell });
+                    found.push(Entry { key, plain, radius, factor: factors[it], cell });
                 }
             },
         ));

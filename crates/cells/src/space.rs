@@ -1,5 +1,7 @@
 //! The coordinates of a tree's points.
 
+use std::f32::consts::FRAC_2_PI;
+
 use lakepin_segment::vector::kernels::dot;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,11 @@ impl Space {
     /// How many coordinates a first layer has bits for.
     pub fn head(&self) -> usize {
         if let Frame::Principal(axes) = &self.frame { axes.head() } else { self.width() }
+    }
+
+    /// About how far a point lies from its parent, squared, if its first layer has this `factor`.
+    pub fn squared_offset(&self, factor: f32) -> f32 {
+        FRAC_2_PI * self.head() as f32 * factor.powi(2)
     }
 
     /// How much nearer to `point` an entry may be than its first layer says, for not seeing beyond the head.

@@ -4,8 +4,6 @@
 //! rows is, the cell's rows lie in other groups than the entry. A query near one of them would never come by.
 //! A mixed cell counts as wide too, since it ranks no better than its neighbours for one of its own rows.
 
-use std::f32::consts::FRAC_2_PI;
-
 use itertools::Itertools;
 use lakepin_segment::vector::kernels::dot;
 use lakepin_segment::vector::{CellId, Move};
@@ -39,7 +37,7 @@ pub fn entries(tree: &Tree, shard: &Shard) -> Vec<Wide> {
             let codes = layers.map(|layer| layer.rows.get(entry));
             let (first, second): (First, Second) = (end_of(codes[0]), end_of(codes[1]));
             let [typical, radius] = second.radii(first.radius(), space.axis().is_some());
-            let squared_offset = FRAC_2_PI * space.head() as f32 * first.factor().powi(2);
+            let squared_offset = space.squared_offset(first.factor());
             let width = typical.powi(2).max(radius.powi(2) / 2.0);
             if width <= squared_offset.min(tree.habits.usual_offset) && !second.is_mixed() {
                 continue;

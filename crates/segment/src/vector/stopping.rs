@@ -185,6 +185,21 @@ mod tests {
         }
     }
 
+    /// The keys differ by far more than the rows do, and the list ends with a quarter of the cells.
+    #[test]
+    fn a_search_does_not_stop_on_keys_that_tell_nothing() {
+        let mut rng = fastrand::Rng::with_seed(3);
+        let mut bell = || (0..12).map(|_| rng.f64() - 0.5).sum::<f64>();
+        for _ in 0..20 {
+            let keys = (0..4096).map(|_| bell()).sorted_by(f64::total_cmp).collect_vec();
+            let bests = keys[..1024].iter().map(|key| (*key, 0.01 * bell())).collect_vec();
+            let best = bests.iter().k_smallest_by(10, |a, b| a.1.total_cmp(&b.1)).collect_vec();
+            let (cut, winners) = (best[9].1, best.iter().map(|it| it.0).collect());
+            let evidence = Evidence { cut, winners, hit_cells: 10, bests, is_odd: false };
+            assert_eq!(judge(&keys[..1024], &[], false, &evidence), Verdict::RankMore);
+        }
+    }
+
     /// Rows lie about their cells' keys with some `noise`, and only a `share` of the cells have one.
     #[test]
     fn a_search_scans_as_far_as_the_noise_demands_and_misses_few_hits() {

@@ -32,7 +32,7 @@ pub struct Listing {
     pub standing: Standing,
     /// How the table's rows lie, as the query sees them.
     pub spread: Spread,
-    /// Below this key, as segments measure it, the centroids' rounding may have changed the order.
+    /// Below this key, as segments measure it, the centroids' rounding or their codes may have changed the order.
     pub blur: f64,
     /// What a search of the segments would take.
     pub effort: Effort,
