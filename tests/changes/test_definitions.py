@@ -169,6 +169,17 @@ def test_a_later_rename_leaves_a_kept_name_its_default_column(lake, service, nam
     assert set(towels(service, table, ref="paper")) == {4}
 
 
+def test_create_and_remove_know_columns_that_were_dropped(lake, service, name):
+    table, flags = lake.create_table(name, rows()), ["--text=notes", "--filter=id,task"]
+    service.index(table, *flags)
+    table.refresh().update_schema().delete_column("task").commit()
+    table.update_schema().add_column("task", StringType()).commit()
+    lake.lakepin("index", "create", name, *flags)
+    table.refresh().update_schema().delete_column("task").commit()
+    removal = "removes filter column task, which the table has dropped"
+    assert alter(lake, name, "--remove=task") == [removal]
+
+
 def test_an_alter_leaves_a_column_whose_namesake_is_unfit(lake, service, name):
     table = lake.create_table(name, rows())
     service.index(table, "--text=notes", "--filter=id")

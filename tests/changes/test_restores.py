@@ -1,6 +1,7 @@
 """A catalog that lags or is restored, and tables that swap names, cost no index its files."""
 
 import json
+import time
 
 import pytest
 from changes import writer
@@ -120,6 +121,21 @@ def test_a_slow_clock_makes_a_table_of_format_1_seem_neither_older_nor_newer(own
     copy_catalog(lake, "older", "catalog")
     await_a_look(lake)
     assert service.search(table, limit=1)["snapshot"]["id"] == head
+
+
+def test_a_slow_clock_makes_no_skipped_snapshot_older_than_the_index(own_service, monkeypatch):
+    service, real_time = own_service(nodes=1), time.time
+    with monkeypatch.context() as fast_clock:
+        fast_clock.setattr(time, "time", lambda: real_time() + 50)
+        table = service.lake.create_table(NAME, frames(0, 300), properties={"format-version": "1"})
+    service.index(table, *FRAME_INDEX)
+    stop(service.indexers[0])
+    for first in range(300, 318):
+        writer.append(table, frames(first, 1))
+    skipped = {"exact": str(table.history()[1].snapshot_id)}
+    service.start_indexer(0)
+    eventually(lambda: outcome(service, table, snapshot=skipped) == "ok", timeout=30)
+    assert service.search(table, snapshot=skipped, count=True)["count"] == 301
 
 
 def test_a_dropped_index_does_not_come_back_for_an_old_copy(own_service):

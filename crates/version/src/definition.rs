@@ -1,6 +1,8 @@
 //! What a user asked to have indexed.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, HashSet};
+use std::iter::successors;
 
 use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Type};
 use itertools::Itertools;
@@ -25,6 +27,8 @@ pub struct IndexSpec {
     pub filters: Vec<String>,
     /// Indexed columns that the table has dropped. A column that takes their name is indexed.
     pub dropped: Columns,
+    /// Their last names, by field id.
+    pub dropped_names: BTreeMap<i32, String>,
     /// The most rows that a segment may have.
     pub max_segment_rows: Option<u32>,
 }
@@ -66,10 +70,24 @@ impl Since {
         }
     }
 
-    /// Version 1 has no sequence numbers, and a restored table gives them out again.
-    fn precedes(&self, snapshot: &Snapshot) -> bool {
-        snapshot.sequence_number() > self.last_sequence_number
-            || snapshot.timestamp_ms() > self.last_commit_ms
+    /// The test of whether a snapshot of `table` came later. Version 1 has no sequence numbers, a
+    /// restored table gives them out again, and writers' clocks differ, so any of three signs counts.
+    fn followers(self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
+        let descendants = LazyCell::new(move || self.descendants(table));
+        move |snapshot| {
+            snapshot.sequence_number() > self.last_sequence_number
+                || snapshot.timestamp_ms() > self.last_commit_ms
+                || descendants.contains(&snapshot.snapshot_id())
+        }
+    }
+
+    /// The snapshots of `main` that descend from the head of that moment.
+    fn descendants(self, table: &TableMetadata) -> HashSet<i64> {
+        let parent_of = |id: &i64| table.snapshot_by_id(*id)?.parent_snapshot_id();
+        let line = successors(table.current_snapshot_id(), parent_of);
+        let line: Vec<i64> = line.take(table.snapshots().len() + 1).collect();
+        let later = line.iter().position(|id| Some(*id) == self.head).unwrap_or(0);
+        line[..later].iter().copied().collect()
     }
 }
 
@@ -90,9 +108,10 @@ impl Retired {
         Self { until: definition.since, definition }
     }
 
-    /// Whether `snapshot` was committed before the definition was replaced.
-    pub fn served(&self, snapshot: &Snapshot) -> bool {
-        self.definition.covers(snapshot) && !self.until.precedes(snapshot)
+    /// The test of whether a snapshot of `table` was committed before the definition was replaced.
+    pub fn served(&self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
+        let (is_covered, is_later) = (self.definition.covers(table), self.until.followers(table));
+        move |snapshot| is_covered(snapshot) && !is_later(snapshot)
     }
 }
 
@@ -187,9 +206,11 @@ impl Definition {
         Self { id: root.definition, columns: root.columns.clone(), ..self.clone() }
     }
 
-    /// Whether `snapshot` gets a version: it was the head when the index was created, or came later.
-    pub fn covers(&self, snapshot: &Snapshot) -> bool {
-        self.since.precedes(snapshot) || self.since.head == Some(snapshot.snapshot_id())
+    /// The test of whether a snapshot of `table` gets a version: it was the head when the index was
+    /// created, or came later.
+    pub fn covers(&self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
+        let is_later = self.since.followers(table);
+        move |snapshot| self.since.head == Some(snapshot.snapshot_id()) || is_later(snapshot)
     }
 
     /// The request that gives this definition again, in the table's current schema.
@@ -197,11 +218,14 @@ impl Definition {
         let schema = table.current_schema();
         let name = |field| typed_name(schema, field);
         let Columns { vectors, texts, filters } = self.columns_in(table, schema);
+        let dropped = self.dropped_columns(table);
+        let last_name = |field| (field, self.last_name(table, field));
         IndexSpec {
             vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
             texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),
             filters: filters.iter().filter_map(|&field| name(field)).collect(),
-            dropped: self.dropped_columns(table),
+            dropped_names: dropped.fields().into_iter().map(last_name).collect(),
+            dropped,
             max_segment_rows: self.max_segment_rows,
         }
     }

@@ -126,7 +126,9 @@ impl Definition {
         let Some(newest) = table.schemas_iter().max_by_key(|it| it.schema_id()) else { return };
         for field in self.columns.fields().into_iter().filter(|field| !is_shape(*field)) {
             if newest.name_by_field_id(field) != self.names.get(&field).map(String::as_str) {
-                self.followed.insert(field, self.line(table, newest, field).into_notes());
+                let mut line = self.line(table, newest, field);
+                line.give_up_ids_over(table.last_column_id());
+                self.followed.insert(field, line.into_notes());
             }
         }
     }
@@ -134,7 +136,13 @@ impl Definition {
     /// The column of `target` that stands for `field`.
     fn follow(&self, table: &TableMetadata, target: &Schema, field: i32) -> Option<i32> {
         let present = |column: i32| target.field_by_id(column).map(|_| column);
-        present(field).or_else(|| present(self.line(table, target, field).column()))
+        let unchanged = present(field).filter(|_| !self.followed.contains_key(&field));
+        unchanged.or_else(|| present(self.line(table, target, field).column()))
+    }
+
+    /// The name that the last column had that stood for `field`.
+    pub(crate) fn last_name(&self, table: &TableMetadata, field: i32) -> String {
+        self.line(table, table.current_schema(), field).name().to_owned()
     }
 
     fn line(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {

@@ -232,7 +232,8 @@ async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {
     let id = snapshot_id.or(index.state.current.and_then(|entry| entry.snapshot_id));
     let id = id.ok_or_else(|| Error::NoSuchSnapshot("no snapshot is indexed yet".into()))?;
     let snapshot = index.table.metadata.snapshot_by_id(id);
-    let is_covered = snapshot.is_some_and(|it| index.state.definition.covers(it));
+    let is_covered =
+        snapshot.is_some_and(|it| index.state.definition.covers(&index.table.metadata)(it));
     let cause = match resolve(index, &Wanted::Exact(id)).await? {
         // It gets a version only if it is still the head when an indexer looks.
         Resolution::NotIndexedYet(_) if !is_covered => {

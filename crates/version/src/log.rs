@@ -218,7 +218,8 @@ impl Versions {
 
     /// The snapshots that `table` retains and that should have a version but lack one, oldest first.
     pub fn missing(&self, table: &Table, definition: &Definition) -> Vec<i64> {
-        let is_due = |id| table.metadata.snapshot_by_id(id).is_some_and(|s| definition.covers(s));
+        let is_covered = definition.covers(&table.metadata);
+        let is_due = |id| table.metadata.snapshot_by_id(id).is_some_and(|it| is_covered(it));
         oldest_first(table)
             .into_iter()
             .filter(|&id| is_due(id) && self.entry(id).is_none())

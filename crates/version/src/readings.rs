@@ -20,10 +20,10 @@ impl IndexState {
         one_more: Option<i64>,
         entry_of: impl Fn(i64) -> Option<Entry>,
     ) -> BTreeMap<i64, Entry> {
+        let is_covered = self.definition.covers(&table.metadata);
         let unless_usual = |id| {
             let (snapshot, entry) = (table.metadata.snapshot_by_id(id)?, entry_of(id)?);
-            let is_usual =
-                Some(entry.schema_id) == snapshot.schema_id() && self.definition.covers(snapshot);
+            let is_usual = Some(entry.schema_id) == snapshot.schema_id() && is_covered(snapshot);
             (!is_usual).then_some((id, entry))
         };
         let tagged = kept(table).into_iter().map(|tag| tag.snapshot_id);

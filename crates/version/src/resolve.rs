@@ -135,7 +135,9 @@ fn exact(state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {
     let is_head = lineage.table.current_snapshot_id() == Some(id);
     match lineage.log.entry(id) {
         Some(entry) => Resolution::Root(entry),
-        None if is_head || state.definition.covers(snapshot) => Resolution::NotIndexedYet(id),
+        None if is_head || state.definition.covers(lineage.table)(snapshot) => {
+            Resolution::NotIndexedYet(id)
+        }
         None => Resolution::BeforeIndex,
     }
 }

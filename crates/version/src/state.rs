@@ -239,10 +239,11 @@ impl IndexState {
     /// version, or else that of its tag, or else the one that served when the snapshot was committed.
     pub fn definition_for(
         &self,
+        table: &iceberg::spec::TableMetadata,
         snapshot: &iceberg::spec::Snapshot,
         replaced: Option<Entry>,
     ) -> &Definition {
-        let in_its_time = || self.retired.iter().find(|old| old.served(snapshot));
+        let in_its_time = || self.retired.iter().find(|old| old.served(table)(snapshot));
         let found = match replaced {
             Some(entry) => self.known(entry.definition),
             None => self.tagged_definition(snapshot).or_else(|| Some(&in_its_time()?.definition)),
@@ -257,7 +258,7 @@ impl IndexState {
             self.retired.retain(|old| {
                 retained.iter().any(|entry| entry.definition == old.definition.id)
                     || self.tagged.values().any(|tagged| tagged.definition == old.definition.id)
-                    || table.metadata.snapshots().any(|snapshot| old.served(snapshot))
+                    || table.metadata.snapshots().map(|it| &**it).any(old.served(&table.metadata))
             });
             self.retired.push(Retired::new(old, table));
         }

@@ -56,7 +56,7 @@ impl IndexState {
         let Some(snapshot) = table.metadata.snapshot_by_id(snapshot_id) else { return };
         let definition = match self.bound_to(&name, table).or(log.entry(snapshot_id)) {
             Some(version) => version.definition,
-            None => self.definition_for(snapshot, None).id,
+            None => self.definition_for(&table.metadata, snapshot, None).id,
         };
         let tagged = Tagged { snapshot_id, definition };
         if properties::are_before_format_4(table) {

@@ -90,7 +90,7 @@ impl Planner {
         let spoiled = spoiled.filter_map(|entry| Some((entry.snapshot_id?, Some(entry))));
         let job = |(id, replaced)| {
             let snapshot = table.metadata.snapshot_by_id(id)?;
-            Some((snapshot, (state.definition_for(snapshot, replaced), replaced)))
+            Some((snapshot, (state.definition_for(&table.metadata, snapshot, replaced), replaced)))
         };
         let owed = state.owed_to_tags(&table, &versions).into_iter();
         let owed =

@@ -89,6 +89,9 @@ impl Check<'_> {
             self.problem(format!("the version has other columns than the table's schema {id}"));
         }
         self.file_lists(root, &files).await?;
+        for object in root.ledger.iter().chain(root.key_runs.iter().flatten()) {
+            self.get(*object).await?;
+        }
         let comparison = Arc::new(Comparison::new(self.table, root)?);
         let Some(mut mapped) = self.segments(root, &comparison).await? else { return Ok(()) };
 

@@ -89,6 +89,7 @@ async fn is_repaired(writer: &Writer, object: ObjectRef) -> Option<()> {
     for entry in versions.retained(&index.table) {
         let root: Root = index.store.header(entry.root).await.ok()?;
         let mut objects: Vec<_> = root.segments.iter().flat_map(|entry| entry.objects()).collect();
+        objects.extend(&root.ledger);
         for list in root.file_lists {
             let files: Vec<FileEntry> = index.store.header(list).await.ok()?;
             objects.extend(files.iter().map(|file| file.page_map));
@@ -113,6 +114,7 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
             "fingerprints" => before.segments[0].fingerprints,
             "page_map" => files[0].page_map,
             "list" => before.file_lists[0],
+            "ledger" => before.ledger[0],
             _ => index.state.current.unwrap().root,
         };
         let mut bytes = index.store.get_whole(object.id).await.unwrap().to_vec();
@@ -129,7 +131,8 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
         assert!(from_parent || after.contains(&before.segments[2].segment.id), "a false report");
         writer.check_history().await;
     };
-    let kinds = ["segment", "row_map", "mask", "fingerprints", "page_map", "list", "root"];
+    let kinds =
+        ["segment", "row_map", "mask", "fingerprints", "page_map", "list", "root", "ledger"];
     futures::future::join_all(kinds.map(case)).await;
 }
 

@@ -8,6 +8,9 @@ use iceberg::spec::{Schema, TableMetadata};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+/// Field ids count from 1.
+const NO_COLUMN: i32 = 0;
+
 /// From one schema on, `column` stands for the field, under `name`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Step {
@@ -42,14 +45,15 @@ impl Line {
         // After a restore or an expiry, the id of a schema may be given to another.
         let stands = |step: &&Step| {
             let schema = schemas.iter().find(|schema| schema.schema_id() == step.schema_id);
-            step.schema_id <= target.schema_id()
-                && schema.is_none_or(|it| it.name_by_field_id(step.column) == Some(&step.name))
+            let agrees = |it: &&Schema| it.name_by_field_id(step.column) == Some(&step.name);
+            step.schema_id <= target.schema_id() && schema.is_none_or(agrees)
         };
         let mut line = Self(noted.iter().take_while(stands).cloned().collect());
         if line.0.is_empty() {
             line.0.push(Step::new(i32::MIN, field, name));
         }
-        let added_at = schemas.iter().position(|schema| schema.field_by_id(field).is_some());
+        let first = line.0[0].column;
+        let added_at = schemas.iter().position(|schema| schema.field_by_id(first).is_some());
         for (at, schema) in schemas.iter().enumerate().skip(added_at.unwrap_or(0)) {
             let step = line.step_to(schema).filter(|it| it.schema_id > line.last().schema_id);
             let unseen = if step.is_some() { 0 } else { at };
@@ -62,6 +66,19 @@ impl Line {
     /// The column that stands for the field, or stood for it last.
     pub fn column(&self) -> i32 {
         self.last().column
+    }
+
+    /// That column's name.
+    pub fn name(&self) -> &str {
+        &self.last().name
+    }
+
+    /// A restore has undone the columns over `last_column_id`, and their ids will go to others. If the
+    /// line began with one, only its name is left.
+    pub fn give_up_ids_over(&mut self, last_column_id: i32) {
+        if self.0[0].column > last_column_id {
+            self.0[0].column = NO_COLUMN;
+        }
     }
 
     /// The schema in which each of its columns joined the line, the latest first.

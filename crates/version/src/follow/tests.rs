@@ -89,3 +89,55 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
         }
     }
 }
+
+fn with_columns(table: TableMetadata, columns: &[(i32, &str)]) -> TableMetadata {
+    let schema = schema_of(&columns.iter().copied().collect());
+    table.into_builder(None).add_current_schema(schema).unwrap().build().unwrap().metadata
+}
+
+fn indexed(definition: &Definition, table: &TableMetadata) -> Vec<i32> {
+    definition.columns_in(table, table.current_schema()).fields()
+}
+
+/// The indexed fields, once a backup from before the indexed `d` has got `other`, and `d` again.
+fn indexed_after_a_restore(is_seen: bool) -> Vec<i32> {
+    let old = [(1, "a"), (2, "b"), (3, "c")];
+    let backup = table_of(schema_of(&old.into()));
+    let mut definition = definition_of(&[(7, "d")].into());
+    if is_seen {
+        definition.note_columns(&backup);
+    }
+    let table = with_columns(backup, &[&old[..], &[(7, "other"), (11, "d")]].concat());
+    definition.note_columns(&table);
+    indexed(&definition, &table)
+}
+
+#[test]
+fn an_id_that_a_restore_gives_out_again_is_not_taken_for_the_indexed_column() {
+    assert_eq!(indexed_after_a_restore(true), [11]);
+}
+
+#[test]
+#[should_panic(expected = "known bug W65")]
+fn nor_is_it_if_no_planner_saw_the_restored_table_before_that() {
+    assert_eq!(indexed_after_a_restore(false), [11], "known bug W65");
+}
+
+#[test]
+fn a_column_that_was_added_again_and_has_swapped_its_name_is_followed() {
+    let first = [(1, "a"), (2, "b"), (3, "c")];
+    let mut table = table_of(schema_of(&first.into()));
+    let mut definition = definition_of(&[(1, "a"), (2, "b")].into());
+    let steps: [&[_]; 5] = [
+        &[(1, "a")],
+        &[(1, "a"), (7, "b")],
+        &[(1, "b"), (7, "a")],
+        &[(1, "b")],
+        &[(1, "b"), (11, "a")],
+    ];
+    for columns in steps {
+        table = with_columns(table, columns);
+        definition.note_columns(&table);
+    }
+    assert_eq!(indexed(&definition, &table), [1, 11]);
+}

@@ -39,8 +39,16 @@ impl Planner {
         let versions = Versions::load_what_is_left(&mut state, &store).await?;
         let skipped = versions.missing(&table, &state.definition).first().copied();
         let is_behind = !state.is_caught_up(&table) || state.pending.is_some();
-        let skipped = skipped
-            .map(|id| (id, state.definition_for(table.metadata.snapshot_by_id(id).unwrap(), None)));
+        let skipped = skipped.map(|id| {
+            (
+                id,
+                state.definition_for(
+                    &table.metadata,
+                    table.metadata.snapshot_by_id(id).unwrap(),
+                    None,
+                ),
+            )
+        });
         let skipped = skipped.or(state.owed_to_tags(&table, &versions).pop());
         let outcome = if let Some((id, definition)) = skipped.filter(|_| !is_behind) {
             // On the oldest version, whose snapshot is the likeliest to expire meanwhile.

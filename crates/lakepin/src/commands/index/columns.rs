@@ -122,11 +122,19 @@ fn add<T: Copy>(
 
 /// A struct stands for its fields.
 fn remove(spec: &mut IndexSpec, name: &str, schema: &Schema) -> anyhow::Result<()> {
-    let field = resolve_column(name, schema).map_err(|cause| exit::usage(cause.to_string()))?;
+    let before = spec.clone();
+    let is_named = |last: &String| {
+        let last = last.to_lowercase() + ".";
+        last.starts_with(&(name.trim().replace('"', "").to_lowercase() + "."))
+    };
+    spec.dropped = spec.dropped.only(|field| !spec.dropped_names.get(&field).is_some_and(is_named));
+    let field = match resolve_column(name, schema) {
+        Err(_) if *spec != before => return Ok(()),
+        field => field.map_err(|cause| exit::usage(cause.to_string()))?,
+    };
     let fields = [leaves(schema, field), vec![field]].concat();
     let stays =
         |column: &String| !resolve_column(column, schema).is_ok_and(|id| fields.contains(&id));
-    let before = spec.clone();
     spec.vectors.retain(|(column, _)| stays(column));
     spec.texts.retain(|(column, _)| stays(column));
     spec.filters.retain(stays);

@@ -185,7 +185,10 @@ async fn a_commit_after_a_restore_gets_no_retired_definition() {
     std::thread::sleep(Duration::from_millis(2));
     scene.world.restore(backup);
     let (id, lake) = (scene.world.append(), scene.world.lake.lock());
-    assert_eq!(state.definition_for(lake.metadata.snapshot_by_id(id).unwrap(), None).id, altered);
+    assert_eq!(
+        state.definition_for(&lake.metadata, lake.metadata.snapshot_by_id(id).unwrap(), None).id,
+        altered
+    );
 }
 
 #[tokio::test(start_paused = true)]
