@@ -15,3 +15,12 @@ A root also holds the columns that the definition gives under its snapshot's sch
 
 **Tests.** `no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot` in `crates/version/src/follow/tests.rs`, which also found that an expiry made a namesake an heir,
 and `test_a_later_rename_leaves_a_kept_name_its_default_column` in `tests/changes/test_definitions.py`.
+
+## Faults of the fix
+
+A model tester broke the first version in two ways.
+
+- Where no schema up to the target had the declared field, the walk began at the first schema. It took the earlier bearer of the name for an heir, and followed that through its rename. So dropping a new `e` made the unindexed `e_v1` the default.
+- A name that the column had before it was declared counted as the line's, so an unrelated column of that name was indexed. Release 0.3.0 does that too.
+
+The walk now begins where the column first has its declared name, and with no such schema it looks at the target alone. The tests are `what_came_before_a_column_was_declared_gives_it_no_heir` and the next one.

@@ -96,23 +96,13 @@ impl Definition {
         table: &TableMetadata,
     ) -> Self {
         let schema = table.current_schema();
-        let stays = |field: i32, is_indexed: &dyn Fn(i32) -> bool| {
-            schema.field_by_id(field.abs()).is_some()
-                || earlier.follow(table, schema, field).is_some_and(is_indexed)
+        let heir = |field: i32| earlier.follow(table, schema, field);
+        let (old, new) = (&earlier.columns, &self.columns);
+        let staying = Columns {
+            vectors: staying(&old.vectors, &new.vectors, &dropped.vectors, heir, |it| it.field),
+            texts: staying(&old.texts, &new.texts, &dropped.texts, heir, |it| it.field),
+            filters: staying(&old.filters, &new.filters, &dropped.filters, heir, |it| *it),
         };
-        let Columns { vectors, texts, filters } = &self.columns;
-        let mut staying = earlier.columns.clone();
-        staying.vectors.retain(|old| {
-            dropped.vectors.contains(old)
-                || stays(old.field, &|heir| vectors.iter().any(|it| it.field == heir))
-        });
-        staying.texts.retain(|old| {
-            dropped.texts.contains(old)
-                || stays(old.field, &|heir| texts.iter().any(|it| it.field == heir))
-        });
-        (staying.filters).retain(|old| {
-            dropped.filters.contains(old) || stays(*old, &|it| filters.contains(&it))
-        });
         self.columns = self.columns.with_dropped(&staying, schema);
         for field in self.columns.only(|it| schema.field_by_id(it.abs()).is_none()).fields() {
             self.names.extend(earlier.names.get(&field).map(|name| (field, name.clone())));
@@ -124,9 +114,12 @@ impl Definition {
     /// Writes down the lines of the indexed columns that were renamed or dropped.
     pub(crate) fn note_columns(&mut self, table: &TableMetadata) {
         let Some(newest) = table.schemas_iter().max_by_key(|it| it.schema_id()) else { return };
+        let current = table.current_schema();
         for field in self.columns.fields().into_iter().filter(|field| !is_shape(*field)) {
-            if newest.name_by_field_id(field) != self.names.get(&field).map(String::as_str) {
+            let declared = self.names.get(&field).map(String::as_str);
+            if [newest, current].iter().any(|schema| schema.name_by_field_id(field) != declared) {
                 let mut line = self.line(table, newest, field);
+                line.note_name_in(current);
                 line.give_up_ids_over(table.last_column_id());
                 self.followed.insert(field, line.into_notes());
             }
@@ -150,4 +143,21 @@ impl Definition {
         let noted = self.followed.get(&field).map_or(&[][..], Vec::as_slice);
         Line::up_to(target, table, (field, name), noted)
     }
+}
+
+/// Those of the `old` columns that are `dropped` or have their heir among the `new`, each followed by
+/// that heir, so that they keep their places in front of it.
+fn staying<T: Copy + PartialEq>(
+    old: &[T],
+    new: &[T],
+    dropped: &[T],
+    heir_of: impl Fn(i32) -> Option<i32>,
+    field: fn(&T) -> i32,
+) -> Vec<T> {
+    let with_heir = |column: &T| {
+        let heir = heir_of(field(column)).and_then(|it| new.iter().find(|new| field(new) == it));
+        let stays = heir.is_some() || dropped.contains(column);
+        stays.then_some(*column).into_iter().chain(heir.copied())
+    };
+    old.iter().flat_map(with_heir).collect()
 }

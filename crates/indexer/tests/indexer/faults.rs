@@ -126,8 +126,8 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
         eventually(kind, async || is_repaired(&writer, object).await).await;
         let after = segment_ids(&writer.checked_head().await);
         assert!(after.contains(&before.segments[1].segment.id), "{kind}");
-        // Without its root or its list of files, the parent's version is the cheaper start.
-        let from_parent = ["root", "list"].contains(&kind);
+        // Without its root, its list of files or its ledger, the parent's version is the cheaper start.
+        let from_parent = ["root", "list", "ledger"].contains(&kind);
         assert!(from_parent || after.contains(&before.segments[2].segment.id), "a false report");
         writer.check_history().await;
     };

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// Field ids count from 1.
 const NO_COLUMN: i32 = 0;
+/// Stands for the schema's id in a line's first steps, and is below all others.
+const DECLARED: i32 = i32::MIN;
 
 /// From one schema on, `column` stands for the field, under `name`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,11 +52,9 @@ impl Line {
         };
         let mut line = Self(noted.iter().take_while(stands).cloned().collect());
         if line.0.is_empty() {
-            line.0.push(Step::new(i32::MIN, field, name));
+            line.0.push(Step::new(DECLARED, field, name));
         }
-        let first = line.0[0].column;
-        let added_at = schemas.iter().position(|schema| schema.field_by_id(first).is_some());
-        for (at, schema) in schemas.iter().enumerate().skip(added_at.unwrap_or(0)) {
+        for (at, schema) in schemas.iter().enumerate().skip(line.start_in(&schemas, name)) {
             let step = line.step_to(schema).filter(|it| it.schema_id > line.last().schema_id);
             let unseen = if step.is_some() { 0 } else { at };
             line.0.extend(step);
@@ -73,12 +73,19 @@ impl Line {
         &self.last().name
     }
 
+    /// Counts the name that the declared column has in `current`, which may have an earlier schema's id.
+    pub fn note_name_in(&mut self, current: &Schema) {
+        let name = current.name_by_field_id(self.0[0].column);
+        if let Some(name) = name.filter(|name| self.0.iter().all(|step| step.name != *name)) {
+            self.0.insert(0, Step::new(DECLARED, self.0[0].column, name));
+        }
+    }
+
     /// A restore has undone the columns over `last_column_id`, and their ids will go to others. If the
     /// line began with one, only its name is left.
     pub fn give_up_ids_over(&mut self, last_column_id: i32) {
-        if self.0[0].column > last_column_id {
-            self.0[0].column = NO_COLUMN;
-        }
+        let declared = self.0.iter_mut().take_while(|step| step.schema_id == DECLARED);
+        declared.filter(|step| step.column > last_column_id).for_each(|it| it.column = NO_COLUMN);
     }
 
     /// The schema in which each of its columns joined the line, the latest first.
@@ -96,10 +103,23 @@ impl Line {
         &self.0[self.0.len() - 1]
     }
 
+    /// The first of `schemas` that can take the line further. Who had the declared `name` before its
+    /// column, and which names that column had before, do not count.
+    fn start_in(&self, schemas: &[&Schema], name: &str) -> usize {
+        let Step { schema_id, column, .. } = *self.last();
+        let start = match schema_id {
+            DECLARED => (schemas.iter().position(|it| it.name_by_field_id(column) == Some(name)))
+                .or(schemas.iter().position(|it| it.field_by_id(column).is_some())),
+            noted => schemas.iter().position(|it| it.schema_id() >= noted),
+        };
+        start.unwrap_or(schemas.len() - 1)
+    }
+
     fn step_to(&self, schema: &Schema) -> Option<Step> {
         let last = self.last();
         let (column, name) = match schema.name_by_field_id(last.column) {
-            Some(name) => (name != last.name).then_some((last.column, name))?,
+            Some(name) if name == last.name && last.schema_id != DECLARED => return None,
+            Some(name) => (last.column, name),
             None => self.heir_in(schema)?,
         };
         Some(Step::new(schema.schema_id(), column, name))

@@ -125,9 +125,6 @@ fn nor_is_it_if_no_planner_saw_the_restored_table_before_that() {
 
 #[test]
 fn a_column_that_was_added_again_and_has_swapped_its_name_is_followed() {
-    let first = [(1, "a"), (2, "b"), (3, "c")];
-    let mut table = table_of(schema_of(&first.into()));
-    let mut definition = definition_of(&[(1, "a"), (2, "b")].into());
     let steps: [&[_]; 5] = [
         &[(1, "a")],
         &[(1, "a"), (7, "b")],
@@ -135,9 +132,61 @@ fn a_column_that_was_added_again_and_has_swapped_its_name_is_followed() {
         &[(1, "b")],
         &[(1, "b"), (11, "a")],
     ];
-    for columns in steps {
+    let (definition, table) = evolved(&[], &[(1, "a"), (2, "b")], &steps);
+    assert_eq!(indexed(&definition, &table), [1, 11]);
+}
+
+/// A table of `a`, `b` and `c` that goes through `before`, gets an index of `declared`, and goes
+/// through `after`.
+fn evolved(
+    before: &[&[(i32, &str)]],
+    declared: &[(i32, &str)],
+    after: &[&[(i32, &str)]],
+) -> (Definition, TableMetadata) {
+    let table = table_of(schema_of(&[(1, "a"), (2, "b"), (3, "c")].into()));
+    let mut table = before.iter().fold(table, |table, columns| with_columns(table, columns));
+    let mut definition = definition_of(&declared.iter().copied().collect());
+    for columns in after {
         table = with_columns(table, columns);
         definition.note_columns(&table);
     }
-    assert_eq!(indexed(&definition, &table), [1, 11]);
+    (definition, table)
+}
+
+#[test]
+fn what_came_before_a_column_was_declared_gives_it_no_heir() {
+    let (renamed, both) = (&[(1, "old")][..], &[(1, "old"), (7, "a")][..]);
+    let (definition, table) = evolved(&[renamed, both], &[(7, "a")], &[renamed]);
+    assert_eq!(indexed(&definition, &table), [0; 0]);
+
+    let after: [&[_]; 3] = [&[(3, "c")], &[(3, "c"), (7, "b")], &[(3, "c"), (7, "b"), (11, "a")]];
+    let (definition, table) = evolved(&[&[(2, "a"), (3, "c")]], &[(2, "a")], &after);
+    assert_eq!(indexed(&definition, &table), [11]);
+}
+
+#[test]
+fn a_name_counts_although_its_schema_has_an_earlier_id() {
+    let (first, third) = (&[(1, "a"), (2, "b"), (3, "c")][..], (3, "c"));
+    let replaced = &[(1, "old"), (2, "b"), third, (7, "a")][..];
+    let (definition, table) = evolved(&[replaced], &[(7, "a")], &[first]);
+    assert_eq!(indexed(&definition, &table), [1]);
+
+    let after = [first, &[third], &[third, (7, "a")]];
+    let (definition, table) = evolved(&[&[(1, "d"), (2, "b"), third]], &[(1, "d")], &after);
+    assert_eq!(indexed(&definition, &table), [7]);
+}
+
+#[test]
+fn an_alter_leaves_an_older_schema_its_default_column() {
+    let swapped: &[&[_]] = &[&[(2, "a")]];
+    let added_again: &[&[_]] = &[&[(3, "c")], &[(3, "c"), (7, "b")]];
+    for (declared, after, present) in
+        [(&[(1, "a")][..], swapped, (2, "a")), (&[(1, "a"), (2, "b")][..], added_again, (7, "b"))]
+    {
+        let (earlier, table) = evolved(&[], declared, after);
+        let dropped = earlier.dropped_columns(&table);
+        let altered = definition_of(&[present].into()).inheriting(&earlier, &dropped, &table);
+        assert_eq!(indexed(&altered, &table), [present.0]);
+        assert_eq!(altered.columns_in(&table, table.schema_by_id(0).unwrap()).fields(), [1, 2]);
+    }
 }
