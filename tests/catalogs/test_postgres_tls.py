@@ -1,4 +1,4 @@
-"""PostgreSQL is reached with certificates of X.509 version 1, and `sslmode` still holds."""
+"""PostgreSQL is reached over TLS, also with X.509 version 1, and verified as `sslmode` asks."""
 
 import os
 import ssl
@@ -86,6 +86,9 @@ def database(tmp_path_factory):
     for name in "root", "forged":
         openssl(folder, f"req -x509 -nodes -subj /CN=root -keyout {name}.key -out {name}.crt")
     issue(folder, "signed", "localhost")
+    later = "-subj /CN=localhost -addext subjectAltName=DNS:localhost -CA root.crt -CAkey root.key"
+    later += " -addext basicConstraints=CA:FALSE -keyout later.key -out later.crt"
+    openssl(folder, f"req -x509 -nodes {later}")
     with (
         postgres() as uri,
         Lake(folder, catalog_uri=uri) as lake,
@@ -119,9 +122,6 @@ def test_such_a_certificate_is_verified_as_the_mode_asks(database):
 
 def test_a_clients_certificate_may_be_of_version_1(database):
     issue(database.folder, "client", "holder")
-    later = "-subj /CN=localhost -addext subjectAltName=DNS:localhost -CA root.crt -CAkey root.key"
-    later += " -addext basicConstraints=CA:FALSE -keyout later.key -out later.crt"
-    openssl(database.folder, f"req -x509 -nodes {later}")
     rules = database.data / "pg_hba.conf"
     rules.write_text("hostssl all holder all cert\n" + rules.read_text())
     database.sql.exec_driver_sql("CREATE ROLE holder SUPERUSER LOGIN")
@@ -132,3 +132,13 @@ def test_a_clients_certificate_may_be_of_version_1(database):
     assert database.refusal("verify-ca", "127.0.0.1", rootcert="root.crt", **own) == ""
     assert "name" in database.refusal("verify-full", "127.0.0.1", rootcert="root.crt", **own)
     assert "certificate" in database.refusal("verify-ca", rootcert="forged.crt", **own)
+
+
+def test_the_systems_authorities_vouch_only_for_a_name(database, monkeypatch):
+    database.serve("later")
+    monkeypatch.setitem(database.lake.environment, "SSL_CERT_FILE", database.folder / "root.crt")
+    assert database.refusal("verify-ca", "127.0.0.1", rootcert="root.crt") == ""
+    assert "certificate" in database.refusal("verify-ca", "127.0.0.1", rootcert="forged.crt")
+    for mode in "prefer", "verify-full":
+        assert database.refusal(f"{mode}&sslrootcert=system") == ""
+        assert "name" in database.refusal(f"{mode}&sslrootcert=system", "127.0.0.1")

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sqlx::pool::{Pool, PoolConnection, PoolOptions};
-use sqlx::postgres::PgConnectOptions;
+use sqlx::postgres::{PgConnectOptions, PgSslMode};
 use sqlx::sqlite::SqliteConnectOptions;
 use sqlx::{AssertSqlSafe, ColumnIndex, Connection, Database, Decode, Postgres, Sqlite, Type};
 use tracing::subscriber::{NoSubscriber, with_default};
@@ -60,7 +60,7 @@ impl Dialect for Postgres {
         // The parser logs each parameter that it ignores with its value, such as `sslpassword`.
         let options = with_default(NoSubscriber::default(), parse).map_err(bad_uri)?;
         // PgBouncer refuses a client that sets this.
-        Ok(options.extra_float_digits(None))
+        Ok(relay::with_system_authorities(options).extra_float_digits(None))
     }
 
     fn pool() -> PoolOptions<Self> {
@@ -68,6 +68,10 @@ impl Dialect for Postgres {
     }
 
     async fn acquire(pool: &Pool<Self>) -> sqlx::Result<PoolConnection<Self>> {
+        // `sqlx` would take a certificate of any public authority, for any name.
+        if matches!(pool.connect_options().get_ssl_mode(), PgSslMode::VerifyCa) {
+            relay::start(pool)?;
+        }
         match pool.acquire().await {
             Err(cause) if cause.to_string().contains("UnsupportedCertVersion") => {
                 relay::start(pool)?;

@@ -1,7 +1,8 @@
-//! TLS to PostgreSQL where a certificate is of X.509 version 1, as those of its manual often are.
+//! TLS to PostgreSQL where that of `sqlx` will not do.
 //!
-//! `sqlx` refuses such a certificate in every mode, and takes neither a verifier nor a stream of
-//! ours. So it talks in the clear to a socket that serves only this process, and we do the TLS.
+//! It refuses certificates of X.509 version 1, which PostgreSQL's manual makes, and always trusts the
+//! system's authorities. It takes neither a verifier nor a stream of ours, so it talks in the clear
+//! to a socket that serves only this process, and we do the TLS.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -52,6 +53,22 @@ pub fn start(pool: &PgPool) -> io::Result<()> {
     Ok(())
 }
 
+/// Gives `sslrootcert=system` the meaning that it has in libpq, where it names no file.
+pub fn with_system_authorities(options: PgConnectOptions) -> PgConnectOptions {
+    let is_system = settings_of(&options).get("sslrootcert").is_some_and(|it| it == "file: system");
+    if !is_system || matches!(options.get_ssl_mode(), PgSslMode::Disable) {
+        return options;
+    }
+    // Anyone can get their certificate for some name.
+    options.ssl_root_cert_from_pem(Vec::new()).ssl_mode(PgSslMode::VerifyFull)
+}
+
+/// Only their URL shows some of the `options`. It would not escape an odd login or host.
+fn settings_of(options: &PgConnectOptions) -> HashMap<String, String> {
+    let url = options.clone().username("any").host("any").to_url_lossy();
+    url.query_pairs().into_owned().collect()
+}
+
 async fn accept(listener: UnixListener, server: Arc<Server>) {
     // Any process may connect to such a name, and would log in with our certificate.
     let is_ours = |client: &UnixStream| {
@@ -68,15 +85,15 @@ async fn accept(listener: UnixListener, server: Arc<Server>) {
 
 impl Server {
     fn of(options: &PgConnectOptions) -> io::Result<Self> {
-        // Only this URL shows the files. It would not escape an odd login or host.
-        let url = options.clone().username("any").host("any").to_url_lossy();
-        let given: HashMap<_, _> = url.query_pairs().collect();
+        let given = settings_of(options);
         let pem = |key: &str| given.get(key).map(|value| read_pem(value)).transpose();
         let (mode, host) = (options.get_ssl_mode(), options.get_host().trim_matches(['[', ']']));
         #[allow(deprecated, reason = "`sqlx` uses ring too")]
         let provider = Arc::new(ring::default_provider());
         let authorities = match mode {
-            PgSslMode::VerifyCa | PgSslMode::VerifyFull => pem("sslrootcert")?,
+            PgSslMode::VerifyCa | PgSslMode::VerifyFull => {
+                pem("sslrootcert")?.filter(|pem| !pem.is_empty())
+            }
             _ => None,
         };
         let authorities = authorities.map(|pem| certificates_in(&pem)).transpose()?;

@@ -1,0 +1,16 @@
+# S15: PostgreSQL's server was verified less than its URI asked
+
+**Found by** a model tester, for whom `sslrootcert=system` failed with "No such file". The rest was found by reading `sqlx` for the cause.
+
+**How it showed.** With `sslrootcert=system` and no `sslmode`, nothing was verified. With `verify-ca` and a private authority, a certificate of any public authority passed, for any name.
+
+**Cause.** `sqlx` takes `system` for a file's name, and adds `sslrootcert` to the system's authorities, where libpq replaces them.
+
+**Fix.** `system` means `verify-full` with the system's authorities. libpq refuses a weaker mode beside it, and we raise that mode instead. `verify-ca` always goes through the relay of B17, whose verifier trusts `sslrootcert` alone if it is given.
+
+**Left as it is.** `verify-full` also takes a public authority's certificate for the very host. `require` verifies nothing even with `sslrootcert`, where libpq checks the chain. Changing that would refuse the self-signed certificate
+of PostgreSQL's manual, which works today, since `webpki` takes no authority's certificate for a server's.
+
+**Cost.** Under `verify-ca`, one more copy of each statement and reply.
+
+**Test.** `test_the_systems_authorities_vouch_only_for_a_name` in `tests/catalogs/test_postgres_tls.py`.
