@@ -201,6 +201,47 @@ def test_signing_in_outlasts_a_silent_provider_and_keeps_unsent_text(page, lake,
         expect(page.get_by_label("Words")).to_have_value("unsent")
 
 
+def test_another_token_sees_no_rows_that_it_may_not_search(page, service, table):
+    valid = {"token": "first"}
+
+    def guard(call):
+        def refuse(status, code):
+            call.fulfill(status=status, json={"error": {"code": code, "message": code}})
+
+        if call.request.headers.get("authorization") != f"Bearer {valid['token']}":
+            refuse(401, "unauthorized")
+        elif valid["token"] == "stranger" and call.request.url.endswith("/search"):
+            refuse(403, "forbidden")
+        else:
+            call.continue_()
+
+    def enter(token):
+        valid["token"] = token
+        page.get_by_label("Token").fill(token)
+        with page.expect_request(lambda it: it.headers.get("authorization") == f"Bearer {token}"):
+            page.keyboard.press("Enter")
+
+    hits = page.locator(".hit:visible")
+    page.add_init_script("sessionStorage['lakepin-token'] ??= 'first'")
+    page.route("**/v1/**", guard)
+    visit(page, service)
+    expect(hits).to_have_count(24)
+    page.get_by_label("Filter", exact=True).fill("frame_id < 3")
+    page.keyboard.press("Enter")
+    expect(hits).to_have_count(3)
+    page.get_by_label("Words").fill("unsent")
+    enter("renewed")
+    expect(hits).to_have_count(3)
+    expect(page.get_by_label("Words")).to_have_value("unsent")
+
+    enter("stranger")
+    expect(page.locator("#problem")).to_contain_text("forbidden")
+    expect(hits).to_have_count(0)
+    with page.expect_response("**/search"):
+        page.go_back()
+    expect(hits).to_have_count(0)
+
+
 def test_a_copy_names_no_tag_that_has_another_index(page, lake, service):
     table = lake.create_table("robots.altered", frames(0, 100))
     service.index(table, "--vector=embedding", "--text=notes", "--filter=frame_id")

@@ -2,18 +2,22 @@
 // whole query, so that links, Back and Reload all work alike.
 
 import { fromAddress, tableInAddress, toAddress } from "./address.js";
+import { search } from "./api.js";
 import { showChosen } from "./chosen.js";
 import { find, keepingFocus } from "./dom.js";
 import { fromForm, refreshSnapshots, toForm } from "./form.js";
 import { clearProblem, showProblem } from "./problem.js";
 import { Result } from "./result.js";
 import { followTables, showStatus, tableNamed } from "./status.js";
+import { currentToken } from "./token.js";
 import { hideResult, noteNewest, showResult } from "./view.js";
 
 const REMEMBERED_RESULTS = 20;
 
 /** The results of the latest history entries, so that Back finds its loaded pages again. */
 const remembered = new Map();
+/** The token that may see them. */
+let rememberedFor = currentToken();
 let running = new AbortController();
 let hasTable = false;
 
@@ -77,6 +81,25 @@ function remember(result) {
   return result;
 }
 
+/** A new token may be another user's. The result on show stays only if it may search that table. */
+async function followToken() {
+  if (rememberedFor === currentToken()) return;
+  rememberedFor = currentToken();
+  const [entry, { signal }, top] = [history.state?.entry, running, scrollY];
+  const shown = remembered.get(entry);
+  remembered.clear();
+  find("main").hidden = true;
+  if (!shown) return;
+  try {
+    await search(shown.table.name, { limit: 0, select: [] }, signal);
+    remembered.set(entry, shown);
+    find("main").hidden = false;
+    scrollTo({ top });
+  } catch {
+    if (!signal.aborted) load();
+  }
+}
+
 /** Writes a change that needs no new search, such as an opened facet, into the address. */
 function replace(result) {
   if (remembered.get(history.state?.entry) !== result) return;
@@ -92,6 +115,8 @@ function change(parts = {}) {
 const searchNewest = () => change({ snapshot: "" });
 
 addEventListener("popstate", load);
+// Back may bring this very page back after a sign-in.
+for (const event of ["tokenchange", "pageshow"]) addEventListener(event, followToken);
 find("main").addEventListener("click", ignoreWhileBusy, { capture: true });
 find("[name=table]").onchange = ({ target }) =>
   (location.hash = new URLSearchParams({ table: target.value }));

@@ -30,6 +30,7 @@ export async function askForToken(complaint) {
   // A header takes bytes, each as one character.
   const utf8 = new TextEncoder().encode(dialog.querySelector("input").value.trim());
   sessionStorage.setItem(TOKEN, String.fromCharCode(...utf8));
+  dispatchEvent(new Event("tokenchange"));
 }
 
 /** Shows the button if the node has an identity provider. */
