@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_delete_that_is_throttled_is_sent_again` in `crates/lake/tests/lake/other_clouds.rs`.
+**Tests.** `a_delete_that_is_throttled_or_timed_out_is_sent_again` in `crates/lake/tests/lake/other_clouds.rs`.

@@ -91,7 +91,7 @@ async fn no_error_shows_a_secret_in_an_endpoint() {
 }
 
 #[tokio::test]
-async fn a_delete_that_is_throttled_is_sent_again() {
+async fn a_delete_that_is_throttled_or_timed_out_is_sent_again() {
     let keys = "s3.region=us-east-1 s3.access-key-id=id s3.secret-access-key=key";
     for (folder, settings) in [
         (BLOB, "adls.endpoint=http://HOST adls.token=t".to_owned()),
@@ -100,6 +100,7 @@ async fn a_delete_that_is_throttled_is_sent_again() {
         let requests = Arc::new(AtomicUsize::new(0));
         let answer = async move || match requests.fetch_add(1, Ordering::Relaxed) % 20 {
             0 => StatusCode::SERVICE_UNAVAILABLE,
+            10 => StatusCode::REQUEST_TIMEOUT,
             _ => StatusCode::ACCEPTED,
         };
         let storage = storage(Router::new().fallback(answer), &settings).await;

@@ -138,7 +138,8 @@ async fn with_retries<F: Future<Output = Result<HttpResponse, HttpError>>>(
     for _ in 0..max_retries {
         let outcome = send().await;
         let status = outcome.as_ref().map(HttpResponse::status);
-        let is_final = status.is_ok_and(|it| !it.is_server_error() && !is_throttle(it.as_u16()));
+        let is_final =
+            status.is_ok_and(|it| !it.is_server_error() && !is_throttle(it.as_u16()) && it != 408);
         if is_final || began.elapsed() > retry_timeout {
             return outcome;
         }
