@@ -64,7 +64,17 @@ On an idle node with two threads, beside one query of 30 `ILIKE` patterns over 7
 The two changes were measured only together, so both were undone. Spare turns for a query that holds none, or giving up a turn after some milliseconds, might work, and neither was tried.
 
 **What is left.** Both `exact` searches and `IN` lists can get others' queries refused. Turns would not help with the lists: few of them run at once, since most wait unread for memory, and heavy threads had only a tenth of a node's CPU time.
-Bodies are read, discarded and parsed at the light lane's priority, which is the next thing to look at. The greedy client's own process also took from the same cores.
+The greedy client's own process also took from the same cores.
+
+**A second try.** Niceness 19 for the heavy threads gives fifty of them the weight of seven, and makes no piece wait for a turn. It was set from outside, on debug builds with 100,000 rows and everything on three shared cores, beside the mix at 160 q/s.
+
+| Beside the mix | Niceness 10 | Niceness 19 |
+|---|---|---|
+| `exact`: the mix's p99 in ms, with no refusals | 283, 241, 346 | 197, 343, 223 |
+| `IN` lists: the mix's refusals | 0, 78, 58 | 31, 12, 41 |
+
+That is within the noise, so nothing was built. It was also guessed that reading and parsing bodies at the light lane's priority was the cause. But beside the lists a node's async threads took 0.41 of a core, which is about what the mix takes alone,
+and no such function stood out in a profile. Its heavy threads took 0.26, and the greedy client's process 0.39. A next try should put that client on other cores, and look for stalls of the async threads and not for their work.
 
 **Tests.** In `crates/serving/src/admission/tests.rs`, `long_heavy_queries_are_not_replaced_while_light_ones_find_the_cores_full` and the next two, which are expected to panic.
 
