@@ -20,7 +20,7 @@ Doing without the lock on SQLite would have been simpler. A slow indexer beside 
 On REST, some commits cannot wait: the guard's renewal twice a day, a late tag, and the record of a first or altered index. Nothing in a request can set the server's time, short of adding a snapshot.
 Doing without the renewal would let an expiry drop the guard of an idle table, and the next compaction could then end every cursor. Doing without its maximum age would let an abandoned index keep a snapshot for ever.
 A killed command's Hive lock cannot be told from a paused one's, and freeing that lost commits, as above. Readers' pins (B3) get no commit of their own on REST outside the 45 s.
-The test that is marked for H7 shows a writer that does not retry. A pause of the whole container also stops the child, and any SQLite client that is paused inside a statement holds its lock.
+The test that is marked for H7 shows a writer that does not retry. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
 
 **Cost.** On REST, a pin on an idle table stays until the next snapshot, or until an expiry that honours its maximum age. A locked retry on SQLite starts a process.
 Hive gets one `show_locks` every 6 s for each indexed table. The parts are new in format 4.

@@ -17,8 +17,8 @@ mod storage;
 mod table;
 
 pub use catalog::{
-    Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, hold_lock,
-    is_same_address, names_only_a_server,
+    Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, RUN_STATEMENTS,
+    hold_lock, is_same_address, names_only_a_server, run_statements,
 };
 pub use error::{Error, Result};
 pub use name::TableName;

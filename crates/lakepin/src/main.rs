@@ -19,20 +19,29 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<()> {
-    if std::env::args_os().skip(1).eq([lakepin_lake::HOLD_LOCK]) {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(lakepin_lake::hold_lock());
-        runtime.shutdown_background();
-        return Ok(());
+    let is_given = |argument| std::env::args_os().skip(1).eq([argument]);
+    if is_given(lakepin_lake::HOLD_LOCK) {
+        return run_as_child(lakepin_lake::hold_lock());
+    }
+    if is_given(lakepin_lake::RUN_STATEMENTS) {
+        return run_as_child(lakepin_lake::run_statements());
     }
     let (command, mut settings) = cli::parse()?;
     settings.catalog.lock_holder = std::env::current_exe().ok();
     settings.catalog.is_command = command.commits_on_request();
     let _flush_logs = telemetry::start_logs(&settings);
     let is_query_node = matches!(command, commands::Command::Serve(_));
+    settings.catalog.is_service = is_query_node || matches!(command, commands::Command::Indexer(_));
     let runtime = process::runtime(settings.threads, is_query_node)?;
     let outcome = runtime.block_on(command.run(&settings));
     // Whatever still runs holds only caches and work that can be redone.
     runtime.shutdown_background();
     outcome
+}
+
+fn run_as_child(work: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(work);
+    runtime.shutdown_background();
+    Ok(())
 }

@@ -81,7 +81,12 @@ pub struct CatalogConfig {
     /// an engine's commit takes.
     #[arg(skip)]
     pub is_command: bool,
-    /// A program that runs [`hold_lock`](crate::hold_lock) when it is given [`HOLD_LOCK`](crate::HOLD_LOCK).
+    /// Whether this process runs until it is stopped. It then leaves every statement on SQLite to the
+    /// `lock_holder`.
+    #[arg(skip)]
+    pub is_service: bool,
+    /// A program that runs [`hold_lock`](crate::hold_lock) when it is given [`HOLD_LOCK`](crate::HOLD_LOCK),
+    /// and [`run_statements`](crate::run_statements) for [`RUN_STATEMENTS`](crate::RUN_STATEMENTS).
     /// Without one, this process holds a SQLite catalog's lock itself.
     #[arg(skip)]
     pub lock_holder: Option<std::path::PathBuf>,

@@ -32,7 +32,7 @@ pub use self::config::{CatalogConfig, is_same_address, names_only_a_server};
 use self::discovery::{Discovery, Search};
 use self::pointer::PointerCatalog;
 use self::sql::Sql;
-pub use self::sql::{HOLD_LOCK, hold_lock};
+pub use self::sql::{HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements};
 use crate::snapshot::ParsedFiles;
 use crate::storage::{Allowed, TableStorages, indexes_beside};
 use crate::{Error, Result, Storage, Table, TableName};
@@ -43,6 +43,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(30);
 const LARGE_METADATA_BYTES: usize = 128 << 10;
 
 /// A table in a listing.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct Listed {
     /// Its name.
     pub name: TableName,
@@ -164,7 +165,7 @@ impl Catalog {
         let scheme = config.uri.split([':', '+']).next().unwrap_or_default();
         let catalog = match scheme {
             "sqlite" => {
-                let sqlite = Sql::<Sqlite>::open(config).await?.with_lock_holder(config);
+                let sqlite = Sql::<Sqlite>::open(config).await?;
                 Self::over(PointerCatalog::new(sqlite, config))
             }
             "postgres" | "postgresql" => {

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
 use sqlx::pool::{Pool, PoolConnection, PoolOptions};
 use sqlx::postgres::{PgConnectOptions, PgSslMode};
 use sqlx::sqlite::SqliteConnectOptions;
@@ -23,6 +24,7 @@ use crate::{Error, Result, TableName};
 const CONNECTION_LIFE: Duration = Duration::from_secs(20);
 
 /// A row that a statement returns, by the columns that we read.
+#[derive(Serialize, Deserialize)]
 pub struct Row {
     pub catalog: Option<String>,
     /// None if the row is a view's.
@@ -33,6 +35,9 @@ type Options<D> = <<D as Database>::Connection as Connection>::Options;
 
 #[async_trait]
 pub trait Dialect: Database {
+    /// Whether a server holds the locks, and so can end those of a client that is paused.
+    const HAS_SERVER: bool;
+
     /// Reads the URI, which is spelled as SQLAlchemy does.
     fn options(config: &CatalogConfig) -> Result<Options<Self>>;
 
@@ -54,6 +59,8 @@ pub trait Dialect: Database {
 
 #[async_trait]
 impl Dialect for Postgres {
+    const HAS_SERVER: bool = true;
+
     fn options(config: &CatalogConfig) -> Result<PgConnectOptions> {
         let url = Uri::parse(&config.uri).postgres_url().map_err(bad_uri)?;
         let parse = || PgConnectOptions::from_str(&url);
@@ -106,6 +113,8 @@ impl Dialect for Postgres {
 
 #[async_trait]
 impl Dialect for Sqlite {
+    const HAS_SERVER: bool = false;
+
     fn options(config: &CatalogConfig) -> Result<SqliteConnectOptions> {
         let uri = Uri::parse(&config.uri);
         let Some(path) = uri.sqlite_file() else {

@@ -9,23 +9,21 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::process::Stdio;
 
 use async_trait::async_trait;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sqlx::Sqlite;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::process::{ChildStdin, ChildStdout, Command};
+use tokio::io::BufReader;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sql;
+use super::child::{Answer, Child, receive, send};
 use super::dialects::Dialect;
 use crate::catalog::CatalogConfig;
 use crate::catalog::pointer::{LONGEST_TURN, Pointers, Swap, Turn};
 use crate::{Error, Result, TableName};
 
-/// The only argument with which [`CatalogConfig::lock_holder`] is started.
+/// The only argument with which [`CatalogConfig::lock_holder`] is started for a turn.
 pub const HOLD_LOCK: &str = "hold-sqlite-lock";
 
 /// What the child is to lock.
@@ -36,33 +34,16 @@ pub(super) struct Row {
     pub table: TableName,
 }
 
-type Answer<T> = Result<T, String>;
-
-/// The parent's end. Without it, the child's input ends, and so does its lock.
+/// The parent's end. The lock ends with it.
 pub(super) struct HeldRow {
     location: Option<String>,
-    requests: ChildStdin,
-    answers: BufReader<ChildStdout>,
+    child: Child,
 }
 
 impl HeldRow {
     pub async fn take(program: &Path, row: &Row) -> Result<Self> {
-        let mut command = Command::new(program);
-        // In a group of its own, it is not suspended from the terminal with its parent.
-        command.arg(HOLD_LOCK).process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let unstarted =
-            |cause| Error::Catalog(format!("cannot run {}: {cause}", program.display()));
-        let mut child = command.spawn().map_err(unstarted)?;
-        let (requests, answers) =
-            child.stdin.take().zip(child.stdout.take()).expect("they are piped");
-        let mut held = Self { location: None, requests, answers: BufReader::new(answers) };
-        held.location = held.ask(row).await.map_err(Error::Catalog)?;
-        Ok(held)
-    }
-
-    async fn ask<T: DeserializeOwned>(&mut self, request: &impl Serialize) -> Answer<T> {
-        send(&mut self.requests, request).await?;
-        receive(&mut self.answers).await?
+        let mut child = Child::start(program, HOLD_LOCK).map_err(Error::Catalog)?;
+        Ok(Self { location: child.ask(row).await.map_err(Error::Catalog)?, child })
     }
 }
 
@@ -74,7 +55,7 @@ impl Turn for HeldRow {
 
     async fn swap(mut self: Box<Self>, swap: &mut Swap) -> Result<bool> {
         swap.is_sent = true;
-        self.ask(swap).await.map_err(Error::CommitUnknown)
+        self.child.ask(swap).await.map_err(Error::CommitUnknown)
     }
 }
 
@@ -103,16 +84,4 @@ pub async fn hold_lock() {
     if let Some((_folder, since)) = queue {
         sleep(since.elapsed()).await;
     }
-}
-
-async fn send(to: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> Answer<()> {
-    let line = serde_json::to_string(message).expect("it has no map") + "\n";
-    let sending = async { to.write_all(line.as_bytes()).await.and(to.flush().await) };
-    sending.await.map_err(|cause| format!("the lock has ended: {cause}"))
-}
-
-async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncBufRead + Unpin)) -> Answer<T> {
-    let mut line = String::new();
-    from.read_line(&mut line).await.map_err(|cause| cause.to_string())?;
-    serde_json::from_str(&line).map_err(|cause| format!("the lock has ended: {cause}"))
 }

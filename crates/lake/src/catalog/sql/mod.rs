@@ -1,6 +1,8 @@
 //! The SQL catalog of PyIceberg and of Java's `JdbcCatalog`, on SQLite or PostgreSQL.
 
 mod certificate;
+mod child;
+mod deputy;
 mod dialects;
 mod holder;
 mod relay;
@@ -11,9 +13,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use sqlx::Pool;
 use sqlx::pool::PoolConnection;
-use sqlx::{Pool, Sqlite};
 
+use self::deputy::Deputy;
+pub use self::deputy::{RUN_STATEMENTS, run_statements};
 use self::dialects::{Dialect, Row};
 use self::holder::HeldRow;
 pub use self::holder::{HOLD_LOCK, hold_lock};
@@ -56,8 +60,8 @@ const SELECT_NAMES: &str = "SELECT DISTINCT catalog_name FROM iceberg_tables ORD
 const TOUCH: &str = "UPDATE iceberg_tables SET metadata_location = metadata_location";
 
 pub(super) struct Sql<D: Dialect> {
-    for_reads: Pool<D>,
-    for_changes: Pool<D>,
+    for_reads: Connections<D>,
+    for_changes: Connections<D>,
     name: String,
     /// The program that holds our locks, and the URI to give it, if no server can end them.
     lock_holder: Option<(PathBuf, String)>,
@@ -65,16 +69,11 @@ pub(super) struct Sql<D: Dialect> {
 
 impl<D: Dialect> Sql<D> {
     pub async fn open(config: &CatalogConfig) -> Result<Self> {
-        let options = D::options(config)?;
-        let pool = |connections| {
-            let limited = D::pool().max_connections(connections).idle_timeout(IDLE_LIMIT);
-            limited.acquire_timeout(STATEMENT_LIMIT).connect_lazy_with(options.clone())
-        };
         let catalog = Self {
-            for_reads: pool(READING_CONNECTIONS),
-            for_changes: pool(CHANGING_CONNECTIONS),
+            for_reads: Connections::new(config, READING_CONNECTIONS)?,
+            for_changes: Connections::new(config, CHANGING_CONNECTIONS)?,
             name: if config.name.is_empty() { "default" } else { &config.name }.to_owned(),
-            lock_holder: None,
+            lock_holder: lock_holder::<D>(config),
         };
         for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
             catalog.change(statement.to_owned()).await?;
@@ -117,18 +116,11 @@ impl<D: Dialect> Sql<D> {
 
     /// Runs a statement, and says whether it returned a row.
     async fn change(&self, statement: String) -> Result<bool> {
-        Ok(!run(&self.for_changes, statement, Error::CommitUnknown).await?.is_empty())
+        Ok(!self.for_changes.run(statement, Error::CommitUnknown).await?.is_empty())
     }
 
     async fn read(&self, statement: String) -> Result<Vec<Row>> {
-        run(&self.for_reads, statement, Error::Catalog).await
-    }
-}
-
-impl Sql<Sqlite> {
-    pub fn with_lock_holder(self, config: &CatalogConfig) -> Self {
-        let lock_holder = config.lock_holder.clone().map(|program| (program, config.uri.clone()));
-        Self { lock_holder, ..self }
+        self.for_reads.run(statement, Error::Catalog).await
     }
 }
 
@@ -146,7 +138,7 @@ impl<D: Dialect> Pointers for Sql<D> {
     }
 
     async fn rehearse(&self, _: &TableName) -> Result<()> {
-        run(&self.for_changes, format!("{TOUCH} WHERE 1 = 0"), Error::Catalog).await.map(drop)
+        self.for_changes.run(format!("{TOUCH} WHERE 1 = 0"), Error::Catalog).await.map(drop)
     }
 
     async fn take_turn(&self, name: &TableName) -> Result<Option<Box<dyn Turn>>> {
@@ -156,7 +148,7 @@ impl<D: Dialect> Pointers for Sql<D> {
         }
         let row = self.row_of(name)?;
         let lock = async {
-            let mut connection = D::acquire(&self.for_changes).await?;
+            let mut connection = D::acquire(&self.for_changes.pool).await?;
             // That also rolls back a transaction that is given up.
             connection.close_on_drop();
             let locking = format!("{}; {TOUCH} {row} RETURNING *", D::begin());
@@ -244,13 +236,34 @@ impl<D: Dialect> Drop for Lent<D> {
     }
 }
 
-async fn run<D: Dialect>(
-    pool: &Pool<D>,
-    statement: String,
-    failed: fn(String) -> Error,
-) -> Result<Vec<Row>> {
-    let mut lent = Lent(D::acquire(pool).await.map_err(|cause| blame(cause, failed))?);
-    in_time(D::run(&mut lent.0, statement), failed).await
+/// Where the statements of one kind run.
+struct Connections<D: Dialect> {
+    pool: Pool<D>,
+    deputy: Option<Deputy>,
+}
+
+impl<D: Dialect> Connections<D> {
+    fn new(config: &CatalogConfig, most: u32) -> Result<Self> {
+        let limited = D::pool().max_connections(most).idle_timeout(IDLE_LIMIT);
+        let pool = limited.acquire_timeout(STATEMENT_LIMIT).connect_lazy_with(D::options(config)?);
+        let holder = lock_holder::<D>(config).filter(|_| config.is_service);
+        Ok(Self { pool, deputy: holder.map(|(program, uri)| Deputy::new(program, uri)) })
+    }
+
+    async fn run(&self, statement: String, failed: fn(String) -> Error) -> Result<Vec<Row>> {
+        if let Some(deputy) = &self.deputy
+            && let Some(rows) = deputy.run(&statement, failed).await?
+        {
+            return Ok(rows);
+        }
+        let mut lent = Lent(D::acquire(&self.pool).await.map_err(|cause| blame(cause, failed))?);
+        in_time(D::run(&mut lent.0, statement), failed).await
+    }
+}
+
+fn lock_holder<D: Dialect>(config: &CatalogConfig) -> Option<(PathBuf, String)> {
+    let program = config.lock_holder.clone().filter(|_| !D::HAS_SERVER)?;
+    Some((program, config.uri.clone()))
 }
 
 async fn in_time<T>(

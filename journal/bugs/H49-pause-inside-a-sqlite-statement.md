@@ -1,0 +1,19 @@
+# H49: a paused node or indexer locked SQLite's writers out (partly open)
+
+**Found by** a model tester of the operator's tools, after [H7](H7-lakepin-stops-the-writers.md).
+
+**How it showed.** Of random pauses, 7 in 629 of a query node and 7 in 75 of an indexer held SQLite's lock for their whole length. PyIceberg's appends failed with "database is locked".
+
+**Cause.** Only a commit's locked retry ran in a child process. Reads and first tries ran in the process itself, and SQLite has no server that could end their locks.
+
+**Fix.** A node or an indexer sends every statement to a child, which ends it whatever becomes of the parent. A child that has died or has not answered is replaced.
+A change that gets no answer has an unknown outcome, as on PostgreSQL. If no child can be started, as when an upgrade has removed the program, the statement runs in the process as before.
+
+Reading without a lock would need no child, but could show a commit that is half written or later rolled back.
+
+**What is open.** A pause of the whole container or machine stops the children too, and nothing on that machine can help it.
+Commands run their own statements. They hold the lock for a few milliseconds of a short life, and a child for each would leave a zombie behind every command in a container that has no init.
+
+**Cost.** On SQLite, a node has one more process and an indexer two, and each statement passes through a pipe.
+
+**Tests.** `tests/catalogs/test_pauses.py`. Its marked case shows a paused command.

@@ -1,0 +1,78 @@
+"""A process that is paused inside a statement on SQLite stops no writer."""
+
+import os
+import signal
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from harness import FRAME_INDEX, LAKEPIN, Service, eventually, frames, known_bug
+
+NAME = "robots.frames"
+SLOW_READS = """
+    ALTER TABLE iceberg_tables RENAME TO hidden;
+    CREATE VIEW iceberg_tables AS SELECT * FROM hidden WHERE (
+        WITH RECURSIVE up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up WHERE n < 2000000)
+        SELECT count(*) FROM up
+    );
+"""
+
+
+def connect(lake, timeout):
+    return closing(sqlite3.connect(lake.folder / "catalog.db", timeout, isolation_level=None))
+
+
+def can_run(lake, statement):
+    with connect(lake, timeout=0) as connection:
+        try:
+            connection.execute(statement).fetchall()
+        except sqlite3.OperationalError:
+            return False
+        return True
+
+
+def test_a_node_that_is_paused_during_a_read_stops_no_writer(own_lake):
+    table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
+    service.index(table, *FRAME_INDEX)
+    service.indexers[0].kill()
+    with connect(own_lake, timeout=60) as connection:
+        connection.executescript(SLOW_READS)
+    for _ in range(3):
+        eventually(lambda: not can_run(own_lake, "BEGIN EXCLUSIVE"))
+        service.nodes[0].send_signal(signal.SIGSTOP)
+        eventually(lambda: can_run(own_lake, "BEGIN EXCLUSIVE"), timeout=30)
+        service.nodes[0].send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("who", ["indexer", pytest.param("command", marks=known_bug("H49"))])
+def test_a_process_that_is_paused_during_its_commit_stops_no_writer(own_lake, who):
+    lake, create = own_lake, ["index", "create", NAME, *FRAME_INDEX]
+    table = lake.create_table(NAME, frames(0, 10))
+    if who == "indexer":
+        lake.lakepin(*create)
+    with connect(lake, timeout=60) as reader:
+        # A commit waits for this reader, and has the lock meanwhile.
+        reader.execute("BEGIN")
+        reader.execute("SELECT * FROM iceberg_tables").fetchall()
+        process = lake.start(who, [LAKEPIN, *(["indexer"] if who == "indexer" else create)])
+        eventually(lambda: not can_run(lake, "BEGIN IMMEDIATE"))
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    eventually(lambda: can_run(lake, "BEGIN EXCLUSIVE"), timeout=15)
+    table.refresh().append(frames(10, 10))
+
+
+def test_a_node_and_an_indexer_go_on_when_their_children_are_killed(own_lake):
+    table, service = own_lake.create_table(NAME, frames(0, 10)), Service(own_lake, nodes=1)
+    service.index(table, *FRAME_INDEX)
+
+    def kill_children(process):
+        tasks = Path(f"/proc/{process.pid}/task").glob("*/children")
+        children = [int(pid) for task in tasks for pid in task.read_text().split()]
+        return [os.kill(child, signal.SIGKILL) for child in children]
+
+    for process in service.nodes[0], service.indexers[0]:
+        eventually(lambda process=process: kill_children(process), timeout=30)
+    table.refresh().append(frames(10, 10))
+    service.catch_up(table)
