@@ -33,7 +33,7 @@ Every process takes the last ones whose mark its table has, and a planner makes 
 - Every alter is a handover. That would also stop a clone's indexers, but the same address can never settle it. Each ordinary alter would keep the old index for 30 days, and a replica that lags would send nodes back to an older version.
 
 A model tester found that this fix at first lost real alters. A mark adds no sequence number, so the planner told a lagging replica by the tables' times. With a writer's clock 1 s fast and a lag of 0.5 s, six of six confirmed alters were discarded in silence.
-Now a table that lacks the last alter's mark counts as lagging for 30 s, whatever the times say, and a discarded alter is logged. So a clone's alter always holds up the original's writes of the state for 30 s.
+Now a table that lacks the last alter's mark counts as lagging for 30 s, whatever the times say, and a discarded alter is logged. That held up the original's writes of the state, until [H47](H47-clones-alters-stop-publishing.md).
 The test is `an_alter_outlives_a_lagging_replica_although_a_writers_clock_is_fast`.
 
 **Twins.** [L17](L17-real-catalog-disowned.md), [L18](L18-backup-takes-index-at-upgrade.md) and [L21](L21-format-3-knows-every-address.md).

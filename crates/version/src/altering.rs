@@ -43,7 +43,8 @@ pub async fn alter(
         Result::Ok(Some(altered).filter(|altered| !state.latest().is_like(altered)))
     };
     let follower = Follower::open(catalog, name).await?;
-    follower.outwait_lag().await?;
+    let may_lag = |index: &Index| index.may_lag() || index.may_lack_alter();
+    follower.outwait(may_lag).await?;
     let index = follower.latest();
     if wanted(&index.state, &index.table)?.is_none() {
         return Ok((index.state.latest().clone(), index.state.latest().clone()));
@@ -51,7 +52,7 @@ pub async fn alter(
     let mark = commit_mark(catalog, &index).await?;
     if let Some(mark) = &mark {
         follower.refresh().await?;
-        follower.outwait(|index| index.may_lag() || !has(&index.table, mark)).await?;
+        follower.outwait(|index| may_lag(index) || !has(&index.table, mark)).await?;
     }
     let mut first: Option<(Definition, ObjectId)> = None;
     let change = |state: &mut IndexState, table: &Table| {
@@ -113,9 +114,14 @@ impl IndexState {
         !self.declared.is_empty()
     }
 
-    /// Whether `table` lacks the mark of the last open alter, so that settling would discard that.
+    /// The mark of the last open alter.
+    pub(crate) fn last_alter(&self) -> Option<&String> {
+        self.declared.last()?.mark.as_ref()
+    }
+
+    /// Whether `table` lacks that, so that settling would discard the alter.
     pub(crate) fn has_alter_unknown_to(&self, table: &Table) -> bool {
-        self.declared.last().is_some_and(|it| !it.is_for(table))
+        self.last_alter().is_some_and(|mark| !has(table, mark))
     }
 
     fn declare(&mut self, altered: Definition, mark: Option<String>) {
@@ -151,6 +157,24 @@ impl IndexState {
         if self.has_open_alter() {
             self.spent_marks.extend(self.declared.drain(..).filter_map(|it| it.mark));
             self.spent_marks.retain(|mark| has(table, mark));
+        }
+    }
+
+    /// Likewise after a publication, but the alters that are later than any of `table` stay open, as if
+    /// they had come after it.
+    pub(crate) fn settle_known_alters(&mut self, table: &Table) {
+        let known = self.declared.iter().rposition(|it| it.is_for(table)).map_or(0, |at| at + 1);
+        let later = self.declared.split_off(known);
+        self.settle_alters(table);
+        self.declared.extend((!later.is_empty()).then(|| self.declared_for(None)));
+        for Declared { mark, definition, pending } in later {
+            let mut wanted = pending.unwrap_or(definition);
+            // It has called off a change that has taken over since.
+            if self.retired.iter().any(|old| old.definition.id == wanted.id) {
+                wanted.id = ObjectId::random();
+            }
+            let pending = Some(wanted).filter(|wanted| !wanted.is_like(&self.definition));
+            self.declared.push(Declared { mark, definition: self.definition.clone(), pending });
         }
     }
 }

@@ -114,7 +114,9 @@ impl Publisher {
                 return Ok(base.state);
             }
             log.record_ancestry(&mut next, table).await?;
-            next.settle_alters(table);
+            if !base.may_lack_alter() {
+                next.settle_alters(table);
+            }
             publication.older.iter().for_each(|root| next.remember_definition_of(root, &log));
             next.note_tags(table, &log);
             if let Some(entry) = current {
@@ -134,6 +136,7 @@ impl Publisher {
                     error.definition != entry.definition && next.is_defined(error.definition)
                 });
             }
+            next.settle_known_alters(table);
             next.redefining.clear();
             let is_narrowed = publication.current.is_some_and(Root::is_narrowed);
             let (added, redefined) =
@@ -189,7 +192,7 @@ impl Publisher {
     pub async fn tend(&self) -> Result<()> {
         let base = self.follower.latest();
         let mut next = base.state.clone();
-        if !base.may_lag() {
+        if !base.may_lag() && !base.may_lack_alter() {
             next.settle_alters(&base.table);
         }
         next.forget_tags(&base.table);

@@ -97,7 +97,7 @@ impl Follower {
             if is_settled && next.knows(address) {
                 return Ok(());
             } else if base.may_lag() {
-                self.outwait_lag().await?;
+                self.outwait(Index::may_lag).await?;
             } else if base.has_rival() && !std::mem::replace(&mut has_waited, true) {
                 base.require_vacancy().await?;
                 tokio::time::sleep(VACANCY).await;
@@ -108,12 +108,7 @@ impl Follower {
         }
     }
 
-    /// Waits while the catalog may lag, but not for longer than it can.
-    pub(crate) async fn outwait_lag(&self) -> Result<()> {
-        self.outwait(Index::may_lag).await
-    }
-
-    /// Likewise, for as long as the index `shows_lag`.
+    /// Waits while the index `shows_lag`, but not for longer than a catalog can lag.
     pub(crate) async fn outwait(&self, shows_lag: impl Fn(&Index) -> bool) -> Result<()> {
         let began = Instant::now();
         while shows_lag(&self.latest.borrow()) && self.latest.borrow().may_predate(began) {
@@ -251,7 +246,8 @@ impl Follower {
     }
 
     async fn write(&self, base: &Index, mut next: IndexState, is_claim: bool) -> Result<bool> {
-        if base.may_lag() {
+        let changes_alters = next.last_alter() != base.state.last_alter();
+        if base.may_lag() || (changes_alters && base.may_lack_alter()) {
             let cause = "it shows an older table than the index has seen";
             return Err(LakeError::Catalog(cause.into()).into());
         }
@@ -266,8 +262,11 @@ impl Follower {
         // Only an indexer follows a catalog onto another course. Otherwise any command of an outdated
         // clone would make that seem to have every commit, and so let it drop the index.
         let is_continued = base.state.is_continued_by(&base.table);
-        let follows =
+        let may_follow =
             is_continued || !self.catalog.is_command() || !base.state.knows(&base.address);
+        // The table of a marked alter may be a clone's, behind which the original's would seem to lag.
+        let is_marked_alter = changes_alters && next.has_open_alter() && next.seen.is_some();
+        let follows = may_follow && !is_marked_alter;
         if follows && !is_continued {
             Versions::set_aside(base, &mut next).await?;
         }

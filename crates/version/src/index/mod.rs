@@ -31,6 +31,8 @@ pub struct Index {
     receded: Option<(Table, Instant)>,
     /// When the last good read of the table began.
     table_read_at: Instant,
+    /// When this process first had a state with the last open alter.
+    alter_known_since: Instant,
 }
 
 /// How a table stands to the index that it names, or that its marker holds.
@@ -94,10 +96,14 @@ impl Index {
         let is_ours =
             |it: &&IndexState| it.owner.as_ref().is_some_and(|it| it.catalog == *self.address);
         let state = self.of_another_catalog().filter(is_ours).unwrap_or(&self.state);
-        // A mark adds no sequence number, and its time may be earlier than a writer's.
-        let is_ahead = state.is_ahead_of(&self.table) || state.has_alter_unknown_to(&self.table);
         self.receded.as_ref().is_some_and(|(_, since)| self.may_predate(*since))
-            || (is_ahead && self.may_predate(self.file.known_since))
+            || (state.is_ahead_of(&self.table) && self.may_predate(self.file.known_since))
+    }
+
+    /// Whether the mark of the last alter may be on its way to the table, so that the alter may be
+    /// neither settled nor followed by another.
+    pub(crate) fn may_lack_alter(&self) -> bool {
+        self.state.has_alter_unknown_to(&self.table) && self.may_predate(self.alter_known_since)
     }
 
     /// Whether the last read of the table may have missed what was committed at `time`. Only a later
@@ -138,10 +144,14 @@ impl Index {
 
     /// Takes, of the `stored` state and those that it keeps, the one that is for our table.
     fn choose_state(&mut self, stored: IndexState) {
+        let last_alter = self.state.last_alter().cloned();
         (self.state, self.file.foreign) = match stored.kept_for(&self.address, &self.table) {
             Some(kept) => (kept, Some(Arc::new(stored))),
             None => (stored, None),
         };
+        if self.state.last_alter() != last_alter.as_ref() {
+            self.alter_known_since = Instant::now();
+        }
         self.state.follow_alters(&self.table);
         self.state.recall_tags(&self.table);
     }
@@ -212,9 +222,16 @@ impl Index {
         }
         let (store, address) =
             (IndexStore::new(&table, &state.definition), catalog.fingerprint().into());
-        let (receded, table_read_at) = (None, file.known_since);
-        let mut index =
-            Self { table, state: state.clone(), store, file, address, receded, table_read_at };
+        let mut index = Self {
+            table,
+            state: state.clone(),
+            store,
+            address,
+            receded: None,
+            table_read_at: file.known_since,
+            alter_known_since: file.known_since,
+            file,
+        };
         index.choose_state(state);
         Ok(Standing::Owns(Box::new(index)))
     }

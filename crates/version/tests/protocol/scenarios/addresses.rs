@@ -247,9 +247,15 @@ async fn an_alter_outlives_a_lagging_replica_although_a_writers_clock_is_fast() 
     scene.world.lag();
     let altered = Scene::new(&scene.world.without_lag()).alter(&["notes"]).await;
     scene.planner.follower.refresh().await.unwrap();
-    let publishing = tokio::time::timeout(Duration::from_secs(5), scene.planner.step(false));
-    assert!(!matches!(publishing.await, Ok(Ok(true))));
-    scene.idle(20).await;
+    tokio::time::timeout(Duration::from_secs(5), scene.planner.step(false)).await.ok();
+    for _ in 0..20 {
+        sleep(Duration::from_secs(1)).await;
+        scene.planner.follower.refresh().await.unwrap();
+        // The replica hides the planner's last guard too.
+        let tended = scene.planner.publisher.tend().await;
+        assert!(matches!(tended, Ok(()) | Err(Error::Lake(lakepin_lake::Error::Conflict(_)))));
+    }
+    assert_eq!(Scene::new(&scene.world.without_lag()).load().1.pending.as_ref(), Some(&altered));
     scene.world.catch_up();
     let head = scene.publish_append().await;
     assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
@@ -268,4 +274,29 @@ async fn an_alter_outlives_a_planner_that_loses_the_catalog_after_one_lagging_re
     scene.planner.publisher.tend().await.ok();
     let head = scene.publish_append().await;
     assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_alters_of_a_clone_hold_up_no_version_of_the_original() {
+    let mut real = Scene::indexed(World::new(9)).await;
+    real.publish_append().await;
+    real.idle(5).await;
+    let clone = Scene::new(&real.world.with_cloned_catalog());
+    (0..30).for_each(|_| _ = clone.world.stage());
+    let own = real.alter(&["id", "notes"]).await;
+    real.idle(1).await;
+    for filters in [&["notes"][..], &["id"], &["notes"]] {
+        let theirs = clone.alter(filters).await;
+        for _ in 0..3 {
+            real.idle(7).await;
+            let began = Instant::now();
+            let head = real.publish_append().await;
+            assert!(began.elapsed() < Duration::from_secs(10));
+            assert_eq!(real.entry(AtLeast(head)).unwrap().definition, own.id);
+        }
+        let state = clone.load().1;
+        assert_eq!((state.definition.id, &state.latest().columns), (own.id, &theirs.columns));
+    }
+    real.idle(15).await;
+    assert!(!real.load().1.has_open_alter());
 }
