@@ -35,9 +35,12 @@ pub(crate) struct Handover {
     to: String,
     /// The table property that was committed there, unless that catalog takes no commits.
     mark: Option<String>,
-    /// The table's `last-updated-ms` there. Without a mark, any later snapshot serves as one.
+    /// The table's `last-updated-ms` there. Without a mark, any later commit serves as one.
     #[serde(default)]
     updated_ms: i64,
+    /// Its last sequence number there, which tells such a commit whatever its writer's clock says.
+    #[serde(default)]
+    sequence_number: Option<i64>,
     at_ms: i64,
     /// The list of the objects that clean-up found when it first ran afterwards, and spares.
     spared: Option<ObjectRef>,
@@ -57,13 +60,31 @@ impl Handover {
     /// Whether the state `after` it is that of `table` at `address`.
     fn is_for(&self, after: &IndexState, address: &str, table: &Table) -> bool {
         let Some(mark) = &self.mark else {
-            let served = after.current.and_then(|entry| entry.snapshot_id);
-            let served = served.and_then(|id| table.metadata.snapshot_by_id(id));
             return (after.knows(address) && !self.before.knows(address))
                 || self.before.owner.is_none()
-                || served.is_some_and(|snapshot| snapshot.timestamp_ms() > self.updated_ms);
+                || self.is_followed_in(after, table);
         };
         table.metadata.properties().contains_key(mark)
+    }
+
+    /// Whether `table` has a commit that came after it, and that `state` has seen. The served snapshot
+    /// alone would not do, since a rollback can lead to one from before.
+    fn is_followed_in(&self, state: &IndexState, table: &Table) -> bool {
+        let since_ms = self.updated_ms.max(self.before.seen_ms().unwrap_or_default());
+        let since = self.sequence_number.unwrap_or(i64::MAX).max(self.before.table_sequence_number);
+        let current = state.current.and_then(|entry| entry.snapshot_id);
+        let indexed = current.into_iter().chain(state.recent.keys().copied());
+        let new = indexed.filter(|id| !self.before.recent.contains_key(id));
+        let mut retained = new.filter_map(|id| table.metadata.snapshot_by_id(id));
+        retained.any(|it| it.sequence_number() > since || it.timestamp_ms() > since_ms)
+            || (state.seen_ms() > Some(since_ms) && state.rests_on_a_commit_of(table))
+    }
+
+    /// Whether the `stored` state has gone back to the line from before it, in the catalog of `table`.
+    fn is_undone_by(&self, stored: &IndexState, table: &Table) -> bool {
+        self.mark.is_none()
+            && stored.line() == self.before.line()
+            && self.is_followed_in(stored, table)
     }
 }
 
@@ -132,7 +153,11 @@ impl IndexState {
 
     /// The state that was kept for `table` at `address`, if the index has passed to another catalog.
     pub(crate) fn kept_for(&self, address: &str, table: &Table) -> Option<Self> {
-        let is_its = |state: &&Self| state.handovers().all(|it| it.is_for(state, address, table));
+        let is_its = |state: &&Self| {
+            let holds =
+                |it: &Handover| it.is_for(state, address, table) && !it.is_undone_by(self, table);
+            state.handovers().all(holds)
+        };
         let own = self.lines().filter(is_its).min_by_key(|it| Reverse(it.handovers().count()))?;
         let Self { generation, replaced, condemned, .. } = *self;
         let kept = || Self { generation, replaced, condemned, parked: None, ..own.clone() };
@@ -223,8 +248,17 @@ impl Index {
         Ok(())
     }
 
+    /// Whether the index has passed from our state to an address that took no mark. If that is of our
+    /// own catalog, the next commit takes our state out of use.
+    fn may_be_left_behind(&self) -> bool {
+        let lines = self.of_another_catalog().into_iter().flat_map(IndexState::lines);
+        let mut handovers = lines.flat_map(IndexState::handovers);
+        handovers.any(|it| it.mark.is_none() && it.before.line() == self.state.line())
+    }
+
     /// Adds to `next` what it takes to write it through `catalog`. Only an indexer may pass the index
-    /// to an address that takes no mark, since a command's change could be undone unnoticed.
+    /// to an address that takes no mark, or back from one, since a command's change could be undone
+    /// unnoticed.
     pub(crate) async fn hand_over(
         &self,
         catalog: &Catalog,
@@ -232,7 +266,17 @@ impl Index {
         is_indexer: bool,
     ) -> Result<()> {
         let address = catalog.fingerprint();
+        let is_unmarked = || {
+            Error::Invalid(format!(
+                "the index of {} was last changed through another catalog address, and no commit \
+                 tells whether that is of a clone: use the address of its indexers",
+                self.table.name
+            ))
+        };
         self.require_free_hand(catalog).await?;
+        if !is_indexer && self.may_be_left_behind() {
+            return Err(is_unmarked());
+        }
         next.addresses.extend(self.state.owner.iter().map(|owner| owner.catalog.clone()));
         next.addresses.retain(|earlier| !names_only_a_server(earlier));
         if !self.state.knows(address) {
@@ -240,11 +284,7 @@ impl Index {
             let has_versions = self.state.current.is_some();
             if mark.is_none() && has_versions {
                 if !is_indexer {
-                    return Err(Error::Invalid(format!(
-                        "the index of {} was last changed through another catalog address, and this \
-                         one takes no commit that would tell a clone: use the address of its indexers",
-                        self.table.name
-                    )));
+                    return Err(is_unmarked());
                 }
                 self.require_vacancy().await?;
             }
@@ -252,7 +292,9 @@ impl Index {
                 let (to, updated_ms) = (address.to_owned(), self.table.metadata.last_updated_ms());
                 let (at_ms, before) =
                     (wall_clock_ms(), IndexState { parked: None, ..self.state.clone() });
-                let new = Handover { to, mark, updated_ms, at_ms, spared: None, before };
+                let sequence_number = Some(self.table.metadata.last_sequence_number());
+                let new =
+                    Handover { to, mark, updated_ms, sequence_number, at_ms, spared: None, before };
                 next.handover = Some(Box::new(new));
             }
         }

@@ -103,6 +103,16 @@ impl IndexState {
         !self.is_ahead_of(table) && !self.seen.as_ref().is_some_and(|it| it.is_passed_by(table))
     }
 
+    /// The `last-updated-ms` of the table for which it was written.
+    pub(crate) fn seen_ms(&self) -> Option<i64> {
+        self.seen.as_ref().map(|seen| seen.updated_ms)
+    }
+
+    /// Whether `table` is the one for which it was written, or still remembers that one.
+    pub(crate) fn rests_on_a_commit_of(&self, table: &Table) -> bool {
+        self.seen.as_ref().is_some_and(|seen| seen.is_known_to(table))
+    }
+
     /// Notes that it is written for `table`.
     pub(crate) fn rest_on(&mut self, table: &Table) {
         self.table_sequence_number = table.metadata.last_sequence_number();

@@ -1,5 +1,6 @@
 //! A catalog at another address, which is the same one, a restored one or a clone.
 
+use super::deleting::timed_world;
 use super::*;
 
 impl Scene {
@@ -299,4 +300,66 @@ async fn the_alters_of_a_clone_hold_up_no_version_of_the_original() {
     }
     real.idle(15).await;
     assert!(!real.load().1.has_open_alter());
+}
+
+/// An index on a catalog without commits, its first snapshot, and the indexer that has taken it to a
+/// second address.
+async fn moved_without_a_mark() -> (Scene, i64, Scene) {
+    let world = timed_world();
+    world.lake.lock().manner = Manner::ReadOnly;
+    let mut old = Scene::indexed(world).await;
+    let first = old.publish_append().await;
+    old.publish_append().await;
+    let moved = Scene::claiming(&old.world, "second").await;
+    (old, first, moved)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_at_an_address_that_was_left_without_a_mark_is_refused_until_it_can_last() {
+    let (old, _, mut moved) = moved_without_a_mark().await;
+    let refusal = alter(&old.planner.catalog, &name(), |_, _| Ok(spec(&["notes"]))).await;
+    assert!(refusal.unwrap_err().to_string().contains("use the address of its indexers"));
+    moved.publish_append().await;
+    let altered = old.alter(&["notes"]).await;
+    let head = moved.publish_append().await;
+    assert_eq!(old.entry(AtLeast(head)).unwrap().definition, altered.id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_to_before_a_move_without_a_mark_brings_no_old_state_back() {
+    let (old, first, mut moved) = moved_without_a_mark().await;
+    let altered = moved.alter(&["notes"]).await;
+    moved.publish_append().await;
+    moved.world.move_main(first);
+    for _ in 0..2 {
+        moved.planner.step(false).await.unwrap();
+        let current = old.load().1.current.unwrap();
+        assert_eq!((current.snapshot_id, current.definition), (Some(first), altered.id));
+        moved.world.expire();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_outlives_indexers_that_go_back_and_forth_without_a_mark() {
+    let (mut old, _, _) = moved_without_a_mark().await;
+    old.planner.load().await.unwrap();
+    old.planner.follower.claim().await.unwrap();
+    let altered = old.alter(&["notes"]).await;
+    old.publish_append().await;
+    let mut moved = Scene::claiming(&old.world, "second").await;
+    let head = moved.publish_append().await;
+    assert_eq!(moved.entry(AtLeast(head)).unwrap().definition, altered.id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_clone_without_a_mark_is_not_taken_for_the_original() {
+    let world = timed_world();
+    world.lake.lock().manner = Manner::ReadOnly;
+    let mut real = Scene::indexed(world).await;
+    real.publish_append().await;
+    let cloned = real.world.with_cloned_catalog();
+    real.publish_append().await;
+    real.publish_append().await;
+    Scene::claiming(&cloned, "clone").await.alter(&["notes"]).await;
+    assert_eq!(real.load().1.pending, None);
 }

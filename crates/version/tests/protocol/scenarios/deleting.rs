@@ -3,7 +3,7 @@
 use super::*;
 
 /// A world in which every commit has a time of its own.
-fn timed_world() -> World {
+pub(super) fn timed_world() -> World {
     let world = World::new(99);
     let mut lake = world.lake.lock();
     lake.epoch_ms = Some(lake.metadata.last_updated_ms());
