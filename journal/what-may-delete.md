@@ -51,7 +51,7 @@ Markers and state files are no longer deleted at all. A late deletion of a marke
 | A tombstone that expires | Not built. An old copy of the table can turn up at any time, and the file has about 150 bytes |
 | Take a needed object off the condemned list | Not built. A paused collector could still delete it after a new version had named it |
 | Have nodes ignore an older table for 30 s | Not built. Only writers do harm, and a restored tag should answer at once |
-| Follow the marker whenever a table names no index | Not built. A clone from before the index would then take part in it. Only what a drop leaves in the table leads to the marker |
+| Follow the marker whenever a table names no index | Not built. A clone from before the index would then take part in it. What a drop leaves in the table leads to the marker, and so does [a replace of the table that the state rests on](bugs/L26-replace-ends-the-index.md) |
 | Tell lag by the metadata log alone | It may hold one entry. Sequence numbers come first, then the log, and then the time |
 
 ## The simulation

@@ -47,7 +47,13 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
                 accepted => return accepted,
             },
             Standing::CopyOf(original) => spare_the_original(catalog, &table, &original)?,
-            Standing::Unindexed if tries == 1 => spare_its_twins(catalog, &table).await?,
+            Standing::Unindexed if tries == 1 => {
+                spare_its_twins(catalog, &table).await?;
+                if let Some(state) = Index::abandoned(catalog, &table).await? {
+                    confirm(catalog, &table, &state).await?;
+                    continue;
+                }
+            }
             Standing::Unindexed => {}
         }
         let mut fresh = IndexState::new(wanted);
@@ -165,7 +171,9 @@ pub(crate) async fn confirm(catalog: &Catalog, table: &Table, state: &IndexState
     let is_erased =
         properties::folder(&table).as_ref() != Some(folder) && !has_given_up(&table, folder);
     if is_erased && is_folder_of(&table, folder) && !has_another(catalog, &table, folder).await? {
-        let record = properties::recording(&table, held.state.as_ref().unwrap_or(state), false);
+        let held = held.state.unwrap_or_else(|| state.clone());
+        let held = held.kept_for(catalog.fingerprint(), &table).unwrap_or(held);
+        let record = properties::recording(&table, &held, false);
         catalog.commit(&table, Vec::new(), record).await?;
     }
     Ok(())
@@ -190,7 +198,7 @@ pub(crate) async fn list_in_marker(catalog: &Catalog, table: &Table, folder: &st
     let with_it = |found: &Contents| {
         let is_due = found.state.is_none() && !found.folders.iter().any(|listed| listed == folder);
         let folders = found.folders.iter().cloned().chain([folder.to_owned()]).collect();
-        is_due.then(|| Contents { folders, ..Contents::default() })
+        is_due.then(|| Contents { folders, dropped: None, ..found.clone() })
     };
     Contents::update(&table.storage_for(&marker), &marker, with_it).await.map(drop)
 }

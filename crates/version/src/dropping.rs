@@ -19,7 +19,7 @@ use crate::definition::is_folder_of;
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, PREFIX, is_mark};
 use crate::record::erase;
-use crate::state_file::{Contents, file_in, is_same_index, marker_beside, marker_of};
+use crate::state_file::{Contents, GivenUp, file_in, is_same_index, marker_beside, marker_of};
 use crate::store::LEASE_LIFE;
 use crate::tags::tags;
 use crate::{Error, Index, IndexState, IndexStore, Result, Standing, properties};
@@ -138,6 +138,7 @@ async fn remove_reminded(
         if !is_own(&folder) || remove_files(&store_of(folder), table.metadata.uuid()).await? {
             removals.push(key.clone());
         } else if !staying.contains(folder) {
+            note_given_up(catalog, table, folder).await?;
             staying.push(folder.clone());
         }
     }
@@ -156,6 +157,22 @@ async fn remove_reminded(
         catalog.commit(table, Vec::new(), vec![removal]).await?;
     }
     Ok(staying)
+}
+
+/// Keeps the index in `folder`, which has no tombstone, from coming back if its reminder is lost.
+async fn note_given_up(catalog: &Catalog, table: &Table, folder: &str) -> Result<()> {
+    let (marker, note) =
+        (marker_beside(folder, table.metadata.uuid()), GivenUp::of(catalog, folder));
+    let with_it = |found: &Contents| {
+        let mut noted = found.clone();
+        noted.given_up.push(note.clone());
+        (found.state.is_none() && !found.given_up.contains(&note)).then_some(noted)
+    };
+    match Contents::update(&table.storage_for(&marker), &marker, with_it).await {
+        // A clone may have no right to write beside the original's index.
+        Err(Error::Lake(error)) if !error.is_transient() => Ok(()),
+        noted => noted.map(drop),
+    }
 }
 
 /// Finishes a drop of the index in `store` from the table `name`, if there was one, and removes
@@ -266,6 +283,7 @@ async fn unlist(storage: &Storage, table: Uuid, folder: &str) -> Result<()> {
     let without_it = |found: &Contents| {
         let mut left = found.clone();
         left.folders.retain(|listed| !is_same_index(listed, folder));
+        left.given_up.retain(|note| !is_same_index(&note.index, folder));
         left.dropped.take_if(|dropped| is_same_index(dropped, folder));
         Some(left).filter(|left| left != found)
     };

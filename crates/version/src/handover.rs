@@ -59,12 +59,15 @@ pub(crate) struct Parked {
 impl Handover {
     /// Whether the state `after` it is that of `table` at `address`.
     fn is_for(&self, after: &IndexState, address: &str, table: &Table) -> bool {
-        let Some(mark) = &self.mark else {
-            return (after.knows(address) && !self.before.knows(address))
-                || self.before.owner.is_none()
-                || self.is_followed_in(after, table);
-        };
-        table.metadata.properties().contains_key(mark)
+        let is_there = || after.knows(address) && !self.before.knows(address);
+        match &self.mark {
+            // An engine has reset the table's properties.
+            Some(_) if properties::are_absent(table) => {
+                is_there() || self.is_followed_in(after, table)
+            }
+            Some(mark) => table.metadata.properties().contains_key(mark),
+            None => is_there() || self.before.owner.is_none() || self.is_followed_in(after, table),
+        }
     }
 
     /// Whether `table` has a commit that came after it, and that `state` has seen. The served snapshot
@@ -92,6 +95,11 @@ impl IndexState {
     /// Those that are not settled, newest first.
     fn handovers(&self) -> impl Iterator<Item = &Handover> {
         std::iter::successors(self.handover.as_deref(), |it| it.before.handover.as_deref())
+    }
+
+    /// The properties by which a table has this state.
+    pub(crate) fn address_marks(&self) -> impl Iterator<Item = (String, String)> {
+        self.handovers().filter_map(|it| Some((it.mark.clone()?, it.to.clone())))
     }
 
     /// Tells its line of catalogs from the others.

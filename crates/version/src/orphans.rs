@@ -15,7 +15,7 @@ use crate::dropping::{has_given_up, remove_files};
 use crate::owner::original;
 use crate::state_file::{Contents, file_in, is_same_index};
 use crate::store::is_own_file;
-use crate::{Error, Index, IndexState, IndexStore, Result, Standing, properties};
+use crate::{Error, Index, IndexState, IndexStore, Kept, Result, Standing, kept, properties};
 
 const PARALLEL_LOOKS: usize = 16;
 
@@ -104,11 +104,12 @@ impl Orphan {
         let Source { state, is_marker, .. } = &self.source;
         self.is_ours = state.as_ref().is_some_and(|it| it.was_left_by(catalog.fingerprint()));
         for &table in tables {
-            let has_another = match Index::find(catalog, table.clone()).await? {
+            let another = match Index::find(catalog, table.clone()).await? {
                 Standing::Owns(index) if is_same_index(index.store.location(), &self.folder) => {
                     return Ok(true);
                 }
-                standing => matches!(standing, Standing::Owns(_)),
+                Standing::Owns(index) => Some(index.state.definition),
+                _ => None,
             };
             let is_owner = match state {
                 Some(state) => original(catalog, table, state).await?.is_none(),
@@ -122,7 +123,20 @@ impl Orphan {
             }
             let is_current = state.as_ref().is_some_and(|state| state.is_continued_by(table));
             let is_done_with_it = is_current && has_given_up(table, &self.folder);
-            self.is_ours &= is_done_with_it || (has_another && (is_current || !is_owner));
+            // Only this index may serve the tags that a table has from before its present one.
+            let is_kept = |tag: &Kept| {
+                let snapshot = table.metadata.snapshot_by_id(tag.snapshot_id);
+                state
+                    .as_ref()
+                    .zip(snapshot)
+                    .is_some_and(|(state, it)| state.definition.covers(&table.metadata)(it))
+                    && another
+                        .as_ref()
+                        .zip(snapshot)
+                        .is_some_and(|(own, it)| !own.covers(&table.metadata)(it))
+            };
+            let is_replaced = !is_owner || (is_current && !kept(table).iter().any(is_kept));
+            self.is_ours &= is_done_with_it || (another.is_some() && is_replaced);
         }
         Ok(false)
     }

@@ -153,10 +153,10 @@ async fn holder(
         Err(LakeError::NoSuchTable(_)) => return Ok(None),
         table => table?,
     };
-    // Where the catalog takes no commits, neither table names the index.
+    // Where the catalog takes no commits, neither table names the index. An engine may reset a record.
     let names_it = |table| properties::folder(table).as_ref() == Some(&state.definition.location);
     let holds_it = table.metadata.uuid() == twin.metadata.uuid()
-        && (names_it(&table) || !names_it(twin))
+        && (names_it(&table) || !names_it(twin) || properties::are_absent(&table))
         && (continues(&table, state) || !continues(twin, state));
     Ok(holds_it.then_some(table))
 }

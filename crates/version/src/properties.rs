@@ -136,6 +136,16 @@ pub(crate) fn folder(table: &Table) -> Option<String> {
     Some(definition.get("location")?.as_str()?.to_owned())
 }
 
+/// Whether `table` lacks the definition of any index, even of one that it has inherited.
+pub(crate) fn name_no_index(table: &Table) -> bool {
+    !table.metadata.properties().contains_key(DEFINITION)
+}
+
+/// Whether `table` has none of them, not even a mark or a reminder.
+pub(crate) fn are_absent(table: &Table) -> bool {
+    !table.metadata.properties().keys().any(|key| key.starts_with(PREFIX))
+}
+
 /// The properties that record `state`.
 pub(crate) fn of(state: &IndexState) -> Properties {
     let head = Head {
@@ -170,6 +180,7 @@ pub(crate) fn recording(table: &Table, state: &IndexState, is_guarded: bool) -> 
             wanted.extend(parts::whole(table, DEFINITION).map(|it| (DEFINITION.into(), it.into())));
         }
         wanted.extend(marks(table));
+        wanted.extend(state.address_marks().filter(|_| name_no_index(table)));
         replacing(table, wanted)
     };
     match head_in(table, HEAD) {

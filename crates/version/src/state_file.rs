@@ -12,7 +12,7 @@ use crate::{Error, IndexState, Result, properties};
 /// The format of the state file and of the record. A release stops at one that is later than its own.
 pub(crate) const STATE_FORMAT: u32 = 4;
 
-/// At most one of these is set. None is if the file is missing, empty or damaged.
+/// It has a state, a tombstone or the lists. All is empty if the file is missing, empty or damaged.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Contents {
     /// The state of an index that lives.
@@ -25,6 +25,24 @@ pub(crate) struct Contents {
     /// In a marker, the folders of the indexes that were declared in tables with its UUID.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folders: Vec<String>,
+    /// In a marker, the drops that have left an index's files to another catalog.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<GivenUp>,
+}
+
+/// Stands in for the reminder of a drop, which an engine may remove with the table's other properties.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GivenUp {
+    /// The last part of the index's folder.
+    pub index: String,
+    address: String,
+}
+
+impl GivenUp {
+    pub fn of(catalog: &Catalog, folder: &str) -> Self {
+        let index = folder.rsplit('/').next().unwrap_or_default().to_owned();
+        Self { index, address: catalog.fingerprint().to_owned() }
+    }
 }
 
 impl Contents {

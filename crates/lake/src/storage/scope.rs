@@ -114,8 +114,8 @@ enum Objection {
 }
 
 const OUTSIDE: &str = "lies outside the locations that this table may use";
-const REMEDY: &str =
-    "If it belongs there, name its folder in --allow-location for every lakepin process";
+const REMEDY: &str = "If it belongs there, as after a move or a replace of the table, name its folder in \
+     --allow-location for every lakepin process";
 
 impl Folders {
     /// Those of the table whose `metadata_file` the catalog names, and for which it has `vended`

@@ -18,7 +18,7 @@ use crate::definition::is_folder_of;
 use crate::dropping::has_given_up;
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::owner::{Owner, original};
-use crate::state_file::{Contents, definitions_in, record_in};
+use crate::state_file::{Contents, definitions_in, marker_beside, marker_of, record_in};
 use crate::tags::wall_clock_ms;
 use crate::{Entry, Error, IndexState, Result, Versions, properties};
 
@@ -154,7 +154,10 @@ impl Follower {
         let is_named = recorded.is_some() && !has_given_up(&table, location);
         if !is_folder_of(&table, location) {
             return Err(known.dropped());
-        } else if known.is_recorded() && !is_named {
+        } else if known.is_recorded()
+            && !is_named
+            && !known.outlasts_reset(&self.catalog, &table).await?
+        {
             let found = Index::find(&self.catalog, table.clone()).await?;
             if !matches!(found, Standing::Owns(it) if it.store.location() == location) {
                 // A replica of the catalog may show the table from before it had the index.
@@ -278,6 +281,9 @@ impl Follower {
         if !base.is_recorded() && base.state.owner.as_ref().is_some_and(has_moved) {
             list_in_marker(&self.catalog, &base.table, base.store.location()).await?;
         }
+        if base.is_recorded() && !self.has_written.load(Relaxed) {
+            list_if_beside(&self.catalog, base).await;
+        }
         if follows {
             next.rest_on(&base.table);
         }
@@ -349,6 +355,16 @@ impl Follower {
             }
             is_newer
         });
+    }
+}
+
+/// Earlier releases listed no index in its marker, which alone leads to it if its record is reset.
+async fn list_if_beside(catalog: &Catalog, index: &Index) {
+    let (table, folder) = (&index.table, index.store.location());
+    if marker_of(catalog, table) == Some(marker_beside(folder, table.metadata.uuid()))
+        && let Err(error) = list_in_marker(catalog, table, folder).await
+    {
+        tracing::warn!(%error, "cannot list the index in its table's marker");
     }
 }
 

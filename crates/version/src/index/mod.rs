@@ -1,6 +1,7 @@
 //! Finds a table's index, and the state that is that table's.
 
 mod follower;
+mod reset;
 
 use std::sync::Arc;
 
@@ -184,8 +185,10 @@ impl Index {
         if let Some(state) = state.filter(is_its_kind) {
             return Self::judge(catalog, table, state, file).await;
         }
+        let mut listed = folders.clone();
         for earlier in earlier_markers(catalog, &table, &folders).filter(|it| *it != marker) {
             let (contents, file) = StateFile::read(&table, earlier, true).await?;
+            listed.splice(..0, contents.folders);
             if let Some(state) = contents.state.filter(is_its_kind)
                 && let own @ Standing::Owns(_) =
                     Self::judge(catalog, table.clone(), state, file).await?
@@ -203,6 +206,9 @@ impl Index {
             if let Some(state) = contents.state_of(folder).filter(is_its) {
                 return Self::judge(catalog, table, state, file).await;
             }
+        }
+        if let Some(index) = Self::of_reset(catalog, &table, &listed).await? {
+            return Ok(Standing::Owns(index));
         }
         if was_dropped || !folders.is_empty() {
             catalog.pass_over(&table);

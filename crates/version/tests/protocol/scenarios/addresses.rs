@@ -5,7 +5,7 @@ use super::*;
 
 impl Scene {
     /// What an indexer does when it starts.
-    async fn claiming(world: &World, address: &str) -> Self {
+    pub(super) async fn claiming(world: &World, address: &str) -> Self {
         let scene = Self::at(world, address);
         scene.planner.follower.claim().await.unwrap();
         scene

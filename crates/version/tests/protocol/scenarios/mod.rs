@@ -6,6 +6,7 @@ mod deleting;
 mod life;
 mod reading;
 mod recovery;
+mod resets;
 mod resolving;
 mod tagging;
 
