@@ -1,0 +1,19 @@
+# L29: PyIceberg's expiry removes a tag that `keep` has just set
+
+**Found by** a model tester, whose writer expired every untagged snapshot beside a stream of `search --keep`. Four confirmed names lost their tags. **It is open.**
+
+**Cause.** PyIceberg 0.12 chooses the snapshots by the table that it has loaded, and sends `RemoveSnapshotsUpdate` with no requirement. The catalog applies that to the newest metadata, and the update also removes every ref to those snapshots.
+So a tag that anyone sets between that load and the commit is removed, however long before the commit. The test shows it with no race and no fault.
+
+**Why lakepin cannot fix it.** The load leaves no trace in the catalog or the store, so `keep` sees the same with and without such a job, and must succeed without one. These were weighed:
+
+| Way | Why not |
+|---|---|
+| Make the expiry's commit fail | It asserts nothing. It fails only if one of its snapshots is gone already, and lakepin removes none |
+| Wait, and look at the tag again | The job may hold its table for any time |
+| Put the snapshot and the tag back | That undoes the user's commit, whose job may be deleting the files. The table would then name files that are gone |
+| Keep only what has been a head or tagged throughout | `keep --snapshot` could then keep no older snapshot, and `search --keep` would fail beside any busy writer, unless lakepin pinned every snapshot that it serves |
+
+The fix belongs in PyIceberg, which could refuse to remove a snapshot that has a ref when the update is applied. An expiry that spares the last minutes' snapshots, as it should anyway, never meets `search --keep` on the newest version.
+
+**Test.** `test_a_kept_snapshot_outlives_an_expiry_that_had_chosen_it`, which is expected to fail.
