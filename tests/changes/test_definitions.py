@@ -166,7 +166,12 @@ def test_a_later_rename_leaves_a_kept_name_its_default_column(lake, service, nam
     lake.lakepin("keep", name, "paper")
     table.refresh().update_schema().rename_column("draft", "task").commit()
     eventually(lambda: set(towels(service, table)) == {2})
-    assert set(towels(service, table, ref="paper")) == {4}
+    lake.lakepin("keep", name, "later")
+    for _ in range(2):
+        assert set(towels(service, table, ref="paper")) == {4}
+        assert set(towels(service, table, ref="later")) == {2}
+        writer.append(table, rows(6))
+        service.catch_up(table)
 
 
 def test_create_and_remove_know_columns_that_were_dropped(lake, service, name):

@@ -18,11 +18,33 @@ impl Definition {
     /// The indexed columns in one of the table's schemas. A column is followed by its field id.
     /// Once it is dropped, a column that takes its name takes its place, if its type allows.
     pub fn columns_in(&self, table: &TableMetadata, schema: &Schema) -> Columns {
+        self.columns_served(table, schema, schema)
+    }
+
+    /// The same for a snapshot of `schema` whose version is made under the `served` one. Where the
+    /// snapshot lacks an indexed column, one of its own that has taken the name since stands in.
+    pub fn columns_served(
+        &self,
+        table: &TableMetadata,
+        schema: &Schema,
+        served: &Schema,
+    ) -> Columns {
+        let later = std::cmp::max_by_key(schema, served, |it| it.schema_id());
+        let heir = |field, is_fit: &dyn Fn(i32) -> bool| {
+            let mut heirs =
+                [schema, later].into_iter().filter_map(|it| self.follow(table, it, field));
+            heirs.find(|&heir| is_fit(heir))
+        };
+        let typed = |field, fits: fn(&Type) -> bool| {
+            heir(field, &|it| column_type(schema, it).is_some_and(|it| fits(&it)))
+        };
         let Columns { vectors, texts, filters } = &self.columns;
-        let vectors = self.heirs(table, schema, vectors, |it| it.field, can_be_vector);
-        let texts = self.heirs(table, schema, texts, |it| it.field, is_text);
+        let vectors =
+            self.heirs(table, later, vectors, |it| it.field, |it| typed(it, can_be_vector));
+        let texts = self.heirs(table, later, texts, |it| it.field, |it| typed(it, is_text));
         let (shapes, named): (Vec<i32>, Vec<i32>) = filters.iter().partition(|it| is_shape(**it));
-        let heirs = named.into_iter().filter_map(|field| self.filter_heir(table, schema, field));
+        let is_indexable = |heir| check_indexable(schema, heir).is_ok();
+        let heirs = named.into_iter().filter_map(|field| heir(field, &is_indexable));
         let mut filters = heirs.unique().collect_vec();
         if !shapes.is_empty() {
             filters.extend(shapes_of(schema, &filters));
@@ -34,17 +56,17 @@ impl Definition {
         }
     }
 
-    /// The columns of `schema` that stand for the `declared` ones, each with the one whose options
-    /// it has. Of several, that is the one that it stood for first, so no rename changes them.
+    /// The columns that stand for the `declared` ones, each with the one whose options it has. Of
+    /// several, that is the one that it stood for first up to `schema`, so no rename changes them.
     fn heirs<'a, T>(
         &self,
         table: &TableMetadata,
         schema: &Schema,
         declared: &'a [T],
         field: fn(&T) -> i32,
-        fits: fn(&Type) -> bool,
-    ) -> impl Iterator<Item = (i32, &'a T)> + use<'a, T> {
-        let with_heir = |it| Some((self.fit_heir(table, schema, field(it), fits)?, it));
+        heir_of: impl Fn(i32) -> Option<i32>,
+    ) -> std::vec::IntoIter<(i32, &'a T)> {
+        let with_heir = |it| Some((heir_of(field(it))?, it));
         let mut heirs: Vec<(i32, &T)> = Vec::new();
         for (heir, column) in declared.iter().filter_map(with_heir) {
             let arrivals = |it| self.line(table, schema, field(it)).arrivals();
@@ -61,29 +83,16 @@ impl Definition {
     /// The indexed columns that no column of the table's current schema stands for.
     pub(crate) fn dropped_columns(&self, table: &TableMetadata) -> Columns {
         let schema = table.current_schema();
+        let heir = |field| self.follow(table, schema, field);
+        let is_a = |field, fits: fn(&Type) -> bool| {
+            heir(field).and_then(|it| column_type(schema, it)).is_some_and(|it| fits(&it))
+        };
         let mut dropped = self.columns.only(|field| schema.field_by_id(field.abs()).is_none());
+        dropped.vectors.retain(|it| !is_a(it.field, can_be_vector));
+        dropped.texts.retain(|it| !is_a(it.field, is_text));
+        (dropped.filters)
+            .retain(|it| heir(it.abs()).is_none_or(|it| check_indexable(schema, it).is_err()));
         dropped
-            .vectors
-            .retain(|it| self.fit_heir(table, schema, it.field, can_be_vector).is_none());
-        dropped.texts.retain(|it| self.fit_heir(table, schema, it.field, is_text).is_none());
-        dropped.filters.retain(|field| self.filter_heir(table, schema, field.abs()).is_none());
-        dropped
-    }
-
-    /// The column of `schema` that stands for `field`, if its type `fits`.
-    fn fit_heir(
-        &self,
-        table: &TableMetadata,
-        schema: &Schema,
-        field: i32,
-        fits: fn(&Type) -> bool,
-    ) -> Option<i32> {
-        let heir = self.follow(table, schema, field)?;
-        column_type(schema, heir).filter(fits).map(|_| heir)
-    }
-
-    fn filter_heir(&self, table: &TableMetadata, schema: &Schema, field: i32) -> Option<i32> {
-        self.follow(table, schema, field).filter(|&heir| check_indexable(schema, heir).is_ok())
     }
 
     /// This, with those columns of an `earlier` definition that the table has dropped, in the places
@@ -159,5 +168,5 @@ fn staying<T: Copy + PartialEq>(
         let stays = heir.is_some() || dropped.contains(column);
         stays.then_some(*column).into_iter().chain(heir.copied())
     };
-    old.iter().flat_map(with_heir).collect()
+    old.iter().flat_map(with_heir).unique_by(field).collect()
 }

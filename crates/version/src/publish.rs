@@ -138,9 +138,10 @@ impl Publisher {
             }
             next.settle_known_alters(table);
             next.redefining.clear();
-            let is_narrowed = publication.current.is_some_and(Root::is_narrowed);
+            let has_other_columns =
+                publication.current.is_some_and(|it| it.has_other_columns(state, table));
             let (added, redefined) =
-                add_entries(&mut next, table, &log, older, current, is_narrowed);
+                add_entries(&mut next, table, &log, older, current, has_other_columns);
             if added.is_empty() {
                 return Ok(base.state);
             }
@@ -268,14 +269,14 @@ fn check_succession(
 ///
 /// No tag ever gets a version of another definition than it had: when a snapshot is indexed again
 /// with a new one, its tags are bound to the version that they had. So they are when the `current` one
-/// [`is_narrowed`](Root::is_narrowed).
+/// [has other columns](Root::has_other_columns).
 fn add_entries(
     state: &mut IndexState,
     table: &Table,
     log: &Versions,
     older: &[Entry],
     current: Option<Entry>,
-    is_narrowed: bool,
+    has_other_columns: bool,
 ) -> (Vec<ObjectRef>, Vec<Entry>) {
     let mut redefined = Vec::new();
     let served = state.current.and_then(|entry| entry.snapshot_id);
@@ -301,7 +302,7 @@ fn add_entries(
             let loses_later = (Some(entry) == current || written_with != Some(entry.schema_id))
                 && old.schema_id != entry.schema_id
                 && written_with != Some(old.schema_id);
-            loses_later || (Some(entry) == current && is_narrowed)
+            loses_later || (Some(entry) == current && has_other_columns)
         };
         let mut is_bound = false;
         for bound in state.bound.values_mut().filter(|it| is_alike(it) && !loses_schema(it)) {

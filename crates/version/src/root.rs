@@ -14,7 +14,7 @@ use lakepin_pages::{FileFacts, Signature};
 use lakepin_segment::Columns;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, Result, Strays};
+use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, IndexState, Result, Strays};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -74,8 +74,8 @@ pub struct Root {
     /// Such a version serves only until it has been built again from the table.
     #[serde(deserialize_with = "since_format_4")]
     pub is_trusted: bool,
-    /// The columns that its definition gives under `snapshot_schema`. Its segments may lack one that
-    /// was dropped or changed since, and a later rename may have added others or changed their order.
+    /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
+    /// may lack one that was dropped or changed since.
     #[serde(deserialize_with = "since_format_4")]
     pub declared_as_written: Option<Columns>,
 }
@@ -252,7 +252,11 @@ impl Root {
             cells: Vec::new(),
             coming_cells: Vec::new(),
             is_trusted: true,
-            declared_as_written: Some(definition.columns_in(metadata, written_with)),
+            declared_as_written: Some(definition.columns_served(
+                metadata,
+                written_with,
+                metadata.current_schema(),
+            )),
         })
     }
 
@@ -291,9 +295,13 @@ impl Root {
         columns.fields().iter().any(|field| !held.contains(field))
     }
 
-    /// Whether it lacks a column that its snapshot should be searched by.
-    pub(crate) fn is_narrowed(&self) -> bool {
-        self.declared_as_written.iter().any(|it| self.lacks_any(&self.snapshot_schema, it))
+    /// Whether a later change of the schema has it search its snapshot by fewer or other columns.
+    pub(crate) fn has_other_columns(&self, state: &IndexState, table: &Table) -> bool {
+        let (schema, definition) = (&self.snapshot_schema, state.known(self.definition));
+        self.declared_as_written.as_ref().is_some_and(|declared| {
+            self.lacks_any(schema, declared)
+                || definition.is_some_and(|it| it.columns_in(&table.metadata, schema) != *declared)
+        })
     }
 
     /// The columns by which `exact` and `ref` search it.

@@ -193,6 +193,10 @@ impl Planner {
         let mut definition = definition.clone();
         if let Some(old) = old.as_ref().filter(|old| old.definition != definition.id) {
             definition = definition.as_in(old);
+        } else if let Some(old) = old.as_ref().filter(|old| !old.is_trusted) {
+            // An alter of an earlier release forgot the dropped columns that the version still had.
+            let schema = table.metadata.current_schema();
+            definition.columns = definition.columns.with_dropped(&old.columns, schema);
         }
         let schema = schema.unwrap_or(table.metadata.current_schema());
         let shape_of = |schema| {

@@ -153,9 +153,11 @@ impl Planner {
     ) -> Result<Base> {
         let Base { mut version, mut batches } = base;
         let transition = target.transition_from(&version).await?;
-        let root =
-            Root::new(target.table, target.definition, target.snapshot.map(|s| s.snapshot_id()))?;
+        let (table, definition) = (target.table, target.definition);
+        let mut root = Root::new(table, definition, target.snapshot.map(|s| s.snapshot_id()))?;
         let shape = target.shape_after(&version);
+        root.declared_as_written =
+            Some(definition.columns_served(&table.metadata, &root.snapshot_schema, &shape.schema));
         let tasks = self.tasks(&shape, urgency, &root, &version.contents);
         let tasks = tasks.for_transition(&transition).await?;
         let prepared = transition.prepare(&version.keys, &version.contents, &tasks).await?;

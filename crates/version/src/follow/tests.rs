@@ -190,3 +190,11 @@ fn an_alter_leaves_an_older_schema_its_default_column() {
         assert_eq!(altered.columns_in(&table, table.schema_by_id(0).unwrap()).fields(), [1, 2]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug B58")]
+fn a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back() {
+    let after: [&[_]; 3] = [&[(2, "b")], &[(2, "a")], &[(2, "b")]];
+    let (definition, table) = evolved(&[], &[(1, "a")], &after);
+    assert_eq!(indexed(&definition, &table), [2], "known bug B58");
+}

@@ -1,0 +1,11 @@
+# B58: a column that is renamed back leaves the index (open)
+
+**Found by** a model that tested the fix of [W56](W56-rename-changes-a-kept-tag.md), which causes it.
+
+**How it shows.** The indexed `e` is dropped, `e2` is renamed to `e`, and later back to `e2`. The index then lacks that column. Queries by it get 400, and the next vector column becomes the default.
+
+**Cause.** Iceberg gives the last schema the id of the equal one from before the rename, in which the column was not indexed. Since W56 the columns follow from a schema and the earlier ones alone.
+
+**Why it is open.** A snapshot from before the rename and one from after its undoing name the same schema, so they must be told apart by something else, such as their times. W56 changed kept snapshots, which is worse.
+
+**Test.** `a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/follow/tests.rs`, which is expected to panic.
