@@ -6,6 +6,8 @@
 
 **Cause.** Iceberg gives the last schema the id of the equal one from before the rename, in which the column was not indexed. Since W56 the columns follow from a schema and the earlier ones alone.
 
+The tester showed two twins. A name that a column gets back in this way counts only if a planner has seen it. And `index alter --remove` can miss one of two entries for a dropped column, since their last names then differ. The second has no test.
+
 **Why it is open.** A snapshot from before the rename and one from after its undoing name the same schema, so they must be told apart by something else, such as their times. W56 changed kept snapshots, which is worse.
 
-**Test.** `a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/follow/tests.rs`, which is expected to panic.
+**Test.** `a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/follow/tests.rs`, and the next one. Both are expected to panic.

@@ -180,9 +180,11 @@ fn a_name_counts_although_its_schema_has_an_earlier_id() {
 fn an_alter_leaves_an_older_schema_its_default_column() {
     let swapped: &[&[_]] = &[&[(2, "a")]];
     let added_again: &[&[_]] = &[&[(3, "c")], &[(3, "c"), (7, "b")]];
-    for (declared, after, present) in
-        [(&[(1, "a")][..], swapped, (2, "a")), (&[(1, "a"), (2, "b")][..], added_again, (7, "b"))]
-    {
+    for (declared, after, present) in [
+        (&[(1, "a")][..], swapped, (2, "a")),
+        (&[(1, "a"), (2, "b")][..], added_again, (7, "b")),
+        (&[(1, "a"), (2, "b")][..], &[&[(1, "b")]], (1, "b")),
+    ] {
         let (earlier, table) = evolved(&[], declared, after);
         let dropped = earlier.dropped_columns(&table);
         let altered = definition_of(&[present].into()).inheriting(&earlier, &dropped, &table);
@@ -197,4 +199,13 @@ fn a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed
     let after: [&[_]; 3] = [&[(2, "b")], &[(2, "a")], &[(2, "b")]];
     let (definition, table) = evolved(&[], &[(1, "a")], &after);
     assert_eq!(indexed(&definition, &table), [2], "known bug B58");
+}
+
+#[test]
+#[should_panic(expected = "known bug B58")]
+fn a_name_counts_that_a_column_got_back_while_no_planner_ran() {
+    let (first, third) = (&[(1, "a"), (2, "b"), (3, "c")][..], (3, "c"));
+    let unseen = [&[(1, "d"), (2, "b"), third], first, &[third], &[third, (7, "a")]];
+    let (definition, table) = evolved(&unseen, &[(1, "d")], &[]);
+    assert_eq!(indexed(&definition, &table), [7], "known bug B58");
 }
