@@ -276,11 +276,14 @@ def test_a_data_file_that_rots_after_indexing_gives_no_wrong_row(own_service, da
     service.index(table, *FRAME_INDEX)
     oracle, (file,) = Oracle.of(table), writer.locations(table)
     damage(path_of(service.lake, file))
-    # Without it, each refusal would first wait for a newer snapshot.
     named = {"exact": str(table.metadata.current_snapshot_id)}
-    for request in frame_queries():
+    asked = [(request, snapshot) for request in frame_queries() for snapshot in [named, None]]
+    # They run together, since each plain query waits for a newer snapshot before it is refused.
+    with ThreadPoolExecutor(len(asked)) as pool:
+        answers = [pool.submit(service.search, table, **it, snapshot=at) for it, at in asked]
+    for (request, _), answer in zip(asked, answers, strict=True):
         try:
-            oracle.check(request, service.search(table, **request, snapshot=named))
+            oracle.check(request, answer.result())
         except Refused as refused:
             assert (refused.status, refused.code) == (422, "corrupt_file")
             assert file in refused.message

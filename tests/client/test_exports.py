@@ -293,7 +293,8 @@ def file_system(request):
 
 
 @pytest.mark.parametrize("cause", [signal.SIGINT, signal.SIGKILL])
-def test_an_interrupted_export_leaves_no_draft(tmp_path, file_system, cause):
+@pytest.mark.parametrize("send", [os.kill, os.killpg])
+def test_an_interrupted_export_leaves_no_draft(tmp_path, file_system, cause, send):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         silent.settimeout(60)
         url = f"--url=127.0.0.1:{silent.getsockname()[1]}"
@@ -302,7 +303,7 @@ def test_an_interrupted_export_leaves_no_draft(tmp_path, file_system, cause):
         command = ["env", "--default-signal=INT", *file_system, *command]
         with subprocess.Popen(command, start_new_session=True) as export, silent.accept()[0]:
             assert any(tmp_path.iterdir()) == bool(file_system)
-            os.killpg(export.pid, cause)
+            send(export.pid, cause)
             assert export.wait() == -cause
     eventually(lambda: not any(tmp_path.iterdir()))
 

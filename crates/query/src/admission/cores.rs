@@ -165,10 +165,11 @@ mod tests {
     use super::super::ClientId;
     use super::*;
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 5)]
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
     async fn long_computations_on_every_core_hold_up_no_timer_and_no_task() {
-        let (cores, (started, mut has_started)) =
-            (Arc::new(Cores::new()), tokio::sync::mpsc::unbounded_channel());
+        // There is no spare worker, which would hide a missing hand-over.
+        let cores = Arc::new(Cores { count: 4, turns: Semaphore::new(4), ..Cores::new() });
+        let (started, mut has_started) = tokio::sync::mpsc::unbounded_channel();
         let mut running = Vec::new();
         for _ in 0..cores.count {
             let (cores, started, (resume, may_resume)) =
