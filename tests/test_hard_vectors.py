@@ -152,3 +152,25 @@ def test_long_vectors_with_one_reading_that_is_mere_noise(lake, service):
     eventually(lambda: service.status(table)["uncovered_segments"] <= 1)
     asks = [Ask(like=row) for row in rng.choice(rows, 40).tolist()]
     assert ExactSearch(values, "l2").mean_recall(service, table, asks) >= 0.95
+
+
+def test_frames_of_a_far_camera_do_not_make_weak_hits_strong(lake, service):
+    """Each frame of a conveyor shows a part that is seen about twelve times."""
+    rng, shape = np.random.default_rng(7), (2400, 200)
+    episode = np.arange(np.prod(shape)) // shape[1]
+    values = 0.03 * directions(rng, *shape).cumsum(axis=1) + 0.25 * directions(rng, shape[0], 1)
+    values += 0.37 * directions(rng, 240, 1)[rng.integers(240, size=shape[0])]
+    values = values.reshape(-1, DIMENSIONS) * unit((np.arange(DIMENSIONS) + 4) ** -0.5)
+    values *= DIMENSIONS**0.5
+    is_far, pool = episode % 3 == 2, episode % 4
+    parts = directions(rng, 4, 6600) * np.array([0.46, 0.57, 0.69, 0.92])[:, None, None]
+    values += parts[pool, rng.integers(6600, size=len(values))] * ~is_far[:, None]
+    values += 4 * directions(rng, 2)[is_far.astype(int)]
+    table = indexed(lake, service, "cameras", values, "--max-segment-rows=40000", episode=episode)
+
+    def in_other_episodes(row):
+        request = {"filter": f"episode <> {episode[row]}"}
+        return Ask(like=row, matches=episode != episode[row], request=request)
+
+    examples = rng.choice(np.flatnonzero(~is_far & (pool < 2)), 40).tolist()
+    assert ExactSearch(values).mean_recall(service, table, map(in_other_episodes, examples)) >= 0.95

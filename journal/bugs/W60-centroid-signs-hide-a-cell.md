@@ -18,6 +18,12 @@ The closer look used the same floors. With a common mean all queries point one w
 
 The first guess was the error of the entries' signs. Allowing for that alone left one of the two cells lost.
 
+Another guess was that wide cells' hopes keep a tight cell out of the ranking altogether. A second ranking by plain keys was built for that, in the segments and the directory.
+Seven tables were made to need it, with up to 768 dimensions. None lost the cell without it, so it was dropped.
+
+The tester's lead of 0.90 for one relabelled row, under dot on unit rows with a common mean, was from before W50's fix. With that fix, that table's lowest case has 0.99.
+A later tester had 0.90 for a single row on 3 of 72 other tables, before this fix. Such a case is in effect one query that loses one hit. Those tables were not run again.
+
 **Cost.** Such rankings compare more centroids in full. The time did not differ by more than the noise of a busy machine.
 
 **Test.** `no_far_query_loses_a_cell_to_the_signs_of_its_centroid` in `crates/segment/src/vector/tests/unlike_cells.rs` loses 9 cells in 600 queries without the fix.

@@ -6,7 +6,7 @@
 //! is near scans all entries. Every query tests the `wide` ones.
 
 use itertools::Itertools;
-use lakepin_segment::vector::{Listing, Standing};
+use lakepin_segment::vector::{Listing, Sample, Standing};
 
 use crate::meter::Stage;
 use crate::scan::Scan;
@@ -19,6 +19,8 @@ const LEAST_ENTRIES_A_CELL: usize = 16;
 /// Codes cannot rank cells that lie nearer to the query than this share of their way to their groups. Where
 /// the tree fits, the best cells lie at least twice as far.
 const BLURRED_OFFSET: f64 = 0.5;
+/// So many groups show how far the table's rows lie.
+const SAMPLED_GROUPS: usize = 128;
 /// The usual offset of the best entries is that of so many.
 const SAMPLED_OFFSETS: usize = 31;
 
@@ -112,6 +114,16 @@ impl Scan<'_> {
         }
     }
 
+    /// How far the rows of some groups lie.
+    fn samples(&self) -> impl Iterator<Item = Sample> {
+        let (Tree { space, habits, .. }, ranking) = (self.stripe.tree, &self.ranking);
+        let (terms, radius) =
+            (ranking.probe.terms, (habits.usual_offset + self.goal.radius.powi(2)).sqrt());
+        let scores = ranking.scores.iter().step_by(ranking.scores.len() / SAMPLED_GROUPS + 1);
+        let keys = scores.map(move |score| terms.key(terms.hope(*score, radius, 0.0)));
+        keys.map(|key| (ranking.origin + f64::from(key) * space.unit, 1))
+    }
+
     /// The key within which the codes of the best entries say too little, as those of a tight scene do that
     /// the tree has never seen.
     fn blur_of_codes(&self) -> f64 {
@@ -143,7 +155,8 @@ impl Scan<'_> {
             spread: match ranking.probe.terms.is_dot {
                 true => tree.habits.spread,
                 false => tree.habits.spread.seen_from(from_centre),
-            },
+            }
+            .without_far_rows(self.search.request.metric, self.samples()),
             blur: match ranking.probe.terms.is_dot {
                 true => f64::NEG_INFINITY,
                 false => tree.habits.spread.blur(from_centre).max(self.blur_of_codes()),

@@ -62,7 +62,7 @@ pub use builder::VectorBuilder;
 pub use candidate::Candidate;
 pub use coverage::Coverage;
 pub use metric::{Metric, values};
-pub use moments::{Moments, Spread, Standing};
+pub use moments::{Moments, Sample, Spread, Standing};
 pub use part::{Approximate, VectorPart};
 pub use query::hoped_cosine;
 pub use ranking::Effort;

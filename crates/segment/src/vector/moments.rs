@@ -1,5 +1,6 @@
 //! Where a table's rows lie on the whole, and how far they lie from each other.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Metric;
@@ -16,6 +17,14 @@ const WEAK_SHARE_OF_ODD: f64 = 0.5;
 /// The same if each hit stands alone, since only one row of a group counts or rows have no near-duplicates.
 /// The neighbours of a good row then fill no other places, so every cell that is missed costs a hit.
 const WEAK_SHARE_OF_LONE: f64 = 1.0 / 3.0;
+
+/// The rows near a query are taken to be at least this share of the table.
+const NEAR_SHARE: f64 = 0.1;
+/// A row is far if its squared distance is over so many times that of the last of those.
+const FAR: f64 = 2.0;
+
+/// The key of a row that is taken at random, and how many rows it stands for.
+pub type Sample = (f64, u32);
 
 /// How a query stands to the table's rows, whether or not they match. Only the directory can tell.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,19 +109,44 @@ impl Spread {
         Self { squared_distance, ..self }
     }
 
+    /// The spread of the query's own part of the table, if some `samples` show that much of the rest lies far
+    /// away, as another camera's frames may. Being nearer than those sets no row apart.
+    pub fn without_far_rows(self, metric: Metric, samples: impl Iterator<Item = Sample>) -> Self {
+        let samples = samples.map(|(key, rows)| (self.squared_distance_at(metric, key), rows));
+        let samples = samples.sorted_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        let samples = samples.map(|(distance, rows)| (distance, f64::from(rows))).collect_vec();
+        let rows_of = |samples: &[(f64, f64)]| samples.iter().map(|(_, rows)| rows).sum::<f64>();
+        let (share, mut nearer) = (NEAR_SHARE * rows_of(&samples), 0.0);
+        let last = samples.iter().find(|(_, rows)| {
+            nearer += rows;
+            nearer >= share
+        });
+        let Some((reach, _)) = last.filter(|(distance, _)| *distance > 0.0) else { return self };
+        let (near, far) = samples.split_at(samples.partition_point(|it| it.0 <= FAR * reach));
+        if rows_of(far) < share {
+            return self;
+        }
+        let sum: f64 = near.iter().map(|(distance, rows)| distance.max(0.0) * rows).sum();
+        Self { squared_distance: self.squared_distance.min(sum / rows_of(near)), ..self }
+    }
+
+    /// That of a row which has this `key`.
+    fn squared_distance_at(self, metric: Metric, key: f64) -> f64 {
+        match metric {
+            Metric::L2 | Metric::Cosine => key * key.abs(),
+            // Only the query's direction matters, so it is taken to be as long as a row.
+            Metric::Dot => 2.0 * (self.squared_length + self.squared_length.sqrt() * key),
+        }
+    }
+
     /// Whether best rows whose last has the key `cut` are weak.
     pub fn is_weak(self, metric: Metric, cut: f64, are_lone: bool, standing: Standing) -> bool {
-        let squared_distance = match metric {
-            Metric::L2 | Metric::Cosine => cut * cut.abs(),
-            // Only the query's direction matters, so it is taken to be as long as a row.
-            Metric::Dot => 2.0 * (self.squared_length + self.squared_length.sqrt() * cut),
-        };
         let share = match standing {
             _ if are_lone => WEAK_SHARE_OF_LONE,
             Standing::MaybeOdd => WEAK_SHARE_OF_ODD,
             Standing::Ordinary => WEAK_SHARE,
             Standing::Starved => return false,
         };
-        squared_distance > share * self.squared_distance
+        self.squared_distance_at(metric, cut) > share * self.squared_distance
     }
 }

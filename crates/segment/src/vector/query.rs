@@ -17,6 +17,7 @@ use lakepin_blocks::{Error, ObjectId, Reads, Result, all};
 use super::candidate::{Estimate, WIDE};
 use super::floats::{add_bytes, distance_to_bytes, product_with_bytes, subtract};
 use super::metric::{Metric, dot, norm};
+use super::moments::Sample;
 use super::order::Order;
 use super::part::VectorPart;
 use super::resident::{FirstLayer, Layer};
@@ -282,6 +283,18 @@ impl<'a> Query<'a> {
     /// A `hope` as a length.
     pub fn key(&self, hope: f64) -> f64 {
         if self.is_dot { hope / self.length } else { hope.abs().sqrt().copysign(hope) }
+    }
+
+    /// How far some rows from all over a `target` lie, whether or not they match.
+    pub fn samples(&self, target: &Target) -> impl Iterator<Item = Sample> {
+        const SAMPLED_ROWS: u32 = 8;
+        let Target { part, .. } = target;
+        let rows = part.rankable_rows().div_ceil(SAMPLED_ROWS);
+        (rows / 2..part.rankable_rows()).step_by(rows as usize).map(move |place| {
+            let cell = part.partition.part_of(place);
+            let radius = part.header.cells[cell as usize].typical.into();
+            (self.key(self.pivot(target, cell).score(self.is_dot, radius, 0.0)), rows)
+        })
     }
 
     /// How far it may have been moved from its kin in a `target`, in this `unit`.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Metric;
 use super::candidate::Candidate;
 use super::glance::Glimpse;
-use super::moments::Moments;
+use super::moments::{Moments, Sample};
 use super::part::Approximate;
 use super::ranking::{Effort, Ranked};
 use super::summary::Listing;
@@ -124,6 +124,7 @@ pub(super) struct Open {
     pub segments: Vec<u32>,
     pub effort: Effort,
     pub moments: Moments,
+    pub samples: Vec<Sample>,
 }
 
 /// What a scanned cell held.
@@ -153,6 +154,7 @@ impl Found {
         self.open.segments.extend(other.open.segments);
         self.open.effort += other.open.effort;
         self.open.moments.add_all(other.open.moments);
+        self.open.samples.extend(other.open.samples);
         self.yields.extend(other.yields);
         self.glimpses.extend(other.glimpses);
         self.scanned += other.scanned;

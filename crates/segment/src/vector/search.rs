@@ -19,9 +19,9 @@ use super::candidate::Candidate;
 use super::coverage::{Coverage, MILLISECOND};
 use super::glance::Glance;
 use super::list::{Ranking, last_plain, merged};
-use super::moments::{Moments, Spread, Standing};
+use super::moments::{Spread, Standing};
 use super::ranking::Ranked;
-use super::rounds::{CellId, Found, Request, Round, Yield};
+use super::rounds::{CellId, Found, Open, Request, Round, Yield};
 use super::stopping::{Evidence, GROWTH, Verdict, judge};
 use super::surrounding::Unscanned;
 
@@ -187,7 +187,7 @@ impl Search {
                 .reduce(|a, b| a + b),
             standing: listings.iter().map(|it| it.standing).fold(self.ranking.standing, Ord::max),
             effort: open.effort,
-            spread: listings.first().map_or_else(|| self.spread_of(&open.moments), |it| it.spread),
+            spread: listings.first().map_or_else(|| self.spread_of(&open), |it| it.spread),
             open: (!by_directory).then_some(open.segments),
             ..Ranking::default()
         };
@@ -341,12 +341,13 @@ impl Search {
         next.into_iter().map(|(_, cell, _)| cell).collect()
     }
 
-    /// How rows with these `moments` lie, as the query sees them. Under dot it has no place among them.
-    fn spread_of(&self, moments: &Moments) -> Spread {
-        match self.request.metric {
+    /// How the rows of the `open` segments lie, as the query sees them. Under dot it has no place among them.
+    fn spread_of(&self, Open { moments, samples, .. }: &Open) -> Spread {
+        let spread = match self.request.metric {
             Metric::Dot => moments.spread(),
             _ => moments.spread().seen_from(moments.distance_to(&self.request.rotated())),
-        }
+        };
+        spread.without_far_rows(self.request.metric, samples.iter().copied())
     }
 
     fn has_weak_hits(&self) -> bool {

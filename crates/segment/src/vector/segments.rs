@@ -79,6 +79,7 @@ impl Segments<'_> {
                     found.open.segments.push(target.segment);
                     found.open.effort += effort;
                     found.open.moments.add_part(target.part);
+                    found.open.samples.extend(query.samples(target));
                     open.push(listed);
                 }
                 if by_entries {
