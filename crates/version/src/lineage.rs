@@ -60,6 +60,14 @@ impl Lineage<'_> {
     }
 }
 
+/// Whether one of the table's snapshots has a link that only earlier metadata files can still show.
+pub(crate) fn is_cut(table: &TableMetadata, log: &Versions) -> bool {
+    let lineage = Lineage { table, log };
+    let is_new = |link: &Link| log.link(link.id).or_else(|| log.side_link(link.id)).is_none();
+    let mut new = table.snapshots().map(|snapshot| Link::of(snapshot)).filter(is_new);
+    new.any(|link| link.may_be_orphan() || link.parent.is_some_and(|id| lineage.link(id).is_none()))
+}
+
 /// The snapshots that `main` has held and that `log` lacks, oldest first.
 pub(crate) async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
     let heads = |metadata: &TableMetadata| {

@@ -14,6 +14,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::as_of::{are_neighbours, are_plainly_neighbours, first_state_after};
+use crate::lineage::is_cut;
 use crate::{Error, Index, Publisher, Result, Versions};
 
 /// How many reigns are looked up at once, and then written.
@@ -121,6 +122,8 @@ async fn look_up(
 impl Publisher {
     /// Looks up some of the reigns that the table no longer shows by itself, and records them. Says
     /// whether there were any. Those in `tried` are left out, and it makes no request without others.
+    ///
+    /// It also records the ancestry once an expiry has cut that, since no publication may come in time.
     pub async fn look_up_reigns(&self, tried: &mut HashSet<Start>) -> Result<bool> {
         let index = self.follower.latest();
         let log = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
@@ -132,7 +135,9 @@ impl Publisher {
         let look_ups = doubts.iter().map(|(start, next)| look_up(&index.table, start, *next));
         let outcomes = join_all(look_ups.collect_vec()).await;
         let found = outcomes.iter().flatten().flatten().copied().collect_vec();
-        self.record_reigns(&found).await?;
+        if !found.is_empty() || (is_cut(&index.table.metadata, &log) && !index.may_lag()) {
+            self.record_history(&found).await?;
+        }
         let mut passing = None;
         for ((it, _), outcome) in doubts.iter().zip(outcomes) {
             match outcome {
@@ -143,15 +148,13 @@ impl Publisher {
         passing.map_or(Ok(!doubts.is_empty()), |error| Err(error.into()))
     }
 
-    async fn record_reigns(&self, reigns: &[Reign]) -> Result<()> {
-        if reigns.is_empty() {
-            return Ok(());
-        }
+    async fn record_history(&self, reigns: &[Reign]) -> Result<()> {
         let _turn = self.fence.lock().await;
         loop {
             let base = self.follower.latest();
             let mut next = base.state.clone();
-            let log = Versions::load_what_is_left(&mut next, &base.store).await?;
+            let mut log = Versions::load_what_is_left(&mut next, &base.store).await?;
+            log.record_ancestry(&mut next, &base.table).await?;
             next.reigns.extend(reigns.iter().filter(|it| !log.reigns().contains(it)));
             log.spill(&mut next, &base.table, &base.store).await?;
             if next == base.state || self.follower.replace(&base, next).await? {

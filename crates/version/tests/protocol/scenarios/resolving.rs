@@ -179,3 +179,16 @@ async fn a_snapshot_of_a_branch_that_expired_unseen_is_known_for_what_it_was() {
     scene.world.remove_refs(|name| name == "audit");
     assert_eq!(scene.ask(AtLeast(first)), Err(Stranded));
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_that_expires_while_a_planner_cannot_publish_is_recorded() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let first = scene.publish_append().await;
+    let [_, second, _] = [(); 3].map(|()| scene.world.append());
+    scene.world.expire();
+    scene.planner.follower.refresh().await.unwrap();
+    scene.planner.publisher.look_up_reigns(&mut Default::default()).await.unwrap();
+    (0..12).for_each(|_| scene.world.add_column());
+    let head = scene.publish_append().await;
+    assert_eq!([scene.ask(AtLeast(first)), scene.ask(AtLeast(second))], [Ok(head), Ok(head)]);
+}
