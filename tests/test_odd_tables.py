@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from changes import writer
+from changes.checks import outcome
 from harness import Refused, eventually, known_bug
 from pyiceberg.typedef import Record
 from pyiceberg.types import DecimalType, StringType
@@ -178,7 +179,7 @@ def test_decimals_keep_their_values_when_their_scale_grows(lake, service, filter
 @known_bug("B45")
 def test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, indexed):
     table = indexed(force=decimals(9, 2, "1.25", "3"))
-    table.refresh().update_schema().update_column("force", DecimalType(12, 4)).commit()
+    grow_scale(table)
     head = {"exact": str(table.metadata.current_snapshot_id)}
     assert [row["id"] for row in rows_of(service, table, filter="force = 1.25", snapshot=head)] == [
         0
@@ -190,8 +191,39 @@ def test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown(lake, servic
     lake.lakepin("keep", ".".join(table.name()), "good")
     request = {"filter": "force = 1.25", "snapshot": {"ref": "good"}}
     eventually(lambda: rows_of(service, table, **request))
-    table.refresh().update_schema().update_column("force", DecimalType(12, 4)).commit()
+    grow_scale(table)
     assert [row["id"] for row in rows_of(service, table, **request)] == [0]
+
+
+def repeat_after_a_write(lake, service, table, change):
+    """Keeps an answer, and asks for it again after `change` and the repair that a write brings."""
+    service.catch_up(table)
+    reading, head = service.search(table)["reading"], table.metadata.current_snapshot_id
+    lake.lakepin("keep", ".".join(table.name()), "good")
+    change()
+    service.catch_up(table)
+    writer.append(table, pa.Table.from_pylist([{"id": 2}], table.schema().as_arrow()))
+    for name in ({"exact": str(head)}, good := {"ref": "good"}):
+        by_force = {"node": 0, "filter": "force = 1.25", "snapshot": name}
+        eventually(lambda it=by_force: outcome(service, table, **it) == "ok")
+    return [row["id"] for row in rows_of(service, table, node=0, snapshot=good, reading=reading)]
+
+
+def grow_scale(table):
+    table.refresh().update_schema().update_column("force", DecimalType(12, 4)).commit()
+
+
+def test_an_answer_that_was_kept_before_a_scale_grew_can_be_repeated(lake, service, indexed):
+    table = indexed(force=decimals(9, 2, "1.25", "3"))
+    table.update_schema().add_column("label", StringType()).commit()
+    assert repeat_after_a_write(lake, service, table, lambda: grow_scale(table)) == [0, 1]
+
+
+@known_bug("B45")
+def test_an_answer_that_was_kept_after_a_scale_grew_can_be_repeated(lake, service, indexed):
+    table = indexed(force=decimals(9, 2, "1.25", "3"))
+    grow_scale(table)
+    assert repeat_after_a_write(lake, service, table, lambda: None) == [0, 1]
 
 
 def test_deletes_by_a_decimal_follow_its_scale(lake, service):

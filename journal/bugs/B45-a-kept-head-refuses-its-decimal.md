@@ -10,7 +10,8 @@
 
 **Still open.** `exact`, `as_of`, branches, and tags that are set after the change get the head's version. It is also the one that a cursor, a batch or a repeat of a plain query finds by the snapshot's id, so the id cannot simply name the other.
 The head would need two versions, chosen by a query's reading, and one of them may have to be built from nothing. That was judged too much for a refusal that the next commit ends.
+A model tester then showed that the same lack is worse for an export that is kept after the change. The next commit has its version built again with the snapshot's schema, and `--repeat` is refused for good. Keeping that version instead would refuse the column on the tag for good.
 
 **Cost.** The earlier version's files stay until the snapshot is no longer the head.
 
-**Tests.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py`. `test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown` is expected to fail.
+**Tests.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py`. `test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown` and `test_an_answer_that_was_kept_after_a_scale_grew_can_be_repeated` are expected to fail.

@@ -34,6 +34,8 @@ pub struct Publication<'a> {
     pub replaces: Option<ObjectRef>,
     /// Versions that serve only `exact` and `ref`. Those of expired snapshots are left out.
     pub older: &'a [Root],
+    /// The roots of the versions that those were built to replace.
+    pub repaired: &'a [ObjectRef],
 }
 
 /// Changes one index for as long as a planner runs. Clones share one queue, so that a process's
@@ -140,8 +142,15 @@ impl Publisher {
             next.redefining.clear();
             let has_other_columns =
                 publication.current.is_some_and(|it| it.has_other_columns(state, table));
-            let (added, redefined) =
-                add_entries(&mut next, table, &log, older, current, has_other_columns);
+            let (added, redefined) = add_entries(
+                &mut next,
+                table,
+                &log,
+                older,
+                current,
+                has_other_columns,
+                publication.repaired,
+            );
             if added.is_empty() {
                 return Ok(base.state);
             }
@@ -277,6 +286,7 @@ fn add_entries(
     older: &[Entry],
     current: Option<Entry>,
     has_other_columns: bool,
+    repaired: &[ObjectRef],
 ) -> (Vec<ObjectRef>, Vec<Entry>) {
     let mut redefined = Vec::new();
     let served = state.current.and_then(|entry| entry.snapshot_id);
@@ -299,7 +309,10 @@ fn add_entries(
         let written_with = table.metadata.snapshot_by_id(id).and_then(|it| it.schema_id());
         // A repair has that schema again, unless it had to fall back on the snapshot's.
         let loses_schema = |old: &Entry| {
-            let loses_later = (Some(entry) == current || written_with != Some(entry.schema_id))
+            let is_fallback = Some(entry) != current
+                && written_with == Some(entry.schema_id)
+                && repaired.contains(&old.root);
+            let loses_later = !is_fallback
                 && old.schema_id != entry.schema_id
                 && written_with != Some(old.schema_id);
             loses_later || (Some(entry) == current && has_other_columns)

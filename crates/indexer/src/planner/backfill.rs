@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Planner;
 use super::base::{Base, Target};
 use super::publish::Older;
+use super::version::Sealed;
 use crate::machine::Urgency;
 use crate::plan::history::{age_order, since};
 use crate::plan::shape::{Shape, is_same_schema};
@@ -128,7 +129,8 @@ impl Planner {
             match self.backfill_one(&table, &state, wanted, neighbours).await {
                 Ok(mut base) => {
                     tracing::debug!(snapshot = snapshot.snapshot_id(), "built a skipped snapshot");
-                    built.push(base.version.seal(std::mem::take(&mut base.batches)));
+                    let sealed = base.version.seal(std::mem::take(&mut base.batches));
+                    built.push(Sealed { repairs: replaced.map(|entry| entry.root), ..sealed });
                     last = Some(base);
                 }
                 Err(error) => {

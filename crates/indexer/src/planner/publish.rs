@@ -108,14 +108,16 @@ impl Planner {
         current: Option<&Root>,
         replaces: Option<ObjectRef>,
     ) -> Result<IndexState> {
-        let (mut older, started) = (Vec::<Root>::new(), Instant::now());
+        let (mut older, started) = (Vec::<(Root, _)>::new(), Instant::now());
         for version in versions {
             version.stored.await??;
-            older.retain(|earlier| !is_alike(earlier, &version.root));
-            older.push(version.root);
+            older.retain(|(earlier, _)| !is_alike(earlier, &version.root));
+            older.push((version.root, version.repairs));
         }
-        older.retain(|root| current.is_none_or(|current| !is_alike(current, root)));
-        let publication = Publication { current, replaces, older: &older };
+        older.retain(|(root, _)| current.is_none_or(|current| !is_alike(current, root)));
+        let repaired: Vec<_> = older.iter().filter_map(|(_, repairs)| *repairs).collect();
+        let older: Vec<_> = older.into_iter().map(|(root, _)| root).collect();
+        let publication = Publication { current, replaces, older: &older, repaired: &repaired };
         let published = self.publisher.publish(publication).await;
         if let Err(VersionError::Collected(objects)) = &published {
             self.site.note_damage(objects.iter().copied());

@@ -34,6 +34,8 @@ pub struct Sealed {
     pub root: Root,
     /// Whether the planner has read its snapshot as the head, so that it may be served as such.
     pub was_head: bool,
+    /// The root of the version that it is to replace, if it is a repair.
+    pub repairs: Option<ObjectRef>,
     /// The work that it, and no earlier version, is made of.
     pub batches: Vec<Arc<Batch>>,
     /// Ends when its new file lists and its ledger are stored.
@@ -104,6 +106,6 @@ impl PlannedVersion {
         root.index_bytes =
             objects.map(ObjectRef::size).sum::<u64>() + files.totals().page_map_bytes;
         root.ledger = contents.ledger().chunks().iter().map(|chunk| chunk.object).collect();
-        Sealed { root, was_head: false, batches, stored }
+        Sealed { root, was_head: false, repairs: None, batches, stored }
     }
 }

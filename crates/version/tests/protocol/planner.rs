@@ -62,7 +62,9 @@ impl Planner {
             let root = Root::new(&table, definition, table.metadata.current_snapshot_id())?;
             let root = self.fill(root, state.current.filter(|_| is_behind), &store).await?;
             let replaces = state.current.map(|entry| entry.root);
-            self.publisher.publish(Publication { current: Some(&root), replaces, older: &[] }).await
+            self.publisher
+                .publish(Publication { current: Some(&root), replaces, ..Publication::default() })
+                .await
         } else {
             return Ok(false);
         };

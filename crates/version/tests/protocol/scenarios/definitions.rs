@@ -102,7 +102,7 @@ async fn the_old_definition_serves_until_the_altered_one_is_built() {
     scene.planner.step(false).await.unwrap();
     let state = scene.load().1;
     assert_eq!((state.definition, state.pending, state.error), (new, None, None));
-    let late = Publication { current: Some(&stale), replaces, older: &[] };
+    let late = Publication { current: Some(&stale), replaces, ..Publication::default() };
     assert!(matches!(scene.planner.publisher.publish(late).await, Err(Error::Outdated(_))));
 }
 

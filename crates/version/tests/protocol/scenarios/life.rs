@@ -55,7 +55,7 @@ async fn a_paused_planner_cannot_publish_what_was_condemned_or_deleted() {
         scene.idle(paused_s).await;
         let segment = root.segments[0].segment.id;
         assert_eq!(scene.world.exists(&path_of(&store.location_of(segment))), !is_deleted);
-        let publication = Publication { current: Some(&root), replaces, older: &[] };
+        let publication = Publication { current: Some(&root), replaces, ..Publication::default() };
         let refusal = paused.planner.publisher.publish(publication).await.unwrap_err();
         assert!(
             matches!(&refusal, Error::Collected(gone) if gone.contains(&root.file_lists[0].id) && gone.contains(&segment))
@@ -86,7 +86,7 @@ async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
             .await
             .unwrap();
     }
-    let publication = Publication { current: Some(&root), replaces, older: &[] };
+    let publication = Publication { current: Some(&root), replaces, ..Publication::default() };
     scene.planner.publisher.publish(publication).await.unwrap();
 }
 
@@ -106,7 +106,7 @@ async fn a_drop_leaves_nothing_even_if_it_is_interrupted() {
             assert!(matches!(finished, Ok(_) | Err(Error::NotIndexed(_))));
         }
         assert_eq!(scene.stored(), 0);
-        let late = Publication { current: Some(&root), replaces, older: &[] };
+        let late = Publication { current: Some(&root), replaces, ..Publication::default() };
         assert!(scene.planner.publisher.publish(late).await.is_err());
         assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
         let lake = world.lake.lock();

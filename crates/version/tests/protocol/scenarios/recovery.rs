@@ -87,8 +87,13 @@ async fn a_lost_message_at_any_step_leaves_exactly_one_new_version() {
         let process = scene.fallible(0);
         let publisher = process.planner().await.publisher;
         process.strike(step, Fault::Loss);
-        let publish =
-            || publisher.publish(Publication { current: Some(&root), replaces, older: &[] });
+        let publish = || {
+            publisher.publish(Publication {
+                current: Some(&root),
+                replaces,
+                ..Publication::default()
+            })
+        };
         if publish().await.is_err() {
             assert_eq!(
                 scene.load().1.generation,
