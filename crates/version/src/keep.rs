@@ -8,7 +8,8 @@ use crate::admin::is_worth_another_try;
 use crate::copies::spare_others;
 use crate::tags::{is_our_name, may_tag};
 use crate::{
-    Error, Follower, Index, IndexState, Resolution, Result, Versions, Wanted, properties, resolve,
+    Entry, Error, Follower, Index, IndexState, Resolution, Result, Versions, Wanted, properties,
+    resolve,
 };
 
 /// The maximum age of the refs that have none of their own.
@@ -136,25 +137,28 @@ async fn try_to_set_tag(
     Ok(())
 }
 
-/// The updates that record the state with the new tag, unless its indexers keep the record up to date.
-/// Where they may not commit, what the tag is read with would be lost with the index's folder.
+/// The updates that record the state with the new tag, if what that is read with would otherwise be lost
+/// with the index's folder. Indexers record it only later, or never where they may not commit.
 async fn record_for_tag(index: &Index, name: &str, id: i64) -> Result<Vec<TableUpdate>> {
     let Index { table, state, store, .. } = index;
-    let is_left_behind = |record: &IndexState| {
-        record.definition.location == state.definition.location
-            && (record.current.is_none() || record.definition.id != state.definition.id)
+    let is_its = |record: &IndexState| {
+        record.definition.location == state.definition.location && state.seen.is_some()
     };
-    let recorded = properties::recorded(table)?.filter(is_left_behind);
-    let Some(recorded) = recorded.filter(|_| state.seen.is_some()) else { return Ok(Vec::new()) };
-    // It names no current version, which would never be brought up to date.
-    let mut record = IndexState { current: None, error: None, ..state.clone() };
+    let Some(recorded) = properties::recorded(table)?.filter(is_its) else { return Ok(Vec::new()) };
     let log = Versions::load(state, store).await?;
     let irreplaceable = state.irreplaceable(table, Some(id), |id| log.entry(id));
+    let is_recorded = |(id, entry): (&i64, &Entry)| {
+        recorded.recent.get(id).is_some_and(|it| it.schema_id == entry.schema_id)
+    };
+    let is_left_behind =
+        recorded.current.is_none() || recorded.definition.id != state.definition.id;
     // An alter before the first version retires no definition.
     let is_altered = state.has_several_definitions() || recorded.latest().id != state.latest().id;
-    if !is_altered && irreplaceable.is_empty() {
+    if !(is_altered && is_left_behind) && irreplaceable.iter().all(is_recorded) {
         return Ok(Vec::new());
     }
+    // It names no current version, which may never be brought up to date.
+    let mut record = IndexState { current: None, error: None, ..state.clone() };
     record.recent.extend(irreplaceable);
     record.note_tags(table, &log);
     if is_altered && !table.refs.contains_key(name) {

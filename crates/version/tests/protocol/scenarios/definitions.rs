@@ -224,3 +224,19 @@ async fn keep_records_an_alter_that_came_before_the_first_version() {
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
     assert!(is_recorded(&scene));
 }
+
+#[tokio::test(start_paused = true)]
+async fn keep_records_a_later_schema_that_the_planner_has_yet_to() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let head = scene.publish_append().await;
+    scene.idle(60).await;
+    scene.world.add_column();
+    assert!(scene.planner.step(false).await.unwrap());
+    let root = scene.entry(Exact(head)).unwrap().root.id.to_string();
+    let is_recorded = |scene: &Scene| {
+        scene.load().0.metadata.properties()[&format!("lakepin.version.{head}")].contains(&root)
+    };
+    assert!(!is_recorded(&scene));
+    keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
+    assert!(is_recorded(&scene));
+}
