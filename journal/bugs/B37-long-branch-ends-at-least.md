@@ -19,4 +19,7 @@ They become links of `main` when that takes them up. This covers staged and tagg
 
 A second model tester got the same 410 that way. PyIceberg clears the parent of such a snapshot's child, and side links were taken only from the present metadata.
 They are now traced through the metadata log by the search that traces `main`, so the same limit holds for both. A gap is recorded, so that it is searched for once.
-If an earlier file cannot be read, the side links wait for the next publication, and this one goes ahead. `test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen` shows it.
+`test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen` shows it.
+
+At first each publication made that search. A model tester stalled one earlier file, and every commit was served 17 to 34 s late. The search now belongs to the planner's chore of [B57](B57-no-ancestry-without-a-publication.md),
+which holds no lock meanwhile (`test_no_version_waits_for_the_earlier_metadata_of_a_branch`).

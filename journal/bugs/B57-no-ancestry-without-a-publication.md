@@ -6,7 +6,7 @@
 
 **Cause.** Only a publication recorded ancestry, and it looks back no further than the table's metadata log.
 
-**Fix.** The chore that records the times of heads also records the ancestry, as soon as an expiry has cut a line that is not recorded yet.
+**Fix.** The chore that records the times of heads also records the ancestry, as soon as an expiry has cut a line that is not recorded yet. It stores side links, which `main` takes up with the next publication.
 
 **Rejected.** Recording every commit at once, or after some seconds. That adds a write of the state, and a commit of its record, to each large commit of a table that loses nothing.
 

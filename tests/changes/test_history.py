@@ -307,6 +307,27 @@ def test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen(own_service):
     assert outcome(service, table, **at_least(first)) == "ok"
 
 
+def test_no_version_waits_for_the_earlier_metadata_of_a_branch(own_service):
+    service = own_service(nodes=1)
+    lake, table = service.lake, service.lake.create_table("robots.frames", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    stop_indexer(service)
+    head = table.metadata.current_snapshot_id
+    table.refresh().manage_snapshots().create_branch(head, "backfill").commit()
+    for start in (100, 101):
+        table.append(frames(start, 1), branch="backfill")
+    writer.expire(table, table.snapshot_by_name("backfill").parent_snapshot_id)
+    file = {"key": table.metadata.metadata_log[-1].metadata_file.rpartition("/")[2]}
+    writer.append(table, frames(200, 100))
+    lake.store("reset")
+    lake.store("faults", [{"fault": "stall", "stall_ms": 600_000, "client": "^indexer$"} | file])
+    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    service.catch_up(table)
+    # The version has come before that read was given up.
+    assert file["key"] not in (service.folder / "indexer-0.log").read_text()
+    eventually(lambda: lake.store_stats(**file, client="^indexer$")["requests"])
+
+
 def test_history_that_expired_unseen_is_refused_for_that_reason(own_service):
     service = own_service(nodes=1)
     table, kept, _ = kept_and_superseded_unseen(service)

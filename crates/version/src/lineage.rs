@@ -47,8 +47,18 @@ pub(crate) struct Lineage<'a> {
 impl Lineage<'_> {
     /// The log goes first, since it keeps a parent that the table has forgotten.
     pub fn link(&self, id: i64) -> Option<Link> {
-        let recorded = self.log.link(id).or_else(|| self.log.side_link(id));
-        recorded.or_else(|| Some(Link::of(self.table.snapshot_by_id(id)?)))
+        self.log.any_link(id).or_else(|| Some(Link::of(self.table.snapshot_by_id(id)?)))
+    }
+
+    /// The links of the table's snapshots that the log lacks.
+    fn unrecorded(&self) -> impl Iterator<Item = Link> {
+        let links = self.table.snapshots().map(|snapshot| Link::of(snapshot));
+        links.filter(|link| self.log.any_link(link.id).is_none())
+    }
+
+    /// Whether only earlier metadata files can show what came before `link`.
+    fn is_cut(&self, link: &Link) -> bool {
+        link.may_be_orphan() || link.parent.is_some_and(|id| self.link(id).is_none())
     }
 
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.
@@ -58,14 +68,6 @@ impl Lineage<'_> {
         let ids = std::iter::successors(id, |&id| self.link(id)?.parent);
         ids.take_while(move |&id| seen.insert(id))
     }
-}
-
-/// Whether one of the table's snapshots has a link that only earlier metadata files can still show.
-pub(crate) fn is_cut(table: &TableMetadata, log: &Versions) -> bool {
-    let lineage = Lineage { table, log };
-    let is_new = |link: &Link| log.link(link.id).or_else(|| log.side_link(link.id)).is_none();
-    let mut new = table.snapshots().map(|snapshot| Link::of(snapshot)).filter(is_new);
-    new.any(|link| link.may_be_orphan() || link.parent.is_some_and(|id| lineage.link(id).is_none()))
 }
 
 /// The snapshots that `main` has held and that `log` lacks, oldest first.
@@ -78,16 +80,23 @@ pub(crate) async fn new_links(table: &Table, log: &Versions) -> Result<Vec<Link>
     Search::new(log, |id| log.link(id).is_some()).run(table, heads).await
 }
 
-/// The table's other snapshots and their ancestors, unless `log` or `new_links` has them, oldest first.
-pub(crate) async fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link> {
+/// The links that the table shows by itself, and that neither `log` nor `new_links` has, oldest first.
+pub(crate) fn new_side_links(table: &Table, log: &Versions, new_links: &[Link]) -> Vec<Link> {
     let on_main: HashSet<_> = new_links.iter().map(|link| link.id).collect();
-    let is_known =
-        |id| log.link(id).or_else(|| log.side_link(id)).is_some() || on_main.contains(&id);
-    let mut search = Search::new(log, is_known);
-    search.wanted.extend(table.metadata.snapshots().map(|snapshot| snapshot.snapshot_id()));
-    // No query needs them yet, so they wait for the next publication and do not hold up this one.
-    let found = search.run(table, |_| Vec::new()).await;
-    found.inspect_err(|error| tracing::warn!(%error, "cannot trace a branch")).unwrap_or_default()
+    let lineage = Lineage { table: &table.metadata, log };
+    let is_due = |link: &Link| !on_main.contains(&link.id) && !lineage.is_cut(link);
+    let mut new: Vec<_> = lineage.unrecorded().filter(is_due).collect();
+    new.sort_unstable_by_key(|link| (link.sequence_number, link.id));
+    new
+}
+
+/// The lines that an expiry has cut before `log` had them, as far as earlier metadata files show them.
+/// They may be those of `main` too, which takes them up with the next publication.
+pub(crate) async fn cut_links(table: &Table, log: &Versions) -> Result<Vec<Link>> {
+    let lineage = Lineage { table: &table.metadata, log };
+    let mut search = Search::new(log, |id| log.any_link(id).is_some());
+    search.wanted.extend(lineage.unrecorded().filter(|it| lineage.is_cut(it)).map(|it| it.id));
+    search.run(table, |_| Vec::new()).await
 }
 
 /// Follows snapshots back to those that are known.

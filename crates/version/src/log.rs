@@ -187,7 +187,7 @@ impl Versions {
         table: &Table,
     ) -> Result<()> {
         let links = new_links(table, self).await?;
-        state.side_links.extend(new_side_links(table, self, &links).await);
+        state.side_links.extend(new_side_links(table, self, &links));
         state.links.extend(links);
         state.reigns.extend(plain_reigns(table, self));
         self.chunks.pop();
@@ -232,6 +232,10 @@ impl Versions {
 
     pub(crate) fn side_link(&self, snapshot_id: i64) -> Option<Link> {
         self.chunks.iter().find_map(|chunk| chunk.side_link_of.get(&snapshot_id)).copied()
+    }
+
+    pub(crate) fn any_link(&self, snapshot_id: i64) -> Option<Link> {
+        self.link(snapshot_id).or_else(|| self.side_link(snapshot_id))
     }
 
     /// The last recorded first.

@@ -14,7 +14,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::as_of::{are_neighbours, are_plainly_neighbours, first_state_after};
-use crate::lineage::is_cut;
+use crate::lineage::{Link, cut_links};
 use crate::{Error, Index, Publisher, Result, Versions};
 
 /// How many reigns are looked up at once, and then written.
@@ -123,7 +123,7 @@ impl Publisher {
     /// Looks up some of the reigns that the table no longer shows by itself, and records them. Says
     /// whether there were any. Those in `tried` are left out, and it makes no request without others.
     ///
-    /// It also records the ancestry once an expiry has cut that, since no publication may come in time.
+    /// It also traces the lines that an expiry has cut. No publication may come in time, or wait for a branch.
     pub async fn look_up_reigns(&self, tried: &mut HashSet<Start>) -> Result<bool> {
         let index = self.follower.latest();
         let log = Versions::load_what_is_left(&mut index.state.clone(), &index.store).await?;
@@ -135,9 +135,7 @@ impl Publisher {
         let look_ups = doubts.iter().map(|(start, next)| look_up(&index.table, start, *next));
         let outcomes = join_all(look_ups.collect_vec()).await;
         let found = outcomes.iter().flatten().flatten().copied().collect_vec();
-        if !found.is_empty() || (is_cut(&index.table.metadata, &log) && !index.may_lag()) {
-            self.record_history(&found).await?;
-        }
+        self.record_history(&found, &[]).await?;
         let mut passing = None;
         for ((it, _), outcome) in doubts.iter().zip(outcomes) {
             match outcome {
@@ -145,16 +143,22 @@ impl Publisher {
                 _ => _ = tried.insert(start(it)),
             }
         }
+        if !index.may_lag() {
+            self.record_history(&[], &cut_links(&index.table, &log).await?).await?;
+        }
         passing.map_or(Ok(!doubts.is_empty()), |error| Err(error.into()))
     }
 
-    async fn record_history(&self, reigns: &[Reign]) -> Result<()> {
+    async fn record_history(&self, reigns: &[Reign], links: &[Link]) -> Result<()> {
+        if reigns.is_empty() && links.is_empty() {
+            return Ok(());
+        }
         let _turn = self.fence.lock().await;
         loop {
             let base = self.follower.latest();
             let mut next = base.state.clone();
-            let mut log = Versions::load_what_is_left(&mut next, &base.store).await?;
-            log.record_ancestry(&mut next, &base.table).await?;
+            let log = Versions::load_what_is_left(&mut next, &base.store).await?;
+            next.side_links.extend(links.iter().filter(|it| log.any_link(it.id).is_none()));
             next.reigns.extend(reigns.iter().filter(|it| !log.reigns().contains(it)));
             log.spill(&mut next, &base.table, &base.store).await?;
             if next == base.state || self.follower.replace(&base, next).await? {

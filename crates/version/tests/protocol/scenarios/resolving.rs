@@ -172,6 +172,7 @@ async fn a_snapshot_of_a_branch_that_expired_unseen_is_known_for_what_it_was() {
     scene.world.expire();
     scene.world.forget_expired_parents();
     assert!(scene.planner.step(false).await.unwrap());
+    scene.planner.publisher.look_up_reigns(&mut Default::default()).await.unwrap();
     for id in [first, second] {
         assert_eq!(scene.ask(Exact(id)), Err(Expired));
         assert_eq!(scene.ask(AtLeast(id)), Err(Aside(Some("audit".into()))));
