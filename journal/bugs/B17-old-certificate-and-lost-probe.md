@@ -16,3 +16,10 @@ that is within its own and has no name constraints. Under `verify-full` its comm
 an intermediate authority must be in `sslrootcert`. `x509-parser` would add ten crates to read six fields, which `der` reads in a few lines.
 
 **Cost.** One failed handshake for each pool, and one more copy of each statement and reply. `tests/catalogs/test_postgres_tls.py` shows the fix and the refusals.
+
+**Faults of the fix**, found by a second model tester, each with a test in that file.
+
+- A version 1 certificate passed if a mere leaf in `sslrootcert` had signed it. Its signer must now be an authority by its basic constraints, or a root that has none.
+  The twin is version 3, since `webpki` takes any root for an authority. The relay now leaves out leaves that another has signed. A self-signed leaf stays, so that a server's own can be pinned,
+  and can still vouch for version 3. So can any leaf under `verify-full` where `sqlx` does the TLS.
+- The relay hid why the server refused our certificate, since in TLS 1.3 that alert follows the handshake. An error in place of the server's first byte is now passed on. Later ones are not, since they could land within a message.

@@ -11,6 +11,9 @@
 **Left as it is.** `verify-full` also takes a public authority's certificate for the very host. `require` verifies nothing even with `sslrootcert`, where libpq checks the chain. Changing that would refuse the self-signed certificate
 of PostgreSQL's manual, which works today, since `webpki` takes no authority's certificate for a server's.
 
+**Faults of the fix**, found by a second model tester. An empty `sslrootcert` file, which an unset secret gives, passed for the mark of `system`, so `verify-ca` again took any public certificate.
+The mark is now told by the setting and not by the file's content, and a file with no authority is refused. `test_an_empty_file_of_authorities_trusts_nobody` shows it.
+
 **Cost.** Under `verify-ca`, one more copy of each statement and reply.
 
 **Test.** `test_the_systems_authorities_vouch_only_for_a_name` in `tests/catalogs/test_postgres_tls.py`.

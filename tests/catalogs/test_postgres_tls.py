@@ -9,7 +9,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, eventually, frames
+from harness import FRAME_INDEX, Lake, Service, eventually, frames
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -46,6 +46,12 @@ def issue(folder, name, common_name, by="root", days=9):
     (folder / f"{name}.crt").write_text(ssl.DER_cert_to_PEM_cert(der))
 
 
+def issue_version_3(folder, name, common_name="localhost", by="root"):
+    words = f"-subj /CN={common_name} -addext subjectAltName=DNS:localhost"
+    words += f" -addext basicConstraints=CA:FALSE -CA {by}.crt -CAkey {by}.key"
+    openssl(folder, f"req -x509 -nodes {words} -keyout {name}.key -out {name}.crt")
+
+
 class Database:
     def __init__(self, lake, sql, folder):
         self.lake, self.sql, self.folder = lake, sql, folder
@@ -67,11 +73,15 @@ class Database:
         os.chown(copy, self.data.stat().st_uid, -1)
         return file
 
-    def refusal(self, mode, host="localhost", user="lake", **files):
-        """Empty if the catalog is reached."""
+    def uri(self, mode, host="localhost", user="lake", **files):
         query = "".join(f"&ssl{key}={self.folder / file}" for key, file in files.items())
         port = self.lake.catalog.engine.url.port
-        uri = f"postgresql://{user}@{host}:{port}/postgres?hostaddr=127.0.0.1&sslmode={mode}{query}"
+        query = f"hostaddr=127.0.0.1&sslmode={mode}{query}"
+        return f"postgresql://{user}@{host}:{port}/postgres?{query}"
+
+    def refusal(self, *words, **settings):
+        """Empty if the catalog is reached."""
+        uri = self.uri(*words, **settings)
         name = f"{NAME}{len(self.lake.catalog.list_tables('robots'))}"
         self.lake.create_table(name, frames(0, 10))
         create = ["index", "create", name, *FRAME_INDEX, f"--catalog={uri}"]
@@ -86,16 +96,18 @@ def database(tmp_path_factory):
     for name in "root", "forged":
         openssl(folder, f"req -x509 -nodes -subj /CN=root -keyout {name}.key -out {name}.crt")
     issue(folder, "signed", "localhost")
-    later = "-subj /CN=localhost -addext subjectAltName=DNS:localhost -CA root.crt -CAkey root.key"
-    later += " -addext basicConstraints=CA:FALSE -keyout later.key -out later.crt"
-    openssl(folder, f"req -x509 -nodes {later}")
+    issue_version_3(folder, "later")
     with (
         postgres() as uri,
         Lake(folder, catalog_uri=uri) as lake,
         lake.catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT") as sql,
     ):
         lake.create_table(NAME, frames(0, 10))
-        yield Database(lake, sql, folder)
+        database = Database(lake, sql, folder)
+        rules = database.data / "pg_hba.conf"
+        rules.write_text("hostssl all holder all cert\n" + rules.read_text())
+        sql.exec_driver_sql("CREATE ROLE holder SUPERUSER LOGIN")
+        yield database
 
 
 @pytest.mark.parametrize("newest", ["TLSv1.2", "TLSv1.3"])
@@ -122,9 +134,6 @@ def test_such_a_certificate_is_verified_as_the_mode_asks(database):
 
 def test_a_clients_certificate_may_be_of_version_1(database):
     issue(database.folder, "client", "holder")
-    rules = database.data / "pg_hba.conf"
-    rules.write_text("hostssl all holder all cert\n" + rules.read_text())
-    database.sql.exec_driver_sql("CREATE ROLE holder SUPERUSER LOGIN")
     database.serve("later", ssl_ca_file=database.copy("root.crt"))
     own = {"user": "holder", "cert": "client.crt", "key": "client.key"}
     assert "certificate" in database.refusal("require", user="holder")
@@ -142,3 +151,54 @@ def test_the_systems_authorities_vouch_only_for_a_name(database, monkeypatch):
     for mode in "prefer", "verify-full":
         assert database.refusal(f"{mode}&sslrootcert=system") == ""
         assert "name" in database.refusal(f"{mode}&sslrootcert=system", "127.0.0.1")
+
+
+def test_an_empty_file_of_authorities_trusts_nobody(database, monkeypatch):
+    database.serve("later")
+    monkeypatch.setitem(database.lake.environment, "SSL_CERT_FILE", database.folder / "root.crt")
+    (database.folder / "empty.crt").touch()
+    assert "sslrootcert" in database.refusal("verify-ca", "127.0.0.1", rootcert="empty.crt")
+
+
+@pytest.mark.parametrize("issuing", [issue, issue_version_3])
+def test_a_leaf_among_the_authorities_vouches_for_nobody(database, issuing):
+    folder, name = database.folder, f"by-leaf-{issuing.__name__}"
+    issue_version_3(folder, "leaf", "leaf")
+    issuing(folder, name, "localhost", by="leaf")
+    both = (folder / "root.crt").read_text() + (folder / "leaf.crt").read_text()
+    (folder / "both.crt").write_text(both)
+    database.serve(name)
+    assert "certificate" in database.refusal("verify-ca", rootcert="both.crt")
+
+
+def test_the_reason_for_refusing_a_clients_certificate_is_shown(database):
+    issue(database.folder, "old", "holder", days=0)
+    database.serve("later", ssl_ca_file=database.copy("root.crt"))
+    own = {"user": "holder", "cert": "old.crt", "key": "old.key", "rootcert": "root.crt"}
+    eventually(lambda: "CertificateExpired" in database.refusal("verify-ca", **own))
+
+
+@pytest.mark.parametrize("mode", ["verify-ca", "verify-full"])
+def test_renewed_certificates_are_read_without_a_restart(database, tmp_path, mode):
+    folder = database.folder
+
+    def move_to(authority):
+        issue_version_3(folder, f"of-{authority}", by=authority)
+        issue_version_3(folder, "renewed", "holder", by=authority)
+        (folder / "trusted.crt").write_text((folder / f"{authority}.crt").read_text())
+        database.serve(f"of-{authority}", ssl_ca_file=database.copy(f"{authority}.crt"))
+
+    move_to("root")
+    own = {"user": "holder", "cert": "renewed.crt", "key": "renewed.key", "rootcert": "trusted.crt"}
+    with Lake(tmp_path, catalog_uri=str(database.lake.catalog.engine.url)) as lake:
+        lake.environment["LAKEPIN_CATALOG"] = database.uri(mode, **own)
+        table = lake.create_table(f"robots.{mode.replace('-', '_')}", frames(0, 10))
+        service = Service(lake, nodes=1)
+        service.index(table, *FRAME_INDEX)
+        move_to("forged")
+        database.sql.exec_driver_sql(
+            "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE usename = 'holder'"
+        )
+        table.refresh().append(frames(10, 10))
+        service.catch_up(table)
+        assert service.search(table, count=True, limit=0)["count"] == 20

@@ -9,6 +9,11 @@ use der::{Decode, ErrorKind, Reader, SliceReader};
 const VERSION_TAG: u8 = 0xa0;
 /// The identifier 2.5.4.3.
 const COMMON_NAME: &[u8] = &[6, 3, 0x55, 4, 3];
+/// The first byte of the field `extensions`.
+const EXTENSIONS_TAG: u8 = 0xa3;
+/// The identifier 2.5.29.19.
+const BASIC_CONSTRAINTS: &[u8] = &[6, 3, 0x55, 0x1d, 0x13];
+const TRUE: &[u8] = &[1, 1, 0xff];
 
 /// Its names and its key are in DER.
 pub struct Certificate<'a> {
@@ -20,6 +25,7 @@ pub struct Certificate<'a> {
     pub key: &'a [u8],
     pub signed: &'a [u8],
     pub signature: &'a [u8],
+    extensions: Option<&'a [u8]>,
 }
 
 impl<'a> Certificate<'a> {
@@ -32,7 +38,19 @@ impl<'a> Certificate<'a> {
         let [start, end] = exactly(&parts_of(validity)?)?;
         let validity = seconds(start)?..=seconds(end)?;
         let signature = BitStringRef::from_der(signature)?.raw_bytes();
-        Ok(Self { is_version_1, issuer, validity, subject, key, signed, signature })
+        let extensions = fields.last().copied().filter(|field| field[0] == EXTENSIONS_TAG);
+        Ok(Self { is_version_1, issuer, validity, subject, key, signed, signature, extensions })
+    }
+
+    /// Whether it may sign others. One without basic constraints may if it is a root.
+    pub fn is_authority(&self) -> der::Result<bool> {
+        let list = self.extensions.map(|field| parts_of(AnyRef::from_der(field)?.value()));
+        for extension in list.transpose()?.unwrap_or_default() {
+            if let [BASIC_CONSTRAINTS, .., value] = parts_of(extension)?[..] {
+                return Ok(parts_of(AnyRef::from_der(value)?.value())?.first() == Some(&TRUE));
+            }
+        }
+        Ok(self.subject == self.issuer)
     }
 
     /// The first one in its subject.

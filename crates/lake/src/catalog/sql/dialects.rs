@@ -79,6 +79,7 @@ impl Dialect for Postgres {
         if matches!(pool.connect_options().get_ssl_mode(), PgSslMode::VerifyCa) {
             relay::start(pool)?;
         }
+        relay::forget_certificates(pool);
         match pool.acquire().await {
             Err(cause) if cause.to_string().contains("UnsupportedCertVersion") => {
                 relay::start(pool)?;

@@ -8,10 +8,12 @@ use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sqlx::postgres::{PgConnectOptions, PgSslMode};
 use sqlx::{ConnectOptions, PgPool};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink, split};
 use tokio::net::{TcpStream, UnixListener, UnixStream};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
@@ -26,6 +28,9 @@ use super::{PING_LIMIT, STATEMENT_LIMIT};
 /// The protocol's `SSLRequest`.
 const ASK_FOR_TLS: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 
+/// Held while a pool's options are changed, so that no change undoes another.
+static CHANGING_OPTIONS: Mutex<()> = Mutex::new(());
+
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
@@ -39,18 +44,26 @@ struct Server {
 
 /// Sends the further connections of `pool` through a relay, which ends with it.
 pub fn start(pool: &PgPool) -> io::Result<()> {
+    let _changing = CHANGING_OPTIONS.lock();
     let options = pool.connect_options();
     if options.get_socket().is_some() {
         return Ok(());
     }
-    let server = Arc::new(Server::of(&options)?);
     // The NUL makes it a name in Linux's abstract namespace, which leaves no file behind.
     let folder = format!("\0lakepin-{}", uuid::Uuid::new_v4());
     let listener = UnixListener::bind(format!("{folder}/.s.PGSQL.{}", options.get_port()))?;
-    let mut closed = pool.close_event();
-    tokio::spawn(async move { closed.do_until(accept(listener, server)).await });
+    let (mut closed, direct) = (pool.close_event(), options.clone());
+    tokio::spawn(async move { closed.do_until(accept(listener, direct)).await });
     pool.set_connect_options((*options).clone().socket(folder).ssl_mode(PgSslMode::Disable));
     Ok(())
+}
+
+/// Makes the next connection of `pool` read its certificates, which may have been renewed.
+pub fn forget_certificates(pool: &PgPool) {
+    let _changing = CHANGING_OPTIONS.lock();
+    let options = pool.connect_options();
+    // `sqlx` keeps what it has read until one of its options for TLS is set.
+    pool.set_connect_options((*options).clone().ssl_mode(options.get_ssl_mode()));
 }
 
 /// Gives `sslrootcert=system` the meaning that it has in libpq, where it names no file.
@@ -69,21 +82,47 @@ fn settings_of(options: &PgConnectOptions) -> HashMap<String, String> {
     url.query_pairs().into_owned().collect()
 }
 
-async fn accept(listener: UnixListener, server: Arc<Server>) {
+async fn accept(listener: UnixListener, options: Arc<PgConnectOptions>) {
     // Any process may connect to such a name, and would log in with our certificate.
     let is_ours = |client: &UnixStream| {
         client.peer_cred().is_ok_and(|peer| peer.pid() == Some(std::process::id().cast_signed()))
     };
     loop {
         match listener.accept().await {
-            Ok((client, _)) if is_ours(&client) => _ = tokio::spawn(server.clone().relay(client)),
+            Ok((client, _)) if is_ours(&client) => _ = tokio::spawn(relay(client, options.clone())),
             Ok(_) => {}
             Err(_) => sleep(PING_LIMIT).await,
         }
     }
 }
 
+/// It ends as soon as either side does, since the other may be silent for ever.
+async fn relay(mut client: UnixStream, options: Arc<PgConnectOptions>) -> io::Result<u64> {
+    let (mut from_client, mut to_client) = client.split();
+    let connecting = async { spawn_blocking(move || Server::of(&options)).await??.connect().await };
+    let (mut from_server, mut to_server) = match timeout(STATEMENT_LIMIT, connecting).await? {
+        Ok(server) => split(server),
+        Err(cause) => {
+            to_client.write_all(&error_response(&cause)).await?;
+            return copy(&mut from_client, &mut sink()).await;
+        }
+    };
+    let replies = async {
+        // In TLS 1.3, a refusal of our certificate comes in place of the first byte. After that, a
+        // message of ours could land within one of the server's.
+        match from_server.read_u8().await {
+            Ok(first) => copy(&mut [first].as_slice().chain(from_server), &mut to_client).await,
+            Err(cause) => to_client.write_all(&error_response(&cause)).await.and(Err(cause)),
+        }
+    };
+    tokio::select! {
+        ended = copy(&mut from_client, &mut to_server) => ended,
+        ended = replies => ended,
+    }
+}
+
 impl Server {
+    /// Reads the certificates as they are now.
     fn of(options: &PgConnectOptions) -> io::Result<Self> {
         let given = settings_of(options);
         let pem = |key: &str| given.get(key).map(|value| read_pem(value)).transpose();
@@ -91,9 +130,9 @@ impl Server {
         #[allow(deprecated, reason = "`sqlx` uses ring too")]
         let provider = Arc::new(ring::default_provider());
         let authorities = match mode {
-            PgSslMode::VerifyCa | PgSslMode::VerifyFull => {
-                pem("sslrootcert")?.filter(|pem| !pem.is_empty())
-            }
+            // That is the mark of `with_system_authorities`. An empty file is shown by its name.
+            _ if given.get("sslrootcert").is_some_and(String::is_empty) => None,
+            PgSslMode::VerifyCa | PgSslMode::VerifyFull => pem("sslrootcert")?,
             _ => None,
         };
         let authorities = authorities.map(|pem| certificates_in(&pem)).transpose()?;
@@ -123,24 +162,6 @@ impl Server {
             tls: Arc::new(config).into(),
             may_be_plain: matches!(mode, PgSslMode::Prefer),
         })
-    }
-
-    /// It ends as soon as either side does, since the other may be silent for ever.
-    async fn relay(self: Arc<Self>, mut client: UnixStream) -> io::Result<u64> {
-        let (mut from_client, mut to_client) = client.split();
-        match timeout(STATEMENT_LIMIT, self.connect()).await? {
-            Ok(server) => {
-                let (mut from_server, mut to_server) = split(server);
-                tokio::select! {
-                    ended = copy(&mut from_client, &mut to_server) => ended,
-                    ended = copy(&mut from_server, &mut to_client) => ended,
-                }
-            }
-            Err(cause) => {
-                to_client.write_all(&error_response(&cause)).await?;
-                copy(&mut from_client, &mut sink()).await
-            }
-        }
     }
 
     async fn connect(&self) -> io::Result<Box<dyn Stream>> {

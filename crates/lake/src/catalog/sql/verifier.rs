@@ -55,7 +55,13 @@ impl Verifier {
         };
         let mut roots = RootCertStore::empty();
         let of_system = || rustls_native_certs::load_native_certs().certs;
-        roots.add_parsable_certificates(authorities.clone().unwrap_or_else(of_system));
+        // `webpki` takes any root for an authority. A server's own self-signed one has to pass.
+        let is_leaf = |it: Certificate| it.is_authority() == Ok(false) && it.subject != it.issuer;
+        let trusted = authorities.clone().unwrap_or_else(of_system).into_iter();
+        roots.add_parsable_certificates(trusted.filter(|der| !parse(der).is_ok_and(is_leaf)));
+        if roots.is_empty() {
+            return Err(io::Error::other("no authority is trusted: `sslrootcert` must hold one"));
+        }
         let builder = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
         let trust = Trust {
             authorities: authorities.unwrap_or_default(),
@@ -76,6 +82,7 @@ impl Verifier {
             let Ok(authority) = parse(der) else { return false };
             let Certificate { issuer, signed, signature, .. } = *certificate;
             authority.subject == issuer
+                && authority.is_authority() == Ok(true)
                 && authority.validity.contains(&now.as_secs())
                 && anchor_from_trusted_cert(der).is_ok_and(|it| it.name_constraints.is_none())
                 && has_signed(&authority, signed, signature, self.algorithms.all)
