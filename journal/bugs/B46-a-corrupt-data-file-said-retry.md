@@ -12,3 +12,5 @@ so a file that a writer replaces under its name fails no query that a retry woul
 **Cost.** That wait takes 3 s. `object_store` has no kind of error for such a range, so it is known by its message.
 
 **Test.** `test_a_data_file_that_rots_after_indexing_gives_no_wrong_row` in `tests/changes/test_index_life.py`. It used to ask for 503 and allowed every query to pass. It now needs a refusal, with the new code.
+
+**A fault of the fix**, found by a second model tester: a 502 whose body quoted a status of 416 passed for a short file. Only the reply's own status counts now, as a unit test in `crates/pages/src/source.rs` shows.

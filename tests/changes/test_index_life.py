@@ -1,10 +1,12 @@
 """An index is altered, dropped and damaged, and a table holds a file that cannot be read."""
 
 import json
+import random
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 from changes import writer
 from changes.checks import (
@@ -22,7 +24,7 @@ from changes.checks import (
     refusal,
 )
 from changes.scan import live_rows
-from harness import FRAME_INDEX, Oracle, Refused, eventually, frames
+from harness import FRAME_INDEX, Oracle, Refused, eventually, frames, known_bug
 
 
 def test_the_old_definition_serves_until_the_altered_one_is_built(own_service):
@@ -288,6 +290,23 @@ def test_a_data_file_that_rots_after_indexing_gives_no_wrong_row(own_service, da
             assert (refused.status, refused.code) == (422, "corrupt_file")
             assert file in refused.message
     assert refusal(service, table, select=["jpeg"], limit=300).code == "corrupt_file"
+
+
+@known_bug("B62")
+def test_a_restored_file_is_served_though_its_pictures_were_first_read_damaged(own_service):
+    service = own_service(nodes=1)
+    pictures = [random.Random(row).randbytes(2000) for row in range(300)]
+    rows = pa.table({"id": range(300), "jpeg": pictures})
+    table = service.lake.create_table("robots.frames", rows)
+    service.index(table, "--filter=id")
+    (file,) = writer.locations(table)
+    path = path_of(service.lake, file)
+    sound = path.read_bytes()
+    path.write_bytes(sound.replace(pictures[150][:16], bytes(16)))
+    named = {"select": ["jpeg"], "snapshot": {"exact": str(table.metadata.current_snapshot_id)}}
+    outcome(service, table, filter="id = 0", **named)
+    path.write_bytes(sound)
+    assert len(service.search(table, filter="id = 1", **named)["hits"]) == 1
 
 
 def test_a_vector_of_the_wrong_length_is_named(lake, service, name):

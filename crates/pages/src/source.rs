@@ -78,11 +78,30 @@ impl FileSource {
 /// `object_store` has no kind of error for it, over HTTP or for a local file.
 fn is_past_the_end(error: &object_store::Error) -> bool {
     let message = error.to_string();
-    ["status code: 416 ", "Requested range was invalid"].iter().any(|it| message.contains(it))
+    // The reply's body follows its status, and may say anything.
+    match message.split_once("status code: ") {
+        Some((_, reply)) => reply.starts_with("416 "),
+        None => message.contains("Requested range was invalid"),
+    }
 }
 
 impl fmt::Debug for FileSource {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} ({} bytes)", self.location, self.size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_replys_own_status_says_that_a_file_is_short() {
+        let is_short = |reply: &str| {
+            let source = format!("Server returned non-2xx status code: {reply}").into();
+            is_past_the_end(&object_store::Error::Generic { store: "S3", source })
+        };
+        assert!(is_short("416 Range Not Satisfiable: "));
+        assert!(!is_short("502 Bad Gateway: upstream status code: 416 "));
     }
 }

@@ -17,7 +17,7 @@ use super::tab::Tab;
 use super::want::Want;
 use super::wave::Wave;
 use super::{Cost, Fetched, Fetcher, MappedFile, Warmed};
-use crate::error::Parsed;
+use crate::error::{Fault, Parsed};
 use crate::format::Cells;
 use crate::map::{Chunk, Group, Pages};
 use crate::scan::{WINDOW_BYTES, map_chunk};
@@ -44,15 +44,33 @@ pub struct Call<'a> {
     fetcher: &'a Fetcher,
     file: MappedFile<'a>,
     cost: Cost,
+    /// Whether it relies on checksums that this node took, and not the indexer.
+    uses_own_map: bool,
 }
 
 impl<'a> Call<'a> {
     pub fn new(fetcher: &'a Fetcher, file: MappedFile<'a>) -> Self {
-        Self { fetcher, file, cost: Cost::default() }
+        Self { fetcher, file, cost: Cost::default(), uses_own_map: false }
     }
 
     pub async fn fetch(
         mut self,
+        projection: &Projection,
+        positions: &[u64],
+        tab: Tab<'_>,
+    ) -> Parsed<Fetched> {
+        match self.fetch_rows(projection, positions, tab).await {
+            // Nothing tells which of two readings is the sound one, so a new map could bless rot.
+            Err(Fault::Malformed(cause)) if self.uses_own_map => Err(Fault::malformed(format!(
+                "{cause} (if the file is sound, a node's first read of it was not: restart the \
+                nodes with empty cache folders)"
+            ))),
+            outcome => outcome,
+        }
+    }
+
+    async fn fetch_rows(
+        &mut self,
         projection: &Projection,
         positions: &[u64],
         mut tab: Tab<'_>,
@@ -186,6 +204,7 @@ impl<'a> Call<'a> {
     async fn unmapped_pages(&mut self, group: &Group, leaf: usize) -> Parsed<Arc<Pages>> {
         let id = self.chunk_id(group, leaf);
         if let Some(pages) = self.fetcher.shelf.chunk_map(id).await {
+            self.uses_own_map = true;
             return Ok(pages);
         }
         let (flight, pilot) = self.fetcher.chunk_maps.join(id);
