@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, stream};
 use iceberg::spec::{Snapshot, TableMetadata};
+use lakepin_blocks::since_format_4;
 use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::log::Trailing;
 use crate::{Result, Versions};
 
 const PARALLEL_METADATA_READS: usize = 8;
@@ -35,7 +35,8 @@ impl Link {
 
 /// The links of snapshots that `main` had not held when they were seen, such as those of a branch. It may
 /// take them up long after they have expired.
-pub(crate) type SideLinks = Trailing<Vec<Link>>;
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SideLinks(#[serde(deserialize_with = "since_format_4")] pub Vec<Link>);
 
 /// What the table and the log together know of ancestry.
 #[derive(Clone, Copy)]

@@ -38,7 +38,7 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    fn new((entries, links, Reigns(reigns), Trailing(side_links)): Stored) -> Arc<Self> {
+    fn new((entries, links, Reigns(reigns), SideLinks(side_links)): Stored) -> Arc<Self> {
         let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
         Arc::new(Self {
             entries: entries.into_iter().filter_map(by_snapshot).collect(),
@@ -102,7 +102,7 @@ impl Versions {
             state.recent.values().copied().collect(),
             state.links.clone(),
             Reigns(state.reigns.clone()),
-            Trailing(state.side_links.clone()),
+            SideLinks(state.side_links.clone()),
         );
         Self {
             chunks: vec![Chunk::new(recent)],
@@ -285,7 +285,7 @@ impl Versions {
         side_links.drain(..side_links.len().saturating_sub(MAX_LINKS));
         reigns.retain(|reign| table.metadata.snapshot_by_id(reign.snapshot_id).is_some());
         let stored: Stored =
-            (entries.into_values().collect(), links, Reigns(reigns), Trailing(side_links));
+            (entries.into_values().collect(), links, Reigns(reigns), SideLinks(side_links));
         let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
         store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
         state.log.push(chunk);
@@ -308,7 +308,7 @@ impl Publisher {
                 known.entries.values().copied().collect(),
                 known.links.clone(),
                 Reigns(known.reigns.clone()),
-                Trailing(known.side_links.clone()),
+                SideLinks(known.side_links.clone()),
             );
             let _turn = self.fence.lock().await;
             let base = self.follower.latest();
@@ -343,14 +343,4 @@ pub(crate) fn oldest_first(table: &Table) -> Vec<i64> {
     let mut snapshots: Vec<_> = table.metadata.snapshots().collect();
     snapshots.sort_unstable_by_key(|s| (s.sequence_number(), s.timestamp_ms(), s.snapshot_id()));
     snapshots.iter().map(|snapshot| snapshot.snapshot_id()).collect()
-}
-
-/// The last field of a header, which one that was stored earlier may end without.
-#[derive(Debug, Clone, Default, PartialEq, serde::Serialize)]
-pub(crate) struct Trailing<T>(pub T);
-
-impl<'a, T: serde::Deserialize<'a> + Default> serde::Deserialize<'a> for Trailing<T> {
-    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> std::result::Result<Self, D::Error> {
-        Ok(Self(T::deserialize(from).unwrap_or_default()))
-    }
 }
