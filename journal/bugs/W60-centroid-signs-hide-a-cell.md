@@ -22,7 +22,10 @@ Another guess was that wide cells' hopes keep a tight cell out of the ranking al
 Seven tables were made to need it, with up to 768 dimensions. None lost the cell without it, so it was dropped.
 
 The tester's lead of 0.90 for one relabelled row, under dot on unit rows with a common mean, was from before W50's fix. With that fix, that table's lowest case has 0.99.
-A later tester had 0.90 for a single row on 3 of 72 other tables, before this fix. Such a case is in effect one query that loses one hit. Those tables were not run again.
+A later tester had 0.90 for a single row on 3 of 72 other tables, before this fix. Such a case is in effect one query that loses one hit. With this fix, those three seeds have no case under 0.98.
+That proves little, since the index differs from build to build: the one seed that was run again on the old code passed too. Over 100 one-row commits, each of three kinds has 0.999.
+On such a table 19 of 1,200 noisy queries lose one hit, and none loses two. All 19 lose it among their 200 nearest rows too, and find it with a limit of 14.
+So a margin on the rows' codes drops it, probably that of `Candidate::narrow`, and no cell is missed. This is within the promise, and was left alone.
 
 **Cost.** Such rankings compare more centroids in full. The time did not differ by more than the noise of a busy machine.
 
