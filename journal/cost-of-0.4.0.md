@@ -21,6 +21,20 @@ The runs alternate with 0.3.0, three each, on an AMD EPYC machine that ran nothi
 
 In each pair a query takes 7 to 10% more CPU, and indexing 1 to 31% more. Neither was traced to a fix. At `fed0d42`, before the later half of the fixes, the same command showed no difference in a query's CPU time.
 
+## The same, at `74b1bdc`
+
+No query failed, and no checked answer was wrong. The rate of indexing was not noted.
+
+| | 0.3.0 | `74b1bdc` |
+|---|---|---|
+| CPU ms a query | 5.24, 4.81, 5.40 | 6.03, 5.61, 5.54 |
+| p99, ms | 135, 134, 137 | 142, 141, 140 |
+| p99 of prompts, ms | 150, 146, 148 | 167, 157, 159 |
+| Recall@10 of all kinds together | 0.998 | 0.998 |
+| Peak memory of the largest node, MB | 392, 384, 407 | 372, 351, 406 |
+
+In each pair a query takes 3 to 17% more CPU, and the p99 is 3 to 7 ms longer.
+
 ## What this does not show
 
 - The table has no small commits and no interleaved streams, on which the fixes of W1 and W2 scan more cells.

@@ -179,6 +179,7 @@ impl Definition {
     /// Whether both ask for the same index.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
+            && self.void_fields().eq(other.void_fields())
     }
 
     /// What its flags gave before lists and structs had their shapes indexed.

@@ -135,6 +135,12 @@ impl Definition {
         }
     }
 
+    /// The declared fields whose ids a restore has given to other columns.
+    pub(crate) fn void_fields(&self) -> impl Iterator<Item = i32> {
+        let void = self.followed.iter().filter(|(_, steps)| steps.iter().any(Step::is_void));
+        void.map(|(field, _)| *field)
+    }
+
     /// The column of `target` that stands for `field`.
     fn follow(&self, table: &TableMetadata, target: &Schema, field: i32) -> Option<i32> {
         let present = |column: i32| target.field_by_id(column).map(|_| column);

@@ -28,6 +28,11 @@ impl Step {
     fn new(schema_id: i32, column: i32, name: &str) -> Self {
         Self { schema_id, column, name: name.to_owned(), namesakes: BTreeSet::new() }
     }
+
+    /// Whether a restore has undone its column.
+    pub fn is_void(&self) -> bool {
+        self.column == NO_COLUMN
+    }
 }
 
 /// It begins with the field as it was declared.

@@ -209,3 +209,14 @@ fn a_name_counts_that_a_column_got_back_while_no_planner_ran() {
     let (definition, table) = evolved(&unseen, &[(1, "d")], &[]);
     assert_eq!(indexed(&definition, &table), [7], "known bug B58");
 }
+
+#[test]
+fn an_alter_can_add_the_column_that_has_got_a_void_id() {
+    let (mut definition, backup) = evolved(&[], &[(7, "d")], &[]);
+    definition.note_columns(&backup);
+    let table = with_columns(backup, &[(7, "other")]);
+    let dropped = definition.dropped_columns(&table);
+    let altered = definition_of(&[(7, "other")].into()).inheriting(&definition, &dropped, &table);
+    assert!(!definition.is_like(&altered));
+    assert_eq!(indexed(&altered, &table), [7]);
+}
