@@ -27,8 +27,7 @@ Releases up to 0.3.0 dropped an index by deleting its state file, or left one of
 - `index orphans` needs `--force` for an index that covers a kept snapshot which the table's present index does not.
 - By default Trino's replace also moves the table. The docs and the error now say that this needs `--allow-location`.
 
-**What remains.** A replace removes the mark of an alter that no planner has seen yet, and the planner then discards it with a warning.
-A drop that left the files counts only at its own address once a replace has removed its reminder, so the index can come back at another known one.
+**What remains.** See [L30](L30-replace-undoes-an-alter-or-a-drop.md) and [L34](L34-replaced-table-loses-its-state-file.md). This fix also caused [L32](L32-alter-after-a-replace.md), [L33](L33-note-of-a-drop.md) and [W69](W69-replaced-table-takes-a-copys-index.md).
 A clone at the same address that shares the index location can pass for the original after a replace or with `index create`, as it could with its properties ([L11](L11-clone-harms-the-index.md)).
 
 **Cost.** One read of the marker for each process that writes the state. Where indexers make no commits, two more reads for each commit to a replaced table, until `index create` records the index again.

@@ -14,7 +14,7 @@ The evidence is now any commit after the move that both the state and the table 
 **Twins.** An outdated clone's state inherits snapshots that are newer than the clone's table, and the original took those for evidence. Only what the kept state lacks counts now.
 Indexers that went to the new address, back, and there again resumed their parked state, and so lost an alter in between. A parked state now yields once its table has a later commit of the line that took the index back.
 
-**What remains.** Indexers that go back before any write cannot tell an alter at the new address from a clone's, and undo it.
+**What remains.** Indexers that go back before any write cannot tell an alter at the new address from a clone's, and undo it ([L31](L31-indexers-return-before-a-write.md)).
 After a rollback, nodes at the old address go back for a moment if the later snapshots have expired and the table's metadata log has lost the planner's last look.
 
 **Cost.** On an idle table, commands that change the index must use the indexers' address.

@@ -11,6 +11,6 @@ So the state seemed to have had one definition, and named no tag's.
 
 **Twins.** A tag that is set after the upgrade, on a snapshot of a forgotten definition, changed in the same way. That is why the fix does not ask whether the version has a tag.
 
-**Cost.** One retired definition in the state and the record for each alter under 0.1.0. A root that is lost before the upgrade has rebuilt it still takes its definition with it, since nothing else holds that.
+**Cost.** One retired definition in the state and the record for each alter under 0.1.0. A root that is lost before the upgrade has rebuilt it still takes its definition with it, since nothing else holds that ([W68](W68-root-of-format-1-lost-before-the-rebuild.md)).
 
 **Test.** `test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost` in `tests/formats/test_earlier_tags.py`.

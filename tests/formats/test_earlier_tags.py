@@ -5,6 +5,7 @@ The archives are written with the binaries of 0.1.0 and 0.3.0:
     PYTHONPATH=tests python tests/formats/test_earlier_tags.py BINARY_010 BINARY_030
 """
 
+import json
 import shutil
 import sys
 import tempfile
@@ -17,7 +18,7 @@ import pyarrow as pa
 from changes import writer
 from changes.catalogs import await_record, copy_catalog, stop
 from changes.checks import index_folder, index_status, outcome
-from harness import Lake, Service, eventually
+from harness import Lake, Service, eventually, known_bug
 from harness.archives import TABLE, restore, save
 
 ARCHIVES = Path(__file__).absolute().parent / "tagged"
@@ -59,6 +60,15 @@ def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp
         service.restart_node(0)
         service.start_indexer(0)
         assert [towels(service, table, tag) for tag in ("paper", "later")] == [1, 1]
+
+
+@known_bug("W68")
+def test_a_tag_keeps_its_definition_when_its_root_of_format_1_is_lost(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = restore(lake, ARCHIVES / "format-1.tar.gz")
+        version = table.properties[f"lakepin.version.{table.refs()['paper'].snapshot_id}"]
+        next(lake.objects.rglob(json.loads(version)["root"]["id"])).unlink()
+        assert towels(upgraded(lake, table), table, "paper") == 1
 
 
 def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path):

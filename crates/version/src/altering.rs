@@ -10,6 +10,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::is_worth_another_try;
+use crate::lag::Seen;
 use crate::properties::ALTER_PREFIX;
 use crate::{Definition, Follower, Index, IndexSpec, IndexState, Result};
 
@@ -17,6 +18,9 @@ use crate::{Definition, Follower, Index, IndexSpec, IndexState, Result};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Declared {
     mark: Option<String>,
+    /// The table with that mark. Its descendants count too, since an engine may reset their properties.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    marked: Option<Seen>,
     definition: Definition,
     pending: Option<Definition>,
 }
@@ -24,6 +28,7 @@ pub(crate) struct Declared {
 impl Declared {
     fn is_for(&self, table: &Table) -> bool {
         self.mark.as_ref().is_none_or(|mark| has(table, mark))
+            || self.marked.as_ref().is_some_and(|it| it.is_logged_by(table))
     }
 }
 
@@ -65,7 +70,7 @@ pub async fn alter(
         if mark.as_ref().is_some_and(|mark| !has(table, mark)) {
             return Err(LakeError::Catalog("it does not show the command's commit".into()).into());
         }
-        state.declare(altered, mark.clone());
+        state.declare(altered, mark.clone(), table);
         first = Some((latest.clone(), state.latest().id));
         Ok((latest, state.latest().clone()))
     };
@@ -121,12 +126,12 @@ impl IndexState {
 
     /// Whether `table` lacks that, so that settling would discard the alter.
     pub(crate) fn has_alter_unknown_to(&self, table: &Table) -> bool {
-        self.last_alter().is_some_and(|mark| !has(table, mark))
+        self.declared.last().is_some_and(|it| !it.is_for(table))
     }
 
-    fn declare(&mut self, altered: Definition, mark: Option<String>) {
+    fn declare(&mut self, altered: Definition, mark: Option<String>, table: &Table) {
         if self.declared.is_empty() {
-            self.declared.push(self.declared_for(None));
+            self.declared.push(self.declared_for_all());
         }
         if self.current.is_none() {
             (self.definition, self.pending) = (altered, None);
@@ -135,13 +140,22 @@ impl IndexState {
         }
         self.error = self.error.take().filter(|error| self.is_defined(error.definition));
         match mark {
-            Some(_) => self.declared.push(self.declared_for(mark)),
+            Some(_) => self.declared.push(Declared {
+                mark,
+                marked: Some(Seen::of(table)),
+                ..self.declared_for_all()
+            }),
             None => self.declared.clear(),
         }
     }
 
-    fn declared_for(&self, mark: Option<String>) -> Declared {
-        Declared { mark, definition: self.definition.clone(), pending: self.pending.clone() }
+    fn declared_for_all(&self) -> Declared {
+        Declared {
+            mark: None,
+            marked: None,
+            definition: self.definition.clone(),
+            pending: self.pending.clone(),
+        }
     }
 
     /// Takes the definitions that were last declared for `table`.
@@ -166,15 +180,20 @@ impl IndexState {
         let known = self.declared.iter().rposition(|it| it.is_for(table)).map_or(0, |at| at + 1);
         let later = self.declared.split_off(known);
         self.settle_alters(table);
-        self.declared.extend((!later.is_empty()).then(|| self.declared_for(None)));
-        for Declared { mark, definition, pending } in later {
+        self.declared.extend((!later.is_empty()).then(|| self.declared_for_all()));
+        for Declared { mark, marked, definition, pending } in later {
             let mut wanted = pending.unwrap_or(definition);
             // It has called off a change that has taken over since.
             if self.retired.iter().any(|old| old.definition.id == wanted.id) {
                 wanted.id = ObjectId::random();
             }
             let pending = Some(wanted).filter(|wanted| !wanted.is_like(&self.definition));
-            self.declared.push(Declared { mark, definition: self.definition.clone(), pending });
+            self.declared.push(Declared {
+                mark,
+                marked,
+                definition: self.definition.clone(),
+                pending,
+            });
         }
     }
 }

@@ -162,7 +162,7 @@ async fn remove_reminded(
 /// Keeps the index in `folder`, which has no tombstone, from coming back if its reminder is lost.
 async fn note_given_up(catalog: &Catalog, table: &Table, folder: &str) -> Result<()> {
     let (marker, note) =
-        (marker_beside(folder, table.metadata.uuid()), GivenUp::of(catalog, folder));
+        (marker_beside(folder, table.metadata.uuid()), GivenUp::of(catalog, table, folder));
     let with_it = |found: &Contents| {
         let mut noted = found.clone();
         noted.given_up.push(note.clone());

@@ -44,6 +44,17 @@ impl Seen {
         Self { file: file.to_string(), updated_ms }
     }
 
+    /// Whether `table` is this very file or logs it, which no commit of another catalog can feign.
+    pub fn is_logged_by(&self, table: &Table) -> bool {
+        *table.metadata_location == *self.file
+            || table.metadata.metadata_log().iter().any(|entry| entry.metadata_file == self.file)
+    }
+
+    /// Whether `state` was written for a later table.
+    pub fn is_before(&self, state: &IndexState) -> bool {
+        state.seen_ms() > Some(self.updated_ms)
+    }
+
     /// Whether `table` is this state, or logs it as an earlier one. Some catalogs spell a file in two
     /// ways, so its time counts if the folder differs. Otherwise it does not: all our commits on top of
     /// one state have the same.
@@ -59,7 +70,7 @@ impl Seen {
     }
 
     /// Whether `table` lacks this state, although it remembers an earlier time.
-    fn is_passed_by(&self, table: &Table) -> bool {
+    pub fn is_passed_by(&self, table: &Table) -> bool {
         let mut log = table.metadata.metadata_log().iter();
         !self.is_known_to(table) && log.any(|entry| entry.timestamp_ms < self.updated_ms)
     }

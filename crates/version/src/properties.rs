@@ -141,9 +141,14 @@ pub(crate) fn name_no_index(table: &Table) -> bool {
     !table.metadata.properties().contains_key(DEFINITION)
 }
 
-/// Whether `table` has none of them, not even a mark or a reminder.
+/// Whether `table` has none of them, not even a reminder or the mark of an address. An alter may have
+/// marked it since it lost them.
 pub(crate) fn are_absent(table: &Table) -> bool {
-    !table.metadata.properties().keys().any(|key| key.starts_with(PREFIX))
+    !table
+        .metadata
+        .properties()
+        .keys()
+        .any(|key| key.starts_with(PREFIX) && !key.starts_with(ALTER_PREFIX))
 }
 
 /// The properties that record `state`.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::definition::parent_of;
+use crate::lag::Seen;
 use crate::{Error, IndexState, Result, properties};
 
 /// The format of the state file and of the record. A release stops at one that is later than its own.
@@ -36,12 +37,27 @@ pub(crate) struct GivenUp {
     /// The last part of the index's folder.
     pub index: String,
     address: String,
+    /// The table with the reminder.
+    #[serde(default)]
+    reminded: Option<Seen>,
 }
 
 impl GivenUp {
-    pub fn of(catalog: &Catalog, folder: &str) -> Self {
+    pub fn of(catalog: &Catalog, table: &Table, folder: &str) -> Self {
         let index = folder.rsplit('/').next().unwrap_or_default().to_owned();
-        Self { index, address: catalog.fingerprint().to_owned() }
+        Self { index, address: catalog.fingerprint().to_owned(), reminded: Some(Seen::of(table)) }
+    }
+
+    /// Whether the drop may be that of `table`, whose index would have this `state`. It was a clone's if
+    /// the index has gone on since, or if it came through another address and `table` never had it.
+    pub fn binds(&self, catalog: &Catalog, table: &Table, state: &IndexState) -> bool {
+        let is_here = self.address == catalog.fingerprint();
+        let may_be_its = |drop: &Seen| {
+            drop.is_logged_by(table)
+                || (!drop.is_before(state) && (is_here || !drop.is_passed_by(table)))
+        };
+        is_same_index(&self.index, &state.definition.location)
+            && self.reminded.as_ref().map_or(is_here, may_be_its)
     }
 }
 

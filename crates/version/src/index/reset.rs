@@ -10,13 +10,16 @@ use lakepin_lake::{Catalog, Table};
 use super::{Index, Standing, StateFile};
 use crate::definition::is_folder_of;
 use crate::dropping::has_given_up;
-use crate::state_file::{GivenUp, earlier_markers, file_in, marker_beside, marker_of};
+use crate::state_file::{earlier_markers, file_in, marker_beside, marker_of};
 use crate::tags::tags;
 use crate::{IndexState, Result, properties};
 
 impl Index {
     /// The newest index in one of the `folders` that `table` has had, has not dropped, and names no
     /// longer. The caller decides whether it `is_plausible` that the table is no clone.
+    ///
+    /// Copies share the marker, so an index that had another name comes last, and must rest on a commit
+    /// of `table`.
     pub(super) async fn unnamed_in(
         catalog: &Catalog,
         table: &Table,
@@ -25,6 +28,7 @@ impl Index {
     ) -> Result<Option<Box<Self>>> {
         let may_be_its = |it: &&String| is_folder_of(table, it) && !has_given_up(table, it);
         let has_none = properties::name_no_index(table);
+        let mut renamed = None;
         for folder in
             folders.iter().rev().unique().filter(|it| has_none && may_be_its(it)).collect_vec()
         {
@@ -33,19 +37,24 @@ impl Index {
             let is_live = |it: &IndexState| it.is_confirmed() && it.seen.is_some();
             let Some(state) = contents.state_of(folder).filter(is_live) else { continue };
             let own = state.kept_for(catalog.fingerprint(), table);
-            if !is_plausible(own.as_ref().unwrap_or(&state)) {
+            let own = own.as_ref().unwrap_or(&state);
+            let has_its_name = own.owner.as_ref().is_some_and(|it| it.table == table.name);
+            if !is_plausible(own) || !(has_its_name || own.rests_on_a_commit_of(table)) {
                 continue;
             }
             let marker = marker_beside(folder, table.metadata.uuid());
             let (listed, _) = StateFile::read(table, marker, true).await?;
-            if !listed.given_up.contains(&GivenUp::of(catalog, folder))
+            if !listed.given_up.iter().any(|note| note.binds(catalog, table, own))
                 && let Standing::Owns(index) =
                     Self::judge(catalog, table.clone(), state, file).await?
             {
-                return Ok(Some(index));
+                if has_its_name {
+                    return Ok(Some(index));
+                }
+                renamed.get_or_insert(index);
             }
         }
-        Ok(None)
+        Ok(renamed)
     }
 
     /// The index of a `table` that was replaced, or that the planner has seen without its record.

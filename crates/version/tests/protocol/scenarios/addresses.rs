@@ -246,17 +246,25 @@ async fn an_alter_outlives_a_lagging_replica_although_a_writers_clock_is_fast() 
     scene.world.append();
     scene.world.lake.lock().epoch_ms = Some(now_ms + 10_000);
     scene.world.lag();
-    let altered = Scene::new(&scene.world.without_lag()).alter(&["notes"]).await;
+    let direct = Scene::new(&scene.world.without_lag());
+    let altered = direct.alter(&["notes"]).await;
     scene.planner.follower.refresh().await.unwrap();
-    tokio::time::timeout(Duration::from_secs(5), scene.planner.step(false)).await.ok();
+    let commits = scene.commits();
+    let publishing = tokio::time::timeout(Duration::from_secs(5), scene.planner.step(false));
+    assert!(!matches!(publishing.await, Ok(Ok(true))));
     for _ in 0..20 {
         sleep(Duration::from_secs(1)).await;
         scene.planner.follower.refresh().await.unwrap();
-        // The replica hides the planner's last guard too.
-        let tended = scene.planner.publisher.tend().await;
-        assert!(matches!(tended, Ok(()) | Err(Error::Lake(lakepin_lake::Error::Conflict(_)))));
+        let has_hidden_guard = scene.commits() > commits;
+        match scene.planner.publisher.tend().await {
+            Err(Error::Lake(lakepin_lake::Error::Conflict(_))) if has_hidden_guard => {}
+            tended => tended.unwrap(),
+        }
+        scene.collector.collect(&Unpublished::default()).await.unwrap();
+        let state = direct.load().1;
+        assert_eq!(state.pending.as_ref(), Some(&altered));
+        assert_eq!(state.current.unwrap().definition, state.definition.id);
     }
-    assert_eq!(Scene::new(&scene.world.without_lag()).load().1.pending.as_ref(), Some(&altered));
     scene.world.catch_up();
     let head = scene.publish_append().await;
     assert_eq!(scene.entry(AtLeast(head)).unwrap().definition, altered.id);
@@ -349,6 +357,29 @@ async fn an_alter_outlives_indexers_that_go_back_and_forth_without_a_mark() {
     let mut moved = Scene::claiming(&old.world, "second").await;
     let head = moved.publish_append().await;
     assert_eq!(moved.entry(AtLeast(head)).unwrap().definition, altered.id);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L31")]
+async fn an_alter_outlives_indexers_that_go_back_before_any_write() {
+    let (old, _, moved) = moved_without_a_mark().await;
+    let altered = moved.alter(&["notes"]).await;
+    let mut back = Scene::claiming(&old.world, "").await;
+    let head = back.publish_append().await;
+    assert_eq!(back.entry(AtLeast(head)).unwrap().definition, altered.id, "known bug L31");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug W70")]
+async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark() {
+    let (old, _, mut moved) = moved_without_a_mark().await;
+    moved.alter(&["notes"]).await;
+    moved.planner.step(false).await.unwrap();
+    moved.world.tag("paper", moved.load().0.metadata.current_snapshot_id().unwrap());
+    let definition = || old.entry(Ref("paper".into())).unwrap().definition;
+    let before = definition();
+    moved.publish_append().await;
+    assert_eq!(definition(), before, "known bug W70");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! An engine removes all of the table's properties.
 
 use super::*;
+use crate::world::Lake;
 
 impl World {
     fn reset_properties(&self) {
@@ -14,6 +15,18 @@ impl World {
         self.remove_refs(|name| name == "main");
         self.reset_properties();
         self.append()
+    }
+
+    /// A replace that `began_with` an earlier table undoes the commits since then.
+    fn replace_table_from(&self, began_with: Option<&Lake>) {
+        began_with.into_iter().for_each(|earlier| self.restore_backup(earlier));
+        std::thread::sleep(Duration::from_millis(5));
+        self.replace_table();
+    }
+
+    fn outlast_the_metadata_log(&self) {
+        std::thread::sleep(Duration::from_millis(5));
+        (0..101).for_each(|_| _ = self.append());
     }
 }
 
@@ -111,6 +124,110 @@ async fn a_dropped_index_whose_files_stay_does_not_come_back_with_a_replace() {
     assert_eq!(clone.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
     real.world.replace_table();
     assert!(is_indexed(&real.world, "").await);
+}
+
+/// A scene whose index was dropped through an address that it does not know, so that its files stay.
+async fn dropped_elsewhere(overlaps: bool) -> Scene {
+    let (scene, _) = with_a_kept_snapshot().await;
+    let began_with = scene.world.lake.lock().clone();
+    let proxy = Scene::at(&scene.world, "proxy");
+    assert_eq!(drop_index(&proxy.planner.catalog, &name()).await.unwrap().len(), 1);
+    scene.world.replace_table_from(overlaps.then_some(&began_with));
+    scene
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_at_another_address_of_the_same_catalog() {
+    let scene = dropped_elsewhere(false).await;
+    assert!(!is_indexed(&scene.world, "").await);
+    assert_eq!(scene.planner.load().await.unwrap_err(), Error::NotIndexed(name()));
+    scene.world.outlast_the_metadata_log();
+    assert!(!is_indexed(&scene.world, "").await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L30")]
+async fn nor_does_it_there_with_a_replace_that_began_before_the_drop() {
+    assert!(!is_indexed(&dropped_elsewhere(true).await.world, "").await, "known bug L30");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_has_gone_on_since_a_clones_drop_outlives_a_replace() {
+    for address in ["clone", ""] {
+        let (mut real, version) = with_a_kept_snapshot().await;
+        let clone = Scene::at(&real.world.with_cloned_catalog(), address);
+        real.publish_append().await;
+        assert_eq!(drop_index(&clone.planner.catalog, &name()).await.unwrap().len(), 1);
+        std::thread::sleep(Duration::from_millis(5));
+        real.publish_append().await;
+        real.world.outlast_the_metadata_log();
+        real.world.replace_table();
+        assert_eq!(real.entry(paper()), Ok(version));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_moved_index_can_be_altered_straight_after_a_replace() {
+    let (lost, version) = with_a_kept_snapshot().await;
+    let moved = Scene::claiming(&lost.world.with_cloned_catalog(), "new").await;
+    moved.world.replace_table_from(None);
+    let altered = moved.alter(&["notes"]).await;
+    assert_eq!((moved.load().1.pending, moved.entry(paper())), (Some(altered), Ok(version)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone() {
+    let (scene, version) = with_a_kept_snapshot().await;
+    let copy = scene.world.with_cloned_catalog();
+    copy.reset_properties();
+    scene.renew_lease().await;
+    let mut trial = Scene::indexed(copy).await;
+    trial.planner.step(false).await.unwrap();
+    // This catalog has only one name.
+    let store = trial.load().2;
+    let file = format!("{}/state.json", store.location());
+    let state = store.storage().get(&file).await.unwrap();
+    let renamed =
+        String::from_utf8_lossy(&state).replace(r#""name":"frames""#, r#""name":"trial""#);
+    assert!(renamed.contains("trial"));
+    store.storage().put(&file, renamed.into()).await.unwrap();
+    scene.world.replace_table_from(None);
+    assert_eq!(scene.entry(paper()), Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L34")]
+async fn an_index_that_is_not_recorded_again_outlives_its_state_file() {
+    let (scene, _) = with_a_kept_snapshot().await;
+    scene.world.replace_table_from(None);
+    scene.alter(&["notes"]).await;
+    scene.world.lose(&format!("{}/state.json", scene.load().2.location()));
+    assert!(is_indexed(&scene.world, "").await, "known bug L34");
+}
+
+/// Whether an alter that no planner has seen takes over after a replace.
+async fn outlives_a_replace(overlaps: bool, is_of_a_clone: bool) -> bool {
+    let (mut scene, _) = with_a_kept_snapshot().await;
+    let began_with = scene.world.lake.lock().clone();
+    let world = if is_of_a_clone { scene.world.with_cloned_catalog() } else { scene.world.clone() };
+    let altered = Scene::new(&world).alter(&["notes"]).await;
+    scene.world.replace_table_from(overlaps.then_some(&began_with));
+    scene = Scene::new(&scene.world);
+    scene.idle(40).await;
+    let head = scene.publish_append().await;
+    scene.entry(AtLeast(head)).unwrap().definition == altered.id
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alter_that_no_planner_has_seen_outlives_a_replace_unless_it_is_a_clones() {
+    assert!(outlives_a_replace(false, false).await);
+    assert!(!outlives_a_replace(false, true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L30")]
+async fn it_also_outlives_a_replace_that_began_before_it() {
+    assert!(outlives_a_replace(true, false).await, "known bug L30");
 }
 
 #[tokio::test(start_paused = true)]
