@@ -271,3 +271,19 @@ and `as_of` on a node whose clock was behind, which has been fixed.
 | 55 lines of batches got a `snapshot_expired` that the checker called untrue. The batch examined ran for 64 s on a node that was cut off, under a hold of 15 s | The checker holds a batch to a cursor's 70 s, and requires that its snapshot has expired |
 | After the indexers had lost the catalog for 70 s, no version was served for another 25 s | None. The cause is not known |
 | `as_of` just before a rollback was refused, though both snapshots were retained | None. Probably the metadata file that would prove the move was out of reach, which the checker does not model |
+
+## Before release 0.4.0
+
+These runs had `--seconds 420 --queries 210000 --faults 160 --seed 20270106 --retained-seconds 0 --hold-seconds 130`. None had a wrong answer.
+
+| Commit | The machine's 32 cores | Checked | Refused in good health | Verdict |
+|---|---|--:|--:|---|
+| 8d3d96c | Busy | 258,705 | 2 of 6,202 | Passed |
+| 91b58d4 | At a load of about 60, from builds and other tests | 256,495 | 130 of 6,708 | Failed, since the limit is 1% |
+| 11cb9e4 | At a load of 32 at the start and 12 at the end | 259,105 | 0 of 6,700 | Passed |
+
+All 130 refusals were `overloaded`. The load is the likely cause, but the last two runs also differ in their code, so that is not shown. One more run at 91b58d4 was stopped after a minute, because its checkout had been removed by mistake.
+
+The scripts of the first testers were run on a release build of 4443cf9, but for those under `stress`, which held at 64aa378. Of 137, 135 held. Nineteen ran as copies with an adapted set-up and the same verdict:
+they allow their folder with `--allow-location`, do not wait for an indexer's commit on Hive 2.3.9, ignore the trial swap, or time a fault by today's calls.
+One of the other two waited for the release of a pin on an idle REST table, and held once its set-up wrote to the table. The other showed a fault in the fix of [W65](bugs/W65-reused-field-id-after-a-restore.md), and held on a debug build once that was mended.
