@@ -287,3 +287,5 @@ All 130 refusals were `overloaded`. The load is the likely cause, but the last t
 The scripts of the first testers were run on a release build of 4443cf9, but for those under `stress`, which held at 64aa378. Of 137, 135 held. Nineteen ran as copies with an adapted set-up and the same verdict:
 they allow their folder with `--allow-location`, do not wait for an indexer's commit on Hive 2.3.9, ignore the trial swap, or time a fault by today's calls.
 One of the other two waited for the release of a pin on an idle REST table, and held once its set-up wrote to the table. The other showed a fault in the fix of [W65](bugs/W65-reused-field-id-after-a-restore.md), and held on a debug build once that was mended.
+
+`tests/audit` found no broken promise at e98e8e6, with `--seconds 150 --rate 50 --seed 7`, beside the test suite. It checked 9,651 whole answers.

@@ -220,3 +220,16 @@ fn an_alter_can_add_the_column_that_has_got_a_void_id() {
     assert!(!definition.is_like(&altered));
     assert_eq!(indexed(&altered, &table), [7]);
 }
+
+#[test]
+#[should_panic(expected = "known bug B63")]
+fn an_alter_leaves_a_column_whose_id_is_void() {
+    let (mut definition, backup) = evolved(&[], &[(1, "a"), (7, "d")], &[]);
+    definition.note_columns(&backup);
+    let table = with_columns(backup, &[(1, "a"), (7, "other")]);
+    let dropped = definition.dropped_columns(&table);
+    let altered = definition_of(&[(1, "a")].into()).inheriting(&definition, &dropped, &table);
+    let table = with_columns(table, &[(1, "a"), (7, "other"), (11, "d")]);
+    assert_eq!(indexed(&definition, &table), [1, 11]);
+    assert_eq!(indexed(&altered, &table), [1, 11], "known bug B63");
+}

@@ -240,3 +240,19 @@ async fn keep_records_a_later_schema_that_the_planner_has_yet_to() {
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
     assert!(is_recorded(&scene));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug W72")]
+async fn an_alter_on_the_record_of_keep_spares_the_tags_definition() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    scene.publish_append().await;
+    scene.idle(60).await;
+    scene.world.add_column();
+    assert!(scene.planner.step(false).await.unwrap());
+    keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
+    let (_, kept, store) = scene.load();
+    scene.world.lose(&format!("{}/state.json", store.location()));
+    let scene = Scene::new(&scene.world);
+    scene.alter(&["notes"]).await;
+    assert!(scene.load().1.known(kept.definition.id).is_some(), "known bug W72");
+}

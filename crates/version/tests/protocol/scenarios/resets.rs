@@ -183,14 +183,7 @@ async fn a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone() {
     scene.renew_lease().await;
     let mut trial = Scene::indexed(copy).await;
     trial.planner.step(false).await.unwrap();
-    // This catalog has only one name.
-    let store = trial.load().2;
-    let file = format!("{}/state.json", store.location());
-    let state = store.storage().get(&file).await.unwrap();
-    let renamed =
-        String::from_utf8_lossy(&state).replace(r#""name":"frames""#, r#""name":"trial""#);
-    assert!(renamed.contains("trial"));
-    store.storage().put(&file, renamed.into()).await.unwrap();
+    give_it_another_name(&trial).await;
     scene.world.replace_table_from(None);
     assert_eq!(scene.entry(paper()), Ok(version));
 }
@@ -263,4 +256,34 @@ async fn an_orphan_that_alone_serves_a_kept_snapshot_needs_force() {
     assert_eq!(is_ours().await, [false]);
     scene.world.remove_refs(|name| name == "paper");
     assert_eq!(is_ours().await, [true]);
+}
+
+/// Makes the state of `scene` name another table, since this catalog has only one name.
+async fn give_it_another_name(scene: &Scene) {
+    let store = scene.load().2;
+    let file = format!("{}/state.json", store.location());
+    let state = store.storage().get(&file).await.unwrap();
+    let renamed =
+        String::from_utf8_lossy(&state).replace(r#""name":"frames""#, r#""name":"trial""#);
+    assert!(renamed.contains("trial"));
+    store.storage().put(&file, renamed.into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L35")]
+async fn a_renamed_table_keeps_its_index_through_many_commits_and_a_replace() {
+    let (scene, _) = with_a_kept_snapshot().await;
+    give_it_another_name(&scene).await;
+    scene.world.outlast_the_metadata_log();
+    scene.world.replace_table_from(None);
+    assert!(is_indexed(&scene.world, "").await, "known bug L35");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L37")]
+async fn an_alter_through_another_address_outlives_a_replace() {
+    let (scene, _) = with_a_kept_snapshot().await;
+    let altered = Scene::at(&scene.world, "proxy").alter(&["notes"]).await;
+    scene.world.replace_table_from(None);
+    assert_eq!(scene.load().1.latest().id, altered.id, "known bug L37");
 }
