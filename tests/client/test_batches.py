@@ -8,6 +8,8 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from changes import writer
+from changes.checks import path_of
 from harness import FRAME_INDEX, Oracle, Refused, Service, frames
 from harness.service import answer_of
 
@@ -177,6 +179,21 @@ def test_python_keeps_to_one_snapshot_across_requests_and_broken_streams(
     assert [result.to_list() for result in batch] == expected
     assert batch.snapshot.snapshot_id == snapshot != table.current_snapshot().snapshot_id
     assert batch.to_arrow()["_query"].to_pylist() == sorted([*range(len(examples))] * 3)
+
+
+def test_python_gives_the_whole_message_of_a_damaged_file(lake, service):
+    table = lake.create_table("robots.damaged", frames(0, 100))
+    service.index(table, *FRAME_INDEX)
+    (file,) = writer.locations(table)
+    path = path_of(lake, file)
+    path.write_bytes(bytes(path.stat().st_size))
+    handle = lakepin.Client(service.urls).table("robots.damaged")
+    query = {"filter": "frame_id = 1", "select": ["embedding"]}
+    with pytest.raises(lakepin.Error) as alone:
+        handle.search(**query)
+    for error in alone.value, handle.batch([query], skip_errors=True).errors[0]:
+        assert type(error) is lakepin.Error and file in str(error)
+        assert str(error).removeprefix("query 0: ").startswith("corrupt_file: ")
 
 
 def test_python_raises_or_lists_errors_and_shows_progress(handle, capsys):

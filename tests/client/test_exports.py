@@ -376,3 +376,11 @@ def test_wide_rows_are_repeated_in_smaller_pages(lake, service, tmp_path):
         lake.lakepin(*search, "--select=*", "--all", "--limit=1000", "-o", path)
         lake.lakepin(*search, f"--repeat={path}", "-o", path)
     assert pq.read_metadata(path).num_rows == 10_000
+
+
+def test_an_export_takes_the_longest_name_of_a_file(handle, shell, tmp_path):
+    path = tmp_path / ".parquet".rjust(os.pathconf(tmp_path, "PC_NAME_MAX"), "a")
+    handle.export(path, limit=7)
+    assert len(pq.read_table(path)) == 7
+    shell("--limit=8", "-o", path)
+    assert [len(pq.read_table(path)) for path in tmp_path.iterdir()] == [8]

@@ -7,7 +7,7 @@ from typing import Any
 import pyarrow as pa
 from tqdm.auto import tqdm
 
-from .errors import BadRequest, Error, TemporaryError, error_in
+from .errors import BadRequest, Error, TemporaryError, error_of
 from .nodes import Attempt, Nodes
 from .query import Query, encode, request_for
 from .result import Result
@@ -143,7 +143,7 @@ class Sender:
 
 def _result_in(answer: pa.Table, url: str) -> Result:
     if refusal := answer.schema.metadata.get(b"error"):
-        raise error_in(url, 500, json.dumps({"error": json.loads(refusal)}).encode())
+        raise error_of(url, json.loads(refusal))
     return Result(answer)
 
 

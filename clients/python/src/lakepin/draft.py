@@ -23,7 +23,7 @@ def draft_of(path: Path) -> Iterator[IO[bytes]]:
             shutil.copyfileobj(whole, stream)
         return
     destination = path.resolve()
-    unfinished = Path(f"{destination}.{uuid4().hex}.tmp")
+    unfinished = destination.with_name(f".lakepin-{uuid4().hex}")
     # The rows are no more open while they are written than in the file that they replace.
     mode = 0o600 if destination.exists() else 0o666
     with ExitStack() as cleanup:

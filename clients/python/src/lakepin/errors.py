@@ -91,11 +91,18 @@ _BY_CODE: dict[str, type[Error]] = {
 _TEMPORARY_STATUSES = {429, 502, 503, 504}
 
 
+def error_of(url: str, error: dict[str, str], otherwise: type[Error] = Error) -> Error:
+    """The service's `error`. If its code has no class, the message starts with the code."""
+    code, message = error["code"], error["message"]
+    if code in _BY_CODE:
+        return _BY_CODE[code](message)
+    return otherwise(f"{code}: {message} (from {url})")
+
+
 def error_in(url: str, status: int, body: bytes) -> Error:
     """The error that a failed response holds."""
+    kind = Unreachable if status in _TEMPORARY_STATUSES else Error
     try:
-        error = json.loads(body)["error"]
-        return _BY_CODE[error["code"]](error["message"])
+        return error_of(url, json.loads(body)["error"], kind)
     except (ValueError, KeyError, TypeError):
-        kind = Unreachable if status in _TEMPORARY_STATUSES else Error
         return kind(f"{url} answered {status}: {body[:300].decode(errors='replace')}")
