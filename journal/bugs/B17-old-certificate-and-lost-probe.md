@@ -21,5 +21,5 @@ an intermediate authority must be in `sslrootcert`. `x509-parser` would add ten 
 
 - A version 1 certificate passed if a mere leaf in `sslrootcert` had signed it. Its signer must now be an authority by its basic constraints, or a root that has none.
   The twin is version 3, since `webpki` takes any root for an authority. The relay now leaves out leaves that another has signed. A self-signed leaf stays, so that a server's own can be pinned,
-  and can still vouch for version 3. So can any leaf under `verify-full` where `sqlx` does the TLS.
+  and could still vouch for version 3. So could any leaf under `verify-full`, until [S17](S17-a-leaf-vouches-for-others.md) was fixed.
 - The relay hid why the server refused our certificate, since in TLS 1.3 that alert follows the handshake. An error in place of the server's first byte is now passed on. Later ones are not, since they could land within a message.

@@ -5,6 +5,7 @@ import ssl
 import subprocess
 from pathlib import Path
 
+import psycopg2
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -50,6 +51,15 @@ def issue_version_3(folder, name, common_name="localhost", by="root"):
     words = f"-subj /CN={common_name} -addext subjectAltName=DNS:localhost"
     words += f" -addext basicConstraints=CA:FALSE -CA {by}.crt -CAkey {by}.key"
     openssl(folder, f"req -x509 -nodes {words} -keyout {name}.key -out {name}.crt")
+
+
+def is_refused_by_libpq(uri):
+    try:
+        psycopg2.connect(uri).close()
+    except psycopg2.OperationalError as error:
+        assert "certificate verify failed" in str(error)
+        return True
+    return False
 
 
 class Database:
@@ -148,6 +158,7 @@ def test_the_systems_authorities_vouch_only_for_a_name(database, monkeypatch):
     monkeypatch.setitem(database.lake.environment, "SSL_CERT_FILE", database.folder / "root.crt")
     assert database.refusal("verify-ca", "127.0.0.1", rootcert="root.crt") == ""
     assert "certificate" in database.refusal("verify-ca", "127.0.0.1", rootcert="forged.crt")
+    assert database.refusal("verify-full", rootcert="forged.crt") == ""
     for mode in "prefer", "verify-full":
         assert database.refusal(f"{mode}&sslrootcert=system") == ""
         assert "name" in database.refusal(f"{mode}&sslrootcert=system", "127.0.0.1")
@@ -168,7 +179,22 @@ def test_a_leaf_among_the_authorities_vouches_for_nobody(database, issuing):
     both = (folder / "root.crt").read_text() + (folder / "leaf.crt").read_text()
     (folder / "both.crt").write_text(both)
     database.serve(name)
-    assert "certificate" in database.refusal("verify-ca", rootcert="both.crt")
+    for mode in "verify-ca", "verify-full":
+        assert is_refused_by_libpq(database.uri(mode, rootcert="both.crt"))
+        assert "certificate" in database.refusal(mode, rootcert="both.crt")
+
+
+def test_a_self_signed_leaf_vouches_only_for_itself(database):
+    words = "-subj /CN=pinned -addext subjectAltName=DNS:localhost"
+    words += " -addext basicConstraints=CA:FALSE -keyout pinned.key -out pinned.crt"
+    openssl(database.folder, f"req -x509 -nodes {words}")
+    issue_version_3(database.folder, "by-pinned", by="pinned")
+    for name, is_refused in ("pinned", False), ("by-pinned", True):
+        database.serve(name)
+        for mode in "verify-ca", "verify-full":
+            assert is_refused_by_libpq(database.uri(mode, rootcert="pinned.crt")) == is_refused
+            refusal = database.refusal(mode, rootcert="pinned.crt")
+            assert "certificate" in refusal if is_refused else refusal == ""
 
 
 def test_the_reason_for_refusing_a_clients_certificate_is_shown(database):

@@ -75,8 +75,9 @@ impl Dialect for Postgres {
     }
 
     async fn acquire(pool: &Pool<Self>) -> sqlx::Result<PoolConnection<Self>> {
-        // `sqlx` would take a certificate of any public authority, for any name.
-        if matches!(pool.connect_options().get_ssl_mode(), PgSslMode::VerifyCa) {
+        // `sqlx` would let a leaf vouch for others, and a public authority for any name.
+        let mode = pool.connect_options().get_ssl_mode();
+        if matches!(mode, PgSslMode::VerifyCa | PgSslMode::VerifyFull) {
             relay::start(pool)?;
         }
         relay::forget_certificates(pool);

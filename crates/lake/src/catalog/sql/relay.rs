@@ -1,8 +1,8 @@
 //! TLS to PostgreSQL where that of `sqlx` will not do.
 //!
-//! It refuses certificates of X.509 version 1, which PostgreSQL's manual makes, and always trusts the
-//! system's authorities. It takes neither a verifier nor a stream of ours, so it talks in the clear
-//! to a socket that serves only this process, and we do the TLS.
+//! It refuses certificates of X.509 version 1, which PostgreSQL's manual makes, always trusts the
+//! system's authorities, and takes a leaf for one. It takes neither a verifier nor a stream of ours,
+//! so it talks in the clear to a socket that serves only this process, and we do the TLS.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};

@@ -35,8 +35,22 @@ pub struct Verifier {
 struct Trust {
     /// Those of `sslrootcert`. The system's vouch for no certificate of version 1.
     authorities: Vec<CertificateDer<'static>>,
-    of_later_versions: Arc<WebPkiServerVerifier>,
+    of_later_versions: Vec<CertificateDer<'static>>,
+    provider: Arc<CryptoProvider>,
     checks_name: bool,
+}
+
+impl Trust {
+    /// `webpki` takes any root for an authority, so it gets no leaf but the server's `own`.
+    fn verifier_of(&self, own: &CertificateDer) -> Result<Arc<WebPkiServerVerifier>, Error> {
+        let is_leaf = |der: &[u8]| parse(der).is_ok_and(|it| it.is_authority() == Ok(false));
+        let may_vouch = self.of_later_versions.iter().filter(|&der| der == own || !is_leaf(der));
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(may_vouch.cloned());
+        WebPkiServerVerifier::builder_with_provider(roots.into(), self.provider.clone())
+            .build()
+            .map_err(|_| CertificateError::UnknownIssuer.into())
+    }
 }
 
 impl Verifier {
@@ -53,21 +67,16 @@ impl Verifier {
                 return Ok(Self { trust: None, algorithms });
             }
         };
-        let mut roots = RootCertStore::empty();
-        let of_system = || rustls_native_certs::load_native_certs().certs;
-        // `webpki` takes any root for an authority. A server's own self-signed one has to pass.
-        let is_leaf = |it: Certificate| it.is_authority() == Ok(false) && it.subject != it.issuer;
-        let trusted = authorities.clone().unwrap_or_else(of_system).into_iter();
-        roots.add_parsable_certificates(trusted.filter(|der| !parse(der).is_ok_and(is_leaf)));
-        if roots.is_empty() {
+        let mut trusted = authorities.clone().unwrap_or_default();
+        // Anyone can get their certificate for some name.
+        if checks_name || authorities.is_none() {
+            trusted.extend(rustls_native_certs::load_native_certs().certs);
+        }
+        if trusted.is_empty() {
             return Err(io::Error::other("no authority is trusted: `sslrootcert` must hold one"));
         }
-        let builder = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
-        let trust = Trust {
-            authorities: authorities.unwrap_or_default(),
-            of_later_versions: builder.build().map_err(io::Error::other)?,
-            checks_name,
-        };
+        let (authorities, provider) = (authorities.unwrap_or_default(), provider.clone());
+        let trust = Trust { authorities, of_later_versions: trusted, provider, checks_name };
         Ok(Self { trust: Some(trust), algorithms })
     }
 
@@ -117,7 +126,7 @@ impl ServerCertVerifier for Verifier {
             return Ok(ServerCertVerified::assertion());
         }
         // The name is checked last.
-        match trust.of_later_versions.verify_server_cert(der, chain, host, ocsp, now) {
+        match trust.verifier_of(der)?.verify_server_cert(der, chain, host, ocsp, now) {
             Err(Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }))
                 if !trust.checks_name =>
             {
