@@ -14,13 +14,23 @@
 At first the planner freed commands' locks too. A model tester then lost a confirmed `keep`, whose late swap landed inside a writer's lock and was overwritten. With an old and a new metastore on one database, the same
 tester lost a writer's commit, since that lock was all that held back an unchecked swap. A lock's agent now says whose it is, and a command's is never freed. An indexer's commit can be overwritten in that way, and it then commits again.
 
+A later tester found two more ways to leave a Hive lock, and a lead gave a third. Their tests are in `test_locks.py`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Ctrl-C or SIGTERM during a command's commit left its lock | Commands had no handler | On Hive a thread takes SIGINT, SIGTERM and SIGHUP, waits up to 15 s for the commit to end, and then dies of the signal. A signal that was ignored stays so | `test_a_command_that_is_ended_in_a_commit_leaves_no_hive_lock` |
+| A killed planner's lock stayed for 31 s | Only the planner looked, between its commits, and each of those waited 10 s for that very lock | Every indexer looks, whenever it reads the table | `test_the_hive_lock_of_a_killed_planner_is_freed_within_20_seconds` |
+| `lakepin cluster` left its indexer's lock in an outage of 10 s | It killed its children after 8 s | On Hive they get the 15 s of an unlock on top | `test_a_cluster_that_stops_lets_its_indexer_give_up_a_hive_lock` |
+
+An interrupted command does not unlock at once, since its swap may be under way, and without HIVE-26882 only the lock holds that back. If the outcome is still unknown after 15 s, the lock stays.
+
 Doing without the lock on SQLite would have been simpler. A slow indexer beside a writer that never pauses would then never win a race, and would serve without tags.
 
 **Still open.** Any commit can meet another, so a writer that does not retry can fail. Only an index with no tags avoids that, which a role without the right to commit gives.
 On REST, some commits cannot wait: the guard's renewal twice a day, a late tag, and the record of a first or altered index. Nothing in a request can set the server's time, short of adding a snapshot.
 Doing without the renewal would let an expiry drop the guard of an idle table, and the next compaction could then end every cursor. Doing without its maximum age would let an abandoned index keep a snapshot for ever.
 A killed command's Hive lock cannot be told from a paused one's, and freeing that lost commits, as above. Readers' pins (B3) get no commit of their own on REST outside the 45 s.
-The test that is marked for H7 shows a writer that does not retry. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
+Three tests are marked for H7: a writer that does not retry, a late tag on REST, and a command that gets SIGKILL. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
 
 **Cost.** On REST, a pin on an idle table stays until the next snapshot, or until an expiry that honours its maximum age. A locked retry on SQLite starts a process.
-Hive gets one `show_locks` every 6 s for each indexed table. The parts are new in format 4.
+Hive gets one `show_locks` every 6 s for each indexed table and each indexer. A live indexer whose swap hangs for over 6 s may now lose its lock before it gives that up at 10 s. The parts are new in format 4.

@@ -5,12 +5,14 @@ import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from threading import Barrier, Event
 
 import pytest
 import sqlalchemy
-from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames
+from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames, known_bug
 from harness.outside import postgres
+from harness.processes import free_ports
 from harness.relay import Cut, Relay
 
 NAME = "robots.frames"
@@ -64,19 +66,92 @@ def test_an_indexer_that_is_stopped_in_a_commit_leaves_no_hive_lock(own_lake, me
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))
     own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
     metastore.locks |= others
-    service, is_locked = Service(own_lake, nodes=1, indexers=0), Event()
-
-    def slow_down_under_the_lock(piece):
-        if b"check_lock" in piece:
-            is_locked.set()
-        time.sleep(0.3 if is_locked.is_set() else 0)
-
-    with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
-        relay.before = slow_down_under_the_lock
+    service = Service(own_lake, nodes=1, indexers=0)
+    with slow_under_the_lock(own_lake) as (uri, is_locked):
         service.start_indexer(0, LAKEPIN_CATALOG=uri)
         assert is_locked.wait(120)
         service.indexers[0].terminate()
         assert service.indexers[0].wait(60) == 0 and metastore.locks == others
+
+
+@contextmanager
+def slow_under_the_lock(lake):
+    """A URI of the metastore, and an event for the first lock, from which on it is slow."""
+    is_locked = Event()
+
+    def slow_down(piece):
+        if b"check_lock" in piece:
+            is_locked.set()
+        time.sleep(0.3 if is_locked.is_set() else 0)
+
+    with (relay := Relay(lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before = slow_down
+        yield uri, is_locked
+
+
+def signal_a_commit(lake, number, start=("env", "--default-signal")):
+    """The exit status of a command that gets this signal while it has asked for the lock."""
+    with slow_under_the_lock(lake) as (uri, is_locked):
+        create = [*start, LAKEPIN, "index", "create", NAME, *FRAME_INDEX]
+        command = lake.start("create", create, LAKEPIN_CATALOG=uri)
+        assert is_locked.wait(120)
+        command.send_signal(number)
+        return command.wait(60)
+
+
+@pytest.mark.parametrize(
+    ("number", "others"),
+    [
+        (signal.SIGINT, {}),
+        (signal.SIGTERM, {-1: "Iceberg-1"}),
+        (signal.SIGHUP, {}),
+        pytest.param(signal.SIGKILL, {}, marks=known_bug("H7")),
+    ],
+)
+def test_a_command_that_is_ended_in_a_commit_leaves_no_hive_lock(
+    own_lake, metastore, number, others
+):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    metastore.locks |= others
+    assert signal_a_commit(own_lake, number) == -number
+    assert metastore.locks == others
+
+
+def test_a_command_on_hive_still_ignores_a_hangup_under_nohup(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    assert signal_a_commit(own_lake, signal.SIGHUP, start=["nohup"]) == 0
+
+
+def test_the_hive_lock_of_a_killed_planner_is_freed_within_20_seconds(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    service = Service(own_lake, nodes=0, indexers=0)
+    with slow_under_the_lock(own_lake) as (uri, is_locked):
+        service.start_indexer(0, LAKEPIN_CATALOG=uri)
+        assert is_locked.wait(120)
+        service.indexers[0].kill()
+    (left,) = metastore.locks
+    service.start_indexer(1)
+    eventually(lambda: left not in metastore.locks, timeout=20)
+
+
+def test_a_cluster_that_stops_lets_its_indexer_give_up_a_hive_lock(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    back_at = []
+
+    def stop_in_an_outage_of_ten_seconds(piece):
+        if b"unlock" in piece and not back_at:
+            back_at.append(time.monotonic() + 10)
+            cluster.terminate()
+        if back_at and time.monotonic() < back_at[0]:
+            raise Cut
+
+    with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before = stop_in_an_outage_of_ten_seconds
+        flags = ["--nodes=0", f"--listen=127.0.0.1:{free_ports()}", f"--dir={own_lake.folder}/run"]
+        cluster = own_lake.start("cluster", [LAKEPIN, "cluster", *flags], LAKEPIN_CATALOG=uri)
+        assert cluster.wait(120) == 0 and not metastore.locks
 
 
 def test_an_indexer_that_is_paused_under_sqlites_lock_stops_no_writer(own_lake):

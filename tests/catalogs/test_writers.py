@@ -178,3 +178,15 @@ def test_a_commit_that_its_writer_does_not_retry_never_meets_one_of_ours(own_lak
         update = SetPropertiesUpdate(updates={"owner": "robots"})
         type(lake.catalog).commit_table(lake.catalog, table, (), (update,))
     assert "owner" in table.refresh().properties
+
+
+@known_bug("H7")
+@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
+def test_on_rest_a_late_tag_gets_no_commit_when_a_staged_snapshot_can_be_a_minute_old(own_lake):
+    """Java's servers would refuse that snapshot, which this stand-in does not check."""
+    with behind_rest(own_lake):
+        table, _, service = idle_after_an_overwrite(own_lake)
+        table.refresh().overwrite(frames(20, 10))
+        written = table.metadata_location
+        service.catch_up(table)
+        assert table.refresh().metadata_location == written

@@ -1,6 +1,8 @@
 """A stand-in for a Hive 3 metastore, with the faults that the real one of the tests cannot show."""
 
+from collections import Counter
 from contextlib import contextmanager, suppress
+from functools import partial
 from socketserver import StreamRequestHandler, ThreadingTCPServer
 
 from hive_metastore import ThriftHiveMetastore, ttypes
@@ -18,6 +20,7 @@ class Metastore:
 
     def __init__(self):
         self.tables, self.locks, self.locks_asked_for = {}, {}, 0
+        self.heartbeats = Counter()
         self.loses_next_lock_reply, self.checks_swaps = False, True
         self.after_swap = self.before_lock = lambda: None
 
@@ -90,17 +93,19 @@ class Metastore:
         return self.check_lock(ttypes.CheckLockRequest(self.locks_asked_for))
 
     def check_lock(self, request):
+        self.heartbeats[request.lockid] += 1
         is_first = request.lockid == min(self.locks)
         state = ttypes.LockState.ACQUIRED if is_first else ttypes.LockState.WAITING
         return ttypes.LockResponse(request.lockid, state)
 
     def show_locks(self, _request):
-        facts = {"dbname": "robots", "state": 1, "type": 3, "lastheartbeat": 0}
-        facts |= {"user": "", "hostname": ""}
+        facts = {"dbname": "robots", "state": 1, "type": 3, "user": "", "hostname": ""}
+        shown = partial(ttypes.ShowLocksResponseElement, **facts)
         locks = list(self.locks.items())
         return ttypes.ShowLocksResponse(
-            [ttypes.ShowLocksResponseElement(it, agentInfo=agent, **facts) for it, agent in locks]
+            [shown(it, agentInfo=agent, lastheartbeat=self.heartbeats[it]) for it, agent in locks]
         )
 
     def unlock(self, request):
-        del self.locks[request.lockid]
+        if self.locks.pop(request.lockid, None) is None:
+            raise ttypes.NoSuchLockException(str(request.lockid))

@@ -144,6 +144,8 @@ impl Site {
     /// Keeps the table and the state up to date, and returns once the index is gone.
     pub async fn follow(&self) {
         let read_table = || async {
+            // Every indexer does, since the lock may be the planner's.
+            self.catalog.free_abandoned_locks(&self.table());
             self.follower.refresh_table().await?;
             *self.heard_catalog_at.lock() = Instant::now();
             Ok(true)

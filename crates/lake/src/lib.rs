@@ -17,8 +17,9 @@ mod storage;
 mod table;
 
 pub use catalog::{
-    Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, RUN_STATEMENTS,
-    hold_lock, is_same_address, names_only_a_server, run_statements,
+    Backend, Catalog, CatalogConfig, HOLD_LOCK, Listed, Loaded, Namespaces, OwnLocks,
+    RUN_STATEMENTS, UNLOCK_PATIENCE, hold_lock, is_same_address, names_only_a_server,
+    run_statements,
 };
 pub use error::{Error, Result};
 pub use name::TableName;

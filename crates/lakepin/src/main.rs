@@ -6,6 +6,7 @@ mod commands;
 mod env_file;
 mod exit;
 mod http;
+mod interruption;
 mod process;
 mod settings;
 mod telemetry;
@@ -33,7 +34,11 @@ fn run() -> anyhow::Result<()> {
     let is_query_node = matches!(command, commands::Command::Serve(_));
     settings.catalog.is_service = is_query_node || matches!(command, commands::Command::Indexer(_));
     let runtime = process::runtime(settings.threads, is_query_node)?;
+    if settings.catalog.is_command && settings.catalog.keeps_locks() {
+        interruption::give_up_first(settings.catalog.own_locks.clone())?;
+    }
     let outcome = runtime.block_on(command.run(&settings));
+    interruption::yield_to_signal();
     // Whatever still runs holds only caches and work that can be redone.
     runtime.shutdown_background();
     outcome

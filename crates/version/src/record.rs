@@ -183,7 +183,6 @@ impl Recorder {
 
     /// Commits if there is something to commit, and it is time. Otherwise it makes no request.
     pub async fn tend(&self) -> Result<()> {
-        self.follower.catalog.free_abandoned_locks(&self.follower.latest().table);
         let _turn = self.turn.lock().await;
         self.commit_if_due().await
     }

@@ -1,5 +1,6 @@
 //! The settings of a catalog, which are also its flags.
 
+use super::OwnLocks;
 use super::sql::Uri;
 use crate::aws::Aws;
 use crate::{Properties, Readers, Storage};
@@ -90,12 +91,20 @@ pub struct CatalogConfig {
     /// Without one, this process holds a SQLite catalog's lock itself.
     #[arg(skip)]
     pub lock_holder: Option<std::path::PathBuf>,
+    /// Shared by all that connect with these settings.
+    #[arg(skip)]
+    pub own_locks: OwnLocks,
 }
 
 impl CatalogConfig {
     /// The catalog at `uri`, with every other setting at its default.
     pub fn new(uri: impl Into<String>) -> Self {
         Self { uri: uri.into(), ..Self::default() }
+    }
+
+    /// Whether the catalog keeps the locks of a process that has ended.
+    pub fn keeps_locks(&self) -> bool {
+        self.uri.starts_with("thrift")
     }
 
     /// Two hashes: of the server's address, and of all else that chooses a catalog there.

@@ -30,7 +30,9 @@ use sqlx::{Postgres, Sqlite};
 
 pub use self::config::{CatalogConfig, is_same_address, names_only_a_server};
 use self::discovery::{Discovery, Search};
+pub use self::hive::OwnLocks;
 use self::pointer::PointerCatalog;
+pub use self::pointer::UNLOCK_PATIENCE;
 use self::sql::Sql;
 pub use self::sql::{HOLD_LOCK, RUN_STATEMENTS, hold_lock, run_statements};
 use crate::snapshot::ParsedFiles;

@@ -26,8 +26,9 @@ const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) const LONGEST_TURN: Duration = Duration::from_secs(4);
 /// A lock that cannot be given up is tried again at this pace, for as long as the process runs.
 const UNLOCK_PAUSE: Duration = Duration::from_millis(500);
-/// How long a commit waits for that, since a command may exit straight after it. So does a process that stops.
-const UNLOCK_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a process that stops waits to give up a lock. So does a commit, since a command may exit
+/// straight after it.
+pub const UNLOCK_PATIENCE: Duration = Duration::from_secs(15);
 
 /// A change of a table's pointer from one metadata file to another.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -78,7 +79,7 @@ pub(super) trait Pointers: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Takes no more locks that would outlast the process, and waits until it has none.
+    /// Takes no more locks that would outlast the process, and waits a while until it has none.
     async fn close(&self) {}
 
     /// As [`Backend::free_abandoned_locks`].
@@ -281,9 +282,7 @@ impl<P: Pointers> Backend for PointerCatalog<P> {
     }
 
     async fn close(&self) {
-        if timeout(UNLOCK_PATIENCE, self.pointers.close()).await.is_err() {
-            tracing::warn!("cannot give up a table's lock, so its writers wait");
-        }
+        self.pointers.close().await;
     }
 
     async fn list(&self) -> Result<Vec<Listed>> {

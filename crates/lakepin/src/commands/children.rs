@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lakepin_lake::{CatalogConfig, UNLOCK_PATIENCE};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdin, Command};
 
@@ -93,11 +94,12 @@ pub async fn report_exits(children: &mut [Child]) {
     std::future::pending().await
 }
 
-/// Lets the children drain, and kills those that do not.
-pub async fn stop_all(mut children: Vec<Child>) {
+/// Lets the children drain and give up their locks in the `catalog`, and kills those that do not.
+pub async fn stop_all(mut children: Vec<Child>, catalog: &CatalogConfig) {
+    let limit = STOP_LIMIT + if catalog.keeps_locks() { UNLOCK_PATIENCE } else { Duration::ZERO };
     let stops = children.iter_mut().map(async |child| {
         child.lifeline = None;
-        if tokio::time::timeout(STOP_LIMIT, child.process.wait()).await.is_err() {
+        if tokio::time::timeout(limit, child.process.wait()).await.is_err() {
             let _ = child.process.kill().await;
         }
     });

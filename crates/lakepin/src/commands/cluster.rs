@@ -64,7 +64,7 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     let outcome = stop.run_until_cancelled(supervise).await;
-    children::stop_all(children).await;
+    children::stop_all(children, &settings.catalog).await;
     outcome.unwrap_or(Ok(()))
 }
 

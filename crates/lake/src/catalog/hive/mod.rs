@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use tokio::time::{sleep, timeout};
 
 use self::abandoned::Looks;
-use self::own_locks::OwnLocks;
+pub use self::own_locks::OwnLocks;
 use self::pool::{COMMAND, INDEXER, Pool};
 use self::thrift::Connection;
 use super::metastore::{self, database};
@@ -63,7 +63,7 @@ impl Hive {
             pool: Arc::new(Pool::new(servers)),
             is_command: config.is_command,
             looks: Arc::default(),
-            own_locks: OwnLocks::default(),
+            own_locks: config.own_locks.clone(),
             takes_locks: flag(&settings, TAKES_LOCKS).unwrap_or(true),
         })
     }
