@@ -223,11 +223,18 @@ def test_another_teams_property_does_not_shut_a_table(lake):
 
 
 @known_bug("H29")
-def test_another_teams_files_in_its_folder_do_not_shut_a_table(lake):
+@pytest.mark.parametrize("stray", ["files", "table", "copy"])
+def test_another_teams_files_in_its_folder_do_not_shut_a_table(lake, stray):
     pay = lake.create_table("people.pay", frames(0, 30))
-    path = {"write.data.path": f"{pay.location()}/data"}
-    lake.create_table("robots.frames", frames(30, 30), properties=path)
     index_without_limits(lake, pay)
+    if stray == "files":
+        path = {"write.data.path": f"{pay.location()}/data"}
+        lake.create_table("robots.frames", frames(30, 30), properties=path)
+    elif stray == "table":
+        lake.create_table("robots.frames", frames(30, 30), location=pay.location())
+    else:
+        lake.catalog.create_namespace_if_not_exists("robots")
+        lake.catalog.register_table("robots.frames", pay.refresh().metadata_location)
     assert refusal(with_policy(lake, nodes=1, indexers=0), pay) is None
 
 

@@ -177,13 +177,21 @@ def test_decimals_keep_their_values_when_their_scale_grows(lake, service, filter
 
 
 @known_bug("B45")
-def test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, indexed):
+@pytest.mark.parametrize("way", ["exact", "as_of", "branch", "tag"])
+def test_the_named_head_is_filtered_by_a_decimal_whose_scale_has_grown(service, indexed, way):
     table = indexed(force=decimals(9, 2, "1.25", "3"))
     grow_scale(table)
-    head = {"exact": str(table.metadata.current_snapshot_id)}
-    assert [row["id"] for row in rows_of(service, table, filter="force = 1.25", snapshot=head)] == [
-        0
-    ]
+    service.catch_up(table)
+    head = table.metadata.current_snapshot_id
+    table.refresh().manage_snapshots().create_tag(head, "later").commit()
+    name = {
+        "exact": {"exact": str(head)},
+        "as_of": {"as_of": datetime.now(UTC).isoformat()},
+        "branch": {"ref": "main"},
+        "tag": {"ref": "later"},
+    }[way]
+    found = rows_of(service, table, filter="force = 1.25", snapshot=name)
+    assert [row["id"] for row in found] == [0]
 
 
 def test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown(lake, service, indexed):

@@ -23,3 +23,4 @@ They are now traced through the metadata log by the search that traces `main`, s
 
 At first each publication made that search. A model tester stalled one earlier file, and every commit was served 17 to 34 s late. The search now belongs to the planner's chore of [B57](B57-no-ancestry-without-a-publication.md),
 which holds no lock meanwhile (`test_no_version_waits_for_the_earlier_metadata_of_a_branch`).
+That test first needed the version to come before a silent read was given up, after about 15 s. The file now trickles for ever, so a busy machine cannot fail it.

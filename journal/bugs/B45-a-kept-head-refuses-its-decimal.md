@@ -14,4 +14,4 @@ A model tester then showed that the same lack is worse for an export that is kep
 
 **Cost.** The earlier version's files stay until the snapshot is no longer the head.
 
-**Tests.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py`. `test_the_exact_head_is_filtered_by_a_decimal_whose_scale_has_grown` and `test_an_answer_that_was_kept_after_a_scale_grew_can_be_repeated` are expected to fail.
+**Tests.** `test_a_kept_head_is_filtered_by_a_decimal_whose_scale_has_grown` in `tests/test_odd_tables.py`. `test_the_named_head_is_filtered_by_a_decimal_whose_scale_has_grown`, `test_a_head_that_a_rollback_brings_back_is_searched_by_its_dropped_column` and `test_an_answer_that_was_kept_after_a_scale_grew_can_be_repeated` are expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Iceberg gives the last schema the id of the equal one from before the rename, in which the column was not indexed. Since W56 the columns follow from a schema and the earlier ones alone.
 
-The tester showed two twins. A name that a column gets back in this way counts only if a planner has seen it. And `index alter --remove` can miss one of two entries for a dropped column, since their last names then differ. The second has no test.
+The tester showed two twins. A name that a column gets back in this way counts only if a planner has seen it. And `index alter --remove` can miss one of two entries for a dropped column, since their last names then differ. `test_remove_forgets_a_column_whose_drop_brought_back_an_earlier_schema` in `tests/changes/test_definitions.py` shows the second.
 
 **Why it is open.** A snapshot from before the rename and one from after its undoing name the same schema, so they must be told apart by something else, such as their times. W56 changed kept snapshots, which is worse.
 

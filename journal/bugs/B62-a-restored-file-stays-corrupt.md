@@ -15,4 +15,4 @@ Once the file is sound, the node refuses it with `corrupt_file`, also after a re
 
 **What changed.** A refusal that may rest on a node's own checksums says so, and names the remedy: a restart with empty cache folders. It used to advise only restoring or removing the file.
 
-**Test.** `test_a_restored_file_is_served_though_its_pictures_were_first_read_damaged` in `tests/changes/test_index_life.py` is expected to fail.
+**Test.** `test_pictures_that_are_first_read_damaged_are_served_only_sound` in `tests/changes/test_index_life.py` is expected to fail.

@@ -16,4 +16,4 @@ Commands run their own statements. They hold the lock for a few milliseconds of 
 
 **Cost.** On SQLite, a node has one more process and an indexer two, and each statement passes through a pipe.
 
-**Tests.** `tests/catalogs/test_pauses.py`. Its marked case shows a paused command.
+**Tests.** `tests/catalogs/test_pauses.py`. Its marked cases show a paused command, and an indexer that is paused with its children.

@@ -42,4 +42,4 @@ The test is `an_alter_outlives_a_lagging_replica_although_a_writers_clock_is_fas
 A drop waits for up to 45 s after a planner was killed. An alter makes one commit and leaves one short property. It is undone if a restore or an engine removes that before any planner has seen it.
 
 **Test.** `tests/formats/test_upgrades.py`, and in `crates/version/tests/protocol/scenarios` the tests of clones in `addresses.rs` and `deleting.rs`.
-The two tests of a clone's commands are in `tests/changes/test_restores.py`. The open part is `test_a_clone_at_the_same_address_spares_an_index_whose_indexers_are_down`.
+The two tests of a clone's commands are in `tests/changes/test_restores.py`. The open parts are `test_a_clone_at_the_same_address_spares_an_index_whose_indexers_are_down` and the scenarios in `clones.rs`.

@@ -39,7 +39,7 @@ and such a clone shows the same table and bucket as an idle original does. Any c
 On REST, `index create` loads every table, and fails while one cannot be loaded. The guard of an idle table is no longer renewed after about 25 days, with
 `previous-versions-max` under 10 there may be no room for tags, and each commit costs one more load.
 
-**Tests.** All that name a copy or a clone in `tests/catalogs/test_metadata_files.py`. The one that is marked for L4 shows what is open.
+**Tests.** All that name a copy or a clone in `tests/catalogs/test_metadata_files.py`. Those that are marked for L4 show what is open.
 `test_no_command_on_a_copy_takes_the_originals_file` now takes the original out of the catalog, as in a clone, since `index create` would otherwise refuse.
 `test_a_writer_that_has_not_seen_our_commits_deletes_no_file_for_them` shows what the attempt broke.
-`test_kept_tags_of_an_idle_rest_table_get_their_age_while_its_log_has_any_room` is in `tests/formats/test_kept_snapshots.py`.
+`test_kept_tags_of_an_idle_rest_table_get_their_age` is in `tests/formats/test_kept_snapshots.py`. Its marked case has no room in the log.

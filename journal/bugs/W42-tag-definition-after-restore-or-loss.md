@@ -25,5 +25,5 @@ Two more ways were weighed and left. A commit at the end of `index alter --wait`
 
 **Cost.** One more read whenever an index is opened, and one more write for each such change. An engine's tag that is removed and set again on its snapshot before the record has followed keeps its old definition.
 
-**Tests.** `test_a_tag_that_a_restore_brings_back_has_its_definition` and `test_a_tag_keeps_its_definition_where_indexers_cannot_record_it` in `tests/changes/test_kept_readings.py`. The marked case of the second shows what is open.
+**Tests.** `test_a_tag_that_a_restore_brings_back_has_its_definition` and `test_a_tag_keeps_its_definition_where_indexers_cannot_record_it` in `tests/changes/test_kept_readings.py`. The marked cases in that file show what is open.
 The simulation took any difference between two views of the state for a write. A view may now gain a tag from the record, so it also asks whether the state file has changed.

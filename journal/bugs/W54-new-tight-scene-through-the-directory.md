@@ -21,3 +21,4 @@ Nine more tables had new seeds, scenes from a twentieth to nearly half as wide a
 **Cost.** Queries in such a scene ask every segment until the tree is trained again, which by the cost model takes about 100 CPU ms at a billion rows. On the reference table of 1M rows, only anti-correlated filters through the directory scan more cells, 443 for 425.
 
 **Test.** `test_a_tight_scene_that_came_after_the_directory_is_searched_whole` in `tests/test_mixed_cells.py` had 0.78 without the fix. `a_search_does_not_stop_on_keys_that_tell_nothing` in `stopping.rs` is for the line alone.
+It first passed without the line too, since a short ranking is always lengthened. It now also judges a whole ranking, on which the search stopped.

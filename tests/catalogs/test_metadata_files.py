@@ -1,11 +1,14 @@
 """Nothing that lakepin does removes a metadata file that a table needs."""
 
-from contextlib import nullcontext
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
+from threading import Barrier, BrokenBarrierError
 
 import pytest
 from harness import FRAME_INDEX, frames, known_bug
 from harness.clouds import glue_lake, moto
 from harness.job import behind_rest
+from harness.relay import Relay
 from hive_metastore.ttypes import MetaException
 from pyiceberg.table import StaticTable
 
@@ -117,6 +120,35 @@ def test_no_command_on_a_clone_that_is_written_to_takes_the_originals_file(own_l
         own_lake.lakepin("doctor", "robots.copy")
         own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, check=False)
     copy.refresh().append(frames(20, 10))
+    assert table.io.new_input(table.metadata_location).exists()
+
+
+@known_bug("L4")
+def test_no_commit_of_ours_to_a_written_clone_has_a_rest_server_take_the_originals_file(own_lake):
+    table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
+    as_in_a_clone(own_lake, table).append(frames(10, 10))
+    with behind_rest(own_lake):
+        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, check=False)
+    assert table.io.new_input(table.metadata_location).exists()
+
+
+@known_bug("L4")
+def test_no_commands_that_overlap_on_a_rest_clone_take_the_originals_file(own_lake):
+    lake, together = own_lake, Barrier(3, timeout=60)
+    table = lake.create_table(NAME, frames(0, 10), properties=tidy(2))
+    as_in_a_clone(lake, table)
+
+    def commit_together(piece):
+        if piece.startswith(b"POST"):
+            with suppress(BrokenBarrierError):
+                together.wait()
+            together.abort()
+
+    with behind_rest(lake), (relay := Relay(lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        lake.environment["LAKEPIN_CATALOG"], relay.before = uri, commit_together
+        with ThreadPoolExecutor(together.parties) as pool:
+            for _ in range(together.parties):
+                pool.submit(lake.lakepin, "index", "create", "robots.copy", *FRAME_INDEX)
     assert table.io.new_input(table.metadata_location).exists()
 
 

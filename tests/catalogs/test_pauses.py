@@ -45,8 +45,22 @@ def test_a_node_that_is_paused_during_a_read_stops_no_writer(own_lake):
         service.nodes[0].send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize("who", ["indexer", pytest.param("command", marks=known_bug("H49"))])
-def test_a_process_that_is_paused_during_its_commit_stops_no_writer(own_lake, who):
+def children_of(process):
+    tasks = Path(f"/proc/{process.pid}/task").glob("*/children")
+    return [int(pid) for task in tasks for pid in task.read_text().split()]
+
+
+@pytest.mark.parametrize(
+    "who, has_children_paused",
+    [
+        ("indexer", False),
+        pytest.param("indexer", True, marks=known_bug("H49")),
+        pytest.param("command", False, marks=known_bug("H49")),
+    ],
+)
+def test_a_process_that_is_paused_during_its_commit_stops_no_writer(
+    own_lake, who, has_children_paused
+):
     lake, create = own_lake, ["index", "create", NAME, *FRAME_INDEX]
     table = lake.create_table(NAME, frames(0, 10))
     if who == "indexer":
@@ -59,7 +73,16 @@ def test_a_process_that_is_paused_during_its_commit_stops_no_writer(own_lake, wh
         eventually(lambda: not can_run(lake, "BEGIN IMMEDIATE"))
         process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-    eventually(lambda: can_run(lake, "BEGIN EXCLUSIVE"), timeout=15)
+        paused = children_of(process) if has_children_paused else []
+        for child in paused:
+            os.kill(child, signal.SIGSTOP)
+            status = Path(f"/proc/{child}/status")
+            eventually(lambda it=status: "(stopped)" in it.read_text())
+    try:
+        eventually(lambda: can_run(lake, "BEGIN EXCLUSIVE"), timeout=15)
+    finally:
+        for child in paused:
+            os.kill(child, signal.SIGCONT)
     table.refresh().append(frames(10, 10))
 
 
@@ -68,9 +91,7 @@ def test_a_node_and_an_indexer_go_on_when_their_children_are_killed(own_lake):
     service.index(table, *FRAME_INDEX)
 
     def kill_children(process):
-        tasks = Path(f"/proc/{process.pid}/task").glob("*/children")
-        children = [int(pid) for task in tasks for pid in task.read_text().split()]
-        return [os.kill(child, signal.SIGKILL) for child in children]
+        return [os.kill(child, signal.SIGKILL) for child in children_of(process)]
 
     for process in service.nodes[0], service.indexers[0]:
         eventually(lambda process=process: kill_children(process), timeout=30)

@@ -3,7 +3,7 @@
 import pyarrow as pa
 from changes import writer
 from changes.checks import index_folder, index_objects, index_status, outcome
-from harness import eventually
+from harness import eventually, known_bug
 from pyiceberg.types import LongType, StringType
 
 VECTORS = pa.list_(pa.float32())
@@ -183,6 +183,25 @@ def test_create_and_remove_know_columns_that_were_dropped(lake, service, name):
     table.refresh().update_schema().delete_column("task").commit()
     removal = "removes filter column task, which the table has dropped"
     assert alter(lake, name, "--remove=task") == [removal]
+
+
+@known_bug("B58")
+def test_remove_forgets_a_column_whose_drop_brought_back_an_earlier_schema(lake, service, name):
+    table = lake.create_table(name, rows())
+    service.index(table, "--filter=id,task")
+
+    def change(how, *arguments):
+        getattr(table.refresh().update_schema(), how)(*arguments).commit()
+        service.catch_up(table)
+
+    change("delete_column", "task")
+    change("add_column", "task", StringType())
+    change("rename_column", "task", "job")
+    alter(lake, name, "--add-filter=notes")
+    change("delete_column", "job")
+    alter(lake, name, "--remove=job")
+    change("add_column", "job", StringType())
+    assert "job" not in index_status(lake, table)["index"]["filter"]
 
 
 def test_an_alter_leaves_a_column_whose_namesake_is_unfit(lake, service, name):

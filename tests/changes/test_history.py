@@ -19,6 +19,7 @@ from changes.checks import (
     refusal,
 )
 from harness import FRAME_INDEX, eventually, frames, known_bug
+from harness.relay import Relay, Trickle
 from harness.rest import RestCatalog
 from pyiceberg.types import StringType
 
@@ -317,15 +318,23 @@ def test_no_version_waits_for_the_earlier_metadata_of_a_branch(own_service):
     for start in (100, 101):
         table.append(frames(start, 1), branch="backfill")
     writer.expire(table, table.snapshot_by_name("backfill").parent_snapshot_id)
-    file = {"key": table.metadata.metadata_log[-1].metadata_file.rpartition("/")[2]}
+    file, reads = table.metadata.metadata_log[-1].metadata_file.rpartition("/")[2], []
+
+    def hold_up_that_file(piece):
+        if f"{file} HTTP/1.1".encode() in piece:
+            reads.append(piece)
+            raise Trickle
+
     writer.append(table, frames(200, 100))
-    lake.store("reset")
-    lake.store("faults", [{"fault": "stall", "stall_ms": 600_000, "client": "^indexer$"} | file])
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
-    service.catch_up(table)
-    # The version has come before that read was given up.
-    assert file["key"] not in (service.folder / "indexer-0.log").read_text()
-    eventually(lambda: lake.store_stats(**file, client="^indexer$")["requests"])
+    with (relay := Relay(lake.endpoint)).serving() as endpoint:
+        relay.before = hold_up_that_file
+        service.start_indexer(0, AWS_ENDPOINT_URL=endpoint)
+        service.catch_up(table)
+        eventually(lambda: reads)
+        writer.append(table, frames(300, 100))
+        service.catch_up(table)
+        # That read was never given up.
+        assert file not in (service.folder / "indexer-0.log").read_text()
 
 
 def test_history_that_expired_unseen_is_refused_for_that_reason(own_service):
@@ -462,9 +471,12 @@ def test_as_of_finds_a_kept_snapshot_whose_successor_expired_unseen(own_service,
 
 
 @known_bug("B4")
-def test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran(own_service):
+@pytest.mark.parametrize("is_cut", [False, True], ids=["a hole", "a cut"])
+def test_as_of_finds_a_kept_snapshot_whose_proof_went_while_no_indexer_ran(own_service, is_cut):
     service = own_service(nodes=1)
     table, _, ended = kept_and_superseded_unseen(service)
+    if is_cut:
+        cut_the_log(service.lake, table)
     delete_earlier_metadata(service, table)
     service.start_indexer(0)
     service.catch_up(table)

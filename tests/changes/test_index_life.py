@@ -293,7 +293,8 @@ def test_a_data_file_that_rots_after_indexing_gives_no_wrong_row(own_service, da
 
 
 @known_bug("B62")
-def test_a_restored_file_is_served_though_its_pictures_were_first_read_damaged(own_service):
+@pytest.mark.parametrize("is_restored", [False, True], ids=["damaged", "restored"])
+def test_pictures_that_are_first_read_damaged_are_served_only_sound(own_service, is_restored):
     service = own_service(nodes=1)
     pictures = [random.Random(row).randbytes(2000) for row in range(300)]
     rows = pa.table({"id": range(300), "jpeg": pictures})
@@ -304,9 +305,12 @@ def test_a_restored_file_is_served_though_its_pictures_were_first_read_damaged(o
     sound = path.read_bytes()
     path.write_bytes(sound.replace(pictures[150][:16], bytes(16)))
     named = {"select": ["jpeg"], "snapshot": {"exact": str(table.metadata.current_snapshot_id)}}
-    outcome(service, table, filter="id = 0", **named)
-    path.write_bytes(sound)
-    assert len(service.search(table, filter="id = 1", **named)["hits"]) == 1
+    first = outcome(service, table, filter="id = 150", **named)
+    if is_restored:
+        path.write_bytes(sound)
+        assert len(service.search(table, filter="id = 1", **named)["hits"]) == 1
+    else:
+        assert first == "corrupt_file"
 
 
 def test_a_vector_of_the_wrong_length_is_named(lake, service, name):

@@ -134,6 +134,7 @@ def stopped(service):
         "no folder",
         "an older folder",
         pytest.param("no folder or keep", marks=known_bug("W42")),
+        pytest.param("an older folder and no keep", marks=known_bug("W42")),
     ],
 )
 def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_service, loss):
@@ -149,7 +150,7 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     assert towels(service, table) == 2
     with stopped(service):
         state.write_bytes(older) if loss.startswith("an older") else state.unlink()
-        if loss == "an older folder":
+        if loss.startswith("an older folder"):
             state.with_name("definitions.json").unlink()
         if loss.startswith("no folder"):
             shutil.rmtree(state.parent)
@@ -157,13 +158,21 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     assert towels(service, table) == 2
 
 
-@pytest.mark.parametrize("loss", ["no state", "no state or keep", "no folder"])
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "no state",
+        "no state or keep",
+        "no folder",
+        pytest.param("no folder or keep", marks=known_bug("W42")),
+    ],
+)
 def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_service, loss):
     service, lake, table = closed_service, closed_service.lake, indexed(closed_service)
     table.refresh().update_schema().add_column("label", StringType()).commit()
     service.catch_up(table)
     reading, head = service.search(table)["reading"], table.metadata.current_snapshot_id
-    if loss == "no state or keep":
+    if loss.endswith("or keep"):
         table.manage_snapshots().create_tag(head, "paper").commit()
     else:
         lake.lakepin("keep", NAME, "paper")
@@ -171,7 +180,8 @@ def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_servic
         commit(service, table, first)
     folder = index_folder(lake, table)
     with stopped(service):
-        shutil.rmtree(folder) if loss == "no folder" else (folder / "state.json").unlink()
+        is_whole = loss.startswith("no folder")
+        shutil.rmtree(folder) if is_whole else (folder / "state.json").unlink()
     assert towels(service, table) == 1
     assert outcome(service, table, snapshot=PAPER, reading=reading) == "ok"
 
@@ -225,8 +235,8 @@ def test_a_kept_snapshot_has_its_first_columns_after_they_are_dropped(
         assert ids(service.search(table, **request, limit=1, snapshot=PAPER)) == [0]
 
 
-def test_a_version_that_lacks_its_first_column_is_not_searched_by_another(own_service):
-    service = own_service(nodes=1)
+def rolled_back_past_a_drop(service):
+    """A table whose head had no version when its columns were dropped, and a request for that."""
     lake, table = service.lake, service.lake.create_table(NAME, with_two_of_each(0))
     service.index(table, "--vector=old,new", "--text=said,meant")
     stop(service.indexers[0])
@@ -243,7 +253,17 @@ def test_a_version_that_lacks_its_first_column_is_not_searched_by_another(own_se
     table.refresh().manage_snapshots().set_current_snapshot(skipped).commit()
     service.start_indexer(0)
     service.catch_up(table)
-    exact = {"snapshot": {"exact": str(skipped)}, "limit": 2}
+    return table, {"snapshot": {"exact": str(skipped)}, "limit": 2}
+
+
+@known_bug("B45")
+def test_a_head_that_a_rollback_brings_back_is_searched_by_its_dropped_column(own_service):
+    table, exact = rolled_back_past_a_drop(service := own_service(nodes=1))
+    assert sorted(ids(service.search(table, **FIRSTS[0], **exact))) == [0, 2]
+
+
+def test_a_version_that_lacks_its_first_column_is_not_searched_by_another(own_service):
+    table, exact = rolled_back_past_a_drop(service := own_service(nodes=1))
     for request in FIRSTS:
         assert "was dropped" in refusal(service, table, **request, **exact).message
     table.append(with_two_of_each(6).drop_columns(["old", "said"]))

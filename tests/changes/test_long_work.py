@@ -72,7 +72,9 @@ def held_batch(service, table, queries=12, stall_ms=60_000, **fields):
 
 def outcomes(lines):
     """Each query's error, or else its number of hits."""
-    return [line.get("error") or len(line["hits"]) for line in lines.result()[:-1]]
+    *answers, last = lines.result()
+    assert "done" in last and "error" not in last, last
+    return [line.get("error") or len(line["hits"]) for line in answers]
 
 
 def test_a_batch_goes_on_with_its_snapshots_next_version(own_service):
@@ -200,6 +202,17 @@ def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(
     service.indexers[0].terminate()
     service.indexers[0].wait()
     assert rows_through_expiry(service, table, {"exact": str(older.snapshot_id)}) == 300
+
+
+@known_bug("B3")
+def test_a_batch_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(own_service):
+    service = own_service(**SHORT_LIVED)
+    table, older = with_older_snapshot(service)
+    service.indexers[0].terminate()
+    service.indexers[0].wait()
+    with held_batch(service, table, snapshot={"exact": str(older.snapshot_id)}) as lines:
+        writer.expire(table)
+    assert outcomes(lines) == [10] * 12
 
 
 @known_bug("B3")

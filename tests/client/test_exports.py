@@ -292,6 +292,12 @@ def file_system(request):
     return request.param
 
 
+def check_no_draft(folder, file_system):
+    """Only a draft with a name takes a moment to go."""
+    assert file_system or not any(folder.iterdir())
+    eventually(lambda: not any(folder.iterdir()))
+
+
 @pytest.mark.parametrize("cause", [signal.SIGINT, signal.SIGKILL])
 @pytest.mark.parametrize("send", [os.kill, os.killpg])
 def test_an_interrupted_export_leaves_no_draft(tmp_path, file_system, cause, send):
@@ -305,7 +311,7 @@ def test_an_interrupted_export_leaves_no_draft(tmp_path, file_system, cause, sen
             assert any(tmp_path.iterdir()) == bool(file_system)
             send(export.pid, cause)
             assert export.wait() == -cause
-    eventually(lambda: not any(tmp_path.iterdir()))
+    check_no_draft(tmp_path, file_system)
 
 
 def test_a_python_export_that_is_terminated_leaves_no_draft(service, handle, tmp_path, file_system):
@@ -313,14 +319,19 @@ def test_a_python_export_that_is_terminated_leaves_no_draft(service, handle, tmp
 import os, signal, sys, lakepin
 url, table, path = sys.argv[1:]
 # The signal comes when the draft is written, and has yet to be published.
-os.fsync = lambda _: signal.raise_signal(signal.SIGTERM)
+def end(_):
+    print(len(os.listdir(os.path.dirname(path))), flush=True)
+    signal.raise_signal(signal.SIGTERM)
+os.fsync = end
 lakepin.Client([url]).table(table).export(path, limit=10)
 """
     command = [sys.executable, "-c", script, service.urls[0], handle.name, tmp_path / "a.parquet"]
     environment = os.environ | {"PYTHONPATH": os.path.dirname(lakepin.__path__[0])}
-    ended = subprocess.run([*file_system, *command], env=environment, check=False)
-    assert ended.returncode == -signal.SIGTERM
-    eventually(lambda: not any(tmp_path.iterdir()))
+    ended = subprocess.run(
+        [*file_system, *command], env=environment, stdout=subprocess.PIPE, check=False
+    )
+    assert (ended.returncode, int(ended.stdout)) == (-signal.SIGTERM, bool(file_system))
+    check_no_draft(tmp_path, file_system)
 
 
 def test_an_export_is_whole_without_o_tmpfile(service, handle, tmp_path, monkeypatch):

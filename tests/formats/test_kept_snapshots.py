@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from changes.checks import index_folder
-from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames
+from harness import FRAME_INDEX, Lake, Oracle, Service, eventually, frames, known_bug
 from harness.archives import TABLE, restore, save
 from harness.job import behind_rest
 
@@ -103,20 +103,25 @@ def test_no_kept_tag_takes_on_a_later_maximum_age_of_the_table(tmp_path, archive
         ]
 
 
-def test_kept_tags_of_an_idle_rest_table_get_their_age_while_its_log_has_any_room(tmp_path):
+@pytest.mark.parametrize(
+    "turns, timeout",
+    [(5, 120), pytest.param(8, 8, marks=known_bug("L4"))],
+    ids=["with room in its log", "with none"],
+)
+def test_kept_tags_of_an_idle_rest_table_get_their_age(tmp_path, turns, timeout):
     with Lake(tmp_path) as lake:
         table = restore(lake, Path(__file__).parent / "kept/format-3.tar.gz")
         table.append(frames(500, 5))
         written = table.metadata_location
         tidy = {"delete-after-commit.enabled": "true", "previous-versions-max": "8"}
-        for turn in range(5):
+        for turn in range(turns):
             properties = {f"write.metadata.{key}": value for key, value in tidy.items()}
             table.transaction().set_properties(
                 properties | {"turn": str(turn)}
             ).commit_transaction()
         with behind_rest(lake):
             Service(lake, nodes=1)
-            eventually(lambda: table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1)
+            eventually(lambda: table.refresh().refs()["early"].max_ref_age_ms == 2**63 - 1, timeout)
         assert table.io.new_input(written).exists()
 
 

@@ -197,6 +197,8 @@ mod tests {
             let (cut, winners) = (best[9].1, best.iter().map(|it| it.0).collect());
             let evidence = Evidence { cut, winners, hit_cells: 10, bests, is_odd: false };
             assert_eq!(judge(&keys[..1024], &[], false, &evidence), Verdict::RankMore);
+            let verdict = judge(&keys[..1024], &keys[1024..], true, &evidence);
+            assert!(matches!(verdict, Verdict::Scan(more) if more > 2048), "{verdict:?}");
         }
     }
 

@@ -12,7 +12,7 @@ impl Scene {
     }
 
     /// Leaves no version that there was before in use, and cleans up.
-    async fn replace_everything(&mut self) {
+    pub(super) async fn replace_everything(&mut self) {
         for _ in 0..12 {
             self.world.rewrite();
             self.planner.step(false).await.unwrap();
@@ -367,6 +367,16 @@ async fn an_alter_outlives_indexers_that_go_back_before_any_write() {
     let mut back = Scene::claiming(&old.world, "").await;
     let head = back.publish_append().await;
     assert_eq!(back.entry(AtLeast(head)).unwrap().definition, altered.id, "known bug L31");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug W70")]
+async fn an_alter_shows_at_an_address_that_was_left_without_a_mark() {
+    let (old, _, mut moved) = moved_without_a_mark().await;
+    let altered = moved.alter(&["notes"]).await;
+    moved.planner.step(false).await.unwrap();
+    assert_eq!(moved.load().1.current.unwrap().definition, altered.id);
+    assert_eq!(old.load().1.current.unwrap().definition, altered.id, "known bug W70");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Single stories, each with its expected end.
 
 mod addresses;
+mod clones;
 mod definitions;
 mod deleting;
 mod life;

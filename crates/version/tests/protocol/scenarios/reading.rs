@@ -140,6 +140,16 @@ async fn a_reader_that_never_stops_holds_expiry_back_for_six_hours() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug B3")]
+async fn a_snapshot_that_has_been_read_for_over_six_hours_outlasts_an_expiry() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let version = scene.older_versions(1).await[0];
+    scene.read(version, 22_000).await;
+    scene.world.expire();
+    assert_eq!(scene.entry(Exact(version.snapshot_id.unwrap())), Ok(version), "known bug B3");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_that_a_user_keeps_gets_no_pin() {
     let mut scene = Scene::indexed(World::new(9)).await;
     let version = scene.older_versions(1).await[0];

@@ -4,14 +4,14 @@ use super::*;
 use crate::world::Lake;
 
 impl World {
-    fn reset_properties(&self) {
+    pub(super) fn reset_properties(&self) {
         let properties = self.lake.lock().metadata.properties().clone();
         let removals = properties.into_keys().filter(|key| key.starts_with("lakepin.")).collect();
         self.apply(&[], vec![TableUpdate::RemoveProperties { removals }]).unwrap();
     }
 
     /// Like Trino's, it keeps the history and the tags.
-    fn replace_table(&self) -> i64 {
+    pub(super) fn replace_table(&self) -> i64 {
         self.remove_refs(|name| name == "main");
         self.reset_properties();
         self.append()

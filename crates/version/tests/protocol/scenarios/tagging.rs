@@ -243,6 +243,26 @@ async fn a_version_waits_out_denials_of_a_catalog_that_has_taken_our_commits() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug B2")]
+async fn no_version_is_served_without_tags_during_a_long_denial() {
+    let mut scene = denied_for(100).await;
+    let head = scene.world.rewrite();
+    scene.planner.step(false).await.ok();
+    assert!(scene.ask(AtLeast(head)).is_err() || scene.tagged().contains(&head), "known bug B2");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug B2")]
+async fn the_served_snapshot_outlasts_an_engine_that_removes_the_tags_and_expires() {
+    let mut scene = Scene::indexed(World::new(9)).await;
+    let served = scene.publish_append().await;
+    scene.world.remove_refs(|name| name != "main");
+    scene.world.rewrite();
+    scene.world.expire();
+    assert_eq!(scene.ask(Exact(served)), Ok(served), "known bug B2");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_first_version_after_a_long_denial_has_its_tags() {
     let (mut scene, began) = (denied_for(100).await, Instant::now());
     while began.elapsed() < Duration::from_secs(100) {
