@@ -1,5 +1,6 @@
 """An index is altered, dropped and damaged, and a table holds a file that cannot be read."""
 
+import base64
 import json
 import random
 import shutil
@@ -290,6 +291,27 @@ def test_a_data_file_that_rots_after_indexing_gives_no_wrong_row(own_service, da
             assert (refused.status, refused.code) == (422, "corrupt_file")
             assert file in refused.message
     assert refusal(service, table, select=["jpeg"], limit=300).code == "corrupt_file"
+
+
+@pytest.mark.parametrize("has_offset_index", [True, False])
+@pytest.mark.parametrize("size", [2000, 120_000], ids=["a page that is held", "a huge page"])
+def test_a_picture_that_fails_its_writers_checksum_is_refused(own_service, size, has_offset_index):
+    service = own_service(nodes=1)
+    pictures = [random.Random(row).randbytes(size) for row in range(300)]
+    rows = pa.table({"id": range(300), "jpeg": pictures})
+    table = service.lake.create_table("robots.frames", rows.slice(0, 0))
+    options = {"write_page_checksum": True, "write_page_index": has_offset_index}
+    file = writer.data_file(table, rows, compression="none", **options)
+    named = {"exact": str(writer.commit(table, [file]))}
+    service.index(table, "--filter=id")
+    path = path_of(service.lake, file.file_path)
+    sound = path.read_bytes()
+    path.write_bytes(sound.replace(pictures[150][:16], bytes(16)))
+    query = {"filter": "id = 150", "select": ["jpeg"], "snapshot": named, "deadline_ms": 60_000}
+    assert outcome(service, table, **query) == "corrupt_file"
+    path.write_bytes(sound)
+    (hit,) = service.search(table, **query)["hits"]
+    assert base64.b64decode(hit["row"]["jpeg"]) == pictures[150]
 
 
 @known_bug("B62")

@@ -9,7 +9,7 @@ use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Parsed, ensure};
-use crate::format::{Codec, FileSchema, Node, StoredPage};
+use crate::format::{Codec, FileSchema, Node, PageHeader, StoredPage};
 
 /// Where the rows of one file lie. Cheap to clone.
 #[derive(Debug, Clone)]
@@ -228,17 +228,33 @@ impl Extent {
         self.offset..self.offset.saturating_add(self.len.into())
     }
 
-    /// The page in `bytes`, if they are those that the indexer saw.
+    /// The page in `bytes`, unless it fails [`Self::check`].
     pub fn verify(self, bytes: Bytes) -> Parsed<StoredPage> {
-        self.check(Self::of(self.offset, &bytes))?;
-        StoredPage::parse(bytes)
+        let (found, page) = (Self::of(self.offset, &bytes), StoredPage::parse(bytes));
+        self.check(found, page.as_ref().ok().map(|page| &page.header))?;
+        page
     }
 
-    /// Fails unless the page that was `found` is the one that the indexer saw.
-    pub fn check(self, found: Self) -> Parsed<()> {
+    /// Fails unless the page that was `found` is the one that the indexer saw. If that saw none, it
+    /// goes by the page's `header`.
+    pub fn check(self, found: Self, header: Option<&PageHeader>) -> Parsed<()> {
+        if self.checksum.is_none() {
+            return header.map_or(Ok(()), |header| found.check_as_written(header));
+        }
         ensure!(
-            self.checksum.is_none() || self.checksum == found.checksum,
+            self.checksum == found.checksum,
             "the page at byte {} has changed since it was indexed",
+            self.offset
+        );
+        Ok(())
+    }
+
+    /// Fails if the writer has put another checksum in the page's `header`.
+    pub fn check_as_written(self, header: &PageHeader) -> Parsed<()> {
+        let is_ours = |sum| Self::summed(self.range(), sum).checksum == self.checksum;
+        ensure!(
+            header.written_sum().is_none_or(is_ours),
+            "the page at byte {} fails its writer's checksum",
             self.offset
         );
         Ok(())

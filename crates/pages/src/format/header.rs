@@ -1,6 +1,8 @@
 //! Page headers, which are Thrift structs in the compact protocol. The `parquet` crate keeps its
 //! parser private. Field numbers are those of `parquet.thrift`.
 
+use crc32fast::Hasher;
+
 use super::bits::{byte, take, varint, zigzag};
 use super::{MAX_PAGE_BYTES, MAX_PAGE_VALUES};
 use crate::error::{Fault, Parsed, ensure};
@@ -47,6 +49,8 @@ pub struct PageHeader {
     pub header_bytes: usize,
     pub compressed_bytes: usize,
     pub uncompressed_bytes: usize,
+    /// The CRC of the header, and that of the rest as the writer states it, if it does.
+    sums: Option<(u32, u32)>,
 }
 
 impl PageHeader {
@@ -72,11 +76,13 @@ impl PageHeader {
             PageKind::DataV2 { .. } => (inner.size(1, MAX_PAGE_VALUES)?, inner.encoding(4)?),
             _ => (inner.size(1, MAX_PAGE_VALUES)?, inner.encoding(2)?),
         };
+        let header_bytes = stored.len() - input.len();
         Ok(Self {
             kind,
             encoding,
             count,
-            header_bytes: stored.len() - input.len(),
+            header_bytes,
+            sums: outer.0[4].map(|rest| (crc32fast::hash(&stored[..header_bytes]), rest as u32)),
             compressed_bytes: outer.size(3, MAX_PAGE_BYTES)?,
             uncompressed_bytes: outer.size(2, MAX_PAGE_BYTES)?,
         })
@@ -85,6 +91,14 @@ impl PageHeader {
     /// The page's length in the file.
     pub fn stored_bytes(&self) -> usize {
         self.header_bytes + self.compressed_bytes
+    }
+
+    /// The CRC that the whole page has by its writer's word.
+    pub fn written_sum(&self) -> Option<u32> {
+        let (of_header, of_rest) = self.sums?;
+        let mut whole = Hasher::new_with_initial(of_header);
+        whole.combine(&Hasher::new_with_initial_len(of_rest, self.compressed_bytes as u64));
+        Some(whole.finalize())
     }
 }
 

@@ -150,7 +150,7 @@ impl Scan {
 /// Downloads a chunk of `rows` rows to map its pages, in bounded memory. Blocks.
 pub(crate) fn map_chunk(source: FileSource, leaf: Leaf, chunk: &Chunk, rows: u32) -> Parsed<Pages> {
     let mut reads = ReadAhead::start(source, vec![(0, chunk.range.clone())])?;
-    ChunkWalk::new(leaf, chunk, rows, false).finish(&mut reads)
+    ChunkWalk::new(leaf, chunk, rows, false).checking_writers_sums().finish(&mut reads)
 }
 
 /// What a scan is to do.

@@ -107,9 +107,9 @@ impl Sift {
         let mut reads = ReadAhead::start(self.source.clone(), vec![(0, extent.range())])?;
         let mut stream = PageStream::new(&mut reads, extent.range());
         let header = stream.fill_buf().map_err(Fault::malformed).and_then(PageHeader::parse);
-        let parsed = header.and_then(|header| stream.parse(header, self.codec, parse));
+        let parsed = header.clone().and_then(|header| stream.parse(header, self.codec, parse));
         if !takers.iter().all(Taker::has_left) {
-            extent.check(stream.finish()?)?;
+            extent.check(stream.finish()?, header.ok().as_ref())?;
         }
         parsed
     }

@@ -20,6 +20,7 @@ pub struct ChunkWalk {
     codec: Codec,
     /// Whether the caller reads values. If not, pages are decompressed only as far as the map needs.
     decodes: bool,
+    checks_writers_sums: bool,
     unread: Range<u64>,
     /// Where it goes on once those bytes are read.
     later: Option<Range<u64>>,
@@ -36,6 +37,7 @@ impl ChunkWalk {
             leaf,
             codec: chunk.codec,
             decodes,
+            checks_writers_sums: false,
             unread: chunk.range.clone(),
             later: None,
             group_rows,
@@ -52,6 +54,11 @@ impl ChunkWalk {
         self.later = dictionary.as_ref().map(|_| data.clone());
         self.rows_started = *first_row;
         self
+    }
+
+    /// Fails at a page that it only maps, if that lacks the checksum which its writer gave it.
+    pub fn checking_writers_sums(self) -> Self {
+        Self { checks_writers_sums: true, ..self }
     }
 
     /// Also finds out, if `wanted`, how to read single rows from parts of pages.
@@ -129,6 +136,9 @@ impl ChunkWalk {
             stream.parse(header, self.codec, |stored, body| read_levels(&self.leaf, stored, body))
         });
         let extent = stream.finish()?;
+        if self.checks_writers_sums {
+            extent.check_as_written(&header)?;
+        }
         match levels.transpose()? {
             Some(page) => self.record(&header, extent, page.rows(), page.continues()),
             None if has_entries(&header) => {
