@@ -308,6 +308,21 @@ def test_at_least_outlasts_a_branch_whose_snapshot_expired_unseen(own_service):
     assert outcome(service, table, **at_least(first)) == "ok"
 
 
+@pytest.mark.parametrize("version", ["1", "2"])
+def test_at_least_blames_a_rollback_whose_line_expired_unseen(own_service, version):
+    service, properties = own_service(nodes=1), {"format-version": version}
+    table = service.lake.create_table("robots.frames", frames(0, 100), properties=properties)
+    service.index(table, *FRAME_INDEX)
+    stop_indexer(service)
+    first = table.metadata.current_snapshot_id
+    gone, undone = (writer.append(table, frames(start, 1)) for start in (100, 101))
+    roll_back(table, first)
+    writer.expire(table, gone)
+    assert outcome(service, table, **at_least(undone), deadline_ms=1000) != "snapshot_expired"
+    service.start_indexer(0)
+    assert outcome(service, table, **at_least(undone)) == "snapshot_abandoned"
+
+
 def test_no_version_waits_for_the_earlier_metadata_of_a_branch(own_service):
     service = own_service(nodes=1)
     lake, table = service.lake, service.lake.create_table("robots.frames", frames(0, 100))

@@ -62,6 +62,12 @@ impl Lineage<'_> {
         link.may_be_orphan() || link.parent.is_some_and(|id| self.link(id).is_none())
     }
 
+    /// Whether an indexer has yet to look for what came before the known line of `id`.
+    pub fn is_untraced(&self, id: i64) -> bool {
+        let oldest = self.line(Some(id)).filter_map(|it| self.link(it)).last();
+        oldest.is_some_and(|it| self.log.any_link(it.id).is_none())
+    }
+
     /// `id` and its ancestors, as far as they are known. The last may be known only as a parent.
     pub fn line(&self, id: Option<i64>) -> impl Iterator<Item = i64> {
         // Corrupt metadata may hold a cycle.

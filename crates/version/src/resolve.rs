@@ -177,8 +177,11 @@ fn at_least(table: &Table, state: &IndexState, lineage: Lineage<'_>, id: i64) ->
     let is_ruled_out = (oldest.parent.is_none() && !oldest.may_be_orphan())
         || link.sequence_number > oldest.sequence_number
         || lineage.line(Some(id)).last() == main.last().copied();
+    // A table of format 1 has no sequence numbers, so only the snapshot's own line can rule that out.
+    let is_unordered = oldest.sequence_number == 0;
     match lineage.log.link(oldest.id) {
         _ if is_ruled_out => left_behind,
+        Some(_) if is_unordered && lineage.is_untraced(id) => Resolution::Untraced,
         Some(_) => Resolution::Expired,
         None => Resolution::Untraced,
     }
