@@ -144,6 +144,11 @@ def with_older_snapshot(service):
     return table, older
 
 
+def named(snapshot, way):
+    time = datetime.fromtimestamp(snapshot.timestamp_ms / 1000, UTC) + timedelta(milliseconds=1)
+    return {way: {"exact": str(snapshot.snapshot_id), "as_of": time.isoformat()}[way]}
+
+
 def rows_through_expiry(service, table, snapshot):
     pages = service.pages(table, snapshot=snapshot, limit=200, deadline_ms=20_000)
     first = next(pages)
@@ -155,9 +160,7 @@ def rows_through_expiry(service, table, snapshot):
 def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry(own_service, way):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
-    time = datetime.fromtimestamp(older.timestamp_ms / 1000, UTC) + timedelta(milliseconds=1)
-    name = {"exact": str(older.snapshot_id), "as_of": time.isoformat()}[way]
-    assert rows_through_expiry(service, table, {way: name}) == 300
+    assert rows_through_expiry(service, table, named(older, way)) == 300
 
 
 def test_a_batch_on_an_older_snapshot_outlasts_an_expiry(own_service):
@@ -196,12 +199,13 @@ def test_a_planner_looks_for_readers_with_one_request(own_service):
 
 
 @known_bug("B3")
-def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(own_service):
+@pytest.mark.parametrize("way", ["exact", "as_of"])
+def test_a_cursor_on_an_older_snapshot_outlasts_an_expiry_while_no_indexer_runs(own_service, way):
     service = own_service(**SHORT_LIVED)
     table, older = with_older_snapshot(service)
     service.indexers[0].terminate()
     service.indexers[0].wait()
-    assert rows_through_expiry(service, table, {"exact": str(older.snapshot_id)}) == 300
+    assert rows_through_expiry(service, table, named(older, way)) == 300
 
 
 @known_bug("B3")
