@@ -1,9 +1,17 @@
-# W72: an alter on the record of `keep` changes a kept tag (open)
+# W72: an alter on the record of `keep` changed a kept tag
 
-**Found by** a model that tested the fixes, on SQLite. No fix has been tried.
+**Found by** a model that tested the fixes, on SQLite. No release had it.
 
-**How it shows.** A tag gets the new definition if it was kept just after a change of the schema, the index's folder is then lost, and `index alter` runs before any indexer does.
+**How it showed.** A tag was kept just after a change of the schema. The index's folder was lost, and `index alter` ran before any indexer did. The tag then counted 300 rows, and had counted 100.
 
-**Cause.** Since the fix of B60, `keep` can record a state with no current version. `declare` takes that for an index without versions, and replaces the definition without retiring it.
+**Cause.** Since the fix of B60, `keep` can record a state with no current version. `declare` took that for an index without versions, and replaced the definition without retiring it.
 
-**Test.** `an_alter_on_the_record_of_keep_spares_the_tags_definition` in `crates/version`, which is expected to panic.
+**Fix.** An index has versions if its state lists any. The record always lists that of the last indexed snapshot.
+
+**Twins.** The handover to a new address asked the same question in three places, to decide whether another catalog's objects must be spared. They now use the same test.
+
+**Not taken.** `keep` could record the current version too. Where indexers make no commits, that one would never be brought up to date, and nodes would go back to it after a loss.
+
+**Cost.** None.
+
+**Test.** `an_alter_on_the_record_of_keep_spares_the_tags_definition` in `crates/version`.

@@ -133,10 +133,10 @@ impl IndexState {
         if self.declared.is_empty() {
             self.declared.push(self.declared_for_all());
         }
-        if self.current.is_none() {
-            (self.definition, self.pending) = (altered, None);
-        } else {
+        if self.has_versions() {
             self.pending = Some(altered).filter(|altered| !altered.is_like(&self.definition));
+        } else {
+            (self.definition, self.pending) = (altered, None);
         }
         self.error = self.error.take().filter(|error| self.is_defined(error.definition));
         match mark {

@@ -207,6 +207,11 @@ impl IndexState {
         }
     }
 
+    /// Whether any version was published. The record of `keep` has versions, but names no current one.
+    pub(crate) fn has_versions(&self) -> bool {
+        self.current.is_some() || !self.recent.is_empty()
+    }
+
     /// Whether the current version is that of `table`'s head, current schema and name mapping.
     pub fn is_caught_up(&self, table: &Table) -> bool {
         let head = (table.metadata.current_snapshot_id(), table.metadata.current_schema_id());

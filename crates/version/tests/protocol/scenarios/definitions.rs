@@ -242,7 +242,6 @@ async fn keep_records_a_later_schema_that_the_planner_has_yet_to() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug W72")]
 async fn an_alter_on_the_record_of_keep_spares_the_tags_definition() {
     let mut scene = Scene::indexed(World::new(9)).await;
     scene.publish_append().await;
@@ -252,7 +251,10 @@ async fn an_alter_on_the_record_of_keep_spares_the_tags_definition() {
     keep(&scene.planner.catalog, &scene.load().0, "paper", None).await.unwrap();
     let (_, kept, store) = scene.load();
     scene.world.lose(&format!("{}/state.json", store.location()));
-    let scene = Scene::new(&scene.world);
-    scene.alter(&["notes"]).await;
-    assert!(scene.load().1.known(kept.definition.id).is_some(), "known bug W72");
+    let mut scene = Scene::new(&scene.world);
+    let altered = scene.alter(&["notes"]).await;
+    assert!(scene.load().1.known(kept.definition.id).is_some());
+    assert!(scene.planner.step(false).await.unwrap());
+    let definitions = ["paper", "main"].map(|it| scene.entry(Ref(it.into())).unwrap().definition);
+    assert_eq!(definitions, [kept.definition.id, altered.id]);
 }
