@@ -26,7 +26,7 @@ use crate::lag::LAPSE_MS;
 use crate::properties::{self, MARK_PREFIX};
 use crate::record::commit_guarded;
 use crate::tags::wall_clock_ms;
-use crate::{Error, Index, IndexState, IndexStore, Result};
+use crate::{Entry, Error, Index, IndexState, IndexStore, Result};
 
 /// An index's passing to an address that is not known to lead to the same catalog.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,10 +70,15 @@ impl Handover {
         }
     }
 
+    /// The `last-updated-ms` of the latest table that is known from before it.
+    fn since_ms(&self) -> i64 {
+        self.updated_ms.max(self.before.seen_ms().unwrap_or_default())
+    }
+
     /// Whether `table` has a commit that came after it, and that `state` has seen. The served snapshot
     /// alone would not do, since a rollback can lead to one from before.
     fn is_followed_in(&self, state: &IndexState, table: &Table) -> bool {
-        let since_ms = self.updated_ms.max(self.before.seen_ms().unwrap_or_default());
+        let since_ms = self.since_ms();
         let since = self.sequence_number.unwrap_or(i64::MAX).max(self.before.table_sequence_number);
         let current = state.current.and_then(|entry| entry.snapshot_id);
         let indexed = current.into_iter().chain(state.recent.keys().copied());
@@ -95,6 +100,13 @@ impl IndexState {
     /// Those that are not settled, newest first.
     fn handovers(&self) -> impl Iterator<Item = &Handover> {
         std::iter::successors(self.handover.as_deref(), |it| it.before.handover.as_deref())
+    }
+
+    /// Whether writing it for `table` would let the addresses that it has left without a mark follow.
+    pub(crate) fn can_show_its_move(&self, table: &Table) -> bool {
+        let is_later = |it: &&Handover| table.metadata.last_updated_ms() > it.since_ms();
+        let mut unmarked = self.handovers().filter(|it| it.mark.is_none()).filter(is_later);
+        unmarked.any(|it| !it.is_followed_in(self, table))
     }
 
     /// The properties by which a table has this state.
@@ -126,7 +138,7 @@ impl IndexState {
     /// Whether no catalog but the one at `address` is known to have used this index, or can have
     /// versions in it.
     fn is_only_of(&self, address: &str) -> bool {
-        let is_harmless = |it: &Self| it.knows(address) || it.current.is_none();
+        let is_harmless = |it: &Self| it.knows(address) || !it.has_versions();
         self.handover.as_ref().is_none_or(|newest| is_same_address(&newest.to, address))
             && self.parked.is_none()
             && self.lines().all(is_harmless)
@@ -174,7 +186,7 @@ impl IndexState {
 
     /// The objects that the other lines may need. The first call lists them, for the caller to write.
     pub(crate) async fn spare(&mut self, store: &IndexStore) -> Result<HashSet<ObjectId>> {
-        let has_versions = self.handovers().any(|it| it.before.current.is_some());
+        let has_versions = self.handovers().any(|it| it.before.has_versions());
         let of_kept = self.handover.as_mut().filter(|_| has_versions).map(|it| &mut it.spared);
         let mut spared = HashSet::new();
         for list in of_kept.into_iter().chain(self.parked.as_mut().map(|it| &mut it.spared)) {
@@ -256,12 +268,26 @@ impl Index {
         Ok(())
     }
 
-    /// Whether the index has passed from our state to an address that took no mark. If that is of our
-    /// own catalog, the next commit takes our state out of use.
-    fn may_be_left_behind(&self) -> bool {
+    /// The states to which the index has passed from ours without a mark, each with that passing. If one
+    /// is of our own catalog, the next commit takes our state out of use.
+    fn successors(&self) -> impl Iterator<Item = (&IndexState, &Handover)> {
+        let from_ours = |it: &&Handover| it.mark.is_none() && it.before.line() == self.state.line();
         let lines = self.of_another_catalog().into_iter().flat_map(IndexState::lines);
-        let mut handovers = lines.flat_map(IndexState::handovers);
-        handovers.any(|it| it.mark.is_none() && it.before.line() == self.state.line())
+        lines.filter_map(move |state| Some((state, state.handovers().find(from_ours)?)))
+    }
+
+    fn may_be_left_behind(&self) -> bool {
+        self.successors().next().is_some()
+    }
+
+    /// Whether the tag `name` may have been set after our state was left behind, and have another
+    /// definition than `version` in the state that will take over.
+    pub(crate) fn may_redefine(&self, name: &str, version: Entry) -> bool {
+        let updated_ms = self.table.metadata.last_updated_ms();
+        self.successors().any(|(state, handover)| {
+            updated_ms != handover.since_ms()
+                && state.may_disagree(&self.state, version, name, &self.table)
+        })
     }
 
     /// Adds to `next` what it takes to write it through `catalog`. Only an indexer may pass the index
@@ -289,7 +315,7 @@ impl Index {
         next.addresses.retain(|earlier| !names_only_a_server(earlier));
         if !self.state.knows(address) {
             let mark = self.mark(catalog).await?;
-            let has_versions = self.state.current.is_some();
+            let has_versions = self.state.has_versions();
             if mark.is_none() && has_versions {
                 if !is_indexer {
                     return Err(is_unmarked());

@@ -87,28 +87,7 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
                 let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
                 state.current.filter(|_| leads_there).map_or(Resolution::Unknown, Resolution::Root)
             }
-            Wanted::Ref(name) if let Some(entry) = state.bound_to(name, table) => {
-                Resolution::Root(entry)
-            }
-            Wanted::Ref(name) => {
-                let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
-                let id = table.refs.get(name).map(|found| found.snapshot_id).or(implicit);
-                let is_tag = table.refs.get(name).is_some_and(|it| !it.is_branch());
-                match id {
-                    Some(id) if is_tag && !is_our_name(name) && state.redefining.contains(&id) => {
-                        Resolution::NotIndexedYet(id)
-                    }
-                    Some(id) => match exact(state, lineage, id) {
-                        Resolution::Root(found)
-                            if state.lacked_by(found, name, table).is_some() =>
-                        {
-                            Resolution::NotIndexedYet(id)
-                        }
-                        resolution => resolution,
-                    },
-                    None => Resolution::Unknown,
-                }
-            }
+            Wanted::Ref(name) => by_ref(index, lineage, name),
             Wanted::AsOf(_) | Wanted::Protected(_) => unreachable!("it became `Exact` above"),
         }
     };
@@ -123,6 +102,23 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
         (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
         _ => Ok(answer(&Versions::load(state, store).await?)),
     }
+}
+
+fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
+    let Index { table, state, .. } = index;
+    let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
+    let Some(id) = table.refs.get(name).map(|found| found.snapshot_id).or(implicit) else {
+        return Resolution::Unknown;
+    };
+    let is_kept = table.refs.get(name).is_some_and(|it| !it.is_branch()) && !is_our_name(name);
+    let version = match (state.bound_to(name, table), exact(state, lineage, id)) {
+        (Some(bound), _) => Some(bound),
+        _ if is_kept && state.redefining.contains(&id) => None,
+        (_, Resolution::Root(it)) => state.lacked_by(it, name, table).is_none().then_some(it),
+        (_, refusal) => return refusal,
+    };
+    let lasting = version.filter(|it| !(is_kept && index.may_redefine(name, *it)));
+    lasting.map_or(Resolution::NotIndexedYet(id), Resolution::Root)
 }
 
 fn exact(state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {

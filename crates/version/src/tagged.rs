@@ -134,6 +134,21 @@ impl IndexState {
         self.known(tagged.definition)
     }
 
+    /// Whether the tag `name`, to which an `earlier` state gives `version`, may have another definition here.
+    pub(crate) fn may_disagree(
+        &self,
+        earlier: &Self,
+        version: Entry,
+        name: &str,
+        table: &Table,
+    ) -> bool {
+        let bound = self.bound_to(name, table).map(|it| it.definition);
+        match bound.or(self.tagged_as(name, table).map(|it| it.definition)) {
+            Some(definition) => definition != version.definition,
+            None => self.definition.id != earlier.definition.id || self.is_redefining(&version),
+        }
+    }
+
     /// The snapshots that need a further version, with the definition that a tag has.
     pub fn owed_to_tags(&self, table: &Table, log: &Versions) -> Vec<(i64, &Definition)> {
         let unbound = self.tagged.iter().filter(|(name, _)| self.bound_to(name, table).is_none());

@@ -78,7 +78,9 @@ impl Follower {
     /// Not before this process has written it once: the file may have been put back from a backup, and
     /// running nodes take only a generation above those that were lost.
     pub(crate) fn is_named_in(&self, index: &Index) -> bool {
-        let is_fresh = self.has_written.load(Relaxed) && index.state.is_continued_by(&index.table);
+        let is_fresh = self.has_written.load(Relaxed)
+            && index.state.is_continued_by(&index.table)
+            && !index.state.can_show_its_move(&index.table);
         index.state.owner == Some(Owner::of(&self.catalog, &index.table))
             && (is_fresh || index.may_lag())
     }

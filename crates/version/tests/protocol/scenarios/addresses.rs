@@ -380,16 +380,49 @@ async fn an_alter_shows_at_an_address_that_was_left_without_a_mark() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug W70")]
 async fn a_tag_keeps_its_definition_at_an_address_that_was_left_without_a_mark() {
-    let (old, _, mut moved) = moved_without_a_mark().await;
-    moved.alter(&["notes"]).await;
+    let (old, first, mut moved) = moved_without_a_mark().await;
+    let (head, created) = (old.ask(Ref("main".into())).unwrap(), old.load().1.definition.id);
+    let definition = |name: &str| old.entry(Ref(name.into())).map(|it| it.definition);
+    let altered = moved.alter(&["notes"]).await.id;
     moved.planner.step(false).await.unwrap();
-    moved.world.tag("paper", moved.load().0.metadata.current_snapshot_id().unwrap());
-    let definition = || old.entry(Ref("paper".into())).unwrap().definition;
-    let before = definition();
+    moved.world.tag("paper", head);
+    moved.world.tag("draft", first);
+    assert_eq!(definition("paper"), Err(NotIndexedYet(head)));
+    moved.idle(1).await;
+    assert_eq!([definition("paper"), definition("draft")], [Ok(altered), Ok(created)]);
     moved.publish_append().await;
-    assert_eq!(definition(), before, "known bug W70");
+    assert_eq!([definition("paper"), definition("draft")], [Ok(altered), Ok(created)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_address_that_was_left_without_a_mark_follows_after_any_commit() {
+    let (old, _, mut moved) = moved_without_a_mark().await;
+    let altered = moved.alter(&["notes"]).await;
+    moved.planner.step(false).await.unwrap();
+    moved.idle(1).await;
+    let updates = [("comment".into(), "frames".into())].into();
+    moved.world.apply(&[], vec![TableUpdate::SetProperties { updates }]).unwrap();
+    moved.idle(1).await;
+    let followed = old.load().1;
+    assert_eq!(followed.definition.id, altered.id);
+    moved.idle(1).await;
+    assert_eq!(old.load().1.generation, followed.generation);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clones_alter_without_a_mark_leaves_the_original_its_tags() {
+    let world = timed_world();
+    world.lake.lock().manner = Manner::ReadOnly;
+    let mut real = Scene::indexed(world).await;
+    let head = real.publish_append().await;
+    real.world.tag("paper", head);
+    let version = real.entry(Ref("paper".into()));
+    let mut clone = Scene::claiming(&real.world.with_cloned_catalog(), "clone").await;
+    clone.alter(&["notes"]).await;
+    clone.planner.step(false).await.unwrap();
+    real.world.append();
+    assert_eq!(real.entry(Ref("paper".into())), version);
 }
 
 #[tokio::test(start_paused = true)]
