@@ -98,7 +98,6 @@ async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<
     let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
     let (mut declared, table) = (existing.with_newest_folding(), &index.table.metadata);
     declared.columns = declared.columns_in(table, table.current_schema());
-    declared.followed.clear();
     let declared = declared.without_shapes();
     if !is_there || !declared.is_like(&wanted.without_shapes()) {
         return Err(Error::AlreadyIndexed(index.table.name));

@@ -45,7 +45,7 @@ pub async fn alter(
     let wanted = |state: &IndexState, table: &Table| {
         let spec = edit(state.latest().spec(&table.metadata), table)?;
         let altered = state.definition.altered(table, state.latest(), &spec)?;
-        Result::Ok(Some(altered).filter(|altered| !state.latest().is_like(altered)))
+        Result::Ok(Some(altered).filter(|it| !state.latest().voided(&table.metadata).is_like(it)))
     };
     let follower = Follower::open(catalog, name).await?;
     let may_lag = |index: &Index| index.may_lag() || index.may_lack_alter();
@@ -134,7 +134,8 @@ impl IndexState {
             self.declared.push(self.declared_for_all());
         }
         if self.has_versions() {
-            self.pending = Some(altered).filter(|altered| !altered.is_like(&self.definition));
+            let served = self.definition.voided(&table.metadata);
+            self.pending = Some(altered).filter(|altered| !altered.is_like(&served));
         } else {
             (self.definition, self.pending) = (altered, None);
         }

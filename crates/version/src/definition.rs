@@ -13,7 +13,7 @@ use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
 use serde::{Deserialize, Serialize};
 
-use crate::follow::Step;
+use crate::follow::{Birth, Step};
 use crate::{Error, Result, Root};
 
 /// An index as a user asks for it, with column names as they were typed.
@@ -51,6 +51,9 @@ pub struct Definition {
     /// schemas that show this.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) followed: BTreeMap<i32, Vec<Step>>,
+    /// How the fields came to be that the table did not begin with, as far as it showed that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) births: BTreeMap<i32, Birth>,
 }
 
 /// The table at one moment, such as when the index was created.
@@ -125,14 +128,14 @@ impl Definition {
             Error::Invalid(format!("there is no room beside {table}: give --index-location"))
         })?;
         let location = format!("{parent}/{name}-{}/{id}", metadata.uuid());
-        Self::of(metadata.current_schema(), spec, id, location, Since::of(metadata))
+        Self::of(metadata, spec, id, location, Since::of(metadata))
     }
 
     /// What takes this one's place for `spec`, which is an edit of the `latest` definition's.
     pub(crate) fn altered(&self, table: &Table, latest: &Self, spec: &IndexSpec) -> Result<Self> {
         let schema = table.metadata.current_schema();
         let mut new =
-            Self::of(schema, spec, ObjectId::random(), self.location.clone(), self.since)?;
+            Self::of(&table.metadata, spec, ObjectId::random(), self.location.clone(), self.since)?;
         // Queries that name no column get the first, which therefore stays first.
         let Columns { vectors, texts, .. } = self.columns_in(&table.metadata, schema);
         let (vector, text) = (vectors.first().map(|it| it.field), texts.first().map(|it| it.field));
@@ -142,7 +145,7 @@ impl Definition {
     }
 
     fn of(
-        schema: &Schema,
+        table: &TableMetadata,
         spec: &IndexSpec,
         id: ObjectId,
         location: String,
@@ -152,18 +155,15 @@ impl Definition {
         if max_segment_rows.is_some_and(|rows| !(1..=MAX_SEGMENT_ROWS).contains(&rows)) {
             return Err(Error::Invalid(format!("a segment holds 1 to {MAX_SEGMENT_ROWS} rows")));
         }
+        let schema = table.current_schema();
         let columns = spec.columns(schema)?;
         let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
         let names = columns.fields().into_iter().filter_map(named).collect();
-        Ok(Self {
-            id,
-            columns,
-            names,
-            max_segment_rows,
-            location,
-            since,
-            followed: BTreeMap::new(),
-        })
+        let (followed, births) = Default::default();
+        let mut new =
+            Self { id, columns, names, max_segment_rows, location, since, followed, births };
+        new.note_births(table);
+        Ok(new)
     }
 
     /// Whether `parent` is the `_lakepin` folder or the `--index-location` that holds the index.
@@ -179,7 +179,6 @@ impl Definition {
     /// Whether both ask for the same index.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         (&self.columns, self.max_segment_rows) == (&other.columns, other.max_segment_rows)
-            && self.void_fields().eq(other.void_fields())
     }
 
     /// What its flags gave before lists and structs had their shapes indexed.

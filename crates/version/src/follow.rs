@@ -3,6 +3,7 @@
 mod line;
 #[cfg(test)]
 mod tests;
+mod void;
 
 use iceberg::spec::{Schema, TableMetadata, Type};
 use itertools::Itertools;
@@ -11,6 +12,7 @@ use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
 use self::line::Line;
 pub(crate) use self::line::Step;
+pub(crate) use self::void::Birth;
 use crate::Definition;
 use crate::definition::{can_be_vector, is_text};
 
@@ -29,19 +31,20 @@ impl Definition {
         schema: &Schema,
         served: &Schema,
     ) -> Columns {
+        let this = self.voided(table);
         let later = std::cmp::max_by_key(schema, served, |it| it.schema_id());
         let heir = |field, is_fit: &dyn Fn(i32) -> bool| {
             let mut heirs =
-                [schema, later].into_iter().filter_map(|it| self.follow(table, it, field));
+                [schema, later].into_iter().filter_map(|it| this.follow(table, it, field));
             heirs.find(|&heir| is_fit(heir))
         };
         let typed = |field, fits: fn(&Type) -> bool| {
             heir(field, &|it| column_type(schema, it).is_some_and(|it| fits(&it)))
         };
-        let Columns { vectors, texts, filters } = &self.columns;
+        let Columns { vectors, texts, filters } = &this.columns;
         let vectors =
-            self.heirs(table, later, vectors, |it| it.field, |it| typed(it, can_be_vector));
-        let texts = self.heirs(table, later, texts, |it| it.field, |it| typed(it, is_text));
+            this.heirs(table, later, vectors, |it| it.field, |it| typed(it, can_be_vector));
+        let texts = this.heirs(table, later, texts, |it| it.field, |it| typed(it, is_text));
         let (shapes, named): (Vec<i32>, Vec<i32>) = filters.iter().partition(|it| is_shape(**it));
         let is_indexable = |heir| check_indexable(schema, heir).is_ok();
         let heirs = named.into_iter().filter_map(|field| heir(field, &is_indexable));
@@ -82,12 +85,12 @@ impl Definition {
 
     /// The indexed columns that no column of the table's current schema stands for.
     pub(crate) fn dropped_columns(&self, table: &TableMetadata) -> Columns {
-        let schema = table.current_schema();
-        let heir = |field| self.follow(table, schema, field);
+        let (this, schema) = (self.voided(table), table.current_schema());
+        let heir = |field| this.follow(table, schema, field);
         let is_a = |field, fits: fn(&Type) -> bool| {
             heir(field).and_then(|it| column_type(schema, it)).is_some_and(|it| fits(&it))
         };
-        let mut dropped = self.columns.only(|field| schema.field_by_id(field.abs()).is_none());
+        let mut dropped = this.columns.only(|field| schema.field_by_id(field.abs()).is_none());
         dropped.vectors.retain(|it| !is_a(it.field, can_be_vector));
         dropped.texts.retain(|it| !is_a(it.field, is_text));
         (dropped.filters)
@@ -104,7 +107,7 @@ impl Definition {
         dropped: &Columns,
         table: &TableMetadata,
     ) -> Self {
-        let schema = table.current_schema();
+        let (earlier, schema) = (earlier.voided(table), table.current_schema());
         let heir = |field: i32| earlier.follow(table, schema, field);
         let (old, new) = (&earlier.columns, &self.columns);
         let staying = Columns {
@@ -117,6 +120,9 @@ impl Definition {
             self.names.extend(earlier.names.get(&field).map(|name| (field, name.clone())));
             self.followed.extend(earlier.followed.get(&field).map(|line| (field, line.clone())));
         }
+        for field in self.columns.fields().into_iter().map(i32::abs) {
+            self.births.extend(earlier.births.get(&field).map(|birth| (field, birth.clone())));
+        }
         self
     }
 
@@ -124,21 +130,15 @@ impl Definition {
     pub(crate) fn note_columns(&mut self, table: &TableMetadata) {
         let Some(newest) = table.schemas_iter().max_by_key(|it| it.schema_id()) else { return };
         let current = table.current_schema();
+        *self = self.voided(table).into_owned();
         for field in self.columns.fields().into_iter().filter(|field| !is_shape(*field)) {
             let declared = self.names.get(&field).map(String::as_str);
             if [newest, current].iter().any(|schema| schema.name_by_field_id(field) != declared) {
                 let mut line = self.line(table, newest, field);
                 line.note_name_in(current);
-                line.give_up_ids_over(table.last_column_id());
                 self.followed.insert(field, line.into_notes());
             }
         }
-    }
-
-    /// The declared fields whose ids a restore has given to other columns.
-    pub(crate) fn void_fields(&self) -> impl Iterator<Item = i32> {
-        let void = self.followed.iter().filter(|(_, steps)| steps.iter().any(Step::is_void));
-        void.map(|(field, _)| *field)
     }
 
     /// The column of `target` that stands for `field`.
@@ -150,7 +150,7 @@ impl Definition {
 
     /// The name that the last column had that stood for `field`.
     pub(crate) fn last_name(&self, table: &TableMetadata, field: i32) -> String {
-        self.line(table, table.current_schema(), field).name().to_owned()
+        self.voided(table).line(table, table.current_schema(), field).name().to_owned()
     }
 
     fn line(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {

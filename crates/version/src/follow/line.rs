@@ -8,8 +8,6 @@ use iceberg::spec::{Schema, TableMetadata};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-/// Field ids count from 1.
-const NO_COLUMN: i32 = 0;
 /// Stands for the schema's id in a line's first steps, and is below all others.
 const DECLARED: i32 = i32::MIN;
 
@@ -27,11 +25,6 @@ pub(crate) struct Step {
 impl Step {
     fn new(schema_id: i32, column: i32, name: &str) -> Self {
         Self { schema_id, column, name: name.to_owned(), namesakes: BTreeSet::new() }
-    }
-
-    /// Whether a restore has undone its column.
-    pub fn is_void(&self) -> bool {
-        self.column == NO_COLUMN
     }
 }
 
@@ -84,13 +77,6 @@ impl Line {
         if let Some(name) = name.filter(|name| self.0.iter().all(|step| step.name != *name)) {
             self.0.insert(0, Step::new(DECLARED, self.0[0].column, name));
         }
-    }
-
-    /// A restore has undone the columns over `last_column_id`, and their ids will go to others. If the
-    /// line began with one, only its name is left.
-    pub fn give_up_ids_over(&mut self, last_column_id: i32) {
-        let declared = self.0.iter_mut().take_while(|step| step.schema_id == DECLARED);
-        declared.filter(|step| step.column > last_column_id).for_each(|it| it.column = NO_COLUMN);
     }
 
     /// The schema in which each of its columns joined the line, the latest first.

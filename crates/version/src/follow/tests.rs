@@ -99,28 +99,64 @@ fn indexed(definition: &Definition, table: &TableMetadata) -> Vec<i32> {
     definition.columns_in(table, table.current_schema()).fields()
 }
 
+const OLD: [(i32, &str); 3] = [(1, "a"), (2, "b"), (3, "c")];
+
+/// A table of the `OLD` columns that gets each of the sets of `further` ones in turn.
+fn grown(further: &[&[(i32, &str)]]) -> TableMetadata {
+    let grow = |table, more: &&[_]| with_columns(table, &[&OLD[..], more].concat());
+    further.iter().fold(table_of(schema_of(&OLD.into())), grow)
+}
+
+fn declared_in(table: &TableMetadata, columns: &[(i32, &str)]) -> Definition {
+    let mut definition = definition_of(&columns.iter().copied().collect());
+    definition.note_births(table);
+    definition
+}
+
 /// The indexed fields, once a backup from before the indexed `d` has got `other`, and `d` again.
-fn indexed_after_a_restore(is_seen: bool) -> Vec<i32> {
-    let old = [(1, "a"), (2, "b"), (3, "c")];
-    let backup = table_of(schema_of(&old.into()));
-    let mut definition = definition_of(&[(7, "d")].into());
+fn indexed_after_a_restore(is_seen: bool, before: &TableMetadata) -> Vec<i32> {
+    let mut definition = declared_in(before, &[(7, "d")]);
     if is_seen {
-        definition.note_columns(&backup);
+        definition.note_columns(&grown(&[]));
     }
-    let table = with_columns(backup, &[&old[..], &[(7, "other"), (11, "d")]].concat());
+    let table = grown(&[&[(7, "other"), (11, "d")]]);
+    let unnoted = indexed(&definition, &table);
     definition.note_columns(&table);
-    indexed(&definition, &table)
+    assert_eq!(indexed(&definition, &table), unnoted);
+    unnoted
 }
 
 #[test]
 fn an_id_that_a_restore_gives_out_again_is_not_taken_for_the_indexed_column() {
-    assert_eq!(indexed_after_a_restore(true), [11]);
+    let before = grown(&[&[(7, "d")]]);
+    assert_eq!(indexed_after_a_restore(true, &expired(&before, before.current_schema())), [11]);
+}
+
+#[test]
+fn nor_is_it_if_no_planner_saw_the_restored_table_before_that() {
+    assert_eq!(indexed_after_a_restore(false, &grown(&[&[(7, "d")]])), [11]);
+    let renamed = with_columns(grown(&[]), &[(1, "z"), OLD[1], OLD[2]]);
+    let later = with_columns(renamed, &[(1, "z"), (7, "d")]);
+    assert_eq!(indexed_after_a_restore(false, &later), [11]);
 }
 
 #[test]
 #[should_panic(expected = "known bug W65")]
-fn nor_is_it_if_no_planner_saw_the_restored_table_before_that() {
-    assert_eq!(indexed_after_a_restore(false), [11], "known bug W65");
+fn nor_if_the_schema_from_before_the_column_had_expired_too() {
+    let before = grown(&[&[(7, "d")]]);
+    let before = expired(&before, before.current_schema());
+    assert_eq!(indexed_after_a_restore(false, &before), [11], "known bug W65");
+}
+
+#[test]
+fn no_rename_voids_an_id_although_a_restore_undoes_it_or_its_schemas_expire() {
+    let (added, renamed) = (&[(7, "x")][..], &[(7, "d")][..]);
+    let definition = declared_in(&grown(&[added, renamed]), renamed);
+    let again = grown(&[added, renamed, &[(7, "e"), (11, "d")]]);
+    let cleaned = expired(&again, again.schema_by_id(0).unwrap());
+    for table in [grown(&[added]), grown(&[added, &[(7, "y")]]), again, cleaned] {
+        assert_eq!(indexed(&definition, &table), [7]);
+    }
 }
 
 #[test]
@@ -222,7 +258,6 @@ fn an_alter_can_add_the_column_that_has_got_a_void_id() {
 }
 
 #[test]
-#[should_panic(expected = "known bug B63")]
 fn an_alter_leaves_a_column_whose_id_is_void() {
     let (mut definition, backup) = evolved(&[], &[(1, "a"), (7, "d")], &[]);
     definition.note_columns(&backup);
@@ -231,5 +266,18 @@ fn an_alter_leaves_a_column_whose_id_is_void() {
     let altered = definition_of(&[(1, "a")].into()).inheriting(&definition, &dropped, &table);
     let table = with_columns(table, &[(1, "a"), (7, "other"), (11, "d")]);
     assert_eq!(indexed(&definition, &table), [1, 11]);
-    assert_eq!(indexed(&altered, &table), [1, 11], "known bug B63");
+    assert_eq!(indexed(&altered, &table), [1, 11]);
+}
+
+#[test]
+fn a_void_id_may_be_indexed_beside_the_column_that_had_it() {
+    let definition = declared_in(&grown(&[&[(7, "d")]]), &[(7, "d")]);
+    let table = grown(&[&[(7, "other")]]);
+    let dropped = definition.dropped_columns(&table);
+    let altered = declared_in(&table, &[(7, "other")]).inheriting(&definition, &dropped, &table);
+    assert_eq!(indexed(&altered, &table), [7]);
+    let table = grown(&[&[(7, "other")], &[(7, "other"), (11, "d")]]);
+    assert_eq!(indexed(&altered, &table), [7, 11]);
+    let twice_restored = grown(&[&[(7, "d"), (11, "other")]]);
+    assert_eq!(indexed(&altered, &twice_restored), [11, 7]);
 }
