@@ -15,6 +15,7 @@ from pathlib import Path
 import harness.lake
 import harness.service
 import pyarrow as pa
+import pytest
 from changes import writer
 from changes.catalogs import await_record, copy_catalog, stop
 from changes.checks import index_folder, index_status, outcome
@@ -62,12 +63,49 @@ def test_tags_keep_a_definition_that_format_1_forgot_when_the_folder_is_lost(tmp
         assert [towels(service, table, tag) for tag in ("paper", "later")] == [1, 1]
 
 
-@known_bug("W68")
-def test_a_tag_keeps_its_definition_when_its_root_of_format_1_is_lost(tmp_path):
-    with Lake(tmp_path) as lake:
-        table = restore(lake, ARCHIVES / "format-1.tar.gz")
-        version = table.properties[f"lakepin.version.{table.refs()['paper'].snapshot_id}"]
+def with_lost_roots(lake, roots, metadata_files):
+    """Two snapshots have the forgotten definition, and the first has the tag."""
+    table = restore(lake, ARCHIVES / "format-1-history.tar.gz")
+    for snapshot in table.snapshots()[:roots]:
+        version = table.properties[f"lakepin.version.{snapshot.snapshot_id}"]
         next(lake.objects.rglob(json.loads(version)["root"]["id"])).unlink()
+    for earlier in lake.objects.rglob("*.metadata.json"):
+        if metadata_files == "deleted" and not table.metadata_location.endswith(earlier.name):
+            earlier.unlink()
+    return table
+
+
+@pytest.mark.parametrize(("roots", "metadata_files"), [(1, "deleted"), (2, "kept")])
+def test_a_tag_keeps_its_definition_when_its_root_of_format_1_is_lost(
+    tmp_path, roots, metadata_files
+):
+    with Lake(tmp_path) as lake:
+        table = with_lost_roots(lake, roots, metadata_files)
+        assert towels(upgraded(lake, table), table, "paper") == 1
+
+
+def test_a_tag_is_refused_when_nothing_holds_its_definition(tmp_path):
+    with Lake(tmp_path) as lake:
+        table = with_lost_roots(lake, 2, "deleted")
+        service = Service(lake, nodes=1, memory="0", disk="0")
+        log = service.folder / "indexer-0.log"
+        eventually(lambda: "the tag `paper` was lost" in log.read_text(), timeout=60)
+        request = {"snapshot": {"ref": "paper"}, "count": True, "timeout_ms": 1000}
+        assert outcome(service, table, **request) != "ok"
+        first = table.refs()["paper"].snapshot_id
+        lake.lakepin("keep", TABLE, "paper", "--release")
+        eventually(lambda: not index_status(lake, table)["rebuilding"], timeout=90)
+        lake.lakepin("keep", TABLE, "paper", f"--snapshot={first}")
+        assert towels(service, table, "paper") == 2
+
+
+@known_bug("W68")
+def test_a_tag_keeps_its_definition_when_its_entry_of_format_1_is_lost(tmp_path):
+    """The record lists only the latest versions, and the log with the others may be lost."""
+    with Lake(tmp_path) as lake:
+        table = with_lost_roots(lake, 0, "deleted")
+        entries = [f"lakepin.version.{it.snapshot_id}" for it in table.snapshots()[:2]]
+        table.transaction().remove_properties(*entries).commit_transaction()
         assert towels(upgraded(lake, table), table, "paper") == 1
 
 
@@ -91,7 +129,7 @@ def test_a_backup_from_before_the_upgrade_brings_tags_back_as_they_were(tmp_path
         assert [towels(service, table, tag) for tag in tags] == [1, 1]
 
 
-def write_archive(binary, name, history):
+def write_archive(binary, name, history, with_history=False):
     harness.lake.LAKEPIN = harness.service.LAKEPIN = binary
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -105,12 +143,18 @@ def write_archive(binary, name, history):
         history(service, table)
         stop(service.indexers[0])
         service.close()
-        save(lake, table, ARCHIVES / name)
+        save(lake, table, ARCHIVES / name, with_history)
 
 
 def altered_after_the_tag(service, table):
     service.lake.lakepin("keep", TABLE, "paper")
     commit(service, table)
+    service.lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
+
+
+def altered_two_commits_later(service, table):
+    service.lake.lakepin("keep", TABLE, "paper")
+    commit(service, table, 2)
     service.lake.lakepin("index", "alter", TABLE, "--stem=notes", "--wait")
 
 
@@ -125,4 +169,5 @@ def altered_before_the_tags(service, table):
 
 if __name__ == "__main__":
     write_archive(sys.argv[1], "format-1.tar.gz", altered_after_the_tag)
+    write_archive(sys.argv[1], "format-1-history.tar.gz", altered_two_commits_later, True)
     write_archive(sys.argv[2], "format-3.tar.gz", altered_before_the_tags)

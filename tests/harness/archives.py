@@ -15,11 +15,11 @@ def restore(lake, archive):
     return lake.catalog.register_table(TABLE, (lake.objects / "metadata-location").read_text())
 
 
-def save(lake, table, path):
+def save(lake, table, path, with_history=False):
     location = table.refresh().metadata_location
     (lake.objects / "metadata-location").write_text(location)
     for earlier in lake.objects.rglob("*.metadata.json"):
-        if not location.endswith(earlier.name):
+        if not with_history and not location.endswith(earlier.name):
             earlier.unlink()
     with tarfile.open(path, "w:gz") as archive:
         archive.add(lake.objects, arcname=".")

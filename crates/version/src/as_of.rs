@@ -112,7 +112,7 @@ pub(crate) async fn are_neighbours(
 
 /// The last metadata file of at most `at_ms`, and those between it and `metadata`'s own, newest first.
 /// A file names only its latest forerunners, so the oldest of those is asked for more.
-async fn files_around(
+pub(crate) async fn files_around(
     table: &Table,
     metadata: &TableMetadata,
     at_ms: i64,
@@ -134,7 +134,7 @@ async fn files_around(
     }
 }
 
-async fn read(table: &Table, file: &str) -> Result<Option<TableMetadata>> {
+pub(crate) async fn read(table: &Table, file: &str) -> Result<Option<TableMetadata>> {
     match table.earlier_metadata(file).await {
         Err(LakeError::Missing(_)) => Ok(None),
         read => Ok(Some(read?)),

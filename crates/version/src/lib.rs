@@ -18,6 +18,7 @@ mod definition;
 mod dropping;
 mod error;
 mod follow;
+mod forgotten;
 mod graph;
 mod handover;
 mod index;

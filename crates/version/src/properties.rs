@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use iceberg::TableUpdate;
-use lakepin_blocks::ObjectRef;
+use iceberg::spec::TableMetadata;
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Properties, Table};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -116,6 +117,12 @@ pub(crate) fn recorded(table: &Table) -> Result<Option<IndexState>> {
         state.recent.extend(entry.and_then(|entry| Some((entry.snapshot_id?, entry))));
     }
     Ok(Some(state))
+}
+
+/// The definition with this `id`, if an `earlier` state of the table has it in one piece, as in format 1.
+pub(crate) fn definition_in(earlier: &TableMetadata, id: ObjectId) -> Option<Definition> {
+    let parsed = |key| serde_json::from_str::<Definition>(earlier.properties().get(key)?).ok();
+    [DEFINITION, PENDING].into_iter().filter_map(parsed).find(|definition| definition.id == id)
 }
 
 /// Whether the record in `table` agrees with `state` in all that indexers could not work out again.

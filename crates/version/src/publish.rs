@@ -295,7 +295,7 @@ fn add_entries(
     for &entry in older.iter().chain(&current) {
         let retained = entry.snapshot_id.filter(|&id| table.metadata.snapshot_by_id(id).is_some());
         let Some(id) = retained else { continue };
-        // Format 1 kept no retired definitions, so its versions are repaired with the present one.
+        // Format 1 kept no retired definitions. The present one may stand in, but not for a tag's.
         let known = state.retired.iter().map(|old| old.definition.id).collect_vec();
         // That is only for a lost root, and not when the snapshot's later version is built again.
         let is_rebuilt = |old: Entry| old.definition == entry.definition && !old.is_trusted;
@@ -318,7 +318,8 @@ fn add_entries(
             loses_later || (Some(entry) == current && has_other_columns)
         };
         let mut is_bound = false;
-        for bound in state.bound.values_mut().filter(|it| is_alike(it) && !loses_schema(it)) {
+        let is_same = |it: &Entry| it.snapshot_id == Some(id) && it.definition == entry.definition;
+        for bound in state.bound.values_mut().filter(|it| is_same(it) && !loses_schema(it)) {
             (*bound, is_bound) = (entry, true);
         }
         let of_other_schema = log.entry(id).filter(loses_schema);

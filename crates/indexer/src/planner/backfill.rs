@@ -195,6 +195,9 @@ impl Planner {
         let mut definition = definition.clone();
         if let Some(old) = old.as_ref().filter(|old| old.definition != definition.id) {
             definition = definition.as_in(old);
+        } else if let Some(lost) = replaced.filter(|it| it.definition != definition.id) {
+            definition =
+                state.forgotten_definition(lost, table, versions, &self.site.store).await?;
         } else if let Some(old) = old.as_ref().filter(|old| !old.is_trusted) {
             // An alter of an earlier release forgot the dropped columns that the version still had.
             let schema = table.metadata.current_schema();
