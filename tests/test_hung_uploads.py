@@ -4,10 +4,11 @@ from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
 
 
 @known_bug("H50")
-def test_another_indexer_takes_over_from_one_whose_uploads_hang(tmp_path):
-    """It has the 15 s after which failing reads end a planner's turn, and 3 s to take over.
+def test_a_planner_whose_uploads_hang_steps_down(tmp_path):
+    """It has the 20 s that one has whose commits fail.
 
     Queries are refused only after a large commit, whose uploads hang for longer than these.
+    There is no second indexer, since on a busy machine that might take over by chance.
     """
     with Lake(tmp_path) as lake:
         table = lake.create_table("robots.frames", frames(0, 100))
@@ -17,5 +18,5 @@ def test_another_indexer_takes_over_from_one_whose_uploads_hang(tmp_path):
         uploads = {"client": "^hanging", "methods": ["PUT"], "key": "/objects/"}
         lake.store("faults", [{"fault": "stall", "stall_ms": 600_000, **uploads}])
         table.append(frames(100, 10))
-        service.start_indexer(1)
-        eventually(lambda: service.search(table, count=True, limit=0)["count"] == 110, timeout=18)
+        log = service.folder / "indexer-0.log"
+        eventually(lambda: "no longer the planner" in log.read_text(), timeout=20)

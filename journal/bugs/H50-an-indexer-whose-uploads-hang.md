@@ -22,4 +22,4 @@ These are single runs on a busy machine. In the last, the old planner's worker c
 - Keeping a worker from tasks for a while after a hung upload. A stall of the whole store would bench them all, and so slow the recovery from a far more common fault.
 - Ending an upload after 10 s without progress. A proxy that buffers a body and passes it on slowly looks the same, and no upload through it would ever end.
 
-**Test.** `test_another_indexer_takes_over_from_one_whose_uploads_hang` in `tests/test_hung_uploads.py` is expected to fail.
+**Test.** `test_a_planner_whose_uploads_hang_steps_down` in `tests/test_hung_uploads.py` is expected to fail.
