@@ -3,7 +3,7 @@
 import pyarrow as pa
 from changes import writer
 from changes.checks import index_folder, index_objects, index_status, outcome
-from harness import eventually, known_bug
+from harness import eventually
 from pyiceberg.types import LongType, StringType
 
 VECTORS = pa.list_(pa.float32())
@@ -185,7 +185,6 @@ def test_create_and_remove_know_columns_that_were_dropped(lake, service, name):
     assert alter(lake, name, "--remove=task") == [removal]
 
 
-@known_bug("B58")
 def test_remove_forgets_a_column_whose_drop_brought_back_an_earlier_schema(lake, service, name):
     table = lake.create_table(name, rows())
     service.index(table, "--filter=id,task")

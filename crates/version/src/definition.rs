@@ -1,7 +1,7 @@
 //! What a user asked to have indexed.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::iter::successors;
 
 use iceberg::spec::{PrimitiveType, Schema, Snapshot, TableMetadata, Type};
@@ -28,7 +28,7 @@ pub struct IndexSpec {
     /// Indexed columns that the table has dropped. A column that takes their name is indexed.
     pub dropped: Columns,
     /// Their last names, by field id.
-    pub dropped_names: BTreeMap<i32, String>,
+    pub dropped_names: BTreeMap<i32, BTreeSet<String>>,
     /// The most rows that a segment may have.
     pub max_segment_rows: Option<u32>,
 }
@@ -219,12 +219,12 @@ impl Definition {
         let name = |field| typed_name(schema, field);
         let Columns { vectors, texts, filters } = self.columns_in(table, schema);
         let dropped = self.dropped_columns(table);
-        let last_name = |field| (field, self.last_name(table, field));
+        let last_names = |field| (field, self.last_names(table, field));
         IndexSpec {
             vectors: vectors.iter().filter_map(|v| Some((name(v.field)?, v.metric))).collect(),
             texts: texts.iter().filter_map(|t| Some((name(t.field)?, t.analyzer))).collect(),
             filters: filters.iter().filter_map(|&field| name(field)).collect(),
-            dropped_names: dropped.fields().into_iter().map(last_name).collect(),
+            dropped_names: dropped.fields().into_iter().map(last_names).collect(),
             dropped,
             max_segment_rows: self.max_segment_rows,
         }

@@ -5,6 +5,8 @@ mod line;
 mod tests;
 mod void;
 
+use std::collections::BTreeSet;
+
 use iceberg::spec::{Schema, TableMetadata, Type};
 use itertools::Itertools;
 use lakepin_segment::filter::{check_indexable, column_type, is_shape, shapes_of};
@@ -148,9 +150,13 @@ impl Definition {
         unchanged.or_else(|| present(self.line(table, target, field).column()))
     }
 
-    /// The name that the last column had that stood for `field`.
-    pub(crate) fn last_name(&self, table: &TableMetadata, field: i32) -> String {
-        self.voided(table).line(table, table.current_schema(), field).name().to_owned()
+    /// The name that the last column had that stood for `field`. There may be two, since a drop can
+    /// bring back the id of an earlier schema.
+    pub(crate) fn last_names(&self, table: &TableMetadata, field: i32) -> BTreeSet<String> {
+        let this = self.voided(table);
+        let newest = table.schemas_iter().max_by_key(|it| it.schema_id());
+        let schemas = newest.into_iter().chain([table.current_schema()]);
+        schemas.map(|schema| this.line(table, schema, field).name().to_owned()).collect()
     }
 
     fn line(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {

@@ -127,7 +127,8 @@ fn remove(spec: &mut IndexSpec, name: &str, schema: &Schema) -> anyhow::Result<(
         let last = last.to_lowercase() + ".";
         last.starts_with(&(name.trim().replace('"', "").to_lowercase() + "."))
     };
-    spec.dropped = spec.dropped.only(|field| !spec.dropped_names.get(&field).is_some_and(is_named));
+    let last_names = |field| spec.dropped_names.get(&field).into_iter().flatten();
+    spec.dropped = spec.dropped.only(|field| !last_names(field).any(is_named));
     let field = match resolve_column(name, schema) {
         Err(_) if *spec != before => return Ok(()),
         field => field.map_err(|cause| exit::usage(cause.to_string()))?,
