@@ -47,7 +47,6 @@ def test_a_kept_snapshot_outlives_an_expiry_that_had_chosen_it(own_service):
     assert "paper" in table.refresh().refs()
 
 
-@known_bug("W71")
 def test_a_copy_that_takes_the_originals_name_keeps_its_index_through_a_replace(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
@@ -61,7 +60,6 @@ def test_a_copy_that_takes_the_originals_name_keeps_its_index_through_a_replace(
     assert index_status(lake, copy)["location"] == own
 
 
-@known_bug("L36")
 def test_an_index_that_was_dropped_after_a_restore_does_not_come_back(own_service):
     service = own_service(nodes=1)
     short_log = {"write.metadata.previous-versions-max": "3"}

@@ -8,6 +8,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use crate::copies::{spare_its_twins, spare_the_original};
 use crate::definition::{is_folder_of, parent_of};
 use crate::dropping::{has_given_up, remove_files};
+use crate::given_up::note_parting;
 use crate::lost::lost_index;
 use crate::owner::Owner;
 use crate::properties::DEFINITION;
@@ -49,7 +50,7 @@ pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Re
             Standing::CopyOf(original) => spare_the_original(catalog, &table, &original)?,
             Standing::Unindexed if tries == 1 => {
                 spare_its_twins(catalog, &table).await?;
-                if let Some(state) = Index::abandoned(catalog, &table).await? {
+                if let Some(state) = Index::abandoned(catalog, &table, &wanted).await? {
                     confirm(catalog, &table, &state).await?;
                     continue;
                 }
@@ -93,16 +94,20 @@ async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<
     if index.is_recorded() {
         confirm(catalog, &index.table, &index.state).await?;
     }
+    if !is_as_wanted(&index, wanted) {
+        return Err(Error::AlreadyIndexed(index.table.name));
+    }
+    Ok(index.state.latest().clone())
+}
+
+/// Whether to declare the `wanted` index would be to declare `index` again.
+pub(crate) fn is_as_wanted(index: &Index, wanted: &Definition) -> bool {
     let existing = index.state.latest();
     let parent = parent_of(&wanted.location);
     let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
     let (mut declared, table) = (existing.with_newest_folding(), &index.table.metadata);
     declared.columns = declared.columns_in(table, table.current_schema());
-    let declared = declared.without_shapes();
-    if !is_there || !declared.is_like(&wanted.without_shapes()) {
-        return Err(Error::AlreadyIndexed(index.table.name));
-    }
-    Ok(existing.clone())
+    is_there && declared.without_shapes().is_like(&wanted.without_shapes())
 }
 
 /// Writes the state file, and sets the index's properties. Of two commands that overlap only one may
@@ -122,10 +127,11 @@ async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> 
     let mut updates = properties::replacing(&table, properties::of(state));
     // Where indexers make no commits, a guard would never move, and would keep its snapshot for ever.
     if has_guard(&table) && catalog.checks_commits(&table.name).await? {
-        updates.extend(next_guard(&table));
+        updates.extend(next_guard(&table, Some(folder)));
     }
-    commit_guarded(catalog, &table, updates).await?;
-    confirm(catalog, &table, state).await
+    let named = commit_guarded(catalog, &table, updates).await?;
+    confirm(catalog, &named, state).await?;
+    note_parting(catalog, &table, &named).await
 }
 
 /// Leaves a tombstone on each index that another command has begun to declare in `table`, so that its
@@ -160,7 +166,11 @@ async fn oust_rivals(catalog: &Catalog, table: &Table, own: &str) -> Result<()> 
 pub(crate) async fn confirm(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
     let folder = &state.definition.location;
     let confirmed = |found: &Contents| {
-        let new = found.state.clone().filter(|state| !state.is_confirmed())?;
+        let mut new = found.state.clone().filter(|state| !state.is_confirmed())?;
+        // Until now it rests on a commit that the table may share with its original.
+        if properties::folder(table).as_ref() == Some(folder) {
+            new.rest_on(table);
+        }
         Some(Contents::of(IndexState { replaced: new.generation, generation: 2, ..new }))
     };
     let held = Contents::update(&table.storage_for(folder), &file_in(folder), confirmed).await?;
@@ -205,7 +215,8 @@ pub(crate) async fn list_in_marker(catalog: &Catalog, table: &Table, folder: &st
 
 /// The table with a guard for the next commit to assert, if it can have one.
 pub(crate) async fn guarded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
-    let Some(guard) = next_guard(table).filter(|_| may_tag(table) && !has_guard(table)) else {
+    let Some(guard) = next_guard(table, None).filter(|_| may_tag(table) && !has_guard(table))
+    else {
         return Ok(table.clone());
     };
     match catalog.commit(table, Vec::new(), vec![guard]).await {
@@ -214,8 +225,8 @@ pub(crate) async fn guarded(catalog: &Catalog, table: &Table) -> lakepin_lake::R
     }
 }
 
-pub(crate) fn next_guard(table: &Table) -> Option<TableUpdate> {
-    guard_post(table).map(|post| new_guard(table, 1, post))
+pub(crate) fn next_guard(table: &Table, folder: Option<&str>) -> Option<TableUpdate> {
+    guard_post(table).map(|post| new_guard(table, folder, 1, post))
 }
 
 pub(crate) fn has_guard(table: &Table) -> bool {

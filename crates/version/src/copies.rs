@@ -6,6 +6,7 @@
 use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::orphans::tables_with;
+use crate::state_file::is_same_index;
 use crate::{Error, Index, Result, Standing};
 
 const REMEDY: &str = "set write.metadata.delete-after-commit.enabled to false";
@@ -62,6 +63,25 @@ pub(crate) async fn spare_its_twins(catalog: &Catalog, table: &Table) -> Result<
         }
     }
     Ok(())
+}
+
+/// Another table than `table` that has the index in `folder`.
+pub(crate) async fn twin_with(
+    catalog: &Catalog,
+    table: &Table,
+    folder: &str,
+) -> Result<Option<TableName>> {
+    let doubt = format!("cannot tell whether a copy of {} has the index in {folder}", table.name);
+    let (twins, _) = tables_with(catalog, [table.metadata.uuid()].into(), &doubt).await?;
+    for twin in twins {
+        if !catalog.are_spellings_of_one_name(&table.name, &twin.name).await?
+            && let Standing::Owns(its) = Index::find(catalog, twin).await?
+            && is_same_index(its.store.location(), folder)
+        {
+            return Ok(Some(its.table.name));
+        }
+    }
+    Ok(None)
 }
 
 /// A catalog may spell a folder in two ways.

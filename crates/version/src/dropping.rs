@@ -14,12 +14,13 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::admin::{MAX_TRIES, confirm, guarded, is_worth_another_try};
-use crate::copies::{spare_its_twins, spare_the_original};
+use crate::copies::{spare_its_twins, spare_the_original, twin_with};
 use crate::definition::is_folder_of;
+use crate::given_up::{note_drop, note_parting};
 use crate::owner::original;
 use crate::properties::{DROPPING_PREFIX, PREFIX, is_mark};
 use crate::record::erase;
-use crate::state_file::{Contents, GivenUp, file_in, is_same_index, marker_beside, marker_of};
+use crate::state_file::{Contents, file_in, is_same_index, marker_beside, marker_of};
 use crate::store::LEASE_LIFE;
 use crate::tags::tags;
 use crate::{Error, Index, IndexState, IndexStore, Result, Standing, properties};
@@ -38,7 +39,7 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
         Ok(_) => Index::find(catalog, table.clone()).await?,
         Err(_) => Standing::Unindexed,
     };
-    let (own, state) = match standing {
+    let (own, state) = match yielding_to_twins(catalog, standing).await? {
         Standing::Owns(index) if index.is_recorded() => {
             // The marker was read after the table, and may lead to an index that is younger than the call.
             let named = properties::folder(&table);
@@ -50,7 +51,7 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
             (Some(index.store.location().to_owned()), Some(index.state))
         }
         Standing::Owns(index) => return drop_unrecorded(catalog, &index).await,
-        Standing::CopyOf(_) if our_keys(&table).next().is_none() => {
+        Standing::CopyOf(_) if our_keys(&table).next().is_none() && tags(&table).is_empty() => {
             return Err(Error::NotIndexed(name.clone()));
         }
         Standing::CopyOf(original) => {
@@ -73,8 +74,23 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName) -> Result<Vec<Strin
             (properties::folder(&table).filter(|it| is_folder_of(&table, it)), None)
         }
     };
-    let table = erase_all(catalog, table, own).await?;
-    remove_reminded(catalog, &table, state.as_ref()).await
+    let erased = erase_all(catalog, table.clone(), own.clone()).await?;
+    if own.is_none() {
+        note_parting(catalog, &table, &erased).await?;
+    }
+    remove_reminded(catalog, &erased, state.as_ref()).await
+}
+
+/// Until the state names a renamed table, a copy of that has as good a claim, so each counts as the other's.
+async fn yielding_to_twins(catalog: &Catalog, standing: Standing) -> Result<Standing> {
+    if let Standing::Owns(index) = &standing
+        && index.is_recorded()
+        && index.state.owner.as_ref().is_some_and(|owner| !owner.is(&index.table))
+        && let Some(twin) = twin_with(catalog, &index.table, index.store.location()).await?
+    {
+        return Ok(Standing::CopyOf(twin));
+    }
+    Ok(standing)
 }
 
 /// Erases what `table` holds of the index that it names now, and leaves a reminder of `own`.
@@ -138,7 +154,7 @@ async fn remove_reminded(
         if !is_own(&folder) || remove_files(&store_of(folder), table.metadata.uuid()).await? {
             removals.push(key.clone());
         } else if !staying.contains(folder) {
-            note_given_up(catalog, table, folder).await?;
+            note_drop(catalog, table, folder).await?;
             staying.push(folder.clone());
         }
     }
@@ -157,22 +173,6 @@ async fn remove_reminded(
         catalog.commit(table, Vec::new(), vec![removal]).await?;
     }
     Ok(staying)
-}
-
-/// Keeps the index in `folder`, which has no tombstone, from coming back if its reminder is lost.
-async fn note_given_up(catalog: &Catalog, table: &Table, folder: &str) -> Result<()> {
-    let (marker, note) =
-        (marker_beside(folder, table.metadata.uuid()), GivenUp::of(catalog, table, folder));
-    let with_it = |found: &Contents| {
-        let mut noted = found.clone();
-        noted.given_up.push(note.clone());
-        (found.state.is_none() && !found.given_up.contains(&note)).then_some(noted)
-    };
-    match Contents::update(&table.storage_for(&marker), &marker, with_it).await {
-        // A clone may have no right to write beside the original's index.
-        Err(Error::Lake(error)) if !error.is_transient() => Ok(()),
-        noted => noted.map(drop),
-    }
 }
 
 /// Finishes a drop of the index in `store` from the table `name`, if there was one, and removes

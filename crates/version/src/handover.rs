@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{has_guard, next_guard};
 use crate::collect::read_list;
-use crate::lag::LAPSE_MS;
+use crate::lag::{LAPSE_MS, Seen};
 use crate::properties::{self, MARK_PREFIX};
 use crate::record::commit_guarded;
 use crate::tags::wall_clock_ms;
@@ -35,6 +35,9 @@ pub(crate) struct Handover {
     to: String,
     /// The table property that was committed there, unless that catalog takes no commits.
     mark: Option<String>,
+    /// The table with that mark. Its descendants count too, since an engine may reset their properties.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    marked: Option<Seen>,
     /// The table's `last-updated-ms` there. Without a mark, any later commit serves as one.
     #[serde(default)]
     updated_ms: i64,
@@ -63,7 +66,8 @@ impl Handover {
         match &self.mark {
             // An engine has reset the table's properties.
             Some(_) if properties::are_absent(table) => {
-                is_there() || self.is_followed_in(after, table)
+                let had_mark = self.marked.as_ref().is_some_and(|it| it.is_logged_by(table));
+                had_mark || is_there() || self.is_followed_in(after, table)
             }
             Some(mark) => table.metadata.properties().contains_key(mark),
             None => is_there() || self.before.owner.is_none() || self.is_followed_in(after, table),
@@ -314,7 +318,7 @@ impl Index {
         next.addresses.extend(self.state.owner.iter().map(|owner| owner.catalog.clone()));
         next.addresses.retain(|earlier| !names_only_a_server(earlier));
         if !self.state.knows(address) {
-            let mark = self.mark(catalog).await?;
+            let (mark, marked) = self.mark(catalog).await?.unzip();
             let has_versions = self.state.has_versions();
             if mark.is_none() && has_versions {
                 if !is_indexer {
@@ -327,8 +331,16 @@ impl Index {
                 let (at_ms, before) =
                     (wall_clock_ms(), IndexState { parked: None, ..self.state.clone() });
                 let sequence_number = Some(self.table.metadata.last_sequence_number());
-                let new =
-                    Handover { to, mark, updated_ms, sequence_number, at_ms, spared: None, before };
+                let new = Handover {
+                    to,
+                    mark,
+                    marked,
+                    updated_ms,
+                    sequence_number,
+                    at_ms,
+                    spared: None,
+                    before,
+                };
                 next.handover = Some(Box::new(new));
             }
         }
@@ -343,12 +355,12 @@ impl Index {
     ///
     /// The same commit records a state of format 1 or 2 in today's format. That stops the indexers of
     /// those releases, of which the first never reads the state file.
-    async fn mark(&self, catalog: &Catalog) -> Result<Option<String>> {
+    async fn mark(&self, catalog: &Catalog) -> Result<Option<(String, Seen)>> {
         let (address, table) = (catalog.fingerprint(), &self.table);
         let mut properties = table.metadata.properties().iter();
         let found = properties.find(|&(key, at)| key.starts_with(MARK_PREFIX) && at == address);
         if found.is_some() || !self.is_recorded() {
-            return Ok(found.map(|(mark, _)| mark.clone()));
+            return Ok(found.map(|(mark, _)| (mark.clone(), Seen::of(table))));
         }
         let mark = format!("{MARK_PREFIX}{}", ObjectId::random());
         let mut updates =
@@ -357,12 +369,14 @@ impl Index {
             catalog.commit(table, Vec::new(), updates).await
         } else {
             updates.extend(properties::recording(table, &self.state, has_guard(table)));
-            updates.extend(next_guard(table).filter(|_| has_guard(table)));
+            updates.extend(
+                next_guard(table, Some(self.store.location())).filter(|_| has_guard(table)),
+            );
             commit_guarded(catalog, table, updates).await
         };
         match marked {
             Err(LakeError::Denied(_)) => Ok(None),
-            marked => Ok(marked.map(|_| Some(mark))?),
+            marked => Ok(marked.map(|table| Some((mark, Seen::of(&table))))?),
         }
     }
 }

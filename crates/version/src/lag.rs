@@ -12,6 +12,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::tags::is_guarded_for;
 use crate::{IndexState, properties};
 
 /// A catalog that shows an older table is a replica that lags. If a read still does so after this
@@ -129,5 +130,6 @@ impl IndexState {
         self.table_sequence_number = table.metadata.last_sequence_number();
         self.seen = Some(Seen::of(table));
         self.seen_record = properties::generation(table);
+        self.seen_guard = is_guarded_for(table, &self.definition.location);
     }
 }

@@ -19,6 +19,7 @@ mod dropping;
 mod error;
 mod follow;
 mod forgotten;
+mod given_up;
 mod graph;
 mod handover;
 mod index;

@@ -7,7 +7,10 @@
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName, is_within};
 use serde::{Deserialize, Serialize};
 
+use crate::admin::has_guard;
 use crate::definition::{is_same_place, plain};
+use crate::given_up::logs_parting;
+use crate::tags::is_guarded_for;
 use crate::{IndexState, Result, properties};
 
 /// The table for which an index's state was last written.
@@ -154,9 +157,15 @@ async fn holder(
         table => table?,
     };
     // Where the catalog takes no commits, neither table names the index. An engine may reset a record.
-    let names_it = |table| properties::folder(table).as_ref() == Some(&state.definition.location);
+    let folder = &state.definition.location;
+    let names_it = |table| properties::folder(table).as_ref() == Some(folder);
+    let is_guarded = |table| is_guarded_for(table, folder);
+    let has_another = is_guarded(twin)
+        && !is_guarded(&table)
+        && (has_guard(&table) || properties::folder(&table).is_some());
+    let may_have_it = !has_another && (!names_it(twin) || properties::are_absent(&table));
     let holds_it = table.metadata.uuid() == twin.metadata.uuid()
-        && (names_it(&table) || !names_it(twin) || properties::are_absent(&table))
+        && (names_it(&table) || (may_have_it && !logs_parting(&table, folder).await?))
         && (continues(&table, state) || !continues(twin, state));
     Ok(holds_it.then_some(table))
 }

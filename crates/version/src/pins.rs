@@ -119,7 +119,7 @@ impl Pins {
         let generation = index.state.generation;
         let set = new.iter().map(|&id| new_pin(table, generation, id, self.hold));
         let set = set.chain(unpinned(index, post).map(|it| new_readers_pin(table, it, self.hold)));
-        let guard = new_guard(table, generation, post);
+        let guard = new_guard(table, Some(index.store.location()), generation, post);
         released.iter().map(Tag::removal).chain(set).chain([guard]).collect()
     }
 

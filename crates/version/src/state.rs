@@ -120,6 +120,9 @@ pub struct IndexState {
     /// The generation of that table's record. It shows a restore after the table's log no longer does.
     #[serde(default)]
     pub(crate) seen_record: u64,
+    /// Whether that table had a guard for this index, which a replace would have kept.
+    #[serde(default)]
+    pub(crate) seen_guard: bool,
     /// The versions that a catalog may show again, since it has lagged or was restored.
     #[serde(default)]
     pub(crate) set_aside: Option<SetAside>,
@@ -187,6 +190,7 @@ impl IndexState {
             table_sequence_number: 0,
             seen: None,
             seen_record: 0,
+            seen_guard: false,
             set_aside: None,
             declared: Vec::new(),
             spent_marks: BTreeSet::new(),

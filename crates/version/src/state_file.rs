@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::definition::parent_of;
-use crate::lag::Seen;
+use crate::given_up::GivenUp;
 use crate::{Error, IndexState, Result, properties};
 
 /// The format of the state file and of the record. A release stops at one that is later than its own.
@@ -26,39 +26,9 @@ pub(crate) struct Contents {
     /// In a marker, the folders of the indexes that were declared in tables with its UUID.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folders: Vec<String>,
-    /// In a marker, the drops that have left an index's files to another catalog.
+    /// In a marker, the indexes that a table has given up, and whose files stay for another.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub given_up: Vec<GivenUp>,
-}
-
-/// Stands in for the reminder of a drop, which an engine may remove with the table's other properties.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct GivenUp {
-    /// The last part of the index's folder.
-    pub index: String,
-    address: String,
-    /// The table with the reminder.
-    #[serde(default)]
-    reminded: Option<Seen>,
-}
-
-impl GivenUp {
-    pub fn of(catalog: &Catalog, table: &Table, folder: &str) -> Self {
-        let index = folder.rsplit('/').next().unwrap_or_default().to_owned();
-        Self { index, address: catalog.fingerprint().to_owned(), reminded: Some(Seen::of(table)) }
-    }
-
-    /// Whether the drop may be that of `table`, whose index would have this `state`. It was a clone's if
-    /// the index has gone on since, or if it came through another address and `table` never had it.
-    pub fn binds(&self, catalog: &Catalog, table: &Table, state: &IndexState) -> bool {
-        let is_here = self.address == catalog.fingerprint();
-        let may_be_its = |drop: &Seen| {
-            drop.is_logged_by(table)
-                || (!drop.is_before(state) && (is_here || !drop.is_passed_by(table)))
-        };
-        is_same_index(&self.index, &state.definition.location)
-            && self.reminded.as_ref().map_or(is_here, may_be_its)
-    }
 }
 
 impl Contents {

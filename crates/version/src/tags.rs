@@ -86,8 +86,24 @@ pub(crate) fn guard_post(table: &Table) -> Option<i64> {
     table.metadata.current_snapshot_id().or_else(|| oldest_first(table).pop())
 }
 
-pub(crate) fn new_guard(table: &Table, generation: u64, snapshot_id: i64) -> TableUpdate {
-    new_tag(table, new_name(GUARD_PREFIX, generation), snapshot_id, GUARD_LEASE_MS)
+/// Its name ends with the id of the index in `folder`, since tags outlast a reset of the properties.
+pub(crate) fn new_guard(
+    table: &Table,
+    folder: Option<&str>,
+    generation: u64,
+    snapshot_id: i64,
+) -> TableUpdate {
+    let name = new_name(GUARD_PREFIX, generation) + &folder.map(guard_suffix).unwrap_or_default();
+    new_tag(table, name, snapshot_id, GUARD_LEASE_MS)
+}
+
+/// Whether the guard of `table` was set for the index in `folder`. Those of formats 1 to 3 do not say.
+pub(crate) fn is_guarded_for(table: &Table, folder: &str) -> bool {
+    tags(table).iter().any(|tag| tag.is_guard && tag.name.ends_with(&guard_suffix(folder)))
+}
+
+fn guard_suffix(folder: &str) -> String {
+    format!("-{}", folder.rsplit('/').next().unwrap_or_default())
 }
 
 pub(crate) fn new_pin(

@@ -309,6 +309,7 @@ impl Follower {
                     std::mem::replace(&mut *self.written_readings.lock(), readings.clone());
                 let is_due = !next.has_the_definitions_of(&base.state)
                     || readings != earlier
+                    || properties::name_no_index(&base.table)
                     || (is_first && next.has_several_definitions());
                 self.take(before.as_ref(), Some(next), Some(revision));
                 let copy = match base.is_recorded() {

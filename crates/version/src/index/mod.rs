@@ -201,8 +201,13 @@ impl Index {
             |folder: &&String| is_folder_of(&table, folder) && !has_given_up(&table, folder);
         for folder in folders.iter().rev().filter(|_| was_dropped).filter(may_be_its) {
             let (contents, file) = StateFile::read(&table, file_in(folder), false).await?;
-            let is_its =
-                |state: &IndexState| state.is_confirmed() && state.is_written_for(catalog, &table);
+            let is_its = |state: &IndexState| {
+                // A guard keeps a drop from coming late.
+                let may_be_erased = !state.seen_guard || state.rests_on_a_commit_of(&table);
+                state.is_confirmed()
+                    && state.is_written_for(catalog, &table)
+                    && (may_be_erased || !properties::name_no_index(&table))
+            };
             if let Some(state) = contents.state_of(folder).filter(is_its) {
                 return Self::judge(catalog, table, state, file).await;
             }

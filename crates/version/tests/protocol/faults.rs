@@ -133,8 +133,12 @@ impl Process {
     }
 
     pub fn catalog(&self) -> Catalog {
+        Catalog::over(self.link())
+    }
+
+    pub fn link(&self) -> impl Backend + use<> {
         let storage = Storage::with_bucket(BUCKET, Arc::new(self.clone()));
-        Catalog::over(Link { process: self.clone(), storage })
+        Link { process: self.clone(), storage }
     }
 
     pub fn has(&self, bug: Bug) -> bool {

@@ -5,5 +5,6 @@ mod faults;
 mod invariants;
 mod planner;
 mod scenarios;
+mod shelf;
 mod simulation;
 mod world;

@@ -2,7 +2,7 @@
 //! the way real ones are shared.
 
 use lakepin_blocks::{ObjectRef, ObjectWriter};
-use lakepin_lake::{Catalog, Table};
+use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_pages::FileFacts;
 use lakepin_version::*;
 
@@ -22,7 +22,11 @@ pub struct Planner {
 
 impl Planner {
     pub async fn open(catalog: Catalog, timing: Timing) -> Result<Self> {
-        let follower = Follower::open(&catalog, &name()).await?;
+        Self::of(catalog, &name(), timing).await
+    }
+
+    pub async fn of(catalog: Catalog, table: &TableName, timing: Timing) -> Result<Self> {
+        let follower = Follower::open(&catalog, table).await?;
         let publisher = Publisher::new(follower.clone(), timing);
         Ok(Self { catalog, follower, publisher, trusts_old_versions: true, unpublished: None })
     }

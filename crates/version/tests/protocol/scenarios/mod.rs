@@ -10,6 +10,7 @@ mod recovery;
 mod resets;
 mod resolving;
 mod tagging;
+mod twins;
 
 use std::sync::Arc;
 use std::time::Duration;

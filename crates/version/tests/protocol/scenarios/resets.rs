@@ -167,6 +167,16 @@ async fn an_index_that_has_gone_on_since_a_clones_drop_outlives_a_replace() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_that_has_not_gone_on() {
+    let (real, version) = with_a_kept_snapshot().await;
+    let clone = Scene::at(&real.world.with_cloned_catalog(), "clone");
+    assert_eq!(drop_index(&clone.planner.catalog, &name()).await.unwrap().len(), 1);
+    real.world.outlast_the_metadata_log();
+    real.world.replace_table();
+    assert_eq!(real.entry(paper()), Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_moved_index_can_be_altered_straight_after_a_replace() {
     let (lost, version) = with_a_kept_snapshot().await;
     let moved = Scene::claiming(&lost.world.with_cloned_catalog(), "new").await;
@@ -176,26 +186,12 @@ async fn a_moved_index_can_be_altered_straight_after_a_replace() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone() {
-    let (scene, version) = with_a_kept_snapshot().await;
-    let copy = scene.world.with_cloned_catalog();
-    copy.reset_properties();
-    scene.renew_lease().await;
-    let mut trial = Scene::indexed(copy).await;
-    trial.planner.step(false).await.unwrap();
-    give_it_another_name(&trial).await;
-    scene.world.replace_table_from(None);
-    assert_eq!(scene.entry(paper()), Ok(version));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L34")]
 async fn an_index_that_is_not_recorded_again_outlives_its_state_file() {
     let (scene, _) = with_a_kept_snapshot().await;
     scene.world.replace_table_from(None);
     scene.alter(&["notes"]).await;
     scene.world.lose(&format!("{}/state.json", scene.load().2.location()));
-    assert!(is_indexed(&scene.world, "").await, "known bug L34");
+    assert!(is_indexed(&scene.world, "").await);
 }
 
 /// Whether an alter that no planner has seen takes over after a replace.
@@ -258,32 +254,10 @@ async fn an_orphan_that_alone_serves_a_kept_snapshot_needs_force() {
     assert_eq!(is_ours().await, [true]);
 }
 
-/// Makes the state of `scene` name another table, since this catalog has only one name.
-async fn give_it_another_name(scene: &Scene) {
-    let store = scene.load().2;
-    let file = format!("{}/state.json", store.location());
-    let state = store.storage().get(&file).await.unwrap();
-    let renamed =
-        String::from_utf8_lossy(&state).replace(r#""name":"frames""#, r#""name":"trial""#);
-    assert!(renamed.contains("trial"));
-    store.storage().put(&file, renamed.into()).await.unwrap();
-}
-
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L35")]
-async fn a_renamed_table_keeps_its_index_through_many_commits_and_a_replace() {
-    let (scene, _) = with_a_kept_snapshot().await;
-    give_it_another_name(&scene).await;
-    scene.world.outlast_the_metadata_log();
-    scene.world.replace_table_from(None);
-    assert!(is_indexed(&scene.world, "").await, "known bug L35");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug L37")]
 async fn an_alter_through_another_address_outlives_a_replace() {
     let (scene, _) = with_a_kept_snapshot().await;
     let altered = Scene::at(&scene.world, "proxy").alter(&["notes"]).await;
     scene.world.replace_table_from(None);
-    assert_eq!(scene.load().1.latest().id, altered.id, "known bug L37");
+    assert_eq!(scene.load().1.latest().id, altered.id);
 }

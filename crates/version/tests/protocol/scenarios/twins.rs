@@ -1,0 +1,306 @@
+//! A table and its copies are renamed, indexed, restored and replaced in any order.
+//!
+//! A model knows which index each table would name if no replace had reset its properties.
+//! `LAKEPIN_SCHEDULES=10000` sets how many random stories run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fastrand::Rng;
+use lakepin_lake::TableName;
+
+use self::Step::*;
+use super::*;
+use crate::shelf::Shelf;
+use crate::world::Lake;
+
+const LOGGED_FILES: usize = 12;
+const NAMES: [&str; 3] = ["robots.frames", "robots.trial", "robots.old"];
+const FILTERS: [&[&str]; 3] = [&["id"], &["notes"], &["id", "notes"]];
+
+/// Each is done to a table. Tables and definitions go by their places in the lists above.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Step {
+    Create(usize),
+    Alter(usize),
+    DropIndex,
+    RunIndexer,
+    Append,
+    OutlastTheLog,
+    Replace,
+    CopyTo(usize),
+    RenameTo(usize),
+    DropTable,
+    BackUp,
+    Restore,
+    RemoveOrphans,
+}
+
+#[derive(Clone)]
+struct Twin {
+    world: World,
+    /// The folder of the index that it has declared or inherited last, unless it has dropped that.
+    named: Option<String>,
+    /// Also those of the tables that it was copied from.
+    earlier_names: Vec<usize>,
+    backup: Option<(Lake, Option<String>)>,
+}
+
+struct Story {
+    shelf: Shelf,
+    twins: BTreeMap<usize, Twin>,
+    /// Gives every table's files, times and snapshots numbers of their own.
+    latest: World,
+    manner: Manner,
+    told: Vec<(usize, Step)>,
+}
+
+fn table(at: usize) -> TableName {
+    NAMES[at].parse().unwrap()
+}
+
+impl Story {
+    fn new(manner: Manner) -> Self {
+        let world = World::new(LOGGED_FILES);
+        let mut lake = world.lake.lock();
+        (lake.epoch_ms, lake.manner) = (Some(lake.metadata.last_updated_ms()), manner);
+        drop(lake);
+        world.append();
+        let twins =
+            [(0, Twin { world: world.clone(), named: None, earlier_names: vec![], backup: None })]
+                .into();
+        let story = Self { shelf: Shelf::default(), twins, latest: world, manner, told: vec![] };
+        story.shelve();
+        story
+    }
+
+    async fn of(manner: Manner, steps: &[(usize, Step)]) -> Self {
+        let mut story = Self::new(manner);
+        for &(at, step) in steps {
+            story.take(at, step).await;
+        }
+        story
+    }
+
+    fn shelve(&self) {
+        let worlds = self.twins.iter().map(|(&at, twin)| (table(at), twin.world.clone()));
+        *self.shelf.tables.lock() = worlds.collect();
+    }
+
+    async fn index_of(&self, at: usize) -> Option<String> {
+        match Index::load(&self.shelf.catalog(), &table(at)).await {
+            Err(Error::NotIndexed(_)) => None,
+            index => Some(index.unwrap().store.location().to_owned()),
+        }
+    }
+
+    async fn indexes(&self) -> BTreeMap<usize, String> {
+        let mut found = BTreeMap::new();
+        for &at in self.twins.keys() {
+            found.extend(self.index_of(at).await.map(|folder| (at, folder)));
+        }
+        found
+    }
+
+    /// Takes the step if it is possible, and checks every table.
+    async fn take(&mut self, at: usize, step: Step) {
+        let is_taken = matches!(step, CopyTo(to) | RenameTo(to) if self.twins.contains_key(&to));
+        let Some(twin) = self.twins.get(&at).filter(|_| !is_taken).cloned() else { return };
+        let Lake { commits, parent_of, .. } = self.latest.lake.lock().clone();
+        self.latest = twin.world.clone();
+        (twin.world.lake.lock().commits, twin.world.lake.lock().parent_of) = (commits, parent_of);
+        self.told.push((at, step));
+        let before = self.indexes().await;
+        self.perform(at, step, twin).await;
+        self.shelve();
+        self.check(at, step, &before).await;
+    }
+
+    async fn perform(&mut self, at: usize, step: Step, mut twin: Twin) {
+        let (catalog, name, world) = (self.shelf.catalog(), table(at), twin.world.clone());
+        match step {
+            Create(filters) => {
+                _ = create(&catalog, &name, &spec(FILTERS[filters])).await;
+                twin.named = self.index_of(at).await;
+            }
+            Alter(filters) => _ = alter(&catalog, &name, |_, _| Ok(spec(FILTERS[filters]))).await,
+            DropIndex if drop_index(&catalog, &name).await.is_ok() => twin.named = None,
+            DropIndex => {}
+            RunIndexer => run_indexer(catalog, &name).await,
+            Append => _ = world.append(),
+            OutlastTheLog => (0..=LOGGED_FILES).for_each(|_| _ = world.append()),
+            Replace => _ = world.replace_table(),
+            CopyTo(to) => {
+                let lake = Arc::new(Mutex::new(world.lake.lock().clone()));
+                let (world, named) = (World { lake, ..world }, twin.named.clone());
+                self.twins.insert(
+                    to,
+                    Twin {
+                        world,
+                        named,
+                        earlier_names: [&twin.earlier_names[..], &[at]].concat(),
+                        backup: None,
+                    },
+                );
+            }
+            RenameTo(to) => {
+                twin.earlier_names.push(at);
+                self.twins.insert(to, twin.clone());
+            }
+            DropTable => {}
+            BackUp => twin.backup = Some((world.lake.lock().clone(), twin.named.clone())),
+            Restore => {
+                if let Some((lake, named)) = &twin.backup {
+                    world.restore_backup(lake);
+                    twin.named = named.clone();
+                }
+            }
+            RemoveOrphans => {
+                let storage = catalog.load(&name).await.unwrap().storage_for("s3://lake/robots");
+                let found = orphans(&catalog, &storage, "s3://lake/robots/_lakepin").await.unwrap();
+                remove_orphans(&catalog, found, Duration::ZERO, false).await.unwrap();
+            }
+        }
+        match step {
+            RenameTo(_) | DropTable => self.twins.remove(&at),
+            _ => self.twins.insert(at, twin),
+        };
+    }
+
+    async fn check(&self, at: usize, step: Step, before: &BTreeMap<usize, String>) {
+        let (after, story) = (self.indexes().await, (self.manner, &self.told));
+        for (at, folder) in &after {
+            let named = self.twins[at].named.as_ref();
+            // A record of a dropped index counts as a late commit, which hides the next of that name.
+            if let Some(named) = named
+                && !has_state(&self.latest, named).await
+            {
+                continue;
+            }
+            assert_eq!(
+                Some(folder),
+                named,
+                "table {at} has another's or a dropped index: {story:?}"
+            );
+        }
+        // A table and a copy that has inherited its index may vie for that.
+        let named = || self.twins.values().filter_map(|twin| twin.named.as_ref());
+        let unshared: BTreeSet<_> =
+            named().filter(|it| named().filter(|other| other == it).count() == 1).collect();
+        // Without a guard, a replaced table may need `index create` to settle a doubt.
+        let may_doubt = self.manner != Manner::Willing && step != RemoveOrphans;
+        for (&owner, folder) in before.iter().filter(|it| unshared.contains(it.1) && !may_doubt) {
+            let owner = match step {
+                Restore if owner == at => continue,
+                RenameTo(to) if owner == at => to,
+                _ => owner,
+            };
+            // A copy without properties that takes the earlier name may be the table after a replace.
+            let is_bare = |at| self.twins.get(at).is_some_and(|it| it.named.is_none());
+            if let Some(twin) = self.twins.get(&owner)
+                && twin.named.as_ref() == Some(folder)
+                && !twin.earlier_names.iter().any(is_bare)
+            {
+                assert_eq!(after.get(&owner), Some(folder), "an index is lost: {story:?}");
+            }
+        }
+    }
+}
+
+async fn has_state(world: &World, folder: &str) -> bool {
+    let file = world.bucket.get(&path_of(&format!("{folder}/state.json"))).await.unwrap();
+    !file.bytes().await.unwrap().starts_with(br#"{"format":4,"dropped":"#)
+}
+
+async fn run_indexer(catalog: Catalog, name: &TableName) {
+    let Ok(mut planner) = Planner::of(catalog, name, Timing::default()).await else { return };
+    planner.trusts_old_versions = false;
+    if Index::load(&planner.catalog, name).await.is_ok() {
+        for _ in 0..8 {
+            _ = planner.step(false).await;
+            _ = planner.publisher.tend().await;
+            sleep(Duration::from_secs(6)).await;
+        }
+    }
+}
+
+fn random_step(rng: &mut Rng) -> Step {
+    let any = rng.usize(..3);
+    let common = [Create(any), RunIndexer, Replace, CopyTo(any), RenameTo(any)];
+    let rare =
+        [Alter(any), DropIndex, Append, OutlastTheLog, DropTable, BackUp, Restore, RemoveOrphans];
+    rng.choice([&common[..], &common, &rare].concat()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_table_gets_anothers_index_or_a_dropped_one_and_none_loses_its_own() {
+    let stories = std::env::var("LAKEPIN_SCHEDULES").map_or(60, |it| it.parse().unwrap());
+    for seed in 0..stories {
+        let (mut rng, mut story) = (Rng::with_seed(seed), Story::new(Manner::Willing));
+        while story.told.len() < 24
+            && let Some(&at) = rng.choice(story.twins.keys())
+        {
+            story.take(at, random_step(&mut rng)).await;
+        }
+    }
+}
+
+/// The original and a copy, each with an index of its own.
+const INDEXED_TWINS: [(usize, Step); 5] =
+    [(0, Create(0)), (0, RunIndexer), (0, CopyTo(1)), (1, Create(1)), (1, RunIndexer)];
+
+/// Asserts that each table that is left after the `steps` has its index, with and without a guard.
+async fn assert_all_keep_theirs(steps: &[(usize, Step)]) {
+    for manner in [Manner::Willing, Manner::RefusesTags] {
+        let story = Story::of(manner, &[&INDEXED_TWINS, steps].concat()).await;
+        assert_eq!(story.indexes().await.len(), story.twins.len(), "{manner:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone() {
+    assert_all_keep_theirs(&[(1, DropTable), (0, Replace)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_takes_the_originals_name_keeps_its_index_and_so_does_the_original() {
+    assert_all_keep_theirs(&[(0, DropTable), (1, RenameTo(0)), (0, Replace)]).await;
+    assert_all_keep_theirs(&[(0, RenameTo(2)), (1, RenameTo(0)), (0, Replace)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_original_does_not_take_the_index_of_a_copy_that_had_its_name() {
+    let swap = [(0, RenameTo(2)), (1, RenameTo(0)), (0, RunIndexer), (2, RunIndexer)];
+    let back = [(0, DropTable), (2, RenameTo(0)), (0, RunIndexer), (0, Replace)];
+    assert_all_keep_theirs(&[swap, back].concat()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renamed_table_keeps_its_index_through_many_commits_and_a_replace() {
+    let steps = [(1, DropTable), (0, RenameTo(2)), (2, OutlastTheLog), (2, Replace)];
+    let steps = [&INDEXED_TWINS[..], &steps].concat();
+    assert!(Story::of(Manner::Willing, &steps).await.index_of(2).await.is_some());
+
+    let mut unguarded = Story::of(Manner::RefusesTags, &steps).await;
+    let own = unguarded.twins[&2].named.clone();
+    assert_eq!(unguarded.index_of(2).await, None);
+    unguarded.take(2, Create(0)).await;
+    assert_eq!(unguarded.index_of(2).await, own);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_just_after_a_rename_spares_the_index_of_a_twin() {
+    let steps = [(0, Create(0)), (0, RunIndexer), (0, RenameTo(2)), (2, CopyTo(1)), (1, DropIndex)];
+    let mut story = Story::of(Manner::Willing, &steps).await;
+    story.take(2, Replace).await;
+    assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_given_up_its_originals_index_does_not_get_it_back() {
+    for manner in [Manner::Willing, Manner::RefusesTags] {
+        let gone = [(1, DropIndex), (0, DropTable), (1, Replace)];
+        for copied in [&INDEXED_TWINS[..3], &INDEXED_TWINS] {
+            assert!(Story::of(manner, &[copied, &gone].concat()).await.indexes().await.is_empty());
+        }
+    }
+}
