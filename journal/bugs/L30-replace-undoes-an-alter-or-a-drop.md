@@ -10,6 +10,6 @@
 
 **What remains.** A replace that began earlier erases the command's commit from the log too, and the log forgets it after 100 commits by default. The table then shows just what the original shows after a clone's command.
 Taking every replaced table for the command's own would let a clone alter or drop the original's index. So the alter is discarded, and the drop counts only at its own address.
-Once the log reaches back no further than a drop, and the index has not gone on since, the drop counts everywhere, although it may be a clone's. The files stay.
+Once the log reaches back no further than a drop, and the index has not gone on since, the drop counts everywhere, although it may be a clone's, unless the table's guard still names the index. The files stay.
 
 **Test.** `an_alter_that_no_planner_has_seen_outlives_a_replace_unless_it_is_a_clones` in `resets.rs`. The two scenarios there that name L30 are expected to fail.

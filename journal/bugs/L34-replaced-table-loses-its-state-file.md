@@ -1,11 +1,14 @@
-# L34: an index that is not recorded again dies with its state file
+# L34: an index that was not recorded again died with its state file
 
-**Found by** a model tester on Hive 2.3.9, beside the fix of [L26](L26-replace-ends-the-index.md). **It is open.**
+**Found by** a model tester on Hive 2.3.9, beside the fix of [L26](L26-replace-ends-the-index.md). No release had it.
 
-**How it shows.** A table is replaced, and later `state.json` is lost. Queries get "has no index", and kept snapshots are older than the next one.
+**How it showed.** A table was replaced, and later `state.json` was lost. Queries got "has no index", and kept snapshots were older than the next one.
 
-**Cause.** Where indexers make no commits, only `index create` records the index again. Until then the state file alone vouches for it.
+**Cause.** Where indexers make no commits, only `index create` records the index again. Until then the state file alone vouched for it.
 
-**Not tried,** for lack of time: `keep` and `index alter` could record the index, or `definitions.json` could stand in. A missing state file is also how earlier releases dropped an index.
+**Fix.** While the table has no record, each state is copied to `definitions.json`, which stands in for a state file that is missing. A drop removes that copy, in earlier releases too.
+There may be no copy if the state file is lost before anything has been written for the replaced table.
 
-**Test.** `an_index_that_is_not_recorded_again_outlives_its_state_file`, which is expected to fail.
+**Cost.** One more write for each new state, until the index is recorded again.
+
+**Test.** `an_index_that_is_not_recorded_again_outlives_its_state_file`.

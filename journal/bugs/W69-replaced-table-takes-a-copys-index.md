@@ -10,4 +10,6 @@
 
 **Cost.** A table that is renamed and replaced while no planner runs finds its index only while its metadata log reaches the planner's last look.
 
+The fix of W71 has since replaced this rule.
+
 **Test.** `a_replaced_table_does_not_take_the_index_of_a_copy_that_is_gone`.
