@@ -21,6 +21,7 @@ Reading the earlier metadata files would be exact, but also ends with the log, a
 
 **What the test excuses.** A table whose record names a dropped index gets a later one of its name, as after a late commit. A copy without properties that takes a renamed table's old name, before an indexer has seen the rename, keeps the index from both.
 Without a guard and beyond the log, the name can still give an unindexed copy the index of an original that is gone.
+One of 3,000 stories failed beyond the 60 that the test tells by default: a table that is restored and then renamed, both before an indexer has followed, is refused as a copy. No replace is needed for that.
 
 **Cost.** A table that has no guard, has outlasted its log with no indexer and has been replaced needs `index create`, if it was renamed, its guard expired, or a copy's index lies beside its own. Until then it is refused.
 `index drop` of a table that was just renamed or moved lists the catalog.

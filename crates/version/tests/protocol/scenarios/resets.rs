@@ -171,6 +171,9 @@ async fn so_does_one_that_has_not_gone_on() {
     let (real, version) = with_a_kept_snapshot().await;
     let clone = Scene::at(&real.world.with_cloned_catalog(), "clone");
     assert_eq!(drop_index(&clone.planner.catalog, &name()).await.unwrap().len(), 1);
+    // Appends alone keep the table's time here, by which its log would show that it lacks the drop.
+    std::thread::sleep(Duration::from_millis(5));
+    real.world.add_column();
     real.world.outlast_the_metadata_log();
     real.world.replace_table();
     assert_eq!(real.entry(paper()), Ok(version));
