@@ -50,7 +50,7 @@ async fn next_of(signals: &mut [(c_int, Signal)]) -> c_int {
 }
 
 /// As under `nohup`, or in the background of a script.
-fn is_ignored(number: c_int) -> bool {
+pub fn is_ignored(number: c_int) -> bool {
     // SAFETY: all zeros are a valid `sigaction`, and with no new action the call only fills it.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();

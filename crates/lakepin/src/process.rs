@@ -41,7 +41,7 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// A token that SIGTERM, Ctrl-C or the parent's end cancels. A second signal ends the process.
+/// A token that SIGTERM, SIGHUP, Ctrl-C or the parent's end cancels. A second SIGTERM or Ctrl-C ends the process.
 pub fn stop_request() -> io::Result<CancellationToken> {
     let stop = CancellationToken::new();
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
@@ -51,6 +51,14 @@ pub fn stop_request() -> io::Result<CancellationToken> {
             stop.cancel();
             signals.recv().await;
             std::process::exit(128 + kind.as_raw_value());
+        });
+    }
+    if !crate::interruption::is_ignored(libc::SIGHUP) {
+        // A terminal that closes may send two, so a second one means nothing.
+        let (mut hangups, stop) = (signal(SignalKind::hangup())?, stop.clone());
+        tokio::spawn(async move {
+            hangups.recv().await;
+            stop.cancel();
         });
     }
     let orphaned = stop.clone();

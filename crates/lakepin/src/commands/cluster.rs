@@ -64,6 +64,8 @@ pub async fn run(mut args: Args, settings: &Settings) -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     let outcome = stop.run_until_cancelled(supervise).await;
+    // A second signal may end this process while the children drain.
+    drop(env_file);
     children::stop_all(children, &settings.catalog).await;
     outcome.unwrap_or(Ok(()))
 }
