@@ -17,6 +17,12 @@ pub struct TableName {
 }
 
 impl TableName {
+    /// The name with each of its parts [folded](fold).
+    pub(crate) fn folded(&self) -> String {
+        let parts = self.namespace.iter().chain([&self.name]);
+        parts.map(|part| fold(part)).collect::<Vec<_>>().join(".")
+    }
+
     /// This name, and then those that are written the same because the table's own part holds dots.
     pub(crate) fn readings(&self) -> impl Iterator<Item = Self> {
         (self.namespace.len().min(1)..=self.namespace.len()).rev().map(|levels| {
@@ -25,6 +31,11 @@ impl TableName {
             Self { namespace: namespace.to_vec(), name: parts.join(".") }
         })
     }
+}
+
+/// A part of a name without what Hive ignores: case, and what Java takes for white space around it.
+pub(crate) fn fold(part: &str) -> String {
+    part.trim_matches(|it| it <= ' ').to_lowercase()
 }
 
 impl FromStr for TableName {

@@ -95,7 +95,8 @@ pub(crate) async fn original(
         None => Owner::presumed(catalog, table, state).await?,
     };
     let is_in_place = owner.has_the_folder_of(table);
-    if is_in_place && catalog.are_spellings_of_one_name(&owner.table, &table.name).await? {
+    let has_its_name = catalog.are_spellings_of_one_name(&owner.table, &table.name).await?;
+    if is_in_place && has_its_name {
         return Ok(None);
     }
     // The state may have been written since `table` was read.
@@ -104,8 +105,7 @@ pub(crate) async fn original(
         && (is_in_place || has_history_in(table, &owner.folder))
         && continues(table, state);
     let is_heir = (has_moved_here || was_owner(table, &owner, state))
-        && (owner.table == table.name
-            || holder(catalog, &owner.table, table, state).await?.is_none());
+        && (has_its_name || holder(catalog, &owner.table, table, state).await?.is_none());
     Ok((!is_heir).then_some(owner.table))
 }
 

@@ -244,7 +244,7 @@ impl Catalog {
 
     /// Whether both names are equal, or differ only in a way that this catalog ignores.
     pub async fn are_spellings_of_one_name(&self, a: &TableName, b: &TableName) -> Result<bool> {
-        if a == b || !a.to_string().eq_ignore_ascii_case(&b.to_string()) {
+        if a == b || a.folded() != b.folded() {
             return Ok(a == b);
         }
         let listed = self.list_tables().await?;

@@ -66,6 +66,9 @@ pub(super) struct Seen {
     pub properties: Vec<String>,
     /// The metadata file that the last listing gave, if it gave any.
     pub listed: Option<String>,
+    /// Whether a listing has shown this name. A load alone does not prove that it is a table's own,
+    /// since a catalog may answer to other spellings too.
+    is_listed: bool,
     /// None until it is loaded, and if homes do not matter.
     pub home: Option<Home>,
     /// That of the most urgent sweep that has listed it.
@@ -206,14 +209,14 @@ impl Known {
             seen.may_have_changed |=
                 debt.is_some() && (location.is_none() || location != seen.location);
             seen.debt = debt.max(seen.debt.filter(|_| !seen.tries.is_refused()));
-            seen.listed = location;
+            (seen.listed, seen.is_listed) = (location, true);
         }
     }
 
     /// Forgets the tables that the catalog has said are gone.
     pub fn forget(&mut self, is_gone: impl Fn(&TableName) -> bool) {
         for (name, seen) in self.tables.extract_if(.., |name, _| is_gone(name)) {
-            if let Some(departed) = &mut self.departed {
+            if let Some(departed) = self.departed.as_mut().filter(|_| seen.is_listed) {
                 departed.push((Instant::now(), seen.whole_home(&name)));
             }
         }
@@ -226,7 +229,8 @@ impl Known {
 
     /// Plans the survey's next request, if `spacing` has passed since its last.
     pub fn survey(&mut self, property: &str, spacing: Duration) -> Option<Task> {
-        let tables = self.tables.iter().map(|(name, seen)| (name, seen.is_indexed(property)));
+        let tables = self.tables.iter().filter(|(_, seen)| seen.is_listed);
+        let tables = tables.map(|(name, seen)| (name, seen.is_indexed(property)));
         let is_failing =
             |listing: &Listing| listing.tries.error().is_some_and(|it| it.is_transient());
         let owed = self.listings.iter().filter(|(_, it)| is_failing(it)).map(|(errand, _)| errand);
@@ -366,4 +370,26 @@ fn longest_waiting<'a, K: Clone + 'a>(
         key.clone()
     };
     due.into_iter().take(most).map(start).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spelling_that_no_listing_has_shown_is_never_surveyed_and_is_no_neighbour() {
+        let (own, other): (TableName, TableName) = ("a.t".parse().unwrap(), "A.t".parse().unwrap());
+        let mut known = Known::new(true);
+        known.take_sweep(Instant::now(), vec![Listed { name: own.clone(), location: None }]);
+        known.tables.entry(other.clone()).or_default();
+        for _ in 0..50 {
+            if let Some(Task::Run(errand)) = known.survey("indexed", Duration::ZERO) {
+                assert_ne!(errand.namespace(), other.namespace);
+            }
+        }
+        for _ in ["while it is known", "once it is forgotten"] {
+            assert!(known.neighbours().homes.iter().map(|home| &home.table).eq([&own]));
+            known.forget(|name| *name == other);
+        }
+    }
 }

@@ -23,6 +23,7 @@ use self::thrift::Connection;
 use super::metastore::{self, database};
 use super::pointer::{Pointers, Swap};
 use super::{CatalogConfig, Listed, Namespaces};
+use crate::name::fold;
 use crate::storage::settings::flag;
 use crate::{Error, Properties, Result, Table, TableName};
 
@@ -94,8 +95,9 @@ impl Hive {
     }
 }
 
+/// As the metastore spells them. It finds a table by other spellings too, but not the table's lock.
 fn parts(name: &TableName) -> Result<(String, String)> {
-    Ok((database(name)?.to_lowercase(), name.name.to_lowercase()))
+    Ok((fold(database(name)?), fold(&name.name)))
 }
 
 #[async_trait]

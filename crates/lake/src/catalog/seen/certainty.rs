@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Debt, Known};
+use super::{Debt, Known, Seen};
 use crate::TableName;
 use crate::catalog::survey::Errand;
 use crate::catalog::tries::Tries;
@@ -32,11 +32,20 @@ impl Known {
         self.valid_until().is_some_and(|end| Instant::now() < end)
     }
 
+    /// The tables whose folders count. Where the catalog refuses the listing, a load has to do.
+    fn tenants(&self) -> impl Iterator<Item = (&TableName, &Seen)> {
+        let is_unlistable = |name: &TableName| {
+            let listing = self.listings.get(&Errand::ListTables(name.namespace.clone()));
+            listing.is_some_and(|listing| listing.tries.is_refused())
+        };
+        self.tables.iter().filter(move |(name, seen)| seen.is_listed || is_unlistable(name))
+    }
+
     /// The listings and the first loads that have had no answer, each with the tables that it is about.
     fn open_looks(&self) -> impl Iterator<Item = (TableName, Option<Debt>, &Tries)> {
         let listings = self.listings.iter().filter(|(_, listing)| listing.debt.is_some());
         let listings = listings.map(|(errand, it)| (any_table_in(errand), it.debt, &it.tries));
-        let loads = self.tables.iter().filter(|(_, seen)| seen.location.is_none());
+        let loads = self.tenants().filter(|(_, seen)| seen.location.is_none());
         let loads = loads.map(|(name, seen)| (name.clone(), seen.debt, &seen.tries));
         listings.chain(loads).filter(|(.., tries)| !tries.is_refused())
     }
@@ -60,7 +69,7 @@ impl Known {
         let departed = self.departed.get_or_insert_default();
         departed.retain(|(since, _)| Some(*since) > whole_since);
         let mut homes: Vec<_> = departed.iter().map(|(_, home)| home.clone()).collect();
-        homes.extend(self.tables.iter().map(|(name, seen)| seen.whole_home(name)));
+        homes.extend(self.tenants().map(|(name, seen)| seen.whole_home(name)));
         let closed = self.listings.iter().filter(|(errand, listing)| {
             matches!(errand, Errand::ListTables(_)) && listing.tries.is_refused()
         });
