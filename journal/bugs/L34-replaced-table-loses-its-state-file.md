@@ -7,7 +7,9 @@
 **Cause.** Where indexers make no commits, only `index create` records the index again. Until then the state file alone vouched for it.
 
 **Fix.** While the table has no record, each state is copied to `definitions.json`, which stands in for a state file that is missing. A drop removes that copy, in earlier releases too.
-There may be no copy if the state file is lost before anything has been written for the replaced table.
+
+**Still open.** There may be no copy if the state file is lost before anything has been written for the replaced table. `it_also_does_if_nothing_was_written_since_the_replace` shows that.
+A copy for every index would close it, but a missing state file is also how earlier releases left a dropped index, and the copy could be much older than the lost state. That was not tried so close to the release.
 
 **Cost.** One more write for each new state, until the index is recorded again.
 

@@ -19,9 +19,14 @@ Reading the earlier metadata files would be exact, but also ends with the log, a
 - `index drop` just after a rename removed an index that a copy of the renamed table had as good a claim to. Now each gives up only its own claim.
 - After a restore to before one index, the drop of a second brought the first back, since the drop seemed to have come late. That now takes a logged commit, or an index without a guard.
 
-**What the test excuses.** A table whose record names a dropped index gets a later one of its name, as after a late commit. A copy without properties that takes a renamed table's old name, before an indexer has seen the rename, keeps the index from both.
-Without a guard and beyond the log, the name can still give an unindexed copy the index of an original that is gone.
-One of 3,000 stories failed beyond the 60 that the test tells by default: a table that is restored and then renamed, both before an indexer has followed, is refused as a copy. No replace is needed for that.
+**Still open.** Without a guard and beyond the log, the name can still give an unindexed copy the index of an original that is gone. Nothing in such a table tells it from the original after a replace.
+Taking the name out of the rule would refuse every replaced table on such a catalog once it has outlasted its log, which is far more common.
+`an_unguarded_copy_does_not_get_its_originals_index_by_name_beyond_the_log` shows it.
+
+The property test excuses [W78](W78-restore-to-a-dropped-index-gets-a-later-one.md) and [H53](H53-bare-copy-under-the-old-name.md). Beyond the 60 stories that it tells by default, it also meets [H54](H54-restored-then-renamed.md), and it found [W79](W79-drop-gives-a-copy-its-originals-index.md).
+
+**A run that never ended** was the test's fault. Three of 3,000 stories hung in the wait for tags, each after a restore. No tag is set while the catalog may lag, and only a later read of the table ends that doubt.
+An indexer reads the table all the while, beside its planner, but the test's stand-in did not. It does now, and fails a story whose planner is stuck. The first guess, a restore to a dropped index, was wrong: a restore and an append are enough.
 
 **Cost.** A table that has no guard, has outlasted its log with no indexer and has been replaced needs `index create`, if it was renamed, its guard expired, or a copy's index lies beside its own. Until then it is refused.
 `index drop` of a table that was just renamed or moved lists the catalog.

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 pub use self::follower::Follower;
 use crate::definition::is_folder_of;
 use crate::dropping::{has_given_up, reminders};
+use crate::given_up::logs_parting;
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::owner::original;
 use crate::state_file::{Contents, definitions_in, earlier_markers, file_in, marker_of};
@@ -208,7 +209,9 @@ impl Index {
                     && state.is_written_for(catalog, &table)
                     && (may_be_erased || !properties::name_no_index(&table))
             };
-            if let Some(state) = contents.state_of(folder).filter(is_its) {
+            if let Some(state) = contents.state_of(folder).filter(is_its)
+                && !logs_parting(&table, folder).await?
+            {
                 return Self::judge(catalog, table, state, file).await;
             }
         }

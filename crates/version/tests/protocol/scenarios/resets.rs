@@ -197,6 +197,16 @@ async fn an_index_that_is_not_recorded_again_outlives_its_state_file() {
     assert!(is_indexed(&scene.world, "").await);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug L34")]
+async fn it_also_does_if_nothing_was_written_since_the_replace() {
+    let (scene, _) = with_a_kept_snapshot().await;
+    let file = format!("{}/state.json", scene.load().2.location());
+    scene.world.replace_table_from(None);
+    scene.world.lose(&file);
+    assert!(is_indexed(&scene.world, "").await, "known bug L34");
+}
+
 /// Whether an alter that no planner has seen takes over after a replace.
 async fn outlives_a_replace(overlaps: bool, is_of_a_clone: bool) -> bool {
     let (mut scene, _) = with_a_kept_snapshot().await;

@@ -103,16 +103,22 @@ impl Story {
 
     /// Takes the step if it is possible, and checks every table.
     async fn take(&mut self, at: usize, step: Step) {
+        let (before, told) = (self.indexes().await, self.told.len());
+        self.take_unchecked(at, step).await;
+        if self.told.len() > told {
+            self.check(at, step, &before).await;
+        }
+    }
+
+    async fn take_unchecked(&mut self, at: usize, step: Step) {
         let is_taken = matches!(step, CopyTo(to) | RenameTo(to) if self.twins.contains_key(&to));
         let Some(twin) = self.twins.get(&at).filter(|_| !is_taken).cloned() else { return };
         let Lake { commits, parent_of, .. } = self.latest.lake.lock().clone();
         self.latest = twin.world.clone();
         (twin.world.lake.lock().commits, twin.world.lake.lock().parent_of) = (commits, parent_of);
         self.told.push((at, step));
-        let before = self.indexes().await;
         self.perform(at, step, twin).await;
         self.shelve();
-        self.check(at, step, &before).await;
     }
 
     async fn perform(&mut self, at: usize, step: Step, mut twin: Twin) {
@@ -170,7 +176,7 @@ impl Story {
         let (after, story) = (self.indexes().await, (self.manner, &self.told));
         for (at, folder) in &after {
             let named = self.twins[at].named.as_ref();
-            // A record of a dropped index counts as a late commit, which hides the next of that name.
+            // Known bug W78: a record of a dropped index counts as a late commit, which hides the next.
             if let Some(named) = named
                 && !has_state(&self.latest, named).await
             {
@@ -194,7 +200,7 @@ impl Story {
                 RenameTo(to) if owner == at => to,
                 _ => owner,
             };
-            // A copy without properties that takes the earlier name may be the table after a replace.
+            // Known bug H53: a copy without properties under an earlier name passes for the table.
             let is_bare = |at| self.twins.get(at).is_some_and(|it| it.named.is_none());
             if let Some(twin) = self.twins.get(&owner)
                 && twin.named.as_ref() == Some(folder)
@@ -214,13 +220,25 @@ async fn has_state(world: &World, folder: &str) -> bool {
 async fn run_indexer(catalog: Catalog, name: &TableName) {
     let Ok(mut planner) = Planner::of(catalog, name, Timing::default()).await else { return };
     planner.trusts_old_versions = false;
-    if Index::load(&planner.catalog, name).await.is_ok() {
+    // An indexer reads the table while it plans. Only a later read ends the wait for a catalog that may lag.
+    let follower = planner.follower.clone();
+    let follow = async {
+        loop {
+            sleep(Duration::from_secs(5)).await;
+            let Ok(_) = follower.refresh_table().await else { return };
+        }
+    };
+    let plan = async {
         for _ in 0..8 {
             _ = planner.step(false).await;
             _ = planner.publisher.tend().await;
             sleep(Duration::from_secs(6)).await;
         }
-    }
+    };
+    let run = async {
+        tokio::select! { biased; () = follow => {}, () = plan => {} }
+    };
+    tokio::time::timeout(Duration::from_secs(600), run).await.expect("the planner is stuck");
 }
 
 fn random_step(rng: &mut Rng) -> Step {
@@ -303,4 +321,71 @@ async fn a_copy_that_has_given_up_its_originals_index_does_not_get_it_back() {
             assert!(Story::of(manner, &[copied, &gone].concat()).await.indexes().await.is_empty());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_planner_catches_up_with_a_table_that_was_restored_and_written_to() {
+    let lost = [(0, Create(0)), (0, BackUp), (0, Append), (0, Replace), (0, RunIndexer)];
+    let restored = [(0, Restore), (0, Append), (0, RunIndexer)];
+    let story = Story::of(Manner::Willing, &[&lost[..], &restored].concat()).await;
+    let index = Index::load(&story.shelf.catalog(), &table(0)).await.unwrap();
+    assert!(index.state.is_caught_up(&index.table));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_under_the_originals_name_does_not_get_that_ones_index_by_dropping_its_own() {
+    for leaves in [DropTable, RenameTo(2)] {
+        let steps = [(0, leaves), (1, RenameTo(0)), (0, DropIndex)];
+        let story = Story::of(Manner::Willing, &[&INDEXED_TWINS[..], &steps].concat()).await;
+        assert_eq!(story.index_of(0).await, None);
+        assert_eq!(story.indexes().await.len(), story.twins.len() - 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug W78")]
+async fn a_table_that_is_restored_to_a_dropped_index_does_not_get_a_copys() {
+    let restored = [(0, Create(0)), (0, BackUp), (0, DropIndex), (0, Restore), (0, RenameTo(2))];
+    let trial = [(2, CopyTo(0)), (0, Create(1)), (0, RunIndexer), (0, DropTable), (2, RenameTo(0))];
+    let story = Story::of(Manner::Willing, &[restored, trial].concat()).await;
+    assert_eq!(story.index_of(0).await, None, "known bug W78");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug H53")]
+async fn a_renamed_table_keeps_its_index_if_a_copy_from_before_that_takes_its_name() {
+    let steps =
+        [(0, CopyTo(1)), (0, Create(0)), (0, RunIndexer), (0, RenameTo(2)), (1, RenameTo(0))];
+    let mut story = Story::of(Manner::Willing, &steps).await;
+    let found = story.index_of(2).await;
+    // The README's remedy.
+    for (at, step) in [(0, RenameTo(1)), (2, RunIndexer), (1, RenameTo(0))] {
+        story.take(at, step).await;
+    }
+    assert_eq!(Vec::from_iter(story.indexes().await.into_keys()), [2]);
+    assert!(found.is_some(), "known bug H53");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug H54")]
+async fn a_table_that_is_restored_and_then_renamed_keeps_its_index() {
+    let steps = [(0, Create(0)), (0, BackUp), (0, Append), (0, RunIndexer), (0, Restore)];
+    let mut story = Story::of(Manner::Willing, &steps).await;
+    story.take_unchecked(0, RenameTo(2)).await;
+    let found = story.index_of(2).await;
+    // The README's remedy.
+    for (at, step) in [(2, RenameTo(0)), (0, RunIndexer), (0, RenameTo(2))] {
+        story.take(at, step).await;
+    }
+    assert!(story.index_of(2).await.is_some());
+    assert!(found.is_some(), "known bug H54");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug W71")]
+async fn an_unguarded_copy_does_not_get_its_originals_index_by_name_beyond_the_log() {
+    let steps = [(1, DropIndex), (0, DropTable), (1, RenameTo(0)), (0, OutlastTheLog)];
+    let mut story = Story::of(Manner::RefusesTags, &[&INDEXED_TWINS[..3], &steps].concat()).await;
+    story.take_unchecked(0, Replace).await;
+    assert_eq!(story.index_of(0).await, None, "known bug W71");
 }
