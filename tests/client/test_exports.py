@@ -135,6 +135,27 @@ def test_a_repeat_never_gives_other_rows_than_the_file_has(handle, repeats, tmp_
     repeats(path, "50 rows are not the export's 49")
 
 
+@pytest.mark.parametrize("query", [{"like": "frame_id = 4", "max_distance": 2}, {"text": "cup"}])
+def test_a_repeat_never_gives_other_scores_than_the_file_has(
+    handle, shell, repeats, tmp_path, query
+):
+    handle.export(path := tmp_path / "set.parquet", **query)
+    hits, again = pq.read_table(path), tmp_path / "again.parquet"
+
+    def write(scores, order=slice(None)):
+        changed = hits.set_column(hits.num_columns - 3, hits.field("_score"), [scores])
+        pq.write_table(changed.take(np.arange(len(hits))[order]), path)
+
+    scores = hits["_score"].to_numpy().copy()
+    write(scores * (1 + 1e-7), order=slice(None, None, -1))
+    handle.repeat(path, again)
+    shell(f"--repeat={path}", "-o", again)
+    scores[[0, -1]] = scores[[-1, 0]]
+    write(scores)
+    repeats(path, "2 of the repeat's scores are not the export's")
+    assert shell(f"--repeat={path}", "--format=jsonl", check=False).returncode == 2
+
+
 def test_a_repeat_stays_on_its_snapshot_if_its_name_leads_to_another(
     lake, service, table, handle, shell, repeats, tmp_path
 ):

@@ -134,13 +134,14 @@ class Table:
         def write(query: Query) -> Export:
             pages = self._export_pages(query, size)
             try:
-                return export.write(path, query, size, next(pages), pages, digest)
+                scores = export.Scores(source)
+                return export.write(path, query, size, next(pages), pages, digest, scores)
             except export.OtherHits:
                 if not export.is_approximate(query) or query.get("rank") or query.get("cursor"):
                     raise
-            chosen = export.Chosen(source)
+            chosen, scores = export.Chosen(source), export.Scores(source)
             pages = self._export_pages(chosen.widened(query), page_rows)
-            return export.write(path, query, size, next(pages), pages, digest, chosen)
+            return export.write(path, query, size, next(pages), pages, digest, scores, chosen)
 
         ref = query.get("ref")
         if not (snapshot and ref):

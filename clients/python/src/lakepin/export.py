@@ -1,8 +1,9 @@
 """Parquet files of hits, which record the query and the snapshot that gave them."""
 
 import json
+import math
 import os
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -58,18 +59,15 @@ class Digest:
     """Stands for a set of a snapshot's rows."""
 
     has_scores: bool
-    """A fused score can change while the rows stay. Any other follows from its row."""
+    """Only fused scores are the same to the last bit. `Scores` compares the others."""
     rows: int = 0
     total: int = 0
 
     @classmethod
     def of_file(cls, path: FilePath, has_scores: bool) -> "Digest":
-        import pyarrow.parquet
-
         digest = cls(has_scores)
-        with pyarrow.parquet.ParquetFile(path) as file:
-            for hits in file.iter_batches(columns=file.schema_arrow.names[-3:]):
-                digest.add(hits)
+        for hits in _last_columns(path):
+            digest.add(hits)
         return digest
 
     def add(self, hits: pa.Table | pa.RecordBatch) -> None:
@@ -78,6 +76,39 @@ class Digest:
         columns = [column.to_pylist() for column in hits.columns[-3 if self.has_scores else -2 :]]
         # The hash of a text is well mixed. That of a number is the number, so sums would collide.
         self.total += sum(hash(repr(hit)) for hit in zip(*columns, strict=True))
+
+
+class Scores:
+    """Compares the score of each hit of a repeat with that in its export.
+
+    Both have nearly the same order, so it reads the file as the hits come.
+    """
+
+    def __init__(self, path: FilePath) -> None:
+        self._unread = _last_columns(path)
+        self._unmatched: dict[tuple[Any, ...], Any] = {}
+        self._differing = 0
+
+    def compare(self, hits: pa.Table) -> None:
+        if hits.columns[-3].null_count == len(hits):
+            return
+        for address, score in _scores(hits):
+            while address not in self._unmatched and (more := next(self._unread, None)) is not None:
+                self._unmatched.update(_scores(more))
+            old = self._unmatched.pop(address, None)
+            self._differing += old != score and (
+                None in (old, score)
+                or not math.isclose(old, score, rel_tol=_ROUNDING, abs_tol=_ROUNDING)
+            )
+
+    def check(self) -> None:
+        # The repeat may be about to replace the file.
+        self._unread.close()
+        if self._differing:
+            raise BadRequest(
+                f"{self._differing} of the repeat's scores are not the export's: the index was "
+                "rebuilt since, or the file was edited"
+            )
 
 
 class OtherHits(BadRequest):
@@ -111,7 +142,18 @@ def is_approximate(query: Query) -> bool:
     return vector is not None and not query.get("exact") and "max_distance" not in vector
 
 
-def _addresses(hits: pa.Table) -> Iterator[tuple[Any, ...]]:
+def _last_columns(path: FilePath) -> Generator[pa.RecordBatch, None, None]:
+    import pyarrow.parquet
+
+    with pyarrow.parquet.ParquetFile(path) as file:
+        yield from file.iter_batches(columns=file.schema_arrow.names[-3:])
+
+
+def _scores(hits: pa.Table | pa.RecordBatch) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    return zip(_addresses(hits), hits.columns[-3].to_pylist(), strict=True)
+
+
+def _addresses(hits: pa.Table | pa.RecordBatch) -> Iterator[tuple[Any, ...]]:
     return zip(*(column.to_pylist() for column in hits.columns[-2:]), strict=True)
 
 
@@ -122,10 +164,12 @@ def write(
     first: Result,
     later: Iterator[Result],
     expected: Digest | None = None,
+    scores: Scores | None = None,
     chosen: Chosen | None = None,
 ) -> Export:
     """Writes the pages of `query`, up to its `limit`, unless they lack the `expected` rows.
 
+    They must have these `scores`.
     Of the pages of a wider search, it writes only the `chosen` hits.
     """
     import pyarrow.parquet
@@ -154,6 +198,8 @@ def write(
                 writer.write_table(hits)
                 if expected:
                     written.add(hits)
+                if scores:
+                    scores.compare(hits)
                 page = upcoming.result()
         if expected and written != expected:
             raise (OtherHits if rows == expected.rows else BadRequest)(
@@ -161,6 +207,8 @@ def write(
                 "rebuilt since, or the file was edited. A fused ranking outlasts a rebuild only "
                 "with `exact`"
             )
+        if scores:
+            scores.check()
     return Export(rows, first.snapshot, query_for(json.loads(metadata["query"])), size)
 
 

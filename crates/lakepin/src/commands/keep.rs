@@ -2,10 +2,11 @@
 
 use std::io::Write;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use chrono::{DateTime, SecondsFormat};
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_version::{Index, Kept, Standing};
+use lakepin_query::api::ErrorCode;
+use lakepin_version::{Error, Index, Kept, Standing};
 
 use super::{announce, plain_table};
 use crate::exit;
@@ -36,7 +37,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         None => list(&catalog, &table).await,
         Some(name) if args.release => release(&catalog, &table, &name).await,
         Some(name) => {
-            let id = lakepin_version::keep(&catalog, &table, &name, args.snapshot).await?;
+            let id = keep(&catalog, &table, &name, args.snapshot).await?;
             match obstacle_to_old(&catalog, &table, &name).await? {
                 None => announce(format_args!("{}", confirmation(id, &name))),
                 Some(why) => {
@@ -46,6 +47,23 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+/// The newest indexed snapshot may have expired, but then a later try will find the next.
+async fn keep(
+    catalog: &Catalog,
+    table: &Table,
+    name: &str,
+    id: Option<i64>,
+) -> anyhow::Result<i64> {
+    let outcome = lakepin_version::keep(catalog, table, name, id).await;
+    if let (None, Err(Error::NoSuchSnapshot(cause))) = (id, &outcome) {
+        let current = Index::load(catalog, &table.name).await?.state.current;
+        let behind =
+            ErrorCode::IndexBehind.because(format!("{cause}: try again when the next is indexed"));
+        ensure!(current.and_then(|entry| entry.snapshot_id).is_none(), behind);
+    }
+    Ok(outcome?)
 }
 
 pub fn confirmation(snapshot_id: i64, name: &str) -> String {

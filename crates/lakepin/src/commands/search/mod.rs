@@ -21,9 +21,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use lakepin_lake::TableName;
+use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{
     AnswerBody, ErrorCode, Priority, QueryError, Reading, SearchRequest, SnapshotChoice,
+    SnapshotId, SnapshotName,
 };
 use lakepin_query::limits::DEFAULT_HITS;
 use tokio::task::spawn_blocking;
@@ -36,6 +37,7 @@ use output::{Format, Output};
 
 const EXPORT_PAGE_HITS: u64 = 10_000;
 const EXPORT_DEADLINE_MS: u64 = 60_000;
+const KEEP_TRIES: usize = 3;
 const ALL_NEEDS_HITS: &str = "--all needs a --limit above 0";
 const CUT_OFF: &str = "more rows match than the 10,000 at which this ranking ends. \
     Set --max-distance, narrow --filter, or ask for the best 10,000 with --limit and without --all";
@@ -105,7 +107,10 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         request.limit = Some(hits.min(page_hits));
     }
     let mut output = Output::create(args.format, args.output)?;
-    output.expect_rows(recorded.and_then(|it| it.rows));
+    let export = args.repeat.zip(recorded.and_then(|it| it.rows));
+    if let Some((file, rows)) = &export {
+        output.expect_rows(*rows, repeat::Scores::of_file(file)?);
+    }
     ensure!(!args.all || request.limit != Some(0), exit::usage(ALL_NEEDS_HITS));
     if let Some(name) = args.keep {
         let kept = keep_snapshot(&request, &mut client, &args.table, name, settings).await?;
@@ -125,7 +130,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         request.deadline_ms.get_or_insert(EXPORT_DEADLINE_MS);
         request.priority.get_or_insert(Priority::Bulk);
     }
-    if let Some((file, rows)) = args.repeat.zip(recorded.and_then(|it| it.rows))
+    if let Some((file, rows)) = export
         && let Some((wide, chosen)) =
             repeat::widened(&request, limit, &file, rows, &mut client).await?
     {
@@ -179,10 +184,8 @@ async fn keep_snapshot(
     ensure!(request.cursor.is_none(), exit::usage("--keep cannot go with a cursor"));
     let catalog = settings.connect().await?;
     let trial = SearchRequest { limit: Some(0), count: false, facets: None, ..request.clone() };
-    let snapshot = client.answer(&trial).await?.snapshot;
-    let snapshot = snapshot.context(exit::not_found("the table has no snapshot to keep"))?;
-    let (id, schema_id, table) = (snapshot.id.0, snapshot.schema_id, catalog.load(table).await?);
-    lakepin_version::keep(&catalog, &table, &name, Some(id)).await?;
+    let (table, snapshot) = tag_served(&trial, client, &catalog, table, &name).await?;
+    let (id, schema_id) = (snapshot.id.0, snapshot.schema_id);
     eprintln!("{}", super::keep::confirmation(id, &name));
     let own_schema = table.metadata.snapshot_by_id(id).and_then(|kept| kept.schema_id());
     if own_schema.is_some_and(|own| own != schema_id) {
@@ -192,6 +195,34 @@ async fn keep_snapshot(
         );
     }
     Ok(Kept { name, schema_id })
+}
+
+/// Expiry can take the served snapshot while the next is being indexed. Unless `trial` names that very
+/// one, this then waits for the next.
+async fn tag_served(
+    trial: &SearchRequest,
+    client: &mut Client,
+    catalog: &Catalog,
+    table: &TableName,
+    name: &str,
+) -> anyhow::Result<(Table, SnapshotName)> {
+    let takes_any = matches!(trial.snapshot, None | Some(SnapshotChoice::AtLeast(_)));
+    for _ in 0..KEEP_TRIES {
+        let served = client.answer(trial).await?.snapshot;
+        let served = served.context(exit::not_found("the table has no snapshot to keep"))?;
+        let before = catalog.load(table).await?;
+        let error = match lakepin_version::keep(catalog, &before, name, Some(served.id.0)).await {
+            Ok(_) => return Ok((before, served)),
+            Err(error) => error,
+        };
+        let now = catalog.load(table).await?.metadata;
+        let has_expired = now.snapshot_by_id(served.id.0).is_none();
+        let head = now.current_snapshot_id().filter(|_| takes_any && has_expired).ok_or(error)?;
+        let snapshot = Some(SnapshotChoice::AtLeast(SnapshotId(head)));
+        client.answer(&SearchRequest { snapshot, ..trial.clone() }).await?;
+    }
+    let cause = "each snapshot that was served had expired before it could be kept";
+    Err(ErrorCode::IndexBehind.because(cause).into())
 }
 
 /// Prints one page as a table.

@@ -25,7 +25,7 @@ use serde_json::value::RawValue;
 use super::csv;
 use super::draft::Draft;
 use super::record::Record;
-use super::repeat::{Chosen, Digest};
+use super::repeat::{Chosen, Digest, Scores};
 use crate::exit;
 use crate::http::ARROW_STREAM;
 
@@ -61,7 +61,7 @@ pub struct Output {
     query: Option<SearchRequest>,
     page_rows: Option<u64>,
     /// The rows that a repeat must give, and those that it has given.
-    repeat: Option<(Digest, Digest)>,
+    repeat: Option<(Digest, Digest, Scores)>,
     chosen: Option<Chosen>,
     /// It writes to memory, from which each page moves on to `sink`.
     parquet: Option<ArrowWriter<Vec<u8>>>,
@@ -135,9 +135,9 @@ impl Output {
         (self.query, self.page_rows) = (Some(query), page_rows);
     }
 
-    /// Makes it fail unless it gets these `rows`.
-    pub fn expect_rows(&mut self, rows: Option<Digest>) {
-        self.repeat = rows.map(|rows| (rows, Digest::new(rows.has_scores)));
+    /// Makes it fail unless it gets these `rows`, with these `scores`.
+    pub fn expect_rows(&mut self, rows: Digest, scores: Scores) {
+        self.repeat = Some((rows, Digest::new(rows.has_scores), scores));
     }
 
     /// Makes it leave out all hits but the `chosen`.
@@ -157,8 +157,9 @@ impl Output {
             if let Some(chosen) = &self.chosen {
                 hits = chosen.among(&hits)?;
             }
-            if let Some((_, written)) = &mut self.repeat {
+            if let Some((_, written, scores)) = &mut self.repeat {
                 written.add_all(&hits)?;
+                scores.compare_all(&hits)?;
             }
             let is_first = self.columns.is_none();
             let columns = self.columns.get_or_insert_with(|| hits.schema());
@@ -177,8 +178,11 @@ impl Output {
         if let Some(chosen) = &self.chosen {
             answer.hits.retain(|hit| chosen.holds(&hit.file, hit.position));
         }
-        if let Some((_, written)) = &mut self.repeat {
-            answer.hits.iter().for_each(|hit| written.add(&hit.file, hit.position, hit.score));
+        if let Some((_, written, scores)) = &mut self.repeat {
+            for hit in &answer.hits {
+                written.add(&hit.file, hit.position, hit.score);
+                scores.compare(&hit.file, hit.position, hit.score)?;
+            }
         }
         match self.format {
             Format::Table => {
@@ -224,8 +228,9 @@ impl Output {
     }
 
     pub fn finish(mut self) -> anyhow::Result<()> {
-        if let Some((expected, written)) = self.repeat {
+        if let Some((expected, written, scores)) = self.repeat.take() {
             expected.check(written)?;
+            scores.check()?;
         }
         if self.format == Format::Parquet && self.parquet.is_none() {
             // No query of a batch was answered.

@@ -1,6 +1,6 @@
 //! `lakepin search --repeat`: the rows of an export again, or a refusal that names what changed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
@@ -106,7 +106,7 @@ pub async fn leave_moved_ref(
 /// Stands for a set of a snapshot's rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Digest {
-    /// A fused score can change while the rows stay. Any other follows from its row.
+    /// Only fused scores are the same to the last bit. [`Scores`] compares the others.
     pub has_scores: bool,
     rows: u64,
     sum: u64,
@@ -145,6 +145,49 @@ impl Digest {
             repeat.rows, self.rows
         );
         ensure!(self == repeat, exit::usage(cause));
+        Ok(())
+    }
+}
+
+/// Compares the score of each hit of a repeat with that in its export. Both have nearly the same order,
+/// so it reads the file as the hits come.
+pub struct Scores {
+    unread: ParquetRecordBatchReader,
+    unmatched: HashMap<(String, u64), Option<f64>>,
+    differing: u64,
+}
+
+impl Scores {
+    pub fn of_file(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self { unread: last_columns(path)?, unmatched: HashMap::new(), differing: 0 })
+    }
+
+    pub fn compare(&mut self, file: &str, position: u64, score: Option<f64>) -> anyhow::Result<()> {
+        let Some(score) = score else { return Ok(()) };
+        let address = (file.to_owned(), position);
+        while !self.unmatched.contains_key(&address) {
+            let Some(hits) = self.unread.next().transpose()? else { break };
+            let entry = |(score, file, position): (_, &str, _)| ((file.into(), position), score);
+            self.unmatched.extend(about(&hits)?.map(entry));
+        }
+        let is_near =
+            |old: f64| old == score || (old - score).abs() <= ROUNDING * score.abs().max(1.0);
+        self.differing +=
+            u64::from(!self.unmatched.remove(&address).flatten().is_some_and(is_near));
+        Ok(())
+    }
+
+    pub fn compare_all(&mut self, hits: &RecordBatch) -> anyhow::Result<()> {
+        about(hits)?.try_for_each(|(score, file, position)| self.compare(file, position, score))
+    }
+
+    pub fn check(&self) -> anyhow::Result<()> {
+        let cause = format!(
+            "{} of the repeat's scores are not the export's: the index was rebuilt since, or the file \
+             was edited",
+            self.differing
+        );
+        ensure!(self.differing == 0, exit::usage(cause));
         Ok(())
     }
 }
