@@ -35,6 +35,6 @@ mod watchers;
 pub use activity::{Entry, Record};
 pub use admission::cores::SPARE_WORKERS;
 pub use admission::{ClientId, Lane, Memory, Priority, Reservation, SMALL_REQUEST_BYTES, Use};
-pub use coordinator::Arrival;
+pub use coordinator::{Arrival, Held};
 pub use node::Node;
 pub use sampler::smallest_segments;

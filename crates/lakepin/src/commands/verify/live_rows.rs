@@ -13,7 +13,7 @@ const MAX_PARALLEL_FILES: usize = 16;
 /// The part of a table that is read: one vector column of one snapshot, and some other columns.
 pub struct LiveRows {
     pub table: Table,
-    pub snapshot_id: i64,
+    pub files: Vec<LiveFile>,
     /// The vector column comes first.
     pub projection: Projection,
     pub metric: Metric,
@@ -47,7 +47,7 @@ impl LiveRows {
             let findings = start(&file.location);
             tokio::spawn(self.clone().scan_file(file, findings))
         };
-        let mut scans = stream::iter(self.table.live_files(self.snapshot_id).await?)
+        let mut scans = stream::iter(self.files.clone())
             .map(scan)
             .buffer_unordered(crate::process::cores().min(MAX_PARALLEL_FILES));
         let mut overall = start("");

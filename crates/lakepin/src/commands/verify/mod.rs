@@ -68,14 +68,17 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         bytes,
         mut problems,
         ..
-    } = check(&catalog, index).await?;
+    } = outlasting_expiry(&catalog, &args.table, async |index| check(&catalog, index).await)
+        .await?;
     let mut recall = Vec::new();
     if problems.is_empty() && args.queries > 0 {
         progress.set_message("comparing searches with a full scan");
-        let index = Index::load(&catalog, &args.table).await?;
-        let version =
-            Published::open(&index.table, &index.state).await?.with_context(unpublished)?;
-        recall = recall::measure(catalog, &version, args.queries.into(), args.seed).await?;
+        let measure = async |index: Index| {
+            let version = Published::open(&index.table, &index.state).await?;
+            let version = version.with_context(unpublished)?;
+            recall::measure(catalog.clone(), &version, args.queries.into(), args.seed).await
+        };
+        recall = outlasting_expiry(&catalog, &args.table, measure).await?;
     }
     progress.finish_and_clear();
 
@@ -87,6 +90,28 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(report.problems.is_empty(), exit::check_failed("the index did not pass"));
     Ok(())
+}
+
+/// Runs a `stage` on the current version, and again if it fails and that snapshot has expired.
+async fn outlasting_expiry<T>(
+    catalog: &Catalog,
+    table: &TableName,
+    stage: impl AsyncFn(Index) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut index = Index::load(catalog, table).await?;
+    for _ in 0..MOST_PASSES {
+        let snapshot_id = index.state.current.and_then(|entry| entry.snapshot_id);
+        let error = match stage(index).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(error) => error,
+        };
+        index = Index::load(catalog, table).await?;
+        if snapshot_id.is_none_or(|id| index.table.metadata.snapshot_by_id(id).is_some()) {
+            return Err(error);
+        }
+    }
+    let cause = "each indexed snapshot expired before it had been read: try at a quieter time";
+    Err(ErrorCode::IndexBehind.because(cause).into())
 }
 
 /// Nothing keeps a version while it is checked. So a missing file counts as lost only if the index

@@ -10,7 +10,7 @@ use lakepin_blocks::ObjectId;
 use lakepin_cluster::{Cluster, ClusterConfig, NodeCache};
 use lakepin_lake::Catalog;
 use lakepin_pages::Projection;
-use lakepin_query::api::{Hit, SearchRequest, SnapshotChoice, SnapshotId, VectorSearch};
+use lakepin_query::api::{Hit, SearchRequest, SnapshotId, VectorSearch};
 use lakepin_query::{Arrival, Record};
 use lakepin_query::{Node, limits, smallest_segments};
 use lakepin_segment::vector::{Metric, values};
@@ -49,7 +49,14 @@ pub async fn measure(
 ) -> anyhow::Result<Vec<Recall>> {
     let (root, table) = (&version.root, version.table.name.to_string());
     let Some(snapshot_id) = root.snapshot_id() else { return Ok(Vec::new()) };
-    let node = lone_node(catalog).await?;
+    if root.columns.vectors.is_empty() {
+        return Ok(Vec::new());
+    }
+    // The snapshot may expire during the scans, so all that takes its name comes first.
+    let (held, files) = tokio::try_join!(
+        async { Ok(lone_node(catalog).await?.hold(&table, SnapshotId(snapshot_id)).await?) },
+        async { anyhow::Ok(version.table.live_files(snapshot_id).await?) },
+    )?;
     let labels = probes::labels(root);
     let mut measured = Vec::new();
     for &column in &root.columns.vectors {
@@ -60,7 +67,7 @@ pub async fn measure(
             Projection::new(&root.snapshot_schema, &fields, root.name_mapping.as_ref())?;
         let rows = Arc::new(LiveRows {
             table: version.table.clone(),
-            snapshot_id,
+            files: files.clone(),
             projection,
             metric: column.metric,
         });
@@ -72,7 +79,7 @@ pub async fn measure(
             .map(|probe| {
                 let arrival =
                     Arrival::now(Record::new(String::new(), "verify".into(), table.to_string()));
-                node.search(&table, request(probe, name, snapshot_id), arrival, Ok)
+                held.search(request(probe, name), arrival)
             })
             .buffered(PARALLEL_QUERIES);
         let answers: Vec<_> = searches.try_collect().await?;
@@ -121,14 +128,13 @@ async fn lone_node(catalog: Catalog) -> anyhow::Result<Arc<Node>> {
     Ok(Node::start(catalog, Cluster::start(config).await?, cache))
 }
 
-fn request(probe: &Probe, column: &str, snapshot_id: i64) -> SearchRequest {
+fn request(probe: &Probe, column: &str) -> SearchRequest {
     let (column, values) = (Some(column.to_owned()), Some(probe.vector.clone()));
     SearchRequest {
         vector: Some(VectorSearch { column, values, ..VectorSearch::default() }),
         filter: probe.filter.as_ref().map(|filter| filter.sql.clone()),
         select: Some(Vec::new()),
         limit: Some(HITS as u64),
-        snapshot: Some(SnapshotChoice::Exact(SnapshotId(snapshot_id))),
         deadline_ms: Some(limits::DEADLINE_MS),
         ..SearchRequest::default()
     }

@@ -1,0 +1,63 @@
+//! A version that a program with a node of its own goes on searching, as one long query would.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+
+use super::{Arrival, Attempt, deadline_of};
+use crate::api::{Answer, ErrorCode, QueryError, SearchRequest, SnapshotChoice, SnapshotId};
+use crate::limits;
+use crate::mount::Version;
+use crate::node::Node;
+
+/// It answers for as long as its files last, even if its snapshot has expired.
+pub struct Held {
+    node: Arc<Node>,
+    table: String,
+    version: Arc<Version>,
+}
+
+impl Node {
+    /// The version of a `snapshot` of the table named `namespace.table`.
+    pub async fn hold(
+        self: &Arc<Self>,
+        table: &str,
+        snapshot: SnapshotId,
+    ) -> Result<Held, QueryError> {
+        let deadline = Instant::now() + Duration::from_millis(limits::DEADLINE_MS);
+        let found = timeout_at(deadline, self.tables.table_named(table)).await.map_err(late)??;
+        let pinned = self.pin(&found, Some(&SnapshotChoice::Exact(snapshot)), deadline).await;
+        let version = pinned.map_err(|failure| failure.for_client(true))?;
+        Ok(Held { node: self.clone(), table: table.to_owned(), version })
+    }
+}
+
+impl Held {
+    /// Answers the first page of `request`, with the snapshot's own schema.
+    pub async fn search(
+        &self,
+        request: SearchRequest,
+        arrival: Arrival,
+    ) -> Result<Answer, QueryError> {
+        let deadline = deadline_of(&request, arrival.at)?;
+        self.version.check_confines().map_err(|failure| failure.for_client(true))?;
+        let ticket = self.node.admit(&arrival.record, &self.table, &request, deadline).await?;
+        let attempt = Attempt {
+            node: self.node.clone(),
+            version: self.version.clone(),
+            request: Arc::new(request),
+            as_written: true,
+            tag: None,
+            progress: Default::default(),
+            time: arrival.at..deadline,
+        };
+        let answer = timeout_at(deadline, ticket.run(Box::pin(attempt.answer(Ok)))).await;
+        let (answer, _) = answer.map_err(late)?.map_err(|failure| failure.for_client(true))?;
+        Ok(answer)
+    }
+}
+
+fn late(_: tokio::time::error::Elapsed) -> QueryError {
+    ErrorCode::DeadlineExceeded.because("no answer within the deadline")
+}
