@@ -65,6 +65,17 @@ def test_a_kept_name_keeps_its_definition_through_alters_and_repairs(own_service
     names_hold()
 
 
+def test_adding_any_column_leaves_the_words_of_the_others(lake, name):
+    lake.create_table(name, rows())
+    lake.lakepin("index", "create", name, "--text=notes,task", "--stem=notes", "--plain=notes")
+    for flags, line in [
+        (["--add-filter=id", "--stem=task"], "from folded words to folded words, stemmed"),
+        (["--add-vector=head", "--plain=task"], "to plain words, stemmed"),
+    ]:
+        printed = lake.lakepin("index", "alter", name, *flags).stdout
+        assert line in printed and "notes" not in printed
+
+
 def test_alter_edits_single_columns_and_prints_every_change(lake, service, name):
     table = lake.create_table(name, rows())
     service.index(table, "--vector=wrist", "--text=notes", "--stem=notes", "--filter=id")

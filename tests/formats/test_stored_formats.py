@@ -41,9 +41,8 @@ def test_a_stored_index_opens_whole(tmp_path, archive):
         def count(query):
             return service.search(table, text={"query": query}, count=True)["count"]
 
+        lake.lakepin("index", "create", TABLE, *FRAME_INDEX)
         assert (count("cafe") == 0) == (archive.name == "format-1.tar.gz")
-        if archive.name != "format-1.tar.gz":
-            lake.lakepin("index", "create", TABLE, *FRAME_INDEX)
         lake.lakepin("index", "alter", TABLE, "--text=notes", "--wait")
         table.refresh().append(frames(6000, 10))
         service.catch_up(table)

@@ -67,6 +67,22 @@ def test_no_command_stops_the_planner_of_format_3_at_its_own_address(lake):
     lake.lakepin(*ALTER)
 
 
+def test_a_keep_that_an_old_planner_prevents_sets_no_tag(lake):
+    table, folder = restored(lake, 3)
+    stored = json.loads((folder / "state.json").read_text())
+    # The indexed snapshot is from before an alter, so its tag must be bound in the state.
+    stored["state"]["pending"] = stored["state"]["definition"] | {"id": "1" * 32}
+    (folder / "state.json").write_text(json.dumps(stored))
+    (folder / "work").mkdir(exist_ok=True)
+    (folder / "work" / "planner").write_bytes(b"a lease that was just renewed")
+    metadata = table.metadata_location
+    assert "Upgrade or stop them" in lake.lakepin("keep", TABLE, "paper", check=False).stderr
+    assert table.refresh().metadata_location == metadata
+    (folder / "work" / "planner").unlink()
+    lake.lakepin("keep", TABLE, "paper")
+    assert "paper" in table.refresh().refs()
+
+
 def test_the_first_change_stops_an_indexer_that_reads_only_the_properties(lake):
     table, _ = restored(lake, 1)
     guards = {name for name in table.refs() if name.startswith("lakepin-head-")}

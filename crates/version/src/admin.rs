@@ -105,7 +105,7 @@ pub(crate) fn is_as_wanted(index: &Index, wanted: &Definition) -> bool {
     let existing = index.state.latest();
     let parent = parent_of(&wanted.location);
     let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
-    let (mut declared, table) = (existing.with_newest_folding(), &index.table.metadata);
+    let (mut declared, table) = (existing.with_newest_words(wanted), &index.table.metadata);
     declared.columns = declared.columns_in(table, table.current_schema());
     is_there && declared.without_shapes().is_like(&wanted.without_shapes())
 }

@@ -186,11 +186,17 @@ impl Definition {
         Self { columns: self.columns.only(|field| !filter::is_shape(field)), ..self.clone() }
     }
 
-    /// What the flags that gave this definition in format 2 give today.
-    pub(crate) fn with_newest_folding(&self) -> Self {
+    /// With the words of earlier formats named as today's flags name them. Those of format 1 were
+    /// nobody's choice, so they pass for the `wanted` ones.
+    pub(crate) fn with_newest_words(&self, wanted: &Self) -> Self {
         let mut renewed = self.clone();
-        let words = renewed.columns.texts.iter_mut().map(|column| &mut column.analyzer.words);
-        words.filter(|words| **words == Words::Format2).for_each(|words| *words = Words::Folded);
+        for (column, wanted) in renewed.columns.texts.iter_mut().zip(&wanted.columns.texts) {
+            column.analyzer.words = match column.analyzer.words {
+                Words::Format1 => wanted.analyzer.words,
+                Words::Format2 => Words::Folded,
+                chosen => chosen,
+            };
+        }
         renewed
     }
 

@@ -1,5 +1,7 @@
 //! Snapshots that a user keeps under a name: ordinary tags, which every engine's expiry honours.
 
+use std::sync::Arc;
+
 use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
@@ -8,8 +10,8 @@ use crate::admin::is_worth_another_try;
 use crate::copies::spare_others;
 use crate::tags::{is_our_name, may_tag};
 use crate::{
-    Entry, Error, Follower, Index, IndexState, Resolution, Result, Versions, Wanted, properties,
-    resolve,
+    Entry, Error, Follower, Index, IndexState, IndexStore, Resolution, Result, Versions, Wanted,
+    properties, resolve,
 };
 
 /// The maximum age of the refs that have none of their own.
@@ -75,6 +77,7 @@ pub async fn keep(
         Some(named) => named,
         None => servable(&index, snapshot_id).await?,
     };
+    require_bindable(catalog, &index, name, snapshot_id).await?;
     set_tag(catalog, &index.table, Some(&index), name, snapshot_id).await?;
     bind(&follower, name, snapshot_id, !index.table.refs.contains_key(name)).await?;
     Ok(snapshot_id)
@@ -181,19 +184,44 @@ async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -
         let mut next = base.state.clone();
         next.bound.retain(|bound, entry| bound != name || Some(*entry) != stale);
         next.tagged.retain(|noted, tagged| noted != name || !stale_notes.contains(&Some(*tagged)));
-        let latest = next.latest().id;
-        let log = Versions::load(&next, &base.store).await?;
-        // The planner that upgrades an earlier format notes all tags.
-        if base.state.seen.is_some() {
-            next.note_tags(&base.table, &log);
-        }
-        if let Some(entry) = log.entry(snapshot_id).filter(|entry| entry.definition != latest) {
-            next.bind_tags(entry, &base.table);
-        }
+        let next = with_tags(next, &base.table, &base.store, snapshot_id).await?;
         if next == base.state || follower.replace(&base, next).await? {
             return Ok(());
         }
     }
+}
+
+/// `state` with the tags of `table` noted, and with those of one snapshot bound if they need it.
+async fn with_tags(
+    mut state: IndexState,
+    table: &Table,
+    store: &IndexStore,
+    snapshot_id: i64,
+) -> Result<IndexState> {
+    let latest = state.latest().id;
+    let log = Versions::load(&state, store).await?;
+    // The planner that upgrades an earlier format notes all tags.
+    if state.seen.is_some() {
+        state.note_tags(table, &log);
+    }
+    if let Some(entry) = log.entry(snapshot_id).filter(|entry| entry.definition != latest) {
+        state.bind_tags(entry, table);
+    }
+    Ok(state)
+}
+
+/// Fails before the tag is set if [`bind`] would have to take the index from another planner.
+async fn require_bindable(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<()> {
+    let (mut table, mut next) = (index.table.clone(), index.state.clone());
+    if !table.refs.contains_key(name) {
+        next.bound.remove(name);
+        next.tagged.remove(name);
+        Arc::make_mut(&mut table.refs).insert(name.to_owned(), SnapshotReference::new(id, ENDLESS));
+    }
+    if with_tags(next, &table, &index.store, id).await? != index.state {
+        index.require_free_hand(catalog).await?;
+    }
+    Ok(())
 }
 
 /// Removes one of the [`kept`] tags, so that its snapshot may expire.

@@ -42,7 +42,7 @@ pub struct EditFlags {
     /// Add vector columns. --metric then applies to these alone
     #[arg(long, value_name = "COL,…")]
     add_vector: Option<Vec<ColumnList>>,
-    /// Add text columns. --stem and --plain then change only the columns that they name
+    /// Add text columns. With any --add flag, --stem and --plain change only the columns that they name
     #[arg(long, value_name = "COL,…")]
     add_text: Option<Vec<ColumnList>>,
     /// Add filter columns
@@ -81,8 +81,9 @@ impl ColumnFlags {
             spec.texts = keeping_options(names, &spec.texts, Analyzer::default(), schema);
             spec.dropped.texts.clear();
         }
+        add(&mut spec.texts, &edits.add_text, Analyzer::default(), schema);
         let only_adds =
-            add(&mut spec.texts, &edits.add_text, Analyzer::default(), schema).is_some();
+            [&edits.add_vector, &edits.add_text, &edits.add_filter].iter().any(|it| it.is_some());
         let stemmed = chosen_texts("--stem", &self.stem, &spec, schema)?;
         let plain = chosen_texts("--plain", &self.plain, &spec, schema)?;
         for (index, (_, analyzer)) in spec.texts.iter_mut().enumerate() {
