@@ -159,6 +159,33 @@ def test_only_the_counted_rows_are_dropped(small):
     assert (column(table), column(table, "model")) == ([0, 1, 1, 2], ["v6", "v7", "v7", "v8"])
 
 
+@pytest.mark.parametrize(
+    ("case", "old", "fixed"), [("plain", None, 5), ("doubled", 0, 5), ("lost", 5, 0)]
+)
+def test_duplicates_are_dropped_after_a_rename_that_no_write_has_followed(
+    lake, service, case, old, fixed
+):
+    keys = {"Fixed id": [*range(5), fixed]}
+    keys |= {} if old is None else {"frame_id": [*range(5), old]}
+    rows = pa.table(
+        keys | {"row": range(6), "embedding": vectors(np.eye(6, dtype="f4")[[0, 0, 2, 3, 4, 5]])}
+    )
+    table = lake.create_table(f"robots.renamed_{case}", rows)
+    filters = ",".join(f'"{name}"' for name in [*keys, "row"])
+    service.index(table, "--vector=embedding", f"--filter={filters}")
+    if old is not None:
+        table.refresh().update_schema().rename_column("frame_id", "old_id").commit()
+    table.refresh().update_schema().rename_column("Fixed id", "frame_id").commit()
+    service.catch_up(table)
+    handle = lakepin.Client(service.urls).table(f"robots.renamed_{case}")
+    found = recipes.near_duplicates(handle, '"row" < 4', 0.01)
+    assert found == {1: 1}
+    # The index need not know of this yet.
+    table.refresh().update_schema().add_column("site", StringType()).commit()
+    recipes.drop_duplicates(table, found)
+    assert column(table, "row") == [0, 2, 3, 4, 5]
+
+
 @pytest.mark.parametrize(("metric", "dropped"), [("l2", [1, 5]), ("cosine", [5])])
 def test_duplicates_among_zero_and_broken_vectors(small, metric, dropped):
     values = [[0, 0], [0, 0], [np.nan, 1], [np.inf, 1], [1, 2], [1, 2]]

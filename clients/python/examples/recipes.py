@@ -86,14 +86,19 @@ def drop_duplicates(table: IcebergTable, found: Duplicates) -> None:
     if not found:
         return
     ids, live = sorted({*found, *found.staying.values()}), Rows()
-    head = table.refresh().current_snapshot()
-    for start in range(0, len(ids), 10_000):
-        where = any_of(ids[start : start + 10_000])
-        for page in found.frames.pages(
-            filter=where, select=["frame_id"], snapshot=head, limit=10_000
-        ):
-            live |= {address(hit): hit["frame_id"] for hit in page.to_list()}
     changed = "the rows have changed since they were counted: count them again"
+    head = table.refresh().metadata.current_snapshot_id
+    # The commit goes by today's `frame_id`, which may have another name in the snapshot's schema.
+    schema = table.scan(snapshot_id=head).projection()
+    name = schema.find_column_name(table.schema().find_field("frame_id").field_id)
+    if name is None:
+        raise RuntimeError(changed)
+    key = '"' + name.replace('"', '""') + '"'
+    at_head: dict[str, Any] = {"snapshot": head, "reading": {"schema_id": schema.schema_id}}
+    for start in range(0, len(ids), 10_000):
+        where = any_of(ids[start : start + 10_000], key)
+        for page in found.frames.pages(filter=where, select=[key], limit=10_000, **at_head):
+            live |= {address(hit): hit[name] for hit in page.to_list()}
     if not (found.dropped | found.staying).items() <= live.items():
         raise RuntimeError(changed)
     spared = defaultdict[str, list[int]](list)
@@ -204,8 +209,8 @@ def address(hit: dict[str, Any]) -> Address:
     return hit["_file"], hit["_position"]
 
 
-def any_of(frames: Iterable[int]) -> str:
-    return f"frame_id IN ({', '.join(map(str, frames))})"
+def any_of(frames: Iterable[int], key: str = "frame_id") -> str:
+    return f"{key} IN ({', '.join(map(str, frames))})"
 
 
 def is_searchable(vector: list[float | None] | None, index: dict[str, Any]) -> bool:
