@@ -2,11 +2,12 @@
 
 import json
 import uuid
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness import vectors
+from harness import known_bug, vectors
 
 import lakepin
 
@@ -113,3 +114,41 @@ def test_a_csv_key_keeps_its_white_space(lake, service, tmp_path):
     with pytest.raises(lakepin.BadRequest):
         handle.batch(path)
     assert shell(f"--batch={path}", check=False).returncode == 6
+
+
+def keyed_by(lake, service, name, keys):
+    """A handle on a table of six rows with these `keys`, and the shell's search of it."""
+    embedding = vectors(np.eye(6, dtype=np.float32))
+    rows = pa.table({"id": range(6), "key": keys, "embedding": embedding})
+    service.index(lake.create_table(name, rows), "--vector=embedding", "--filter=id,key")
+
+    def shell(*flags, **options):
+        return lake.lakepin("search", name, f"--url={service.urls[0]}", *flags, **options)
+
+    return lakepin.Client(service.urls).table(name), shell
+
+
+def test_a_decimal_key_is_never_rounded(lake, service, tmp_path):
+    keys = [*map(Decimal, ["0", "1E-8", "-0.12", "0.13", "10", "120000000000"])]
+    keys = pa.array(keys, pa.decimal128(20, 8))
+    handle, shell = keyed_by(lake, service, "robots.priced", keys)
+    assert picked(handle, pa.table({"key": keys})) == [*range(6)]
+    path = tmp_path / "keys.csv"
+    path.write_text("key\n0E-12\n100e-10\n-.12\n 0.1300000000 \n10\n120000000000.\n")
+    assert picked(handle, path) == picked_in_shell(shell, path) == [*range(6)]
+
+    path.write_text("key\n1E-9\n0.5E-8\n-0.120000001\n0.129999995\n1.2E+11\n")
+    errors = handle.batch(path, skip_errors=True).errors.values()
+    assert sum("is not an exact id" in str(error) for error in errors) == 5
+    assert shell(f"--batch={path}", check=False).stderr.count("is not an exact id") == 5
+    assert handle.search(filter="key = '0.129999995'").to_arrow()["id"].to_pylist() == [3]
+
+
+@known_bug("B74")
+def test_a_binary_key_comes_back_from_csv(lake, service, tmp_path):
+    keys = [bytes([251, 239, n]) for n in range(6)]
+    handle, shell = keyed_by(lake, service, "robots.hashed", keys)
+    lines = shell("--select=key", "--format=csv").stdout.splitlines()
+    (path := tmp_path / "keys.csv").write_text("\n".join(line.split(",")[0] for line in lines))
+    assert shell(f"--batch={path}", check=False).returncode == 0
+    assert picked(handle, path) == picked_in_shell(shell, path) == [*range(6)]

@@ -14,7 +14,7 @@ use super::function::Now;
 use super::lists::ListTest;
 use super::literal::{Kind, Literal};
 use super::long_lists::LongLists;
-use super::number::is_plain_integer;
+use super::number::is_exact_key;
 use super::operand::{EqualRanges, Operand, Subject, is_condition};
 use super::{MAX_DEPTH, too_deep, unsupported};
 use crate::filter::predicate::{Condition, Join};
@@ -51,13 +51,15 @@ impl Binder<'_> {
         literals: &[Literal],
     ) -> Result<(Subject, EqualRanges), FilterError> {
         let ranges = operand.equal_ranges(literals)?;
-        if self.purpose == Purpose::Picking && operand.kind() == Some(Kind::Exact { scale: 0 }) {
+        if self.purpose == Purpose::Picking
+            && let Some(Kind::Exact { scale }) = operand.kind()
+        {
             for literal in literals {
                 if let Literal::Quoted(text) = literal
-                    && !is_plain_integer(text)
+                    && !is_exact_key(text, scale)
                 {
                     return Err(FilterError(format!(
-                        "'{}' is not an exact id; write all its digits, with no separator or exponent",
+                        "'{}' is not an exact id; write all its digits and no more, with no separator or exponent",
                         excerpt(text)
                     )));
                 }
