@@ -5,6 +5,7 @@ import re
 import threading
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
@@ -264,3 +265,11 @@ def test_the_openapi_document_describes_batches_and_defines_all_that_it_names(se
     assert "/v1/tables/{table}/batch" in document["paths"]
     named = set(re.findall(r"#/components/schemas/([\w.]+)", text))
     assert {"BatchRequest", "BatchLine"} <= named <= document["components"]["schemas"].keys()
+
+
+def test_all_pages_shrink_until_wide_rows_fit(lake, service):
+    rows = pa.table({"id": range(90), "scan": [bytes([n]) * 3_200_000 for n in range(90)]})
+    service.index(lake.create_table("robots.scans", rows), "--filter=id")
+    handle = lakepin.Client(service.urls).table("robots.scans")
+    batch = handle.batch([{}], select=["id", "scan"], order_by="id", limit=1, all_pages=True)
+    assert batch[0].to_arrow()["id"].to_pylist() == [*range(90)]

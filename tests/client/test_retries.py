@@ -4,11 +4,13 @@ import signal
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import pyarrow as pa
 import pytest
 from harness import FRAME_INDEX, frames, free_ports
 from harness.processes import in_background
 
 import lakepin
+from lakepin.nodes import HEADERS
 
 
 @pytest.fixture(scope="module")
@@ -54,6 +56,25 @@ def test_a_temporary_failure_moves_on_to_another_node(service, table, reply):
     with failing_node(*reply) as (url, requests):
         assert counts([url, service.urls[0]], 4) == {2000}
     assert requests
+
+
+@pytest.mark.parametrize("route", ["search", "batch"])
+def test_a_body_that_a_proxy_ends_early_is_no_answer(service, table, route):
+    request = {"queries": [{}]} if route == "batch" else {}
+    url = f"{service.urls[0]}/v1/tables/robots.frames/{route}"
+    body = service.http.post(url, json=request, headers=HEADERS).content
+    reader = pa.ipc.open_stream(first := pa.BufferReader(body))
+    after_schema = first.tell()
+    reader.read_all()
+    for cut in after_schema, first.tell() - 8:
+        with failing_node(200, body[:cut]) as (proxy, requests):
+            handle = lakepin.Client([proxy, service.urls[0]]).table("robots.frames")
+            while not requests:
+                if route == "batch":
+                    results = handle.batch([{}, {}], snapshot=table).results.values()
+                else:
+                    results = [handle.search(), handle.search()]
+                assert [*map(len, results)] == [10, 10]
 
 
 @pytest.mark.parametrize("status", [429, 502, 503, 504])

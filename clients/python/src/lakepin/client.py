@@ -1,5 +1,6 @@
 """The client, and its handle on one table."""
 
+import math
 import os
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Self, Unpack, cast
@@ -17,11 +18,13 @@ from .errors import (
     NotFound,
     SnapshotAbandoned,
     SnapshotExpired,
+    TooLarge,
     Truncated,
+    Unreachable,
 )
 from .examples import Queries, queries_in
 from .export import Export, FilePath
-from .nodes import Attempt, Node, Nodes
+from .nodes import END_OF_STREAM, ENDED_EARLY, Attempt, Node, Nodes
 from .query import SNAPSHOT_NAMES, Query, request_for, within
 from .result import Result
 from .snapshots import Snapshot
@@ -192,15 +195,17 @@ class Table:
         return batch
 
     def _completed(self, query: Query, first: Result) -> Result:
-        pages = [first]
-        if first.next_cursor:
-            rest: Query = {
-                "cursor": first.next_cursor,
-                "limit": None,
-                "count": None,
-                "facets": None,
-            }
-            pages += self._export_pages(query | rest, MAX_PAGE_ROWS)
+        """No argument sets the size of the later pages, so they shrink until they fit."""
+        pages, page_rows = [first], MAX_PAGE_ROWS
+        while cursor := pages[-1].next_cursor:
+            rest: Query = {"cursor": cursor, "limit": None, "count": None, "facets": None}
+            try:
+                for page in self._export_pages(query | rest, page_rows):
+                    pages.append(page)
+            except TooLarge:
+                if page_rows == 1:
+                    raise
+                page_rows = math.ceil(page_rows / 4)
         if pages[-1].truncated:
             raise Truncated(export.CUT_OFF)
         result = Result(pa.concat_tables(page.to_arrow() for page in pages))
@@ -303,9 +308,12 @@ class Table:
     def _post(self, attempt: Attempt, request: dict[str, Any]) -> Result:
         answer = attempt.post(f"{self._path}/search", request)
         try:
-            return Result(pa.ipc.open_stream(answer).read_all())
+            hits = pa.ipc.open_stream(answer).read_all()
         except (pa.ArrowException, OSError) as cause:
             raise Error(f"{attempt.node.url} did not answer with Arrow: {cause}") from cause
+        if not answer.endswith(END_OF_STREAM):
+            raise Unreachable(f"{attempt.node.url}: {ENDED_EARLY}")
+        return Result(hits)
 
 
 def _at_least(snapshot: Snapshot | None) -> dict[str, Any]:

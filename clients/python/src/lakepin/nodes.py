@@ -20,6 +20,9 @@ from .query import encode
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 HEADERS = {"Accept": ARROW_STREAM, "Content-Type": "application/json"}
+# Arrow takes the end of its input for this mark, so it would pass a stream that has lost hits.
+END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
+ENDED_EARLY = "the reply ended before its answer did"
 DEFAULT_DEADLINE_MS = 5_000
 LONGEST_DEADLINE_S = 60.0
 CONNECT_S = 2.0
@@ -30,6 +33,20 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 2.0
 KEPT_CONNECTIONS = 32
 
 T = TypeVar("T")
+
+
+class _Body:
+    """A reply as a file for Arrow, which fails where it has fewer bytes than are asked for."""
+
+    closed = False
+
+    def __init__(self, reply: urllib3.BaseHTTPResponse) -> None:
+        self._reply = reply
+
+    def read(self, size: int) -> bytes:
+        if len(data := self._reply.read(size)) < size:
+            raise urllib3.exceptions.ProtocolError(ENDED_EARLY)
+        return data
 
 
 class Node:
@@ -74,9 +91,10 @@ class Node:
         try:
             with self._open(path, body, LONGEST_DEADLINE_S, preload_content=False) as reply:
                 resume = {"resume": json.dumps(reply.headers.get("Lakepin-Resume"))}
-                while (
-                    b"done" not in (answer := pa.ipc.open_stream(reply).read_all()).schema.metadata
-                ):
+                while True:
+                    answer = pa.ipc.open_stream(_Body(reply)).read_all()
+                    if b"done" in answer.schema.metadata:
+                        return
                     yield answer.replace_schema_metadata(answer.schema.metadata | resume)
         except (urllib3.exceptions.HTTPError, pa.ArrowException, OSError) as cause:
             self.avoid_until = time.monotonic() + AVOID_UNREACHABLE_S
