@@ -8,7 +8,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
-from harness import FRAME_INDEX, Service, eventually, frames
+from harness import FRAME_INDEX, Service, eventually, frames, known_bug
 from playwright.sync_api import expect
 from pyiceberg.types import StringType
 from web.steps import button, copied, download, expect_hits, shown_ids, values, visit
@@ -261,6 +261,89 @@ def test_a_copy_names_no_tag_that_has_another_index(page, lake, service):
     lake.lakepin("keep", "robots.altered", "after")
     expect(button(page, "Keep snapshot…")).to_be_hidden()
     assert "snapshot=after" in copied(page, "Copy link")
+
+
+def kept_and_changed(lake, service, name, change):
+    """Makes a table with the tag `kept`, and gives a function that makes the `change` to it."""
+    rows = frames(0, 100)
+    rows = rows.append_column("embedding_v2", rows["embedding"][::-1])
+    table = lake.create_table(name, rows.append_column("task", rows["notes"][::-1]))
+    columns = ["--vector=embedding", "--vector=embedding_v2", "--text=notes,task"]
+    service.index(table, *columns, "--filter=frame_id")
+    lake.lakepin("keep", name, "kept")
+    eventually(lambda: service.status(table)["tags"])
+
+    def make():
+        before = service.status(table)["index"]
+        if change:
+            lake.lakepin("index", "alter", name, *change, "--wait")
+        else:
+            table.refresh().update_schema().rename_column("notes", "remarks").commit()
+        eventually(lambda: service.status(table)["index"] != before)
+
+    return make
+
+
+@pytest.mark.parametrize(
+    ("case", "change"),
+    [
+        ("removed", ["--remove=embedding,notes", "--vector=embedding_v2"]),
+        ("filter", ["--filter=episode_id,frame_id", "--remove=task"]),
+        ("renamed", None),
+    ],
+)
+def test_a_link_to_a_tag_outlasts_changes_of_the_index(page, lake, service, case, change):
+    name = f"robots.linked_{case}"
+    make_change = kept_and_changed(lake, service, name, change)
+    word = frames(0, 100)["notes"].drop_null()[0].as_py().split()[0]
+    links = {}
+    for query in {"vector": "frame_id = 7"}, {"text": word}, {"text": word, "text_column": "*"}:
+        page.goto("about:blank")
+        visit(page, service, name, **query)
+        expect(page.locator(".hit").first).to_be_visible()
+        expect(button(page, "Keep snapshot…")).to_be_hidden()
+        links[copied(page, "Copy link")] = [*map(str, shown_ids(page))]
+    make_change()
+    for link, ids in links.items():
+        page.goto("about:blank")
+        page.goto(link)
+        page.wait_for_selector(".hit:visible, #problem:visible")
+        assert values(page, "frame_id").all_inner_texts() == ids
+
+    # The form stays with the link's columns, until another snapshot is chosen.
+    link, ids = next(iter(links.items()))
+    page.goto(link)
+    expect(values(page, "frame_id")).to_have_text(ids)
+    page.locator("[name=filter]").fill(f"frame_id <> {ids[0]}")
+    button(page, "Search").click()
+    expect(values(page, "frame_id").first).to_have_text(ids[1])
+    page.locator("#snapshots").select_option("")
+    newest = {"vector": {"like": "frame_id = 7"}, "filter": f"frame_id <> {ids[0]}"}
+    expect(page).not_to_have_url(re.compile("kept|reading"))
+    expect_hits(page, service, name, **newest)
+
+
+@known_bug("B75")
+def test_the_form_offers_the_columns_of_a_chosen_tag(page, lake, service):
+    kept_and_changed(lake, service, "robots.moved", ["--remove=embedding"])()
+    visit(page, service, "robots.moved", snapshot="kept", vector="frame_id = 7")
+    page.wait_for_selector(".hit:visible, #problem:visible")
+    assert "embedding" in page.locator("[name=vector_column] option").all_text_contents()
+
+
+def test_a_link_without_a_tag_is_refused_where_it_would_show_other_hits(page, lake, service):
+    make_change = kept_and_changed(lake, service, "robots.unkept", ["--metric=l2"])
+    lake.catalog.load_table("robots.unkept").append(frames(100, 1))
+    service.catch_up(lake.catalog.load_table("robots.unkept"))
+    visit(page, service, "robots.unkept", vector="frame_id = 7")
+    link = copied(page, "Copy link")
+    make_change()
+    page.goto("about:blank")
+    page.goto(link)
+    page.wait_for_selector(".hit:visible, #problem:visible")
+    assert "was searched by cosine" in page.locator("#problem").inner_text()
+    button(page, "Search").click()
+    expect(page.locator(".hit")).to_have_count(24)
 
 
 def test_the_newest_snapshot_is_offered_in_format_1_and_after_a_rollback(page, lake, service):

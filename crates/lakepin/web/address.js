@@ -24,7 +24,10 @@ const CHOICES = ["like", "unlike", "where"];
  * What a click holds on to, until the next search from the form: the id of the snapshot on show,
  * that of the schema which named its columns, and the time that `now()` stood for.
  */
-const HELD = ["on", "schema", "now"];
+const CLICKED = ["on", "schema", "now"];
+/** What a copied link adds, as JSON: the vector and text columns of its day, and their `reading`. */
+const LINKED = ["index", "reading"];
+const HELD = [...CLICKED, ...LINKED];
 const USUAL_FACETS = 3;
 /** Other binary columns may be large, so they are fetched only when chosen. */
 const PICTURE_NAME = /image|img|thumb|picture|photo|preview|frame|jpe?g|png|webp/i;
@@ -32,6 +35,17 @@ const PICTURE_NAME = /image|img|thumb|picture|photo|preview|frame|jpe?g|png|webp
 const given = () => new URLSearchParams(location.hash.slice(1));
 
 export const tableInAddress = () => given().get("table");
+
+/** The parts of a query that let go of all that a click or a link holds on to. */
+export const UNHELD = Object.fromEntries(HELD.map((name) => [name, ""]));
+
+/** `table` with the columns that could be searched when the address was copied as a link. */
+export function asLinked(table) {
+  const index = given().get("index");
+  if (!index) return table;
+  const { vector, text } = JSON.parse(index);
+  return { ...table, index: { ...table.index, vector, text } };
+}
 
 /** The query in the address, with the defaults of `table`. */
 export function fromAddress(table) {

@@ -1,7 +1,7 @@
 // The page's flow. Every search is an entry in the browser's history, and its address holds the
 // whole query, so that links, Back and Reload all work alike.
 
-import { fromAddress, tableInAddress, toAddress } from "./address.js";
+import { UNHELD, asLinked, fromAddress, tableInAddress, toAddress } from "./address.js";
 import { search } from "./api.js";
 import { showChosen } from "./chosen.js";
 import { find, keepingFocus } from "./dom.js";
@@ -40,7 +40,7 @@ async function load() {
   for (const dialog of [find("#downloading"), find("#keeping")]) dialog.close();
   try {
     const known = remembered.get(history.state?.entry);
-    const table = known?.table ?? servedTable();
+    const table = known?.table ?? asLinked(servedTable());
     const query = known?.query ?? fromAddress(table);
     keepingFocus(() => (toForm(table, query), showChosen(query, change)));
     const result = known ?? remember(await Result.of(table, query, signal));
@@ -112,7 +112,7 @@ function change(parts = {}) {
   go(table, { ...query, facets: fromAddress(table).facets, ...parts });
 }
 
-const searchNewest = () => change({ snapshot: "" });
+const searchNewest = () => change({ snapshot: "", ...UNHELD });
 
 addEventListener("popstate", load);
 // Back may bring this very page back after a sign-in.

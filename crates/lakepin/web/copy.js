@@ -23,7 +23,13 @@ export function tagsOn({ table, snapshot }) {
 export const tagOf = (result) => tagsOn(result).find((name) => result.holdsFor(name));
 
 export function asLink(result) {
-  const query = result.changed({ snapshot: tagOf(result) ?? result.snapshot?.id ?? "", on: "" });
+  const { vector, text } = result.table.index;
+  const linked = result.snapshot && {
+    index: JSON.stringify({ vector, text }),
+    reading: JSON.stringify(result.reading),
+  };
+  const snapshot = tagOf(result) ?? result.snapshot?.id ?? "";
+  const query = result.changed({ snapshot, on: "", ...linked });
   return new URL(toAddress(result.table, query), location).href;
 }
 

@@ -1,6 +1,6 @@
 // The form that a query is typed into.
 
-import { FIELDS, FLAGS } from "./address.js";
+import { FIELDS, FLAGS, UNHELD } from "./address.js";
 import { element, find, time } from "./dom.js";
 import { ALL_TEXTS, hasVector } from "./request.js";
 import { identifier, typeOf } from "./sql.js";
@@ -34,11 +34,13 @@ export function fromForm() {
     ...Object.fromEntries(FIELDS.map((name) => [name, values.get(name)?.trim() ?? ""])),
     ...Object.fromEntries(FLAGS.map((name) => [name, values.has(name)])),
     select: values.getAll("select"),
-    on: "",
-    schema: "",
-    now: "",
+    ...UNHELD,
   };
-  return { table: filled.table, query };
+  // A tag keeps the index of its time, so what a link says of that holds while the tag is chosen.
+  const { snapshot, index, reading } = filled.query;
+  const isTag = filled.table.tags.some(({ name }) => name === snapshot);
+  const linked = isTag && query.snapshot === snapshot && { index, reading };
+  return { table: filled.table, query: { ...query, ...linked } };
 }
 
 export function toForm(table, query) {

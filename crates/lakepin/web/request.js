@@ -40,13 +40,16 @@ export function toRequest(table, query) {
     [order === "fusion" ? "rank" : "order_by"]: order,
     weights: order === "fusion" && query.text_weight && { text: weight() },
     snapshot: snapshotChoice(table, query.snapshot),
-    reading: query.schema && { schema_id: Number(query.schema) },
+    reading: readingOf(query),
     now: query.now,
     exact: query.exact,
     select: query.select.map((column) => identifier(table, column)),
     limit: PAGE_HITS,
   });
 }
+
+const readingOf = ({ reading, schema }) =>
+  reading ? JSON.parse(reading) : schema && { schema_id: Number(schema) };
 
 function vectorPart(table, query) {
   const filters = (list) => (list.length > 1 ? list : list[0]);

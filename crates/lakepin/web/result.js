@@ -84,7 +84,14 @@ export class Result {
 
   /** Names `hits`, and drops the columns that were fetched only for that. */
   async #name(hits) {
-    const count = async (filter) => (await this.ask({ filter, count: true, limit: 0 })).count;
+    const count = async (filter) => {
+      try {
+        return (await this.ask({ filter, count: true, limit: 0 })).count;
+      } catch (error) {
+        // A tag's index may lack one of today's filter columns, which is then no key.
+        if (error.code !== "bad_request") throw error;
+      }
+    };
     const names = this.table.index.vector.length > 0 ? await namesOf(this.table, hits, count) : [];
     const hidden = keyParts(this.table).filter((part) => !this.query.select.includes(part));
     hits.forEach((hit, at) => {

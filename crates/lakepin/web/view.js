@@ -1,5 +1,6 @@
 // Shows a result, and ties the buttons around it to that result.
 
+import { UNHELD } from "./address.js";
 import { showChosen, showExamples } from "./chosen.js";
 import { asCurl, asLink, asPython, copy, offerToKeep, tagOf, tagsOn } from "./copy.js";
 import { counted, element, find, number, time } from "./dom.js";
@@ -22,7 +23,7 @@ let shown;
 export function showResult(result, page) {
   shown = result;
   const change = (parts) => page.go(result.table, result.changed(parts));
-  const newest = () => change({ snapshot: "", on: "", schema: "", now: "" });
+  const newest = () => change({ snapshot: "", ...UNHELD });
   /** Waits for `work`, and goes on only if the user has not moved on meanwhile. */
   const attempt = async (work, then) => {
     const signal = page.untilNextSearch();
