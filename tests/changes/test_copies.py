@@ -76,6 +76,20 @@ def test_a_drop_on_a_copy_removes_only_what_it_inherited(lake, service, name):
     check(service, table)
 
 
+def test_a_copy_needs_no_right_to_write_beside_its_original(own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, indexed(service.lake, service, "robots.frames")
+    for name in ["trial", "spare"]:
+        replica = replicate(lake, table, f"s3://lake/staging/{name}")
+        lake.catalog.register_table(f"robots.{name}", replica)
+    marker = f"robots[^/]*/_lakepin/{table.metadata.table_uuid}"
+    lake.store("faults", [{"fault": "forbidden", "key": marker, "methods": ["PUT"]}])
+    lake.lakepin("index", "create", "robots.trial", *FRAME_INDEX)
+    lake.lakepin("index", "drop", "robots.spare")
+    assert lake.catalog.load_table("robots.spare").properties == {}
+    assert not has_no_index(lake, "robots.trial") and not has_no_index(lake, "robots.frames")
+
+
 @pytest.mark.parametrize("kind", ["registered", "replica"])
 def test_a_copy_in_another_catalog_shares_no_index(lake, service, name, kind, tmp_path):
     table, latest = indexed(lake, service, name)

@@ -102,7 +102,7 @@ async fn note(table: &Table, folder: &str, address: Option<&str>) -> Result<()> 
             noted.given_up.push(note.clone());
             (found.state.is_none() && !found.given_up.iter().any(is_alike)).then_some(noted)
         };
-        Contents::update(&storage, &marker, with_it).await.map(drop)
+        Contents::update_or_denied(&storage, &marker, with_it).await.map(drop)
     };
     match noting.await {
         // A clone or a copy may have no right to write beside the original's index.

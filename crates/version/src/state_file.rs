@@ -91,6 +91,30 @@ impl Contents {
         location: &str,
         change: impl Fn(&Self) -> Option<Self>,
     ) -> Result<Self> {
+        let write = |bytes, at: Option<Revision>| async move {
+            storage.replace(location, bytes, at.as_ref()).await
+        };
+        Self::update_by(storage, location, change, write).await
+    }
+
+    /// Likewise, but fails with [`LakeError::Denied`] if the store does not allow the write.
+    pub async fn update_or_denied(
+        storage: &Storage,
+        location: &str,
+        change: impl Fn(&Self) -> Option<Self>,
+    ) -> Result<Self> {
+        let write = |bytes, at: Option<Revision>| async move {
+            storage.replace_or_denied(location, bytes, at.as_ref()).await
+        };
+        Self::update_by(storage, location, change, write).await
+    }
+
+    async fn update_by<F: Future<Output = lakepin_lake::Result<Option<Revision>>>>(
+        storage: &Storage,
+        location: &str,
+        change: impl Fn(&Self) -> Option<Self>,
+        write: impl Fn(Bytes, Option<Revision>) -> F,
+    ) -> Result<Self> {
         let mut refused = None;
         loop {
             let (found, revision) = Self::read(storage, location).await?;
@@ -99,7 +123,7 @@ impl Contents {
                 let cause = format!("{location}: a write met another operation");
                 return Err(LakeError::Store(cause).into());
             }
-            if storage.replace(location, next.encode(), revision.as_ref()).await?.is_some() {
+            if write(next.encode(), revision).await?.is_some() {
                 return Ok(next);
             }
         }
