@@ -102,6 +102,12 @@ pub(crate) fn is_guarded_for(table: &Table, folder: &str) -> bool {
     tags(table).iter().any(|tag| tag.is_guard && tag.name.ends_with(&guard_suffix(folder)))
 }
 
+/// Whether `table` has a guard that names no index, as those of formats 1 to 3 do.
+pub(crate) fn has_silent_guard(table: &Table) -> bool {
+    let is_silent = |rest: &str| rest.split('-').count() < 3;
+    tags(table).iter().any(|tag| tag.name.strip_prefix(GUARD_PREFIX).is_some_and(is_silent))
+}
+
 fn guard_suffix(folder: &str) -> String {
     format!("-{}", folder.rsplit('/').next().unwrap_or_default())
 }

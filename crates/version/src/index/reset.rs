@@ -16,7 +16,7 @@ use crate::copies::twin_with;
 use crate::definition::is_folder_of;
 use crate::dropping::has_given_up;
 use crate::state_file::{definitions_in, earlier_markers, file_in, marker_beside, marker_of};
-use crate::tags::{is_guarded_for, tags};
+use crate::tags::{has_silent_guard, is_guarded_for, tags};
 use crate::{Definition, IndexState, Result, properties};
 
 /// The indexes that a table which names none may have had last: no other table has them, and it has not
@@ -84,9 +84,11 @@ impl Index {
         self.state.owner.as_ref().is_some_and(|owner| owner.table == self.table.name)
     }
 
-    /// Whether it has its table's name, and had no guard that could tell better.
+    /// Whether it has its table's name, and had no guard that could tell better. A replace that began
+    /// before the upgrade brings back one that cannot.
     fn goes_by_its_name(&self) -> bool {
-        self.has_the_name_of_its_table() && !self.state.seen_guard
+        self.has_the_name_of_its_table()
+            && (!self.state.seen_guard || has_silent_guard(&self.table))
     }
 
     /// Whether nothing suggests that its table is in a clone of the catalog, or in an old backup.

@@ -73,6 +73,41 @@ async fn an_index_outlives_a_replace_that_resets_the_properties() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_outlives_one_that_began_with_the_guard_of_an_earlier_release() {
+    let (mut scene, version) = with_a_kept_snapshot().await;
+    let earlier = scene.world.with_cloned_catalog();
+    earlier.remove_refs(|name| name.starts_with("lakepin-"));
+    earlier.tag("lakepin-head-7-8576809613c72907", version.snapshot_id.unwrap());
+    let began_with = earlier.lake.lock().clone();
+    scene.publish_append().await;
+    scene.publish_append().await;
+    scene.world.replace_table_from(Some(&began_with));
+    assert!(scene.planner.load().await.is_ok());
+    assert_eq!(scene.entry(paper()), Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug H56")]
+async fn a_new_index_outlives_one_that_began_before_the_last_was_dropped() {
+    let (scene, _) = with_a_kept_snapshot().await;
+    let began_with = scene.world.lake.lock().clone();
+    drop_index(&scene.planner.catalog, &name()).await.unwrap();
+    Scene::indexed(scene.world.clone()).await.publish_append().await;
+    scene.world.replace_table_from(Some(&began_with));
+    assert!(is_indexed(&scene.world, "").await, "known bug H56");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug H56")]
+async fn an_index_whose_guard_has_lapsed_outlives_many_commits_and_a_replace() {
+    let (scene, _) = with_a_kept_snapshot().await;
+    scene.world.remove_refs(|name| name.starts_with("lakepin-"));
+    scene.world.outlast_the_metadata_log();
+    scene.world.replace_table();
+    assert!(is_indexed(&scene.world, "").await, "known bug H56");
+}
+
+#[tokio::test(start_paused = true)]
 async fn removed_properties_come_back_by_a_running_planner_or_by_another_create() {
     let (mut scene, version) = with_a_kept_snapshot().await;
     scene.world.reset_properties();
