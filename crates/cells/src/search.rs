@@ -68,7 +68,7 @@ impl Scan<'_> {
     fn is_weak(&self, key: f32, has_groups: bool) -> bool {
         let (tree, metric) = (self.stripe.tree, self.search.request.metric);
         let key = self.ranking.origin + f64::from(key) * tree.space.unit;
-        tree.habits.spread.is_weak(metric, key, has_groups, Standing::Ordinary)
+        tree.habits.spread.is_weak(metric, key, has_groups)
     }
 
     /// Whether even the best group is hoped to hold only weak rows, as for a text among images. A cell that
@@ -101,14 +101,8 @@ impl Scan<'_> {
     fn standing(&self) -> Standing {
         let (tree, metric) = (self.stripe.tree, self.search.request.metric);
         let distance = f64::from(self.ranking.least_score.max(0.0)).sqrt() * tree.space.unit;
-        let entries = self.stripe.members.iter().map(|it| it.shard.entries() as f32);
-        let matching = self.matches.iter().map(|it| it.row_share * it.count as f32);
-        if self.ranking.probe.terms.is_dot
-            || tree.habits.spread.is_weak(metric, distance, false, Standing::MaybeOdd)
-        {
+        if self.ranking.probe.terms.is_dot || tree.habits.spread.is_weak(metric, distance, false) {
             Standing::MaybeOdd
-        } else if matching.sum::<f32>() < entries.sum::<f32>() / 2.0 {
-            Standing::Starved
         } else {
             Standing::Ordinary
         }

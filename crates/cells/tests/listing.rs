@@ -347,7 +347,7 @@ fn searches_find_the_best_rows_in_a_small_part_of_the_cells() {
 }
 
 #[test]
-fn only_an_ordinary_query_with_few_matches_is_starved() {
+fn a_row_is_an_ordinary_query_however_few_rows_match() {
     let rng = &mut Rng::with_seed(15);
     // So few scenes have a group each.
     let scenes = (0..4).map(|_| near(rng, &[0.5; DIMENSIONS], 1.0)).collect_vec();
@@ -366,7 +366,7 @@ fn only_an_ordinary_query_with_few_matches_is_starved() {
     };
     let (few, most) = ("list_contains(tags, 4)", "site IS NOT NULL");
     for row in rows.iter().step_by(5_000) {
-        assert_eq!(standing(row, few), Standing::Starved);
+        assert_eq!(standing(row, few), Standing::Ordinary);
         assert_eq!(standing(row, most), Standing::Ordinary);
         assert_eq!(standing(&near(rng, row, 2.0), few), Standing::MaybeOdd);
     }

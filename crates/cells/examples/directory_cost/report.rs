@@ -95,10 +95,9 @@ impl Outcome {
         let head = list.partition_point(|cell| cell.0 <= head_end);
         let place = |hit: &CellId| Some(times * list.iter().position(|cell| cell.1 == *hit)?);
         let cut = listings.iter().map(|it| it.likely_cut / listings.len() as f64).sum();
-        let standing = listings.iter().map(|it| it.standing).max().unwrap_or_default();
         Self {
             laps,
-            is_weak: listings[0].spread.is_weak(Metric::Cosine, cut, false, standing),
+            is_weak: listings[0].spread.is_weak(Metric::Cosine, cut, false),
             entries: listings.iter().map(|it| it.scanned * times as u64).sum(),
             head: (times * head).max(cells / 4).min(times * list.len()),
             listed: times * list.len(),

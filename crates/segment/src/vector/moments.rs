@@ -11,17 +11,15 @@ use super::ranking::BLUR_REACH;
 const CENTROID_ROUNDING: f64 = 0.007;
 /// The best rows are weak if their squared distance from the query is over a share of that between two
 /// rows. What a row gains from its own residual can then outweigh all that sets the centroids apart.
-const WEAK_SHARE: f64 = 2.0 / 3.0;
-/// The same for a query that may be odd. Rows that are odd in its way can lie in any cell.
-const WEAK_SHARE_OF_ODD: f64 = 0.5;
+const WEAK_SHARE: f64 = 0.5;
 /// The same if each hit stands alone, since only one row of a group counts or rows have no near-duplicates.
 /// The neighbours of a good row then fill no other places, so every cell that is missed costs a hit.
 const WEAK_SHARE_OF_LONE: f64 = 1.0 / 3.0;
 
-/// The rows near a query are taken to be at least this share of the table.
-const NEAR_SHARE: f64 = 0.1;
-/// A row is far if its squared distance is over so many times that of the last of those.
-const FAR: f64 = 2.0;
+/// The rows near a query are taken to be at least this share of the table. Fewer may be just its own scene.
+const NEAR_SHARE: f64 = 0.02;
+/// The weight of any other row falls with this power of its squared distance.
+const FADING: i32 = 6;
 
 /// The key of a row that is taken at random, and how many rows it stands for.
 pub type Sample = (f64, u32);
@@ -34,9 +32,6 @@ pub enum Standing {
     MaybeOdd,
     /// It is like some of them.
     Ordinary,
-    /// It is, but most rows do not match. Its best rows are far only for lack of nearer matches, and
-    /// the centroids stand for their cells as well as ever.
-    Starved,
 }
 
 /// Sums over rows, in which each row stands at its segment's typical distance from that segment's
@@ -109,25 +104,27 @@ impl Spread {
         Self { squared_distance, ..self }
     }
 
-    /// The spread of the query's own part of the table, if some `samples` show that much of the rest lies far
-    /// away, as another camera's frames may. Being nearer than those sets no row apart.
+    /// The spread of the query's own part of the table: a mean over `samples`, in which far rows count for
+    /// almost nothing. Being nearer than another camera's frames sets no row apart.
     pub fn without_far_rows(self, metric: Metric, samples: impl Iterator<Item = Sample>) -> Self {
         let samples = samples.map(|(key, rows)| (self.squared_distance_at(metric, key), rows));
         let samples = samples.sorted_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let samples = samples.map(|(distance, rows)| (distance, f64::from(rows))).collect_vec();
-        let rows_of = |samples: &[(f64, f64)]| samples.iter().map(|(_, rows)| rows).sum::<f64>();
-        let (share, mut nearer) = (NEAR_SHARE * rows_of(&samples), 0.0);
+        let all: f64 = samples.iter().map(|(_, rows)| rows).sum();
+        let (share, mut nearer) = (NEAR_SHARE * all, 0.0);
         let last = samples.iter().find(|(_, rows)| {
             nearer += rows;
             nearer >= share
         });
-        let Some((reach, _)) = last.filter(|(distance, _)| *distance > 0.0) else { return self };
-        let (near, far) = samples.split_at(samples.partition_point(|it| it.0 <= FAR * reach));
-        if rows_of(far) < share {
-            return self;
+        let Some(&(reach, _)) = last.filter(|(distance, _)| *distance > 0.0) else { return self };
+        let (mut sum, mut weights) = (0.0, 0.0);
+        for (distance, rows) in samples {
+            let distance = distance.max(reach);
+            let weight = rows * (reach / distance).powi(FADING);
+            sum += weight * distance;
+            weights += weight;
         }
-        let sum: f64 = near.iter().map(|(distance, rows)| distance.max(0.0) * rows).sum();
-        Self { squared_distance: self.squared_distance.min(sum / rows_of(near)), ..self }
+        Self { squared_distance: self.squared_distance.min(sum / weights), ..self }
     }
 
     /// That of a row which has this `key`.
@@ -140,13 +137,8 @@ impl Spread {
     }
 
     /// Whether best rows whose last has the key `cut` are weak.
-    pub fn is_weak(self, metric: Metric, cut: f64, are_lone: bool, standing: Standing) -> bool {
-        let share = match standing {
-            _ if are_lone => WEAK_SHARE_OF_LONE,
-            Standing::MaybeOdd => WEAK_SHARE_OF_ODD,
-            Standing::Ordinary => WEAK_SHARE,
-            Standing::Starved => return false,
-        };
+    pub fn is_weak(self, metric: Metric, cut: f64, are_lone: bool) -> bool {
+        let share = if are_lone { WEAK_SHARE_OF_LONE } else { WEAK_SHARE };
         self.squared_distance_at(metric, cut) > share * self.squared_distance
     }
 }

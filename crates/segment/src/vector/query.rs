@@ -287,7 +287,7 @@ impl<'a> Query<'a> {
 
     /// How far some rows from all over a `target` lie, whether or not they match.
     pub fn samples(&self, target: &Target) -> impl Iterator<Item = Sample> {
-        const SAMPLED_ROWS: u32 = 8;
+        const SAMPLED_ROWS: u32 = 32;
         let Target { part, .. } = target;
         let rows = part.rankable_rows().div_ceil(SAMPLED_ROWS);
         (rows / 2..part.rankable_rows()).step_by(rows as usize).map(move |place| {

@@ -7,9 +7,9 @@
 //! | Any other | The cells that surround the query, and the best until the rest are expected to hold almost no hit |
 //!
 //! Cells are ranked by their centroids, in the directory or in their segments, whichever costs less.
-//! If the best rows turn out to be weak, and not just for lack of matches, the search takes a closer
-//! look, at any cost: the cells are ranked again by their entries, and segments that have none are scanned
-//! whole. It also does if that costs less than a scan of the cells that surround the query.
+//! If the best rows turn out to be weak, the search takes a closer look, at any cost: the cells are
+//! ranked again by their entries, and segments that have none are scanned whole. It also
+//! does if that costs less than a scan of the cells that surround the query.
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -354,8 +354,8 @@ impl Search {
         let unaided = self.candidates.iter().map(|row| row.estimate.unaided);
         let cut = self.request.keys()(unaided.fold(self.request.ceiling, f64::max));
         let has_groups = self.candidates.iter().any(|row| row.group.is_some());
-        let Ranking { spread, effort, standing, .. } = self.ranking;
-        spread.is_weak(self.request.metric, cut, has_groups || !effort.has_entries(), standing)
+        let Ranking { spread, effort, .. } = self.ranking;
+        spread.is_weak(self.request.metric, cut, has_groups || !effort.has_entries())
     }
 
     /// Ranks so many `cells` by their entries. Those that were scanned are due again, with wide margins.

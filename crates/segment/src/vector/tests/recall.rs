@@ -203,6 +203,8 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
     let events = (0..10).map(|_| bell(&mut rng, 256, 0.35)).collect_vec();
     let rows = stills_with(&mut rng, &events, 1, 0.7);
     let rows = rows.iter().map(|row| plus(row, &[1.5; 256])).collect_vec();
+    // Under dot, a row's hits lie just at the bar for weak ones. Those of two rows' mean are nearer.
+    let between = plus(&rows[5], &rows[6]).iter().map(|sum| sum / 2.0).collect_vec();
     for metric in [Metric::Cosine, Metric::Dot] {
         let table = Table::new(metric, &rows, 80_000);
         let (matches, budget) = (table.filter(|_| true), Budget { looks: true, ..NO_BUDGET });
@@ -211,7 +213,8 @@ fn rows_that_hide_in_the_noise_are_found_because_the_best_rows_are_weak() {
             events.iter().map(|event| table.recall(event, &ask(event), &matches)).sum();
         assert!(recall / 10.0 >= 0.97, "{metric}: {recall}");
         let first_scan = (FIRST_CELLS + PROBES + PLAINEST) as u64;
-        assert!(table.search(&ask(&rows[5]), &matches).cells <= first_scan, "{metric}");
+        let strong = if metric == Metric::Dot { &between } else { &rows[5] };
+        assert!(table.search(&ask(strong), &matches).cells <= first_scan, "{metric}");
     }
 }
 
