@@ -236,10 +236,16 @@ async fn an_index_that_is_not_recorded_again_outlives_its_state_file() {
 #[should_panic(expected = "known bug L34")]
 async fn it_also_does_if_nothing_was_written_since_the_replace() {
     let (scene, _) = with_a_kept_snapshot().await;
-    let file = format!("{}/state.json", scene.load().2.location());
+    let store = scene.load().2;
+    let file = format!("{}/state.json", store.location());
+    let backup = store.storage().get(&file).await.unwrap();
     scene.world.replace_table_from(None);
     scene.world.lose(&file);
-    assert!(is_indexed(&scene.world, "").await, "known bug L34");
+    let has_outlived = is_indexed(&scene.world, "").await;
+    // The README's remedy.
+    store.storage().put(&file, backup).await.unwrap();
+    assert!(is_indexed(&scene.world, "").await);
+    assert!(has_outlived, "known bug L34");
 }
 
 /// Whether an alter that no planner has seen takes over after a replace.
