@@ -18,7 +18,8 @@ Another model tester got past both of its steps. A second camera at 1.7 times th
 **Fix.** Each ranked segment gives the distances of 32 rows from the query, and the directory those of about a hundred groups. Hits are measured against a mean of these, in which a row's weight falls with the sixth power of its squared distance
 (`Spread::without_far_rows`). So no distance is a step. The nearest fiftieth all count as the last of them, or a single sample from the example's own episode would decide. Those two tables now have 0.998 or more.
 
-**Not covered.** A part of the table with under about a fiftieth of the rows is still measured against rows beyond it. No table was built to show that: the smallest part that has missed had 146,000 rows, so it would need over 7M.
+**Still open.** A part of the table with under about a fiftieth of the rows is still measured against rows beyond it. No table was built to show that: the smallest part that has missed had 146,000 rows, so it would need over 7M.
+By the same arithmetic, a dozen cameras at 1.5 times the squared distance still raise the spread by a quarter. `nor_do_a_hundred_cameras` in `crates/segment/src/vector/moments.rs` is expected to fail.
 A fixed number of rows in place of the share would close the gap. But on a large table that number lies within the query's own scene, and nearly every query would take the closer look.
 
 **Cost.** On tables of a few scenes or cones, more queries take the closer look. The queries above scan up to 1.8 times the cells. [W74](W74-a-filter-turned-off-the-closer-look.md) has the cost on the reference table. A ranking compares 32 more centroids a segment, and its reply has a new field.

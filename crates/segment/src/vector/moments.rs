@@ -142,3 +142,30 @@ impl Spread {
         self.squared_distance_at(metric, cut) > share * self.squared_distance
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether hits at 0.6 of the squared distance within the query's camera are weak, if the frames of
+    /// so many `others` lie so many `times` as far.
+    fn are_weak_beside(others: u32, times: f64) -> bool {
+        let squared_distance = (1.0 + f64::from(others) * times) / f64::from(1 + others);
+        let samples = [(1.0, 1000), (times.sqrt(), 1000 * others)].into_iter();
+        let spread = Spread { squared_length: squared_distance, squared_distance };
+        spread.without_far_rows(Metric::L2, samples).is_weak(Metric::L2, 0.6_f64.sqrt(), false)
+    }
+
+    #[test]
+    fn other_cameras_do_not_make_weak_hits_strong() {
+        for (others, times) in [(1, 1.3), (1, 1.7), (1, 2.1), (1, 100.0), (12, 4.0), (40, 4.0)] {
+            assert!(are_weak_beside(others, times), "{others} at {times}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug W67")]
+    fn nor_do_a_hundred_cameras() {
+        assert!(are_weak_beside(99, 4.0), "known bug W67");
+    }
+}
