@@ -22,6 +22,8 @@ A later tester found two more ways to leave a Hive lock, and a lead gave a third
 | A killed planner's lock stayed for 31 s | Only the planner looked, between its commits, and each of those waited 10 s for that very lock | Every indexer looks, whenever it reads the table | `test_the_hive_lock_of_a_killed_planner_is_freed_within_20_seconds` |
 | `lakepin cluster` left its indexer's lock in an outage of 10 s | It killed its children after 8 s | On Hive they get the 15 s of an unlock on top | `test_a_cluster_that_stops_lets_its_indexer_give_up_a_hive_lock` |
 
+A model tester then closed a command's terminal, which sends two SIGHUPs, and the second ended it before it had unlocked. A SIGHUP no longer counts as a second signal (`test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock`).
+
 An interrupted command does not unlock at once, since its swap may be under way, and without HIVE-26882 only the lock holds that back. If the outcome is still unknown after 15 s, the lock stays.
 
 Doing without the lock on SQLite would have been simpler. A slow indexer beside a writer that never pauses would then never win a race, and would serve without tags.
@@ -33,4 +35,4 @@ A killed command's Hive lock cannot be told from a paused one's, and freeing tha
 Three tests are marked for H7: a writer that does not retry, a late tag on REST, and a command that gets SIGKILL. A pause of the whole container also stops the child, and [H49](H49-pause-inside-a-sqlite-statement.md) is about pauses inside other statements.
 
 **Cost.** On REST, a pin on an idle table stays until the next snapshot, or until an expiry that honours its maximum age. A locked retry on SQLite starts a process.
-Hive gets one `show_locks` every 6 s for each indexed table and each indexer. A live indexer whose swap hangs for over 6 s may now lose its lock before it gives that up at 10 s. The parts are new in format 4.
+Hive gets one `show_locks` every 2 s for each indexed table and each indexer. Looks by every indexer caused [B79](B79-a-live-indexer-loses-its-hive-lock.md). The parts are new in format 4.

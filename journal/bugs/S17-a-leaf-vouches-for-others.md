@@ -16,3 +16,5 @@ Under `verify-full` it trusts the system's authorities beside `sslrootcert`, as 
 **Cost.** Under `verify-full`, each statement and reply is copied once more.
 
 **Tests.** `test_a_leaf_among_the_authorities_vouches_for_nobody` and `test_a_self_signed_leaf_vouches_only_for_itself` in `tests/catalogs/test_postgres_tls.py` compare with libpq.
+
+A model tester found that the relay ignored `sslcert` without `sslkey`, and the reverse, which `sqlx` had refused under `verify-full`. It now refuses them too (`test_a_clients_certificate_or_key_alone_is_refused`).

@@ -117,6 +117,21 @@ def test_a_command_that_is_ended_in_a_commit_leaves_no_hive_lock(
     assert metastore.locks == others
 
 
+def test_a_second_hangup_does_not_make_a_command_leave_its_hive_lock(own_lake, metastore):
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+
+    def hang_up_at_each_call_under_the_lock(_piece):
+        if metastore.locks:
+            command.send_signal(signal.SIGHUP)
+            time.sleep(0.3)
+
+    with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before = hang_up_at_each_call_under_the_lock
+        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, *FRAME_INDEX]
+        command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
+        assert command.wait(120) == -signal.SIGHUP and not metastore.locks
+
+
 def test_a_command_on_hive_still_ignores_a_hangup_under_nohup(own_lake, metastore):
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))
     assert signal_a_commit(own_lake, signal.SIGHUP, start=["nohup"]) == 0
@@ -133,6 +148,45 @@ def test_the_hive_lock_of_a_killed_planner_is_freed_within_20_seconds(own_lake, 
     (left,) = metastore.locks
     service.start_indexer(1)
     eventually(lambda: left not in metastore.locks, timeout=20)
+
+
+def lands_under_its_lock(lake, metastore, check_s, swap_s):
+    """Whether an indexer keeps its lock through a slow check and swap, while another looks on."""
+    metastore.add(lake.create_table(NAME, frames(0, 10)))
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    checks, verdicts, is_swapping, answer = Counter(), [], Event(), metastore.check_lock
+
+    def answer_late(request):
+        reply = answer(request)
+        checks[request.lockid] += 1
+        # The request for the lock and the wait for it come first.
+        time.sleep(check_s if checks[request.lockid] == 3 else 0)
+        return reply
+
+    def slow_down(piece):
+        if b"alter_table" in piece and b"no such file" not in piece and not is_swapping.is_set():
+            is_swapping.set()
+            time.sleep(swap_s)
+            verdicts.append(min(checks) in metastore.locks)
+
+    metastore.check_lock = answer_late
+    with (relay := Relay(lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before = slow_down
+        service = Service(lake, nodes=0, indexers=0)
+        service.start_indexer(0, LAKEPIN_CATALOG=uri)
+        eventually(lambda: checks, timeout=120)
+        service.start_indexer(1)
+        eventually(lambda: verdicts, timeout=120)
+    return verdicts[0]
+
+
+def test_a_live_indexer_keeps_its_hive_lock_through_slow_calls(own_lake, metastore):
+    assert lands_under_its_lock(own_lake, metastore, check_s=8, swap_s=8)
+
+
+@known_bug("B79")
+def test_a_swap_that_takes_over_ten_seconds_lands_under_its_hive_lock(own_lake, metastore):
+    assert lands_under_its_lock(own_lake, metastore, check_s=0, swap_s=12)
 
 
 def test_a_cluster_that_stops_lets_its_indexer_give_up_a_hive_lock(own_lake, metastore):

@@ -10,7 +10,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding
-from harness import FRAME_INDEX, Lake, Service, eventually, frames
+from harness import FRAME_INDEX, Lake, Service, eventually, frames, known_bug
 from harness.outside import postgres, program
 
 NAME = "robots.frames"
@@ -195,6 +195,23 @@ def test_a_self_signed_leaf_vouches_only_for_itself(database):
             assert is_refused_by_libpq(database.uri(mode, rootcert="pinned.crt")) == is_refused
             refusal = database.refusal(mode, rootcert="pinned.crt")
             assert "certificate" in refusal if is_refused else refusal == ""
+
+
+@known_bug("B80")
+def test_a_servers_own_certificate_can_be_pinned_although_it_is_an_authority(database):
+    words = "-subj /CN=localhost -addext subjectAltName=DNS:localhost"
+    words += " -addext basicConstraints=CA:TRUE -keyout both-roles.key -out both-roles.crt"
+    openssl(database.folder, f"req -x509 -nodes {words}")
+    database.serve("both-roles")
+    assert not is_refused_by_libpq(database.uri("verify-full", rootcert="both-roles.crt"))
+    assert database.refusal("verify-full", rootcert="both-roles.crt") == ""
+
+
+@pytest.mark.parametrize("half", [{"cert": "later.crt"}, {"key": "later.key"}])
+def test_a_clients_certificate_or_key_alone_is_refused(database, half):
+    database.serve("later")
+    for mode in "require", "verify-ca", "verify-full":
+        assert "must be given together" in database.refusal(mode, rootcert="root.crt", **half)
 
 
 def test_the_reason_for_refusing_a_clients_certificate_is_shown(database):

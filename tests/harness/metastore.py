@@ -93,6 +93,8 @@ class Metastore:
         return self.check_lock(ttypes.CheckLockRequest(self.locks_asked_for))
 
     def check_lock(self, request):
+        if request.lockid not in self.locks:
+            raise ttypes.NoSuchLockException(str(request.lockid))
         self.heartbeats[request.lockid] += 1
         is_first = request.lockid == min(self.locks)
         state = ttypes.LockState.ACQUIRED if is_first else ttypes.LockState.WAITING

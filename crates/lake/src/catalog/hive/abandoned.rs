@@ -1,9 +1,13 @@
 //! Frees the locks that an indexer has left, since it was killed, paused or cut off.
 //!
-//! Its swap may yet arrive, but the metastore checks that, and an indexer mends a commit of its own
-//! that a writer overwrites. A command's lock is never freed, since neither holds for it.
+//! A live indexer renews its lock while it swaps, and no lock is freed before its holder has stopped
+//! waiting for a swap. A later swap may yet arrive, but the metastore checks that, and an indexer
+//! mends a commit of its own that a writer overwrites. A command's lock is never freed, since neither
+//! holds for it.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,39 +15,81 @@ use tokio::time::Instant;
 
 use super::calls::Lock;
 use super::pool::{INDEXER, Pool};
+use super::thrift::SILENCE_LIMIT;
 use crate::Result;
 
-/// A lock whose holder has shown no sign of life between two looks is abandoned.
-const LOOK_GAP: Duration = Duration::from_secs(6);
+const LOOK_GAP: Duration = Duration::from_secs(2);
+const RENEWAL_PAUSE: Duration = Duration::from_secs(2);
+/// A lock whose holder has shown no sign of life for this long is abandoned.
+const ABANDONED_AFTER: Duration = SILENCE_LIMIT.saturating_add(RENEWAL_PAUSE);
 
 /// A database, and a table in it.
 type Place = (String, String);
 
-/// For each table, when the last look ended and which locks of ours it found.
+/// Shows that the holder of `lock` is alive, until the result is dropped.
+pub fn renew(pool: Arc<Pool>, lock: i64) -> Sender<()> {
+    let (renewal, end) = mpsc::channel();
+    tokio::task::spawn_blocking(move || {
+        while end.recv_timeout(RENEWAL_PAUSE) == Err(RecvTimeoutError::Timeout) {
+            pool.repeatable(|hive| hive.await_lock(lock)).ok();
+        }
+    });
+    renewal
+}
+
+/// An indexer's lock, and since when it is known to have had no heartbeat.
+pub struct Seen {
+    lock: Lock,
+    since: Instant,
+}
+
+struct Look {
+    ended: Instant,
+    found: Vec<Seen>,
+}
+
+/// The last look at each table, or none while one is under way.
 #[derive(Default)]
-pub struct Looks(Mutex<HashMap<Place, (Instant, Vec<Lock>)>>);
+pub struct Looks(Mutex<HashMap<Place, Option<Look>>>);
 
 impl Looks {
     /// The locks that the last look found, if it is time for the next. The caller then takes that.
-    pub fn take_if_due(&self, table: &Place) -> Option<Vec<Lock>> {
+    pub fn take_if_due(&self, table: &Place) -> Option<Vec<Seen>> {
         let mut looks = self.0.lock();
-        let (at, locks) = looks.entry(table.clone()).or_insert((Instant::now(), Vec::new()));
-        (at.elapsed() >= LOOK_GAP).then(|| {
-            *at = Instant::now();
-            std::mem::take(locks)
-        })
+        let first = || Some(Look { ended: Instant::now(), found: Vec::new() });
+        let due = looks.entry(table.clone()).or_insert_with(first).take_if(|last| {
+            last.ended.elapsed() >= LOOK_GAP
+                || last.found.iter().any(|seen| seen.since.elapsed() >= ABANDONED_AFTER)
+        });
+        due.map(|last| last.found)
     }
 
-    /// Frees those of our locks that are just as they were `before`.
-    pub fn look(&self, pool: &Pool, table: Place, before: &[Lock]) -> Result<()> {
-        let (database, name) = &table;
-        let mut ours = pool.repeatable(|hive| hive.locks(database, name))?;
-        ours.retain(|lock| lock.agent.starts_with(INDEXER));
-        for lock in ours.iter().filter(|lock| before.contains(lock)) {
+    /// Frees the abandoned locks. After a failure all start anew, since their holders may have
+    /// failed to reach the metastore too.
+    pub fn look(&self, pool: &Pool, table: Place, before: &[Seen]) {
+        let found = free_abandoned(pool, &table, before).unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot look for abandoned locks");
+            Vec::new()
+        });
+        self.0.lock().insert(table, Some(Look { ended: Instant::now(), found }));
+    }
+}
+
+/// Returns the indexers' locks that are left.
+fn free_abandoned(pool: &Pool, (database, name): &Place, before: &[Seen]) -> Result<Vec<Seen>> {
+    // The wait for the reply must not count as a holder's silence.
+    let asked = Instant::now();
+    let locks = pool.repeatable(|hive| hive.locks(database, name))?;
+    let mut left = Vec::new();
+    for lock in locks.into_iter().filter(|lock| lock.agent.starts_with(INDEXER)) {
+        let unchanged = before.iter().find(|seen| seen.lock == lock);
+        let since = unchanged.map_or_else(Instant::now, |seen| seen.since);
+        if asked.saturating_duration_since(since) >= ABANDONED_AFTER {
             pool.repeatable(|hive| hive.unlock(lock.id))?;
             tracing::warn!(database, name, lock.id, "freed a lock that an indexer had left");
+        } else {
+            left.push(Seen { lock, since });
         }
-        self.0.lock().insert(table, (Instant::now(), ours));
-        Ok(())
     }
+    Ok(left)
 }

@@ -169,16 +169,14 @@ impl Pointers for Hive {
             && let Some(before) = self.looks.take_if_due(&table)
         {
             let (looks, pool) = (self.looks.clone(), self.pool.clone());
-            tokio::task::spawn_blocking(move || {
-                if let Err(error) = looks.look(&pool, table, &before) {
-                    tracing::debug!(%error, "cannot look for abandoned locks");
-                }
-            });
+            tokio::task::spawn_blocking(move || looks.look(&pool, table, &before));
         }
     }
 
     async fn swap(&self, swap: &mut Swap, lock: &mut Option<i64>) -> Result<bool> {
         let (at, held) = (Arc::new(parts(&swap.name)?), *lock);
+        let may_be_freed = held.filter(|_| !self.is_command);
+        let _renewal = may_be_freed.map(|lock| abandoned::renew(self.pool.clone(), lock));
         let place = at.clone();
         let read = move |hive: &mut Connection| {
             let (database, name) = &*place;

@@ -15,7 +15,7 @@ use thrift::{ProtocolErrorKind, Result, new_protocol_error};
 use crate::Properties;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const MAX_DEPTH: u8 = 32;
 
 #[derive(Debug, Clone, PartialEq)]

@@ -145,15 +145,16 @@ impl Server {
                 authorities,
                 &provider,
             )?));
-        let config = match pem("sslcert")?.zip(pem("sslkey")?) {
-            Some((chain, key)) => {
+        let config = match (pem("sslcert")?, pem("sslkey")?) {
+            (Some(chain), Some(key)) => {
                 let key = PrivateKeyDer::from_pem_slice(&key).map_err(io::Error::other)?;
                 let key = provider.key_provider.load_private_key(key).map_err(io::Error::other)?;
                 // The usual way would parse our own certificate, and refuse version 1 too.
                 let own = SingleCertAndKey::from(CertifiedKey::new(certificates_in(&chain)?, key));
                 config.with_client_cert_resolver(Arc::new(own))
             }
-            None => config.with_no_client_auth(),
+            (None, None) => config.with_no_client_auth(),
+            _ => return Err(io::Error::other("`sslcert` and `sslkey` must be given together")),
         };
         let address = given.get("hostaddr").map_or(host, |address| address);
         Ok(Self {
