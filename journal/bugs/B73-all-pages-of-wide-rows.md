@@ -11,3 +11,6 @@
 **Cost.** Up to seven refused requests for a query.
 
 **Test.** `test_all_pages_shrink_until_wide_rows_fit` in `tests/client/test_batches.py`.
+
+**Still open** for a fused ranking, as another model tester showed. `fused_page` fetches the selected columns of all hits down to the page's end, so smaller pages do not help. There was no time for a fix.
+`test_all_pages_of_a_fused_ranking_of_wide_rows_fit` is expected to fail.

@@ -12,6 +12,6 @@
 
 **Twins.** Another spelling passes no rule for rows: the listed name is its neighbour, so it is refused unless all its readers may search that too. The table's description is still given to someone whose rule matches only the other spelling, as that of any shut table is. For commands, see L39. B76 stays open. No real Glue was tried.
 
-**Cost.** A new table that a node has loaded counts as a neighbour only from the next listing on, as the manual already said.
+This fix caused [S18](S18-an-unlisted-table-was-no-neighbour.md), so a loaded name now counts unless a listing has shown another spelling of it.
 
 **Tests.** `test_another_spelling_neither_shuts_a_table_nor_passes_its_rules` in `tests/catalogs/test_spellings.py`, and the one in `crates/lake/src/catalog/seen.rs`.

@@ -14,6 +14,7 @@ from harness import FRAME_INDEX, LAKEPIN, Lake, Service, eventually, frames, kno
 from harness.outside import postgres
 from harness.processes import free_ports
 from harness.relay import Cut, Relay
+from pyiceberg.catalog.sql import IcebergTables
 
 NAME = "robots.frames"
 
@@ -250,6 +251,19 @@ def test_statements_that_wait_for_a_lock_do_not_pile_up_in_postgres(tmp_path):
             eventually(lambda: migration.scalar(waiting))
             assert command.result().returncode != 0
             eventually(lambda: not migration.scalar(waiting), timeout=15)
+
+
+def test_two_first_writers_can_set_up_a_postgres_catalog_at_once(tmp_path):
+    waiting = sqlalchemy.text("SELECT count(*) FROM pg_locks WHERE NOT granted")
+    write = ["sandbox", "write", NAME, "--location=s3://lake/robots/frames", "--rows=100"]
+    with postgres() as uri, Lake(tmp_path, catalog_uri=uri) as lake, ThreadPoolExecutor() as pool:
+        lake.catalog.destroy_tables()
+        with lake.catalog.engine.begin() as first:
+            IcebergTables.__table__.create(first)
+            second = pool.submit(lake.lakepin, *write)
+            eventually(lambda: first.scalar(waiting))
+        second.result()
+        assert lake.catalog.load_table(NAME).current_snapshot()
 
 
 def test_a_node_watches_many_tables_on_one_connection(tmp_path):

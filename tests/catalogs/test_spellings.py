@@ -92,3 +92,13 @@ def test_a_table_is_listed_once(own_lake, table, rest):
     service.status("robots.Frames")
     listed = requests.get(f"{service.urls[0]}/v1/tables").json()["tables"]
     assert [it["name"] for it in listed] == ["robots.frames"]
+
+
+def test_two_spellings_are_not_taken_for_one_while_neither_is_listed(own_lake, table, monkeypatch):
+    with RestCatalog(own_lake.catalog).serving() as uri:
+        own_lake.environment["LAKEPIN_CATALOG"] = uri
+        own_lake.lakepin("index", "create", "robots.frames", "--filter=frame_id")
+        own_lake.catalog.register_table("robots.Frames", table.refresh().metadata_location)
+        monkeypatch.setattr(own_lake.catalog, "list_tables", lambda _: [])
+        done = own_lake.lakepin("index", "alter", "robots.Frames", "--add-text=notes", check=False)
+    assert done.returncode != 0 and "one table or two" in done.stderr

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from changes import writer
 from changes.checks import path_of
-from harness import FRAME_INDEX, Oracle, Refused, Service, frames
+from harness import FRAME_INDEX, Oracle, Refused, Service, frames, known_bug, vectors
 from harness.service import answer_of
 
 import lakepin
@@ -273,3 +273,15 @@ def test_all_pages_shrink_until_wide_rows_fit(lake, service):
     handle = lakepin.Client(service.urls).table("robots.scans")
     batch = handle.batch([{}], select=["id", "scan"], order_by="id", limit=1, all_pages=True)
     assert batch[0].to_arrow()["id"].to_pylist() == [*range(90)]
+
+
+@known_bug("B73")
+def test_all_pages_of_a_fused_ranking_of_wide_rows_fit(lake, service):
+    rows = pa.table({"id": range(90), "scan": [bytes([n]) * 3_200_000 for n in range(90)]})
+    rows = rows.append_column("notes", [["cup"] * 90])
+    rows = rows.append_column("embedding", vectors(np.eye(90, dtype=np.float32)))
+    flags = ["--filter=id", "--text=notes", "--vector=embedding"]
+    service.index(lake.create_table("robots.fused_scans", rows), *flags)
+    handle = lakepin.Client(service.urls).table("robots.fused_scans")
+    query = {"vector": [*range(90)], "text": "cup", "rank": "fusion"}
+    assert len(handle.batch([query], select=["id", "scan"], limit=1, all_pages=True)[0]) == 90

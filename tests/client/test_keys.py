@@ -2,6 +2,7 @@
 
 import json
 import uuid
+from datetime import date
 from decimal import Decimal
 
 import numpy as np
@@ -152,3 +153,11 @@ def test_a_binary_key_comes_back_from_csv(lake, service, tmp_path):
     (path := tmp_path / "keys.csv").write_text("\n".join(line.split(",")[0] for line in lines))
     assert shell(f"--batch={path}", check=False).returncode == 0
     assert picked(handle, path) == picked_in_shell(shell, path) == [*range(6)]
+
+
+@known_bug("W80")
+def test_a_key_with_a_time_picks_no_date(lake, service, tmp_path):
+    keys = [date(2024, 1, day) for day in range(1, 7)]
+    handle, _ = keyed_by(lake, service, "robots.dated", keys)
+    (path := tmp_path / "keys.csv").write_text("key\n2024-01-02 17:30:00\n")
+    assert len(handle.batch(path, skip_errors=True).errors) == 1

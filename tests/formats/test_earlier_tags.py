@@ -90,8 +90,9 @@ def test_a_tag_is_refused_when_nothing_holds_its_definition(tmp_path):
         service = Service(lake, nodes=1, memory="0", disk="0")
         log = service.folder / "indexer-0.log"
         eventually(lambda: "the tag `paper` was lost" in log.read_text(), timeout=60)
-        request = {"snapshot": {"ref": "paper"}, "count": True, "timeout_ms": 1000}
-        assert outcome(service, table, **request) != "ok"
+        request = {"snapshot": {"ref": "paper"}, "count": True, "deadline_ms": 1000}
+        eventually(lambda: outcome(service, table, count=True) == "ok", timeout=90)
+        assert outcome(service, table, **request) == "store_unavailable"
         first = table.refs()["paper"].snapshot_id
         lake.lakepin("keep", TABLE, "paper", "--release")
         eventually(lambda: not index_status(lake, table)["rebuilding"], timeout=90)

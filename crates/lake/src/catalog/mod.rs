@@ -248,6 +248,10 @@ impl Catalog {
             return Ok(a == b);
         }
         let listed = self.list_tables().await?;
+        if !listed.iter().any(|name| name.folded() == a.folded()) {
+            let doubt = format!("it lists neither {a} nor {b}, so they may be one table or two");
+            return Err(Error::Catalog(doubt));
+        }
         Ok(!listed.contains(a) || !listed.contains(b))
     }
 

@@ -215,8 +215,10 @@ impl Known {
 
     /// Forgets the tables that the catalog has said are gone.
     pub fn forget(&mut self, is_gone: impl Fn(&TableName) -> bool) {
-        for (name, seen) in self.tables.extract_if(.., |name, _| is_gone(name)) {
-            if let Some(departed) = self.departed.as_mut().filter(|_| seen.is_listed) {
+        let gone: Vec<_> = self.tables.extract_if(.., |name, _| is_gone(name)).collect();
+        for (name, seen) in gone {
+            let counted = seen.is_listed || !self.lists_a_spelling_of(&name);
+            if let Some(departed) = self.departed.as_mut().filter(|_| counted) {
                 departed.push((Instant::now(), seen.whole_home(&name)));
             }
         }
@@ -390,6 +392,19 @@ mod tests {
         for _ in ["while it is known", "once it is forgotten"] {
             assert!(known.neighbours().homes.iter().map(|home| &home.table).eq([&own]));
             known.forget(|name| *name == other);
+        }
+    }
+
+    #[test]
+    fn a_loaded_table_that_no_listing_has_shown_is_a_neighbour() {
+        let unlisted: TableName = "people.eu.pay".parse().unwrap();
+        let mut known = Known::new(true);
+        let listed = Listed { name: "a.t".parse().unwrap(), location: None };
+        known.take_sweep(Instant::now(), vec![listed]);
+        known.tables.entry(unlisted.clone()).or_default();
+        for _ in ["while it is known", "just after it has gone"] {
+            assert!(known.neighbours().homes.iter().any(|home| home.table == unlisted));
+            known.forget(|name| *name == unlisted);
         }
     }
 }

@@ -32,13 +32,21 @@ impl Known {
         self.valid_until().is_some_and(|end| Instant::now() < end)
     }
 
-    /// The tables whose folders count. Where the catalog refuses the listing, a load has to do.
+    /// Whether a listing has shown a name that differs from this one at most in its spelling.
+    pub(super) fn lists_a_spelling_of(&self, name: &TableName) -> bool {
+        let folded = name.folded();
+        self.tables.iter().any(|(other, seen)| seen.is_listed && other.folded() == folded)
+    }
+
+    /// The tables whose folders count: all that are known, but for other spellings of listed ones.
     fn tenants(&self) -> impl Iterator<Item = (&TableName, &Seen)> {
         let is_unlistable = |name: &TableName| {
             let listing = self.listings.get(&Errand::ListTables(name.namespace.clone()));
             listing.is_some_and(|listing| listing.tries.is_refused())
         };
-        self.tables.iter().filter(move |(name, seen)| seen.is_listed || is_unlistable(name))
+        self.tables.iter().filter(move |(name, seen)| {
+            seen.is_listed || is_unlistable(name) || !self.lists_a_spelling_of(name)
+        })
     }
 
     /// The listings and the first loads that have had no answer, each with the tables that it is about.

@@ -76,7 +76,10 @@ impl<D: Dialect> Sql<D> {
             lock_holder: lock_holder::<D>(config),
         };
         for statement in CREATE_TABLES.into_iter().filter(|_| config.create) {
-            catalog.change(statement.to_owned()).await?;
+            // PostgreSQL fails the statement if another process created the table while it ran.
+            if catalog.change(statement.to_owned()).await.is_err() {
+                catalog.change(statement.to_owned()).await?;
+            }
         }
         if !config.create {
             catalog.warn_of_other_names().await;

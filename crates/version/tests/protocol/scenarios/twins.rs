@@ -389,3 +389,13 @@ async fn an_unguarded_copy_does_not_get_its_originals_index_by_name_beyond_the_l
     story.take_unchecked(0, Replace).await;
     assert_eq!(story.index_of(0).await, None, "known bug W71");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug W81")]
+async fn a_copy_that_takes_the_name_at_once_leaves_the_index_to_the_original() {
+    let steps = [(0, Create(0)), (0, RunIndexer), (0, CopyTo(1)), (0, RenameTo(2))];
+    let mut story = Story::of(Manner::Willing, &steps).await;
+    story.take_unchecked(1, RenameTo(0)).await;
+    let found = (story.index_of(0).await.is_some(), story.index_of(2).await.is_some());
+    assert_eq!(found, (false, true), "known bug W81");
+}
