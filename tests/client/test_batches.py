@@ -284,4 +284,8 @@ def test_all_pages_of_a_fused_ranking_of_wide_rows_fit(lake, service):
     service.index(lake.create_table("robots.fused_scans", rows), *flags)
     handle = lakepin.Client(service.urls).table("robots.fused_scans")
     query = {"vector": [*range(90)], "text": "cup", "rank": "fusion"}
-    assert len(handle.batch([query], select=["id", "scan"], limit=1, all_pages=True)[0]) == 90
+    try:
+        batch = handle.batch([query], select=["id", "scan"], limit=1, all_pages=True)
+    except lakepin.TooLarge as refusal:
+        pytest.fail(str(refusal))
+    assert len(batch[0]) == 90
