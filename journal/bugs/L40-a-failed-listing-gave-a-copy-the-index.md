@@ -11,3 +11,6 @@
 **Cost.** Where a namespace may not be listed, a table must be spelled as it was for `index create`.
 
 **Test.** `test_two_spellings_are_not_taken_for_one_while_neither_is_listed` in `tests/catalogs/test_spellings.py`.
+
+**Still open** if the names differ in their namespaces, as another model tester showed. The copy's is then listed, and one listed name counts as proof. The command should refuse whenever the missing name's own namespace failed to list,
+which `list_tables` does not tell. There was no time for that. `test_a_copy_in_a_namespace_of_like_name_takes_no_index` is expected to fail. The fix also caused [H57](H57-another-spelling-without-a-listing.md).

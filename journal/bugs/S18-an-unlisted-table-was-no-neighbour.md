@@ -6,8 +6,8 @@
 
 **Cause.** Only listed names counted as neighbours.
 
-**Fix.** A loaded name counts unless a listing has shown another spelling of it.
+**Fix.** A loaded name counts unless a listing has shown another spelling of it. Another model tester hid a table behind a listed copy whose name differed only in case, so a name also counts while the listing of its own namespace fails.
 
-**Cost.** On a catalog that ignores case, two spellings of a new table can shut it until the next listing.
+**Cost.** On a catalog that ignores case, two spellings of a new table can shut it until the next listing, and another spelling can while a listing fails.
 
-**Test.** `a_loaded_table_that_no_listing_has_shown_is_a_neighbour` in `crates/lake/src/catalog/seen.rs`.
+**Test.** `a_loaded_table_that_no_listing_has_shown_is_a_neighbour` in `crates/lake/src/catalog/seen.rs`, and `test_a_listed_copy_of_like_name_does_not_hide_its_original` in `tests/catalogs/test_unlisted_spellings.py`.

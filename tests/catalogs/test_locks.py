@@ -307,3 +307,23 @@ def test_sqlites_writers_get_in_between_our_turns_for_different_tables(own_lake)
         while not all(command.done() for command in commands):
             other.transaction().set_properties(at=str(time.time())).commit_transaction()
         assert all(command.result() for command in commands)
+
+
+@known_bug("H7")
+def test_the_two_signals_of_gnu_timeout_leave_no_hive_lock(own_lake, metastore):
+    """It signals its child, and at once its whole group. The gap here keeps them from merging."""
+    metastore.add(own_lake.create_table(NAME, frames(0, 10)))
+    sent = []
+
+    def expire_under_the_lock(_piece):
+        if metastore.locks and not sent:
+            for _ in range(2):
+                sent.append(command.terminate())
+                time.sleep(0.02)
+            time.sleep(0.3)
+
+    with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
+        relay.before = expire_under_the_lock
+        create = ["env", "--default-signal", LAKEPIN, "index", "create", NAME, *FRAME_INDEX]
+        command = own_lake.start("create", create, LAKEPIN_CATALOG=uri)
+        assert command.wait(120) == -signal.SIGTERM and not metastore.locks

@@ -66,7 +66,7 @@ def test_a_body_that_a_proxy_ends_early_is_no_answer(service, table, route):
     reader = pa.ipc.open_stream(first := pa.BufferReader(body))
     after_schema = first.tell()
     reader.read_all()
-    for cut in after_schema, after_schema + 20, first.tell() - 8:
+    for cut in 2, after_schema, after_schema + 20, first.tell() - 8:
         with failing_node(200, body[:cut]) as (proxy, requests):
             handle = lakepin.Client([proxy, service.urls[0]]).table("robots.frames")
             while not requests:

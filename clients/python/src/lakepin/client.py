@@ -311,7 +311,7 @@ class Table:
             hits = pa.ipc.open_stream(answer).read_all()
         except (pa.ArrowException, OSError) as cause:
             # Every message of a stream begins as its end mark does.
-            if answer.startswith(END_OF_STREAM[:4]) and not answer.endswith(END_OF_STREAM):
+            if END_OF_STREAM.startswith(answer[:4]) and not answer.endswith(END_OF_STREAM):
                 raise Unreachable(f"{attempt.node.url}: {ENDED_EARLY}") from cause
             raise Error(f"{attempt.node.url} did not answer with Arrow: {cause}") from cause
         if not answer.endswith(END_OF_STREAM):

@@ -39,10 +39,11 @@ impl Known {
     }
 
     /// The tables whose folders count: all that are known, but for other spellings of listed ones.
+    /// While the listing of its own namespace fails, a name may be another table's.
     fn tenants(&self) -> impl Iterator<Item = (&TableName, &Seen)> {
         let is_unlistable = |name: &TableName| {
             let listing = self.listings.get(&Errand::ListTables(name.namespace.clone()));
-            listing.is_some_and(|listing| listing.tries.is_refused())
+            listing.is_some_and(|listing| listing.tries.error().is_some())
         };
         self.tables.iter().filter(move |(name, seen)| {
             seen.is_listed || is_unlistable(name) || !self.lists_a_spelling_of(name)
