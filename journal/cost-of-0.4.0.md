@@ -35,8 +35,24 @@ No query failed, and no checked answer was wrong. The rate of indexing was not n
 
 In each pair a query takes 3 to 17% more CPU, and the p99 is 3 to 7 ms longer.
 
+## The same, at `b229f3b`
+
+This has the fixes of [W73](bugs/W73-the-directory-raised-the-bar-for-weak-hits.md), [W74](bugs/W74-a-filter-turned-off-the-closer-look.md) and W67, after which most typical queries take the closer look.
+No checked answer was wrong. The rate of indexing was not noted.
+
+| | 0.3.0 | `b229f3b` |
+|---|---|---|
+| CPU ms a query | 4.72, 5.20, 5.17 | 9.21, 12.97, 12.06 |
+| Failed, of 7,932 | 0, 0, 0 | 24, 1,964, 1,446 |
+| p99, ms | 134, 135, 136 | 1,073, and none in the two runs in which over 1% failed |
+| Recall@10 of all kinds together | 0.997, 0.998, 0.998 | 0.998, 0.997, 0.998 |
+| Peak memory of the largest node, MB | 395, 385, 359 | 592, 720, 530 |
+
+In each pair a query takes 2.0 to 2.5 times the CPU. At 800 queries a second that is more than the 8 cores have, so the nodes refuse queries as `overloaded`.
+On this table the look adds almost no recall. On the tables of W73 and W74 it lifts recall from 0.72 and 0.86 to 0.998 or more, and no rule is known that tells the two kinds of table apart. So the fixes stay.
+
 ## What this does not show
 
 - The table has no small commits and no interleaved streams, on which the fixes of W1 and W2 scan more cells.
-- W19's closer look costs more only beyond about 100M rows. No table of that size was timed.
+- The closer look costs time in proportion to the rows that match, and W19's fix lets that grow beyond about 100M rows. No table of that size was timed.
 - The metric is cosine, so W50's wider margin under dot is not in it.

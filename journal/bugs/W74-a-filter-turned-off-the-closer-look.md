@@ -21,5 +21,6 @@ At 100M reference rows, `directory_cost --rows 100000000 --queries 40` expects w
 
 On this table the look buys little, since the directory's lists already hold all those queries' hits. At a billion rows, such a query asks all 532 segments and passes over the stretches of its matches, at 250 to 520 ms for a billion of them.
 The mix should therefore miss its target of 50 CPU ms.
+A model tester counted the look in two thirds of the typical queries at 3M rows. [Three alternating runs](../cost-of-0.4.0.md) then showed 2.0 to 2.5 times the CPU of 0.3.0, and overload at 800 queries a second on 8 cores.
 
 **Test.** `test_a_filter_that_passes_under_half_of_the_rows_keeps_the_closer_look` in `tests/test_weak_hits.py` had 0.92 without the fix.
