@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from threading import Barrier, Event
+from threading import Barrier, Event, Lock
 
 import pytest
 import sqlalchemy
@@ -311,16 +311,16 @@ def test_sqlites_writers_get_in_between_our_turns_for_different_tables(own_lake)
 
 @known_bug("H7")
 def test_the_two_signals_of_gnu_timeout_leave_no_hive_lock(own_lake, metastore):
-    """It signals its child, and at once its whole group. The gap here keeps them from merging."""
+    """It signals its child, and at once its whole group."""
     metastore.add(own_lake.create_table(NAME, frames(0, 10)))
-    sent = []
+    sent, turn = [], Lock()
 
     def expire_under_the_lock(_piece):
-        if metastore.locks and not sent:
-            for _ in range(2):
+        # No request passes meanwhile. Signals can merge, so there are more if the command lives on.
+        with turn:
+            while metastore.locks and len(sent) < 50 and command.poll() is None:
                 sent.append(command.terminate())
-                time.sleep(0.02)
-            time.sleep(0.3)
+                time.sleep(0.05)
 
     with (relay := Relay(own_lake.environment["LAKEPIN_CATALOG"])).serving() as uri:
         relay.before = expire_under_the_lock
