@@ -289,3 +289,11 @@ they allow their folder with `--allow-location`, do not wait for an indexer's co
 One of the other two waited for the release of a pin on an idle REST table, and held once its set-up wrote to the table. The other showed a fault in the fix of [W65](bugs/W65-reused-field-id-after-a-restore.md), and held on a debug build once that was mended.
 
 `tests/audit` found no broken promise at e98e8e6, with `--seconds 150 --rate 50 --seed 7`, beside the test suite. It checked 9,651 whole answers.
+
+The last runs were on a release build of 8a2d1bd, beside the test suite, at a load of 55 to 77.
+
+- Of the same 137 scripts, 136 held. The one that waits for a pin on an idle REST table gave no verdict, as before. Those under `stress` were not run again.
+- Three clusters were upgraded under load, from 0.1.0 on SQLite, 0.2.0 on PostgreSQL and 0.3.0 on REST. None of 13,863 answers was wrong, and 78 repeats of kept exports were equal.
+- A model tester's own checker found no wrong row in 7,712 requests under faults, but failed the run on two errors. One export exited with 3 and `snapshot_abandoned`, probably where `search --keep` waits for a head that a rollback then abandons.
+  Two expired snapshots got `not_found`. Neither was reproduced.
+- The long history of `docs/promises.md` was not run on 0.4.0.
