@@ -58,14 +58,14 @@ pub struct Definition {
 
 /// The table at one moment, such as when the index was created.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Since {
+pub(crate) struct Since {
     head: Option<i64>,
     last_sequence_number: i64,
     last_commit_ms: i64,
 }
 
 impl Since {
-    fn of(table: &TableMetadata) -> Self {
+    pub fn of(table: &TableMetadata) -> Self {
         Self {
             head: table.current_snapshot_id(),
             last_sequence_number: table.last_sequence_number(),
@@ -75,7 +75,7 @@ impl Since {
 
     /// The test of whether a snapshot of `table` came later. Version 1 has no sequence numbers, a
     /// restored table gives them out again, and writers' clocks differ, so any of three signs counts.
-    fn followers(self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
+    pub fn followers(self, table: &TableMetadata) -> impl Fn(&Snapshot) -> bool {
         let descendants = LazyCell::new(move || self.descendants(table));
         move |snapshot| {
             snapshot.sequence_number() > self.last_sequence_number
