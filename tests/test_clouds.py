@@ -158,7 +158,7 @@ def test_azure(tmp_path):
     with azurite() as connection, azure_lake(tmp_path, connection) as lake:
         go_on_writing(*start_the_job(lake))
         lake.lakepin("verify", "robots.frames")
-        lake.lakepin("index", "drop", "robots.frames")
+        lake.lakepin("index", "drop", "robots.frames", "--purge")
 
 
 def test_azure_with_only_a_signature_that_the_catalog_vends(tmp_path):
@@ -173,7 +173,7 @@ def test_azure_with_only_a_signature_that_the_catalog_vends(tmp_path):
         lake.environment["LAKEPIN_INDEX_LOCATION"] = f"{AZURE_LAKE}/tables/robots/frames/index"
         with behind_rest(lake, vended=vended, config=endpoint):
             start_the_job(lake)
-            lake.lakepin("index", "drop", "robots.frames")
+            lake.lakepin("index", "drop", "robots.frames", "--purge")
 
 
 def test_a_table_with_odd_names(tmp_path, aws):
@@ -189,7 +189,7 @@ def test_a_table_with_odd_names(tmp_path, aws):
         service.index(table, *FRAME_INDEX)
         table.refresh().delete("model = 'v6'")
         check_queries(service, table, seed=1, total=30)
-        lake.lakepin("index", "drop", "robots.frames.v2")
+        lake.lakepin("index", "drop", "robots.frames.v2", "--purge")
 
 
 def test_google_cloud_storage(tmp_path, aws):
@@ -198,4 +198,4 @@ def test_google_cloud_storage(tmp_path, aws):
     options = {"warehouse": "gs://lake/google", "settings": settings, "variables": variables}
     with Lake(tmp_path, endpoint=aws, **options) as lake:
         go_on_writing(*start_the_job(lake))
-        lake.lakepin("index", "drop", "robots.frames")
+        lake.lakepin("index", "drop", "robots.frames", "--purge")

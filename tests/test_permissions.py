@@ -57,7 +57,7 @@ def test_each_role_does_its_work_with_the_least_permissions(lake):
         assert lake.lakepin("keep", "robots.frames", "other", check=False).returncode != 0
 
         lake.environment |= indexer
-        lake.lakepin("index", "drop", "robots.frames", "--force")
+        lake.lakepin("index", "drop", "robots.frames", "--force", "--purge")
         eventually(lambda: not nodes.http.get(f"{nodes.urls[0]}/v1/tables").json()["tables"])
 
 
@@ -71,5 +71,5 @@ def test_an_indexer_that_may_only_read_the_catalog_leaves_the_table_alone(lake):
         written = table.metadata_location
         nodes.catch_up(table)
         assert nodes.search(table, count=True)["count"] == 400
-        lake.lakepin("index", "drop", "robots.frames")
+        lake.lakepin("index", "drop", "robots.frames", "--purge")
         assert table.refresh().metadata_location == written and list(table.refs()) == ["main"]

@@ -5,7 +5,9 @@ from contextlib import nullcontext, suppress
 from threading import Barrier, BrokenBarrierError
 
 import pytest
-from harness import FRAME_INDEX, frames, known_bug
+from changes.catalogs import catalog_at, copy_catalog, stop
+from changes.checks import check, index_status, pins
+from harness import FRAME_INDEX, Service, eventually, frames
 from harness.clouds import glue_lake, moto
 from harness.job import behind_rest
 from harness.relay import Relay
@@ -90,9 +92,9 @@ def test_no_command_on_a_copy_takes_the_originals_file(own_lake, is_rest, kept):
         lake.lakepin("doctor", name)
         assert not missing_from(table)
         lake.lakepin("index", "create", name, *FRAME_INDEX)
-        assert lake.catalog.load_table(name).metadata_location != table.metadata_location
         for command in [("drop", name), ("create", name, *FRAME_INDEX)] * 2:
-            lake.lakepin("index", *command, check=False)
+            lake.lakepin("index", *command)
+    assert lake.catalog.load_table(name).metadata_location == table.metadata_location
     assert table.io.new_input(table.metadata_location).exists()
 
 
@@ -101,16 +103,14 @@ def test_no_command_on_a_copy_that_was_written_to_takes_the_originals_file(own_l
     copy = own_lake.catalog.register_table("robots.copy", table.metadata_location)
     copy.append(frames(10, 10))
     with behind_rest(own_lake):
-        refused = own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, check=False)
+        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX)
         assert table.io.new_input(table.metadata_location).exists()
-        assert f"that {NAME} points at" in refused.stderr
         # Once the original has a file of its own, the two share only their past.
         table.append(frames(20, 10))
-        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX)
+        own_lake.lakepin("index", "create", "robots.copy", *FRAME_INDEX, "--allow-commits")
     assert "lakepin.index" in copy.refresh().properties and len(table.scan().to_arrow()) == 20
 
 
-@known_bug("L4")
 @pytest.mark.parametrize("is_rest", [False, True], ids=["sql", "rest"])
 def test_no_command_on_a_clone_that_is_written_to_takes_the_originals_file(own_lake, is_rest):
     """The two writes alone would leave it in the log."""
@@ -123,7 +123,6 @@ def test_no_command_on_a_clone_that_is_written_to_takes_the_originals_file(own_l
     assert table.io.new_input(table.metadata_location).exists()
 
 
-@known_bug("L4")
 def test_no_commit_of_ours_to_a_written_clone_has_a_rest_server_take_the_originals_file(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
     as_in_a_clone(own_lake, table).append(frames(10, 10))
@@ -132,7 +131,6 @@ def test_no_commit_of_ours_to_a_written_clone_has_a_rest_server_take_the_origina
     assert table.io.new_input(table.metadata_location).exists()
 
 
-@known_bug("L4")
 def test_no_commands_that_overlap_on_a_rest_clone_take_the_originals_file(own_lake):
     lake, together = own_lake, Barrier(3, timeout=60)
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(2))
@@ -156,14 +154,14 @@ def test_a_writer_that_has_not_seen_our_commits_deletes_no_file_for_them(own_lak
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(100))
     table.append(frames(10, 10))
     earlier = stored_files(own_lake)
-    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--allow-commits")
     table.append(frames(20, 10))
     assert earlier <= stored_files(own_lake)
 
 
 def test_a_writer_deletes_our_files_with_its_own(own_lake):
     table = own_lake.create_table(NAME, frames(0, 10), properties=tidy(1))
-    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    own_lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--allow-commits")
     table.refresh().append(frames(10, 10))
     assert stored_files(own_lake) == {file.rpartition("/")[2] for file in files_of(table)}
     assert len(stored_files(own_lake)) == 2
@@ -172,7 +170,7 @@ def test_a_writer_deletes_our_files_with_its_own(own_lake):
 def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
     lake = own_lake
     table = lake.create_table(NAME, frames(0, 10), properties=tidy(3))
-    lake.lakepin("index", "create", NAME, *FRAME_INDEX)
+    lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--allow-commits")
     table.refresh().append(frames(10, 10))
     head = table.metadata.current_snapshot_id
     table.manage_snapshots().create_tag(head, "paper").commit()
@@ -183,5 +181,53 @@ def test_a_known_copy_gets_no_commit_that_would_delete_a_file(own_lake):
             ("index", "drop", "robots.copy"),
             ("keep", "robots.copy", "paper", "--release"),
         ):
-            assert "delete-after-commit" in lake.lakepin(*command, check=False).stderr
+            done = lake.lakepin(*command, check=False)
+    assert done.returncode != 0 and "delete-after-commit" in done.stderr
+    assert lake.catalog.load_table("robots.copy").metadata_location == table.metadata_location
     assert not missing_from(table)
+
+
+@pytest.mark.parametrize("is_rest", [False, True], ids=["sql", "rest"])
+def test_a_table_that_deletes_its_metadata_gets_no_commit_without_consent(own_lake, is_rest):
+    lake = own_lake
+    table = lake.create_table(NAME, frames(0, 300), properties=tidy(2))
+    with behind_rest(lake) if is_rest else nullcontext():
+        service = Service(lake, nodes=1)
+        table.delete("frame_id < 100")
+        written = table.metadata_location
+        done = lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
+        said = " ".join((done.stdout + done.stderr).split())
+        assert all(it in said for it in ["makes no commits", "--allow-commits", "expiry", "keep"])
+        lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", "--wait")
+        lake.lakepin("index", "bind", NAME)
+        check(service, table)
+        assert "--allow-commits" in lake.lakepin("doctor", NAME).stdout
+        assert "--allow-commits" in lake.lakepin("keep", NAME, "paper", check=False).stderr
+        assert table.refresh().metadata_location == written
+
+        lake.lakepin("index", "bind", NAME, "--allow-commits")
+        lake.lakepin("keep", NAME, "paper")
+        table.refresh().append(frames(300, 100))
+        eventually(lambda: table.metadata.current_snapshot_id in pins(table))
+        check(service, table)
+
+
+@pytest.mark.parametrize("twin", ["a clone", "a copy whose original is gone"])
+def test_no_clone_or_copy_inherits_the_consent(own_lake, twin):
+    lake, service = own_lake, Service(own_lake, nodes=1)
+    table = lake.create_table(NAME, frames(0, 300), properties=tidy(2))
+    service.index(table, *FRAME_INDEX, "--allow-commits")
+    assert index_status(lake, table)["commits"]
+    stop(service.indexers[0])
+    table.refresh()
+    if twin == "a clone":
+        lake.environment["LAKEPIN_CATALOG"] = uri = copy_catalog(lake, "catalog", "clone")
+        copy = catalog_at(lake, uri).load_table(NAME)
+    else:
+        copy = as_in_a_clone(lake, table)
+    copy.append(frames(300, 100))
+    written = copy.metadata_location
+    check(Service(lake, nodes=1), copy)
+    assert lake.lakepin("keep", ".".join(copy.name()), "paper", check=False).returncode != 0
+    assert copy.refresh().metadata_location == written
+    assert not index_status(lake, copy)["commits"]

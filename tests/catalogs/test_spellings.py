@@ -101,4 +101,4 @@ def test_two_spellings_are_not_taken_for_one_while_neither_is_listed(own_lake, t
         own_lake.catalog.register_table("robots.Frames", table.refresh().metadata_location)
         monkeypatch.setattr(own_lake.catalog, "list_tables", lambda _: [])
         done = own_lake.lakepin("index", "alter", "robots.Frames", "--add-text=notes", check=False)
-    assert done.returncode != 0 and "one table or two" in done.stderr
+    assert done.returncode != 0 and "lakepin index bind" in done.stderr

@@ -2,7 +2,7 @@
 
 import pytest
 from changes.checks import outcome
-from harness import Service, eventually, frames, free_ports, known_bug
+from harness import Service, eventually, frames, free_ports
 from harness.rest import RestCatalog
 from pyiceberg.exceptions import ForbiddenError
 from pyiceberg.table.update import SetLocationUpdate
@@ -37,7 +37,6 @@ def fail_listing(monkeypatch, lake, namespace, error):
     monkeypatch.setattr(lake.catalog, "list_tables", answer)
 
 
-@known_bug("L40")
 def test_a_copy_in_a_namespace_of_like_name_takes_no_index(own_lake, exact_rest, monkeypatch):
     table = own_lake.create_table("robots.frames", frames(0, 10))
     own_lake.lakepin("index", "create", "robots.frames", "--filter=frame_id")
@@ -76,7 +75,6 @@ def test_a_listed_copy_of_like_name_does_not_hide_its_original(own_lake, exact_r
     assert eventually(verdict, timeout=40) != "ok", "Eve's table gives the rows of people.pay"
 
 
-@known_bug("H57")
 def test_a_rename_of_case_keeps_the_index_without_a_listing(own_lake, exact_rest, monkeypatch):
     own_lake.create_table("robots.Frames", frames(0, 10))
     own_lake.lakepin("index", "create", "robots.Frames", "--filter=frame_id")

@@ -9,20 +9,15 @@ from changes import writer
 from changes.catalogs import stop
 from changes.checks import ids, index_folder, outcome, pins
 from harness import FRAME_INDEX, Service, eventually, frames, known_bug
+from harness.clocks import start_indexer_ahead
 from harness.job import behind_rest
 from harness.rest import RestCatalog
-from history.rig import FAKETIME, remove_faketime_files
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.table.update import SetPropertiesUpdate
 
 NAME = "robots.frames"
-# To an indexer with this clock, every snapshot is two minutes old.
-TWO_MINUTES_AHEAD = {
-    "LD_PRELOAD": str(FAKETIME),
-    "FAKETIME": "+2m",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-}
+# To an indexer whose clock is so far ahead, every snapshot is old.
+TWO_MINUTES = "2m"
 
 
 def test_no_property_is_longer_than_a_metastore_can_hold(own_lake):
@@ -42,15 +37,13 @@ def test_no_property_is_longer_than_a_metastore_can_hold(own_lake):
     assert not any(key.startswith("lakepin") for key in table.refresh().properties)
 
 
-@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
 def test_on_rest_a_pin_goes_only_when_no_staged_snapshot_can_be_a_minute_old(own_lake):
     """Java's servers refuse a snapshot that is a minute older than the last commit."""
     lake = own_lake
     idle, busy = (lake.create_table(name, frames(0, 10)) for name in (NAME, "robots.busy"))
     with behind_rest(lake):
         service = Service(lake, 1, 0, LAKEPIN_HOLD_SECONDS="2", LAKEPIN_COMMIT_GAP_MS="100")
-        service.start_indexer(0, **TWO_MINUTES_AHEAD)
-        service.callback(remove_faketime_files, service.indexers[0].pid)
+        start_indexer_ahead(service, TWO_MINUTES)
 
         def pin_a_snapshot(table):
             superseded = table.refresh().metadata.current_snapshot_id
@@ -83,8 +76,7 @@ def idle_after_an_overwrite(lake, is_held=False):
     eventually(lambda: pins(table) == pinned and f"lakepin.version.{head}" in table.properties)
     stop(service.indexers[0])
     service = Service(lake, 1, 0, memory="0", disk="0")
-    service.start_indexer(0, **TWO_MINUTES_AHEAD)
-    service.callback(remove_faketime_files, service.indexers[0].pid)
+    start_indexer_ahead(service, TWO_MINUTES)
     return table, older, service
 
 
@@ -100,7 +92,6 @@ def await_reader(service, table, older):
     return eventually(listed)
 
 
-@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
 def test_on_rest_readers_get_no_commit_when_a_staged_snapshot_can_be_a_minute_old(own_lake):
     with behind_rest(own_lake):
         table, older, service = idle_after_an_overwrite(own_lake)
@@ -112,7 +103,6 @@ def test_on_rest_readers_get_no_commit_when_a_staged_snapshot_can_be_a_minute_ol
 
 
 @known_bug("B3")
-@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
 @pytest.mark.parametrize("is_held", [False, True], ids=["with no pin", "once its pin is too old"])
 def test_a_cursor_outlasts_an_expiry_on_an_idle_rest_table(own_lake, is_held):
     with behind_rest(own_lake):
@@ -181,7 +171,6 @@ def test_a_commit_that_its_writer_does_not_retry_never_meets_one_of_ours(own_lak
 
 
 @known_bug("H7")
-@pytest.mark.skipif(not FAKETIME, reason="faketime is not installed")
 def test_on_rest_a_late_tag_gets_no_commit_when_a_staged_snapshot_can_be_a_minute_old(own_lake):
     """Java's servers would refuse that snapshot, which this stand-in does not check."""
     with behind_rest(own_lake):

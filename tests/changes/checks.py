@@ -1,6 +1,7 @@
 """Comparing what is served with a full scan, and looking at the index from outside."""
 
 import json
+from contextlib import contextmanager
 from statistics import mean
 
 import numpy as np
@@ -79,6 +80,26 @@ def index_status(lake, table):
     return json.loads(lake.lakepin("index", "status", name_of(table), "--json").stdout)
 
 
+def has_no_index(lake, table, *flags):
+    done = lake.lakepin("index", "status", name_of(table), *flags, check=False)
+    return done.returncode == 3 and "has no index" in done.stderr
+
+
+def check_needs_binding(lake, table, *flags):
+    """Neither an alter nor a drop may go through."""
+    for verb, *more in [("alter", "--add-filter=video_uri"), ("drop", "--force", "--purge")]:
+        done = lake.lakepin("index", verb, name_of(table), *more, *flags, check=False)
+        assert done.returncode == 2 and "lakepin index bind" in done.stderr, done
+
+
+@contextmanager
+def nothing_rebuilt(lake):
+    """No indexer of an `own_service` may read a data file meanwhile."""
+    lake.store("reset")
+    yield
+    assert not lake.store_stats(client="^indexer$", key="parquet$")["requests"]
+
+
 def path_of(lake, location):
     """Where the sandbox's store, or the file system, keeps a location."""
     scheme, _, path = location.partition(":")
@@ -90,13 +111,13 @@ def index_folder(lake, table):
 
 
 def index_files(folder):
-    """The files below `folder`, but for the tombstones and empty markers that a drop leaves."""
+    """The files below `folder`, but for the tombstones and registries that a purge leaves."""
 
-    def is_left_by_a_drop(path):
-        text = path.read_bytes()
-        return path.suffix == ".json" and (not text or "dropped" in json.loads(text))
+    def is_left_by_a_purge(path):
+        is_tombstone = path.name == "state.json" and "dropped" in json.loads(path.read_bytes())
+        return is_tombstone or path.match("????????-????-*.json")
 
-    return [path for path in folder.rglob("*") if path.is_file() and not is_left_by_a_drop(path)]
+    return [path for path in folder.rglob("*") if path.is_file() and not is_left_by_a_purge(path)]
 
 
 def index_objects(folder):

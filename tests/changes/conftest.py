@@ -1,4 +1,5 @@
 import uuid
+from functools import partial
 
 import pytest
 from harness import Lake, Service
@@ -43,7 +44,8 @@ def own_service(own_lake):
 
     def start(nodes=2, **options):
         service = Service(own_lake, nodes, 0, AWS_ACCESS_KEY_ID="node", **(BRISK | options))
-        service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+        service.start_indexer = partial(service.start_indexer, AWS_ACCESS_KEY_ID="indexer")
+        service.start_indexer(0)
         return service
 
     return start

@@ -3,30 +3,33 @@
 import json
 import shutil
 import signal
-import sqlite3
 import time
-from contextlib import closing
+from contextlib import suppress
 
 import pytest
 from changes import writer
-from changes.checks import check, index_folder, index_objects, index_status, outcome, path_of
-from harness import FRAME_INDEX, eventually, frames
+from changes.catalogs import await_record, catalog_at, copy_catalog, point_at, stop
+from changes.checks import (
+    EVERY_ROW,
+    check,
+    check_needs_binding,
+    has_no_index,
+    index_folder,
+    index_objects,
+    index_status,
+    outcome,
+    path_of,
+)
+from harness import FRAME_INDEX, Refused, Service, frames
 from harness.archives import TABLE, restore
-from harness.lake import patient
-from pyiceberg.catalog import load_catalog
 
 
 def indexed(lake, service, name):
     """A table whose metadata records its index, and the metadata file of its first 300 rows."""
     table = lake.create_table(name, frames(0, 300))
     service.index(table, *FRAME_INDEX)
-    recorded(table)
+    await_record(lake, table)
     return table, table.metadata_location
-
-
-def recorded(table):
-    head = table.refresh().metadata.current_snapshot_id
-    eventually(lambda: f"lakepin.version.{head}" in table.refresh().properties)
 
 
 def replicate(lake, table, folder):
@@ -38,16 +41,11 @@ def replicate(lake, table, folder):
     return file
 
 
-def has_no_index(lake, name):
-    done = lake.lakepin("index", "status", name, check=False)
-    return done.returncode == 3 and "has no index" in done.stderr
-
-
 @pytest.mark.parametrize("kind", ["yesterday's", "the latest", "replica"])
 def test_a_copy_is_unindexed_until_it_gets_an_index_of_its_own(lake, service, name, kind):
     table, yesterday = indexed(lake, service, name)
     head = writer.append(table, frames(300, 150))
-    recorded(table)
+    await_record(lake, table)
     replica = replicate(lake, table, f"s3://lake/staging/{name}")
     source = {"yesterday's": yesterday, "the latest": table.metadata_location, "replica": replica}
     copy = lake.catalog.register_table(f"{name}_copy", source[kind])
@@ -61,7 +59,7 @@ def test_a_copy_is_unindexed_until_it_gets_an_index_of_its_own(lake, service, na
     assert index_folder(lake, copy) != index_folder(lake, table)
     writer.append(copy, frames(1000, 20))
     check(service, copy)
-    lake.lakepin("index", "drop", f"{name}_copy")
+    lake.lakepin("index", "drop", f"{name}_copy", "--purge")
     check(service, table)
     assert all(path.exists() for path in objects)
 
@@ -70,7 +68,7 @@ def test_a_drop_on_a_copy_removes_only_what_it_inherited(lake, service, name):
     table, yesterday = indexed(lake, service, name)
     objects = index_objects(index_folder(lake, table))
     copy = lake.catalog.register_table(f"{name}_copy", yesterday)
-    lake.lakepin("index", "drop", f"{name}_copy")
+    lake.lakepin("index", "drop", f"{name}_copy", "--purge")
     assert (copy.refresh().properties, list(copy.refs())) == ({}, ["main"])
     assert all(path.exists() for path in objects)
     check(service, table)
@@ -91,20 +89,39 @@ def test_a_copy_needs_no_right_to_write_beside_its_original(own_service):
 
 
 @pytest.mark.parametrize("kind", ["registered", "replica"])
-def test_a_copy_in_another_catalog_shares_no_index(lake, service, name, kind, tmp_path):
+def test_a_copy_in_another_catalog_cannot_change_the_index(lake, service, name, kind, tmp_path):
     table, latest = indexed(lake, service, name)
     objects = index_objects(index_folder(lake, table))
     uri = f"sqlite:///{tmp_path}/other.db"
-    other = load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
+    other = catalog_at(lake, uri)
     other.create_namespace("robots")
     if kind == "replica":
         copy, file = name, replicate(lake, table, f"s3://lake/staging/{name}")
     else:
         copy, file = "robots.copy", latest
     other.register_table(copy, file)
-    assert lake.lakepin("index", "status", copy, f"--catalog={uri}", check=False).returncode == 3
-    lake.lakepin("index", "drop", copy, f"--catalog={uri}")
+    check_needs_binding(lake, copy, f"--catalog={uri}")
     assert all(path.exists() for path in objects)
+    assert index_status(lake, table)["bound_to"] == name
+
+
+def test_a_replica_is_not_answered_from_its_originals_files(own_service):
+    service = own_service(nodes=1)
+    lake, (table, latest) = service.lake, indexed(service.lake, service, TABLE)
+    # Its snapshot has the same id, but its manifests and its rows lie in its own folder.
+    copied = lake.create_table("staging.frames", frames(0, 300))
+    metadata = json.loads(path_of(lake, latest).read_text())
+    metadata["snapshots"][0]["manifest-list"] = copied.current_snapshot().manifest_list
+    metadata |= {"location": copied.location(), "metadata-log": []}
+    file = f"{copied.location()}/metadata/00009-replica.metadata.json"
+    path_of(lake, file).write_text(json.dumps(metadata))
+    lake.catalog.drop_table("staging.frames")
+    other = catalog_at(lake, uri := copy_catalog(lake, "catalog", "other"))
+    point_at(other.load_table(TABLE), file)
+    with suppress(Refused):
+        hits = Service(lake, 1, 0, LAKEPIN_CATALOG=uri).search(TABLE, **EVERY_ROW)["hits"]
+        assert {hit["file"] for hit in hits} == writer.locations(copied)
+    check(service, table)
 
 
 def test_a_rename_keeps_the_index_from_a_copy_and_from_whatever_takes_the_name(own_service):
@@ -112,21 +129,24 @@ def test_a_rename_keeps_the_index_from_a_copy_and_from_whatever_takes_the_name(o
     lake = service.lake
     table, yesterday = indexed(lake, service, "robots.frames")
     writer.append(table, frames(300, 150))
-    recorded(table)
+    await_record(lake, table)
     folder = index_folder(lake, table)
     objects = index_objects(folder)
-    lake.catalog.register_table("robots.copy", yesterday)
+    copy = lake.catalog.register_table("robots.copy", yesterday)
     service.indexers[0].send_signal(signal.SIGSTOP)
     renamed = lake.catalog.rename_table("robots.frames", "robots.renamed")
-    assert has_no_index(lake, "robots.copy")
+    # Until the rename is recorded, the copy may search its own snapshot.
+    check(service, copy)
+    assert lake.lakepin("index", "alter", "robots.copy", "--remove=notes", check=False).returncode
     check(service, renamed)
     service.indexers[0].send_signal(signal.SIGCONT)
     writer.append(renamed, frames(450, 50))
     check(service, renamed)
+    assert has_no_index(lake, copy)
 
     lake.catalog.register_table("robots.frames", yesterday)
     assert has_no_index(lake, "robots.frames")
-    lake.lakepin("index", "drop", "robots.frames")
+    lake.lakepin("index", "drop", "robots.frames", "--purge")
     time.sleep(3)
     assert index_folder(lake, renamed) == folder and all(path.exists() for path in objects)
 
@@ -140,9 +160,7 @@ def test_a_table_that_gets_a_new_location_keeps_its_index(lake, service, name):
     new = f"s3://lake/moved/{name}/metadata/00009-moved.metadata.json"
     with table.io.new_output(new).create() as out:
         out.write(json.dumps(metadata).encode())
-    with closing(sqlite3.connect(lake.folder / "catalog.db")) as catalog, catalog:
-        swap = "UPDATE iceberg_tables SET metadata_location = ? WHERE metadata_location = ?"
-        assert catalog.execute(swap, (new, old)).rowcount == 1
+    point_at(table, new)
     writer.append(table, frames(300, 100))
     check(service, table)
     assert index_folder(lake, table) == folder
@@ -161,7 +179,7 @@ def test_a_catalog_that_is_restored_at_another_address_keeps_its_indexes(own_ser
 
     # It might as well be a clone of a catalog that is still in use.
     objects = index_objects(index_folder(lake, table))
-    lake.lakepin("index", "drop", "robots.frames", flag)
+    check_needs_binding(lake, table, flag)
     assert all(path.exists() for path in objects)
     check(service, table)
 
@@ -173,38 +191,31 @@ def test_the_indexers_of_a_cloned_catalog_do_no_harm(own_service, tmp_path, is_i
     table, _ = indexed(lake, service, "robots.frames")
     folder, uri = index_folder(lake, table), f"sqlite:///{tmp_path}/clone.db"
     if not is_indexing:
-        service.indexers[0].terminate()
-        service.indexers[0].wait()
+        stop(service.indexers[0])
     shutil.copy(lake.folder / "catalog.db", tmp_path / "clone.db")
-    catalog = load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
-    catalog.commit_table = patient(catalog.commit_table)
-    clone = catalog.load_table("robots.frames")
+    clone = catalog_at(lake, uri).load_table("robots.frames")
     clone.delete("frame_id < 100")
     other = own_service(nodes=1, LAKEPIN_CATALOG=uri, LAKEPIN_HOLD_SECONDS="1")
     if not is_indexing:
         # So far it is just like a restored catalog.
         check(other, clone)
-        lake.lakepin(
-            "index",
-            "alter",
-            "robots.frames",
-            "--add-filter=video_uri",
-            "--wait",
-            f"--catalog={uri}",
-        )
+        check_needs_binding(lake, clone, f"--catalog={uri}")
         check(other, clone)
         check(service, table)
         service.start_indexer(0)
     create = ["index", "create", "robots.frames", *FRAME_INDEX, f"--catalog={uri}"]
-    eventually(lambda: "a clone of theirs" in lake.lakepin(*create, check=False).stderr)
+    lake.lakepin(*create, check=False)
     writer.append(table, frames(300, 100))
     check(service, table)
     assert index_folder(lake, table) == folder
     assert "video_uri" not in json.dumps(index_status(lake, table))
-    lake.lakepin("index", "drop", "robots.frames", f"--catalog={uri}")
-    lake.lakepin(*create, "--wait")
+    check_needs_binding(lake, clone, f"--catalog={uri}")
+    lake.lakepin(*create, "--index-location=s3://lake/clone", "--wait")
+    for each in (clone, table):
+        writer.append(each, frames(400, 100))
     check(other, clone)
     check(service, table)
+    assert index_folder(lake, table) == folder
 
 
 @pytest.mark.parametrize("archive", ["format-1", "format-2"])

@@ -77,7 +77,7 @@ def test_dropping_an_index_leaves_the_table_as_it_was(lake, service, name):
     folder = index_folder(lake, table)
     for first in range(300, 600, 30):
         writer.append(table, frames(first, 30))
-    lake.lakepin("index", "drop", name)
+    lake.lakepin("index", "drop", name, "--purge")
     eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
     eventually(lambda: not index_files(folder.parent))
     assert (table.refresh().properties, list(table.refs())) == (properties, ["main"])
@@ -126,6 +126,7 @@ def test_the_index_of_a_purged_table_is_named_and_removed_and_no_other(own_servi
     service.indexers[0].wait()
     shutil.copy(lake.folder / "catalog.db", tmp_path / "other.db")
     other = f"--catalog=sqlite:///{tmp_path}/other.db"
+    lake.lakepin("index", "bind", "robots.elsewhere", other)
     lake.lakepin("index", "alter", "robots.elsewhere", "--add-filter=video_uri", other)
     lake.catalog.drop_table("robots.elsewhere")
     lake.catalog.rename_table("robots.renamed", "robots.new_name")
@@ -153,7 +154,7 @@ def test_an_upload_that_lands_after_a_drop_is_removed_although_the_store_fails(o
     service.index(table, *FRAME_INDEX)
     late = index_folder(lake, table) / "objects" / ("0" * 32)
     lake.store("faults", [{"fault": "forbidden", "client": "^indexer$", "key": "_lakepin"}])
-    lake.lakepin("index", "drop", name)
+    lake.lakepin("index", "drop", name, "--purge")
     eventually(lambda: "dropped index" in (service.folder / "indexer-0.log").read_text())
     with table.io.new_output(f"s3://{late.relative_to(lake.objects.parent)}").create() as file:
         file.write(b"late")
@@ -176,7 +177,7 @@ def test_a_query_that_outlives_a_drop_reports_no_damage(own_service):
     with ThreadPoolExecutor() as pool:
         query = pool.submit(outcome, service, table, text={"query": "cup"})
         eventually(lambda: lake.store_stats(**reads)["requests"])
-        lake.lakepin("index", "drop", name)
+        lake.lakepin("index", "drop", name, "--purge")
         lake.store("faults", [])
         assert query.result() != "ok"
     time.sleep(3)

@@ -133,8 +133,9 @@ def stopped(service):
         "an older state",
         "no folder",
         "an older folder",
-        pytest.param("no folder or keep", marks=known_bug("W42")),
-        pytest.param("an older folder and no keep", marks=known_bug("W42")),
+        "no folder or keep",
+        "an older folder and no keep",
+        "no registry",
     ],
 )
 def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_service, loss):
@@ -142,7 +143,7 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     state = index_folder(lake, table) / "state.json"
     older, head = state.read_bytes(), table.metadata.current_snapshot_id
     lake.lakepin("index", "alter", NAME, "--stem=notes", "--wait")
-    if loss in ("no folder", "an older folder"):
+    if loss in ("no folder", "an older folder", "no registry"):
         lake.lakepin("keep", NAME, "paper")
     else:
         table.refresh().manage_snapshots().create_tag(head, "paper").commit()
@@ -151,9 +152,12 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
     with stopped(service):
         state.write_bytes(older) if loss.startswith("an older") else state.unlink()
         if loss.startswith("an older folder"):
-            state.with_name("definitions.json").unlink()
+            for newer in set(state.parent.glob("*.json")) - {state}:
+                newer.unlink()
         if loss.startswith("no folder"):
             shutil.rmtree(state.parent)
+        if loss == "no registry":
+            shutil.rmtree(state.parents[2])
     commit(service, table, 4)
     assert towels(service, table) == 2
 
@@ -164,7 +168,7 @@ def test_a_tag_keeps_its_definition_where_indexers_cannot_record_it(closed_servi
         "no state",
         "no state or keep",
         "no folder",
-        pytest.param("no folder or keep", marks=known_bug("W42")),
+        "no folder or keep",
     ],
 )
 def test_an_answer_can_be_repeated_where_indexers_cannot_record_it(closed_service, loss):
@@ -246,7 +250,7 @@ def rolled_back_past_a_drop(service):
     table.update_schema().delete_column("old").delete_column("said").commit()
     table.append(with_two_of_each(4).drop_columns(["old", "said"]))
     lake.store("faults", [{"fault": "forbidden", "key": its_files, "client": "^indexer$"}])
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    service.start_indexer(0)
     service.catch_up(table)
     stop(service.indexers[0])
     lake.store("faults", [])

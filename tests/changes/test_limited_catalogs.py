@@ -8,7 +8,7 @@ from threading import Event
 
 import pytest
 from changes import writer
-from changes.catalogs import await_record
+from changes.catalogs import Limited, await_record
 from changes.checks import (
     EVERY_ROW,
     check,
@@ -21,22 +21,8 @@ from changes.checks import (
 )
 from changes.slow import held_query
 from harness import FRAME_INDEX, Oracle, Refused, eventually, frames, known_bug
-from harness.rest import STATUS_OF, RestCatalog
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError
 from sqlalchemy.exc import OperationalError
-
-STATUS_OF |= {BadRequestError: 400, ForbiddenError: 403}
-
-
-class Limited(RestCatalog):
-    """Answers with `refusal` to every commit whose body holds `word`."""
-
-    refusal, word = None, b""
-
-    def answer(self, method, target, headers, body):
-        if self.refusal and method == "POST" and self.word in body:
-            raise self.refusal("not here")
-        return super().answer(method, target, headers, body)
 
 
 @pytest.mark.parametrize(
@@ -69,6 +55,7 @@ def test_an_index_lives_its_whole_life(own_lake, own_service, refusal, word, loc
         folder = index_folder(lake, table)
         lake.lakepin("index", "drop", name)
         eventually(lambda: all(outcome(service, table) == "not_found" for _ in service.urls))
+        lake.lakepin("index", "drop", name, "--purge")
         eventually(lambda: not index_files(folder.parents[1]))
 
 

@@ -1,14 +1,21 @@
 """`index orphans --delete` removes only an index's own files, and none that a table needs."""
 
-import json
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet as pq
 import pytest
 from changes.catalogs import NAME, ReadOnly, are_all_there, copy_catalog, indexed, stop
-from changes.checks import check, index_files, index_folder, index_objects
+from changes.checks import (
+    check,
+    check_needs_binding,
+    has_no_index,
+    index_files,
+    index_folder,
+    index_objects,
+)
 from harness import FRAME_INDEX, eventually, frames
+from harness.clocks import ahead_by
 from harness.metastore import Metastore
 from hive_metastore.ttypes import MetaException
 from pyiceberg.catalog import load_catalog
@@ -67,7 +74,7 @@ def test_a_renamed_table_that_a_metastore_fails_to_show_keeps_its_index(own_lake
     with metastore.serving() as uri:
         lake.environment["LAKEPIN_CATALOG"] = uri
         lake.lakepin("index", "create", NAME, *FRAME_INDEX)
-        state, show = index_folder(lake, table) / "state.json", metastore.get_table_req
+        files, show = index_files(index_folder(lake, table)), metastore.get_table_req
 
         def show_or_fail(request):
             if request.tblName == "broken":
@@ -78,7 +85,7 @@ def test_a_renamed_table_that_a_metastore_fails_to_show_keeps_its_index(own_lake
         del metastore.tables["frames"]
         metastore.get_table_req = show_or_fail
         done = delete_orphans(lake, PARENT, check=False)
-    assert "state" in json.loads(state.read_text()) and "cannot tell" in done.stderr
+    assert are_all_there(files) and "cannot tell" in done.stderr
 
 
 def test_an_index_that_another_catalog_works_on_stays_even_with_force(own_service):
@@ -101,12 +108,12 @@ def test_a_catalog_with_the_same_relative_path_is_another(own_lake):
     lake, relative = own_lake, "--catalog=sqlite:///catalog.db"
     table = lake.create_table(NAME, frames(0, 300))
     lake.lakepin("index", "create", NAME, *FRAME_INDEX, relative, cwd=lake.folder)
-    state = index_folder(lake, table) / "state.json"
+    files = index_files(index_folder(lake, table))
     (staging := lake.folder / "staging").mkdir()
     uri = f"sqlite:///{staging}/catalog.db"
     load_catalog("default", **(lake.catalog.properties | {"uri": uri}))
     assert "--force" in delete_orphans(lake, PARENT, relative, cwd=staging).stdout
-    assert "state" in json.loads(state.read_text())
+    assert are_all_there(files) and not has_no_index(lake, NAME)
 
 
 def test_an_index_in_a_marker_stays_although_the_command_lacks_its_location(own_lake, own_service):
@@ -134,27 +141,24 @@ def test_an_index_that_is_being_created_stays(own_lake):
     lake.store("faults", [commit | {"fault": "stall", "stall_ms": 2000, "times": 1}])
     with ThreadPoolExecutor() as pool:
         creating = pool.submit(lake.lakepin, "index", "create", NAME, "--filter=frame_id")
-        (state,) = eventually(lambda: list(lake.objects.rglob("state.json")))
+        files = eventually(lambda: list(lake.objects.rglob("record.json")))
         delete_orphans(lake)
         creating.result()
-    assert "state" in json.loads(state.read_text())
+    assert are_all_there(files) and not has_no_index(lake, NAME)
 
 
 @pytest.mark.parametrize("command", ["orphans", "drop"])
 def test_the_old_catalog_deletes_nothing_long_after_a_move(own_service, command):
     service = own_service(nodes=1)
     lake, (table, objects) = service.lake, indexed(service)
-    state = index_folder(lake, table) / "state.json"
     stop(service.indexers[0])
-    moved = copy_catalog(lake, "catalog", "moved")
-    lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", f"--catalog={moved}")
-    stored = json.loads(state.read_text())
-    stored["state"]["handover"]["at_ms"] -= 31 * 24 * 3_600_000
-    state.write_text(json.dumps(stored))
-    lake.lakepin("index", "alter", NAME, "--remove=video_uri", f"--catalog={moved}")
-    assert json.loads(state.read_text())["state"]["handover"] is None
+    moved = f"--catalog={copy_catalog(lake, 'catalog', 'moved')}"
+    lake.lakepin("index", "bind", NAME, moved)
+    lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", moved)
+    lake.environment |= ahead_by("31d")
+    lake.lakepin("index", "alter", NAME, "--remove=video_uri", moved)
     if command == "drop":
-        assert "stays" in lake.lakepin("index", "drop", NAME).stdout
+        check_needs_binding(lake, table)
     else:
         lake.catalog.drop_table(NAME)
         delete_orphans(lake, PARENT)

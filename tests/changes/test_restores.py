@@ -9,41 +9,31 @@ from changes.catalogs import (
     NAME,
     ReadOnly,
     are_all_there,
+    await_a_look,
     await_record,
     copy_catalog,
     indexed,
     relocate,
+    rename_together,
     stop,
 )
 from changes.checks import (
     check,
+    check_needs_binding,
+    has_no_index,
     index_files,
     index_folder,
     index_objects,
     index_status,
+    nothing_rebuilt,
     outcome,
     path_of,
 )
-from harness import FRAME_INDEX, eventually, frames, known_bug
-
-
-def await_a_look(lake):
-    """Waits until the indexer has had the time to act on what the catalog shows now."""
-    lake.store("reset")
-    reads = {"client": "^indexer$", "key": "state.json$"}
-    eventually(lambda: lake.store_stats(**reads)["requests"] >= 6, timeout=30)
-
-
-def swap_names(lake, new_name, successor):
-    """Two renames that no one sees apart."""
-    rename = "UPDATE iceberg_tables SET table_name = '{}' WHERE table_name = '{}'"
-    with lake.catalog.engine.begin() as catalog:
-        catalog.exec_driver_sql(rename.format(new_name, "frames"))
-        catalog.exec_driver_sql(rename.format("frames", successor))
+from harness import FRAME_INDEX, eventually, frames
 
 
 @pytest.mark.parametrize("has_index", [True, False], ids=["with an index", "without"])
-def test_a_table_keeps_its_index_when_an_old_copy_takes_its_name_at_once(own_service, has_index):
+def test_a_table_loses_nothing_when_an_old_copy_takes_its_name_at_once(own_service, has_index):
     service = own_service(nodes=1)
     lake, (table, objects) = service.lake, indexed(service)
     copy = lake.catalog.register_table("robots.restored", table.metadata_location)
@@ -52,9 +42,13 @@ def test_a_table_keeps_its_index_when_an_old_copy_takes_its_name_at_once(own_ser
     folder = index_folder(lake, table)
     if has_index:
         service.index(copy, *FRAME_INDEX)
-    swap_names(lake, "before", "restored")
+    rename_together(lake, frames="before", restored="frames")
     renamed = lake.catalog.load_table("robots.before")
     writer.append(renamed, frames(400, 100))
+    if not has_index:
+        check(service, lake.catalog.load_table(NAME))
+        assert has_no_index(lake, renamed)
+        lake.lakepin("index", "bind", "robots.before")
     eventually(lambda: not are_all_there(objects) or outcome(service, renamed) == "ok", timeout=30)
     check(service, renamed)
     assert are_all_there(objects) and index_folder(lake, renamed) == folder
@@ -115,7 +109,7 @@ def test_a_slow_clock_makes_a_table_of_format_1_seem_neither_older_nor_newer(own
     stop(service.indexers[0])
     copy_catalog(lake, "catalog", "older")
     head = write_with_a_slow_clock(lake, table, 3)
-    service.start_indexer(0, AWS_ACCESS_KEY_ID="indexer")
+    service.start_indexer(0)
     service.catch_up(table)
     assert "older table" not in (service.folder / "indexer-0.log").read_text()
     copy_catalog(lake, "older", "catalog")
@@ -143,7 +137,7 @@ def test_a_dropped_index_does_not_come_back_for_an_old_copy(own_service):
     lake, (table, _) = service.lake, indexed(service)
     folder = index_folder(lake, table)
     copy = lake.catalog.register_table("robots.yesterday", table.metadata_location)
-    lake.lakepin("index", "drop", NAME)
+    lake.lakepin("index", "drop", NAME, "--purge")
     assert lake.lakepin("index", "status", "robots.yesterday", check=False).returncode == 3
     assert outcome(service, copy) == "not_found" and not index_files(folder)
 
@@ -154,15 +148,15 @@ def test_the_properties_of_a_dropped_index_do_not_replace_its_successor(own_serv
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
     dropped, at_first = index_folder(lake, table), dict(table.properties)
-    lake.lakepin("index", "drop", NAME)
+    lake.lakepin("index", "drop", NAME, "--purge")
     service.index(table, "--text=notes")
     await_record(lake, table)
-    successor = index_status(lake, table)["location"]
+    successor = index_status(lake, table)["id"]
     if is_restarted:
         stop(service.indexers[0])
     with table.refresh().transaction() as replacing:
         replacing.remove_properties(*table.properties).set_properties(at_first)
-    assert index_status(lake, table)["location"] == successor
+    assert index_status(lake, table)["id"] == successor
     if is_restarted:
         service.start_indexer(0)
     writer.append(table, frames(300, 100))
@@ -171,12 +165,15 @@ def test_the_properties_of_a_dropped_index_do_not_replace_its_successor(own_serv
     assert not index_files(dropped)
 
 
-def test_an_indexer_finishes_a_drop_that_was_made_through_another_address(own_service):
+def test_a_drop_through_another_address_needs_that_to_be_bound(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
     folder = index_folder(lake, table)
     (link := lake.folder / "link").symlink_to(lake.folder)
-    lake.lakepin("index", "drop", NAME, f"--catalog=sqlite:///{link}/catalog.db")
+    through_the_link = f"--catalog=sqlite:///{link}/catalog.db"
+    check_needs_binding(lake, table, through_the_link)
+    lake.lakepin("index", "bind", NAME, "--add", through_the_link)
+    lake.lakepin("index", "drop", NAME, "--purge", through_the_link)
     eventually(lambda: not index_files(folder))
 
 
@@ -216,9 +213,11 @@ def test_an_indexer_at_the_old_address_only_delays_a_move(own_service):
     lake, table = service.lake, service.lake.create_table(NAME, frames(0, 300))
     lake.lakepin("index", "create", NAME, *FRAME_INDEX, "--wait")
     lake.lakepin("keep", NAME, "paper")
-    state, uri = index_folder(lake, table) / "state.json", copy_catalog(lake, "catalog", "moved")
+    uri = copy_catalog(lake, "catalog", "moved")
+    check_needs_binding(lake, table, f"--catalog={uri}")
+    lake.lakepin("index", "bind", NAME, f"--catalog={uri}")
     lake.lakepin("index", "alter", NAME, "--add-filter=video_uri", f"--catalog={uri}")
-    eventually(lambda: json.loads(state.read_text())["state"]["handover"] is None)
+    await_a_look(lake)
     stop(service.indexers[0])
     moved = own_service(nodes=1, LAKEPIN_CATALOG=uri)
     assert outcome(moved, table, snapshot={"ref": "paper"}) == "ok"
@@ -247,7 +246,7 @@ def test_a_table_that_takes_no_commits_keeps_its_index_when_it_moves(own_lake, o
         check(service, table)
 
 
-def test_a_clone_at_the_same_address_does_not_alter_the_index(own_service):
+def test_an_alter_undoes_that_of_a_clone_at_the_same_address(own_service):
     service = own_service(nodes=1)
     lake, (table, _) = service.lake, indexed(service)
     stop(service.indexers[0])
@@ -259,8 +258,9 @@ def test_a_clone_at_the_same_address_does_not_alter_the_index(own_service):
     writer.append(table, frames(300, 100))
     service.start_indexer(0)
     eventually(lambda: index_status(lake, table)["pending"] is None)
+    lake.lakepin("index", "alter", NAME, "--add-text=notes", "--add-filter=video_uri")
+    eventually(lambda: outcome(service, table, filter="video_uri LIKE 's3%'") == "ok")
     check(service, table, [{"text": {"query": "cup"}}])
-    assert outcome(service, table, filter="video_uri LIKE 's3%'") == "ok"
 
 
 def test_a_command_of_an_outdated_clone_does_not_let_it_drop_the_index(own_service):
@@ -272,8 +272,7 @@ def test_a_command_of_an_outdated_clone_does_not_let_it_drop_the_index(own_servi
     stop(service.indexers[0])
     copy_catalog(lake, "clone", "catalog")
     writer.append(table, frames(400, 100))
-    lake.lakepin("index", "alter", NAME, "--remove=notes")
-    lake.lakepin("index", "drop", NAME)
+    check_needs_binding(lake, table)
     assert are_all_there(objects)
 
 
@@ -304,12 +303,15 @@ def test_index_create_brings_back_the_index_of_a_table_that_takes_no_commits(
         check(service, table)
 
 
-@known_bug("L11")
 def test_a_clone_at_the_same_address_spares_an_index_whose_indexers_are_down(own_service):
     service = own_service(nodes=1)
-    lake, (_, objects) = service.lake, indexed(service)
+    lake, (table, objects) = service.lake, indexed(service)
     stop(service.indexers[0])
     copy_catalog(lake, "catalog", "original")
     lake.lakepin("index", "drop", NAME)
     copy_catalog(lake, "original", "catalog")
     assert are_all_there(objects)
+    with nothing_rebuilt(lake):
+        service.start_indexer(0)
+        lake.lakepin("index", "bind", NAME)
+        check(service, table)

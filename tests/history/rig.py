@@ -5,11 +5,11 @@ import resource
 import threading
 import time
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 
 import orjson
 import requests
 from harness import LAKEPIN, Lake, eventually, free_ports
+from harness.clocks import FAKETIME, remove_faketime_files
 
 from . import catalog, network
 from .catalog import TABLE
@@ -18,7 +18,6 @@ from .record import Log
 from .writer import INDEX, LIVE_ROWS, Writer
 
 SPAWN = multiprocessing.get_context("spawn")
-FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 # The hold on pins and unused index files, when it is not shortened.
 FULL_HOLD_SECONDS = 130
 
@@ -226,9 +225,3 @@ class Rig(ExitStack):
         lines = requests.get(f"{self.urls[node]}/metrics").text.splitlines()
         gauges = (line.split()[1] for line in lines if line.startswith("lakepin_cluster_members "))
         return int(next(gauges, 1))
-
-
-def remove_faketime_files(pid):
-    """A process that is killed leaves them behind."""
-    for name in [f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}"]:
-        Path("/dev/shm", name).unlink(missing_ok=True)

@@ -1,0 +1,140 @@
+"""A clone of the catalog answers at the very address of the original, whose planner is running."""
+
+import pytest
+from changes import writer
+from changes.catalogs import NAME, Limited, are_all_there, catalog_at, copy_catalog, stop
+from changes.checks import (
+    check,
+    check_exact,
+    index_folder,
+    index_objects,
+    index_status,
+    near,
+    nothing_rebuilt,
+    outcome,
+)
+from harness import FRAME_INDEX, Service, eventually, frames
+from pyiceberg.exceptions import ForbiddenError
+
+PURGES = {
+    "purge": [("drop", NAME, "--force", "--purge")],
+    "drop, then purge": [("drop", NAME, "--force"), ("drop", NAME, "--force", "--purge")],
+    "bind, then purge": [("bind", NAME), ("drop", NAME, "--force", "--purge")],
+    "drop, then orphans": [("drop", NAME), ("orphans", "--delete", "--force", "--watch-seconds=0")],
+}
+
+
+class Forked(Limited):
+    """The bearer of the token `clone` reaches the clone."""
+
+    def __init__(self, lake):
+        super().__init__(lake.catalog)
+        self.lake = lake
+
+    def fork(self):
+        self.clone = catalog_at(self.lake, copy_catalog(self.lake, "catalog", "clone"))
+
+    def answer(self, method, target, headers, body):
+        is_clone = headers.get("Authorization") == "Bearer clone"
+        self.catalog = self.clone if is_clone else self.lake.catalog
+        return super().answer(method, target, headers, body)
+
+    def in_the_clone(self, *command):
+        return self.lake.lakepin(*command, "--catalog-token=clone", check=False)
+
+
+@pytest.fixture
+def catalog(own_lake):
+    with (catalog := Forked(own_lake)).serving() as own_lake.environment["LAKEPIN_CATALOG"]:
+        yield catalog
+
+
+def cloned(catalog, service):
+    """An indexed table, and its index's objects."""
+    table = service.lake.create_table(NAME, frames(0, 300))
+    service.index(table, *FRAME_INDEX)
+    catalog.fork()
+    return table, index_objects(index_folder(service.lake, table))
+
+
+def metric(service, table):
+    request = {"vector": near(0)}
+    is_served = outcome(service, table, **request) == "ok"
+    return is_served and service.search(table, **request)["reading"]["vector"][0]["by"]
+
+
+@pytest.mark.parametrize("command", [("alter", "--metric=l2"), ("drop",)], ids=["alter", "drop"])
+def test_it_can_neither_alter_nor_drop_the_index(catalog, own_service, command):
+    service = own_service(nodes=1)
+    table, objects = cloned(catalog, service)
+    done = catalog.in_the_clone("index", *command, NAME)
+    assert done.returncode == 2 and "may be a clone" in done.stderr
+    assert index_status(service.lake, table)["pending"] is None and are_all_there(objects)
+    writer.append(table, frames(300, 100))
+    check(service, table)
+    service.lake.lakepin("index", *command, NAME)
+
+
+@pytest.mark.parametrize("refusal", [None, ForbiddenError], ids=["commits", "no commits"])
+@pytest.mark.parametrize("way", PURGES)
+def test_it_deletes_no_file(catalog, own_service, refusal, way):
+    service, catalog.refusal = own_service(nodes=1), refusal
+    table, objects = cloned(catalog, service)
+    with nothing_rebuilt(service.lake):
+        for command in PURGES[way]:
+            catalog.in_the_clone("index", *command)
+        assert are_all_there(objects)
+        if refusal:
+            service.lake.lakepin("index", "bind", NAME)
+        check(service, table)
+
+
+def test_its_orphans_spare_the_index_of_a_table_that_it_has_dropped(catalog, own_service):
+    service = own_service(nodes=1)
+    table, objects = cloned(catalog, service)
+    catalog.clone.drop_table(NAME)
+    flags = ["s3://lake/tables/robots/_lakepin", "--delete", "--force", "--watch-seconds=0"]
+    assert "in use" in catalog.in_the_clone("index", "orphans", *flags).stdout
+    assert are_all_there(objects)
+    check(service, table)
+
+
+def test_where_nothing_may_commit_one_alter_undoes_its_alter(catalog, own_service):
+    service, catalog.refusal = own_service(nodes=1, LAKEPIN_HOLD_SECONDS="1"), ForbiddenError
+    lake, (table, _) = service.lake, cloned(catalog, service)
+    catalog.in_the_clone("index", "alter", NAME, "--metric=l2", "--remove=notes")
+    eventually(lambda: metric(service, table) == "l2")
+    await_clean_up(lake, table)
+    with nothing_rebuilt(lake):
+        lake.lakepin("index", "alter", NAME, *FRAME_INDEX)
+        eventually(lambda: metric(service, table) == "cosine")
+    check(service, table)
+
+
+def await_clean_up(lake, table):
+    (stray := index_folder(lake, table) / "objects" / ("ab" * 16)).write_bytes(b"unused")
+    eventually(lambda: not stray.exists())
+
+
+def test_its_planner_takes_no_definition_from_a_kept_snapshot(catalog, own_service):
+    service = own_service(nodes=1)
+    lake, (table, _) = service.lake, cloned(catalog, service)
+    kept = table.metadata.current_snapshot_id
+    lake.lakepin("keep", NAME, "paper")
+    lake.lakepin("index", "alter", NAME, "--metric=l2", "--wait")
+    stop(service.indexers[0])
+    catalog.fork()
+    clone = catalog.clone.load_table(NAME)
+    with Service(lake, 1, LAKEPIN_CATALOG_TOKEN="clone", LAKEPIN_HOLD_SECONDS="1") as its_own:
+        assert catalog.in_the_clone("keep", NAME, "paper", "--release").returncode == 0
+        writer.compact(clone)
+        its_own.catch_up(clone)
+        assert catalog.in_the_clone("keep", NAME, "paper").returncode == 0
+        eventually(lambda: writer.expire(clone, kept))
+        await_clean_up(lake, table)
+    service.restart_node(0)
+    service.start_indexer(0)
+    writer.append(table, frames(300, 100))
+    check(service, table, metric="l2")
+    eventually(lambda: outcome(service, table, vector=near(0), snapshot={"ref": "paper"}) == "ok")
+    check_exact(service, table, kept, ref="paper")
