@@ -1,11 +1,14 @@
-# H54: a table that is restored and then renamed is refused as a copy
+# H54: a table that is restored and then renamed was refused as a copy
 
-**Open.** Found by the property test in `scenarios/twins.rs`, and shown only in the simulated catalog.
+**Found by** the property test in `scenarios/twins.rs`, and shown only in the simulated catalog.
 
-**How it shows.** A table is restored from a backup that lacks commits which the index has seen, and is renamed before an indexer has followed. It then has no index, until it has its earlier name again and an indexer has caught up.
+**How it showed.** A table is restored from a backup that lacks commits which the index has seen, and is renamed before an indexer has followed. It then has no index, until it has its earlier name again and an indexer has caught up.
 
 **Cause.** An index passes to a new name only if that table has every commit that the index has seen. This one looks exactly like an outdated copy whose original is gone.
 
-**Why it is open.** Letting it have the index would give every outdated copy the index of a renamed original. No fix was tried.
+**The attempt to refute that** was made by a model that wrote none of the registry. Indexers could follow the only stamped table without binding the index to it, so that an original which is registered anew gets it back.
+But the original may have moved to another catalog, and left a backup behind. The old catalog's indexers have the better claim to the lease. They would follow the backup for good, commit to it, and stop the indexing of the real table. So the proof stands.
 
-**Test.** `a_table_that_is_restored_and_then_renamed_keeps_its_index`, which is expected to fail, and checks the remedy first.
+**The safest behaviour.** By [the registry](../../docs/versions.md#which-index-a-table-has), such a table is served for the snapshots that are indexed, and gets no commit. `index bind` resumes the indexing without a rebuild. The README states that as a limit.
+
+**Test.** `test_a_table_that_is_restored_and_renamed_is_served_and_bind_resumes_indexing`.

@@ -1,6 +1,6 @@
 # L29: PyIceberg's expiry removes a tag that `keep` has just set
 
-**Found by** a model tester, whose writer expired every untagged snapshot beside a stream of `search --keep`. Four confirmed names lost their tags. **It is open.**
+**Found by** a model tester, whose writer expired every untagged snapshot beside a stream of `search --keep`. Four confirmed names lost their tags.
 
 **Cause.** PyIceberg 0.12 chooses the snapshots by the table that it has loaded, and sends `RemoveSnapshotsUpdate` with no requirement. The catalog applies that to the newest metadata, and the update also removes every ref to those snapshots.
 So a tag that anyone sets between that load and the commit is removed, however long before the commit. The test shows it with no race and no fault.
@@ -14,6 +14,15 @@ So a tag that anyone sets between that load and the commit is removed, however l
 | Put the snapshot and the tag back | That undoes the user's commit, whose job may be deleting the files. The table would then name files that are gone |
 | Keep only what has been a head or tagged throughout | `keep --snapshot` could then keep no older snapshot, and `search --keep` would fail beside any busy writer, unless lakepin pinned every snapshot that it serves |
 
-The fix belongs in PyIceberg, which could refuse to remove a snapshot that has a ref when the update is applied. An expiry that spares the last minutes' snapshots, as it should anyway, never meets `search --keep` on the newest version.
+**The attempt to refute that** was made by another model, with PyIceberg 0.12 on a table of format 2. Two ways work mechanically, so it is not true that the libraries refuse them. Neither is safe.
 
-**Test.** `test_a_kept_snapshot_outlives_an_expiry_that_had_chosen_it`, which is expected to fail.
+| Way | What the trial showed | Why not |
+|---|---|---|
+| Add the snapshot again without its parent | PyIceberg takes it with its old id and sequence number, and scans its rows | A transaction that removes the tag on purpose and expires the snapshot left equal metadata. lakepin would bring back rows that a user has erased |
+| Tag a new snapshot that shares the manifest list | It outlived the expiry, which does not know its id | The tag would name another id than the answer did. And once the job deleted the files that it had chosen at its load, the table had a snapshot that could not be read |
+
+**The safest behaviour** is to report the loss. The registry's note outlives the tag, so `keep --list`, `index status`, `doctor` and a query by that name all say that it is gone. The README states that as a limit.
+
+The fix belongs in the engines, which could refuse to remove a snapshot that has a ref when the update is applied. An expiry that spares the last minutes' snapshots, as it should anyway, never meets `search --keep` on the newest version.
+
+**Test.** `test_a_tag_that_an_earlier_expiry_takes_is_reported_as_lost`.

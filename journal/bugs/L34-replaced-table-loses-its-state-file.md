@@ -6,11 +6,8 @@
 
 **Cause.** Where indexers make no commits, only `index create` records the index again. Until then the state file alone vouched for it.
 
-**Fix.** While the table has no record, each state is copied to `definitions.json`, which stands in for a state file that is missing. A drop removes that copy, in earlier releases too.
+**The first fix** copied each state to a second file while the table had no record. There was no copy if nothing had been written since the replace.
 
-**Still open.** There may be no copy if the state file is lost before anything has been written for the replaced table. `it_also_does_if_nothing_was_written_since_the_replace` shows that.
-A copy for every index would close it, but a missing state file is also how earlier releases left a dropped index, and the copy could be much older than the lost state. That was not tried so close to the release.
+**Fix.** The definition and the tags' notes are in [the registry](../../docs/versions.md#which-index-a-table-has), so the loss of the state file costs at most a rebuild.
 
-**Cost.** One more write for each new state, until the index is recorded again.
-
-**Test.** `an_index_that_is_not_recorded_again_outlives_its_state_file`.
+**Test.** `test_a_replace_and_another_loss_together_end_no_index`.

@@ -6,11 +6,8 @@
 
 **Cause.** Two spellings counted as one table unless the catalog listed both, and a listing leaves out a namespace that fails.
 
-**Fix.** If no spelling of the name is listed, the question is open, and the command is refused with that reason.
+**The first fix** refused the command if no spelling was listed. It failed where the names differed in their namespaces, since the copy's was then listed, and it caused [H57](H57-another-spelling-without-a-listing.md).
 
-**Cost.** Where a namespace may not be listed, a table must be spelled as it was for `index create`.
+**Fix.** No rule of [the registry](../../docs/versions.md#which-index-a-table-has) takes a missing name in a listing for proof. While the bound name loads, no other spelling may alter or drop.
 
-**Test.** `test_two_spellings_are_not_taken_for_one_while_neither_is_listed` in `tests/catalogs/test_spellings.py`.
-
-**Still open** if the names differ in their namespaces, as another model tester showed. The copy's is then listed, and one listed name counts as proof. The command should refuse whenever the missing name's own namespace failed to list,
-which `list_tables` does not tell. There was no time for that. `test_a_copy_in_a_namespace_of_like_name_takes_no_index` is expected to fail. The fix also caused [H57](H57-another-spelling-without-a-listing.md).
+**Tests.** `test_a_copy_in_a_namespace_of_like_name_takes_no_index` and `test_two_spellings_are_not_taken_for_one_while_neither_is_listed` in `tests/catalogs`.

@@ -1,12 +1,16 @@
 # W78: a table that is restored to a dropped index gets any later one of its name
 
-**Open.** Found by the property test of [W71](W71-promoted-copy-takes-the-old-index.md), and shown only in the simulated catalog.
+**Found by** the property test of [W71](W71-promoted-copy-takes-the-old-index.md).
 
 **How it shows.** A table's index is dropped, and the table is restored to before the drop. A copy has its name for a while, gets an index, and is dropped. The table then has the copy's index, with the copy's definition.
 If the later index is the table's own, it does not continue the restored table, so a rename or a replace before an indexer has followed loses it again.
 
-**Cause.** A record that names a dropped index also arises when a commit without a guard lands late, and overwrites the next index's record. `Index::find` mends that by taking the newest live index that was last written for the table's name.
+**Fix for the second half.** In [the registry](../../docs/versions.md#which-index-a-table-has), a table with a dropped index's stamp has the index that is bound to its name, also after a replace. After a rename that no indexer has seen, it needs `index bind`.
 
-**Why it is open.** Asking that the index rest on a commit that the table logs would tell the two cases apart only within the log. Beyond it, a late commit would cost a table its index. No fix was tried.
+**Why the first cannot be fixed.** Let the table itself get that index, and be restored to the same backup again. The catalog and the store then hold the same bytes, and the table must keep its index, as in [H56](H56-replace-leaves-no-sign-of-the-index.md).
+The README states the rule as a limit. `index status` shows the index's id and definition, and `index bind --index` chooses another.
 
-**Test.** `a_table_that_is_restored_to_a_dropped_index_does_not_get_a_copys`, which is expected to fail.
+**The attempt to refute that** was made by a model that wrote none of the registry. It asked what `index create` could have written down about its table. But the copy and the table had the same name, address and metadata file at that moment.
+Asking that the index rest on a commit that the table logs refuses both histories. The proof stands.
+
+**Test.** `test_a_table_that_is_restored_to_a_dropped_index_has_the_later_one_of_its_name`.

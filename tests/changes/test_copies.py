@@ -105,7 +105,8 @@ def test_a_copy_in_another_catalog_cannot_change_the_index(lake, service, name, 
     assert index_status(lake, table)["bound_to"] == name
 
 
-def test_a_replica_is_not_answered_from_its_originals_files(own_service):
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_a_replica_is_not_answered_from_its_originals_files(own_service, is_bound):
     service = own_service(nodes=1)
     lake, (table, latest) = service.lake, indexed(service.lake, service, TABLE)
     # Its snapshot has the same id, but its manifests and its rows lie in its own folder.
@@ -118,6 +119,8 @@ def test_a_replica_is_not_answered_from_its_originals_files(own_service):
     lake.catalog.drop_table("staging.frames")
     other = catalog_at(lake, uri := copy_catalog(lake, "catalog", "other"))
     point_at(other.load_table(TABLE), file)
+    if is_bound:
+        lake.lakepin("index", "bind", TABLE, f"--catalog={uri}", check=False)
     with suppress(Refused):
         hits = Service(lake, 1, 0, LAKEPIN_CATALOG=uri).search(TABLE, **EVERY_ROW)["hits"]
         assert {hit["file"] for hit in hits} == writer.locations(copied)
