@@ -23,6 +23,11 @@ impl TableName {
         parts.map(|part| fold(part)).collect::<Vec<_>>().join(".")
     }
 
+    /// Whether the two differ at most in ways that some catalogs ignore.
+    pub fn resembles(&self, other: &Self) -> bool {
+        self.folded() == other.folded()
+    }
+
     /// This name, and then those that are written the same because the table's own part holds dots.
     pub(crate) fn readings(&self) -> impl Iterator<Item = Self> {
         (self.namespace.len().min(1)..=self.namespace.len()).rev().map(|levels| {

@@ -13,7 +13,7 @@ use lakepin_segment::vector::Metric;
 use lakepin_segment::{Columns, MAX_SEGMENT_ROWS, TextColumn, VectorColumn, filter};
 use serde::{Deserialize, Serialize};
 
-use crate::follow::{Birth, Step};
+use crate::follow::{Birth, StandIn, Step};
 use crate::{Error, Result, Root};
 
 /// An index as a user asks for it, with column names as they were typed.
@@ -51,7 +51,10 @@ pub struct Definition {
     /// schemas that show this.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) followed: BTreeMap<i32, Vec<Step>>,
-    /// How the fields came to be that the table did not begin with, as far as it showed that.
+    /// By indexed field, the columns that were renamed into its place.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) stand_ins: BTreeMap<i32, Vec<StandIn>>,
+    /// How the fields came to be, as far as the table showed that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) births: BTreeMap<i32, Birth>,
 }
@@ -159,9 +162,9 @@ impl Definition {
         let columns = spec.columns(schema)?;
         let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
         let names = columns.fields().into_iter().filter_map(named).collect();
-        let (followed, births) = Default::default();
+        let (followed, stand_ins, births) = Default::default();
         let mut new =
-            Self { id, columns, names, max_segment_rows, location, since, followed, births };
+            Self { id, columns, names, max_segment_rows, location, since, followed, stand_ins, births };
         new.note_births(table);
         Ok(new)
     }

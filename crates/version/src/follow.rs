@@ -1,6 +1,7 @@
 //! Follows the indexed columns as the schema changes.
 
 mod line;
+mod stand_in;
 #[cfg(test)]
 mod tests;
 mod void;
@@ -14,6 +15,7 @@ use lakepin_segment::{Columns, TextColumn, VectorColumn};
 
 use self::line::Line;
 pub(crate) use self::line::Step;
+pub(crate) use self::stand_in::StandIn;
 pub(crate) use self::void::Birth;
 use crate::Definition;
 use crate::definition::{can_be_vector, is_text};
@@ -100,6 +102,13 @@ impl Definition {
         dropped
     }
 
+    /// The declared names of the columns that cannot be searched in the table's current schema.
+    pub fn missing_columns(&self, table: &TableMetadata) -> Vec<String> {
+        let this = self.voided(table);
+        let missing = this.dropped_columns(table).fields().into_iter().chain(this.doubts(table));
+        missing.filter_map(|field| this.names.get(&field).cloned()).unique().collect()
+    }
+
     /// This, with those columns of an `earlier` definition that the table has dropped, in the places
     /// that they had there: the `dropped` ones, and those whose heirs stay indexed. Older snapshots
     /// still have them.
@@ -121,6 +130,7 @@ impl Definition {
         for field in self.columns.only(|it| schema.field_by_id(it.abs()).is_none()).fields() {
             self.names.extend(earlier.names.get(&field).map(|name| (field, name.clone())));
             self.followed.extend(earlier.followed.get(&field).map(|line| (field, line.clone())));
+            self.stand_ins.extend(earlier.stand_ins.get(&field).map(|all| (field, all.clone())));
         }
         for field in self.columns.fields().into_iter().map(i32::abs) {
             self.births.extend(earlier.births.get(&field).map(|birth| (field, birth.clone())));
@@ -135,16 +145,22 @@ impl Definition {
         *self = self.voided(table).into_owned();
         for field in self.columns.fields().into_iter().filter(|field| !is_shape(*field)) {
             let declared = self.names.get(&field).map(String::as_str);
-            if [newest, current].iter().any(|schema| schema.name_by_field_id(field) != declared) {
-                let mut line = self.line(table, newest, field);
+            if [newest, current].iter().any(|schema| schema.name_by_field_id(field) != declared)
+                && !self.is_in_doubt(table, field)
+            {
+                let mut line = self.line_by_schemas(table, newest, field);
                 line.note_name_in(current);
                 self.followed.insert(field, line.into_notes());
+                self.note_stand_in(table, field);
             }
         }
     }
 
     /// The column of `target` that stands for `field`.
     fn follow(&self, table: &TableMetadata, target: &Schema, field: i32) -> Option<i32> {
+        if self.is_in_doubt(table, field) {
+            return None;
+        }
         let present = |column: i32| target.field_by_id(column).map(|_| column);
         let unchanged = present(field).filter(|_| !self.followed.contains_key(&field));
         unchanged.or_else(|| present(self.line(table, target, field).column()))
@@ -160,6 +176,14 @@ impl Definition {
     }
 
     fn line(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {
+        let mut line = self.line_by_schemas(table, target, field);
+        if target.field_by_id(line.column()).is_none() {
+            line.extend(self.stand_in(table, target, field));
+        }
+        line
+    }
+
+    fn line_by_schemas(&self, table: &TableMetadata, target: &Schema, field: i32) -> Line {
         let name = self.names.get(&field).map_or("", String::as_str);
         let noted = self.followed.get(&field).map_or(&[][..], Vec::as_slice);
         Line::up_to(target, table, (field, name), noted)

@@ -219,6 +219,10 @@ fn parameters(table: &Value) -> Properties {
 
 #[async_trait]
 impl Pointers for Glue {
+    fn folds_names(&self) -> bool {
+        true
+    }
+
     async fn list(&self) -> Result<Vec<Listed>> {
         super::listing::all(self).await
     }

@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 use super::Loaded;
 use crate::metadata::{Refs, parse};
 use crate::storage::is_encryption;
-use crate::{Error, Properties, Result, Storage, TableName};
+use crate::{Error, Properties, Result, Storage, Table, TableName};
 
 /// A metadata file that is stored, but that the catalog does not point at yet.
 pub(super) struct Staged {
@@ -111,7 +111,14 @@ async fn store(
     Ok(Loaded { location, json, storage: storage.clone(), etag: None })
 }
 
-pub(super) fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
+impl Table {
+    /// Whether its writers, or the catalog's server, delete the files that commits push off its log.
+    pub fn deletes_metadata_files(&self) -> bool {
+        property_is(&self.metadata, "write.metadata.delete-after-commit.enabled", "true")
+    }
+}
+
+fn property_is(table: &TableMetadata, name: &str, value: &str) -> bool {
     table.properties().get(name).is_some_and(|found| found.eq_ignore_ascii_case(value))
 }
 

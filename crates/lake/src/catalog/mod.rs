@@ -7,12 +7,12 @@ mod hive;
 mod homes;
 mod listing;
 mod metadata_file;
-mod metadata_log;
 mod metastore;
 mod pointer;
 mod rest;
 mod rest_session;
 mod seen;
+mod spellings;
 mod sql;
 mod survey;
 mod tries;
@@ -86,6 +86,11 @@ pub trait Backend: Send + Sync {
 
     /// See [`Catalog::stamps_commits`].
     fn stamps_commits(&self) -> bool {
+        false
+    }
+
+    /// Whether it is known to keep every name in lower case, however that is spelled.
+    fn folds_names(&self) -> bool {
         false
     }
 
@@ -342,7 +347,7 @@ impl Catalog {
     /// The table as it is now. If it has not changed, this costs one small catalog request. If the
     /// catalog lacks `a.b.c`, the table `b.c` in `a` stands for it.
     pub async fn load(&self, name: &TableName) -> Result<Table> {
-        let mut readings: Vec<_> = name.readings().collect();
+        let mut readings: Vec<_> = self.spelled(name).readings().collect();
         readings.sort_by_cached_key(|reading| !self.known.lock().contains_key(reading));
         for reading in readings {
             match self.load_exactly(&reading).await {
@@ -372,10 +377,6 @@ impl Catalog {
     ) -> Result<Table> {
         requirements.push(TableRequirement::UuidMatch { uuid: table.metadata.uuid() });
         let name = &table.name;
-        let is_write = updates.iter().any(|it| matches!(it, TableUpdate::AddSnapshot { .. }));
-        if self.commits_delete_files(table) && !is_write {
-            metadata_log::check_room(&self.load_exactly(name).await?, &updates, self.is_command)?;
-        }
         let commit = self.backend.commit(name, self.known(name), &requirements, &updates);
         // A command that gave up would exit, and so stop renewing a lock that it may hold.
         let loaded = match self.is_command {

@@ -82,6 +82,11 @@ pub(super) trait Pointers: Send + Sync + 'static {
     /// Takes no more locks that would outlast the process, and waits a while until it has none.
     async fn close(&self) {}
 
+    /// As [`Backend::folds_names`].
+    fn folds_names(&self) -> bool {
+        false
+    }
+
     /// As [`Backend::free_abandoned_locks`].
     fn free_abandoned_locks(&self, _: &Table) {}
 
@@ -269,6 +274,10 @@ impl<P: Pointers> PointerCatalog<P> {
 
 #[async_trait]
 impl<P: Pointers> Backend for PointerCatalog<P> {
+    fn folds_names(&self) -> bool {
+        self.pointers.folds_names()
+    }
+
     fn has_races(&self) -> bool {
         true
     }

@@ -36,6 +36,11 @@ impl TableStorages {
         self.readers.is_some()
     }
 
+    /// Whether all who may search `table` may search `other`.
+    pub fn opens_to_readers_of(&self, table: &TableName, other: &TableName) -> bool {
+        self.readers.as_ref().is_none_or(|readers| readers.opens_to_readers_of(table, other))
+    }
+
     /// The doubts about `homes` that matter to the tables in use.
     pub fn doubts(&self, homes: &[Home]) -> BTreeSet<Doubt> {
         let in_use = self.in_use.lock().clone();

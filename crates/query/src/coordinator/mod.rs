@@ -112,12 +112,12 @@ impl Node {
         let deadline_ms = (deadline - arrived).as_millis();
         let late =
             || ErrorCode::DeadlineExceeded.because(format!("no answer within {deadline_ms} ms"));
-        let decode = |text| Cursor::decode(text, self.cluster.key(), name, &request);
+        let table =
+            timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
+        let decode = |text| Cursor::decode(text, self.cluster.key(), &table.name, &request);
         let cursor = request.cursor.as_deref().map(decode).transpose()?;
         let names_snapshot = cursor.is_some() || names_one_snapshot(&request.snapshot);
         let (mut origin, progress) = cursor.map(|it| (it.origin, it.progress)).unzip();
-        let table =
-            timeout_at(deadline, self.tables.table_named(name)).await.map_err(|_| late())??;
         let for_client = |failure: Failure| failure.for_client(names_snapshot);
         let (request, progress) = (&request, &progress);
         let run = |version: Arc<Version>, origin: Option<Origin>, encode| async move {

@@ -97,8 +97,18 @@ impl Tables {
             return Ok(table.clone());
         }
         let parsed: TableName = name.parse().map_err(|cause| ErrorCode::NotFound.because(cause))?;
-        let tables = self.clone();
-        self.openings.share(name, move || tables.clone().open_table(parsed.clone())).await
+        let own_name = self.spellings.own_name(&parsed);
+        let table = match own_name.and_then(|own| self.by_name.read().get(&own).cloned()) {
+            Some(table) => table,
+            None => self.openings.share(name, || self.clone().open_table(parsed.clone())).await?,
+        };
+        // The caller's right was checked for the name as it was spelled.
+        let is_open = |own| self.catalog.may_stand_for(&parsed, &own);
+        if *table.name != *name && !table.name.parse().is_ok_and(is_open) {
+            let cause = format!("the access policy treats {name} unlike the table's own name");
+            return Err(ErrorCode::Forbidden.because(cause));
+        }
+        Ok(table)
     }
 
     /// The same for a peer's call, which does not wait for a catalog that only this node may lack.
@@ -116,7 +126,10 @@ impl Tables {
         self: Arc<Self>,
         name: TableName,
     ) -> std::result::Result<Arc<Table>, QueryError> {
-        let table = Table::open(&self, name).await.map_err(|failure| failure.for_client(false))?;
+        let table = Table::open(&self, &name).await.map_err(|failure| failure.for_client(false))?;
+        if *table.name != name.to_string() {
+            self.spellings.note(name, table.name.clone());
+        }
         let mut tables = self.by_name.write();
         let followed = tables.entry(table.name.clone()).or_insert_with(|| {
             tokio::spawn(table.clone().follow(self.clone()));

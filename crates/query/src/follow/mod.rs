@@ -13,6 +13,7 @@ mod resolving;
 mod serve;
 mod sleep;
 mod source;
+mod spellings;
 mod stand_in;
 mod status;
 mod storage_settings;
@@ -34,6 +35,7 @@ use parking_lot::RwLock;
 
 use self::opening::Openings;
 use self::source::Addresses;
+use self::spellings::Spellings;
 use crate::api::{ErrorCode, QueryError};
 use crate::calls::Peers;
 use crate::residency::Residency;
@@ -46,6 +48,7 @@ pub struct Tables {
     cache: Arc<NodeCache>,
     residency: Residency,
     by_name: RwLock<BTreeMap<Arc<str>, Arc<Table>>>,
+    spellings: Spellings,
     openings: Openings,
     /// Whether `by_name` has been filled from a listing of the catalog.
     listed: AtomicBool,
@@ -60,7 +63,7 @@ impl Tables {
         cache: Arc<NodeCache>,
         residency: Residency,
     ) -> Arc<Self> {
-        let (addresses, by_name, openings, listed, has_started) = Default::default();
+        let (addresses, by_name, spellings, openings, listed, has_started) = Default::default();
         let tables = Arc::new(Self {
             catalog,
             addresses,
@@ -68,6 +71,7 @@ impl Tables {
             cache,
             residency,
             by_name,
+            spellings,
             openings,
             listed,
             has_started,

@@ -77,10 +77,10 @@ struct Mounting {
 }
 
 impl Table {
-    pub(super) async fn open(tables: &Tables, name: TableName) -> Result<Arc<Self>> {
+    pub(super) async fn open(tables: &Tables, name: &TableName) -> Result<Arc<Self>> {
         slept_since(Instant::now());
-        let (reader, observation) = Reader::open(tables, &name).await?;
-        let name: Arc<str> = name.to_string().into();
+        let (reader, observation) = Reader::open(tables, name).await?;
+        let name: Arc<str> = reader.table.name.to_string().into();
         let objects = Objects::new(
             name.clone(),
             reader.store.clone(),

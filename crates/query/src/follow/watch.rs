@@ -175,6 +175,7 @@ impl Table {
         let gone = error.as_ref().is_some_and(|error| error.code == ErrorCode::NotFound);
         if gone {
             tables.by_name.write().retain(|_, table| !std::ptr::eq(&**table, self));
+            tables.spellings.forget(&self.name);
         }
         if error.is_some() || clears_error {
             self.state

@@ -15,8 +15,8 @@ const DECLARED: i32 = i32::MIN;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Step {
     schema_id: i32,
-    column: i32,
-    name: String,
+    pub(super) column: i32,
+    pub(super) name: String,
     /// The other columns that have had this name beside the line, and so did not take it from it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     namesakes: BTreeSet<i32>,
@@ -83,6 +83,15 @@ impl Line {
     pub fn arrivals(&self) -> Vec<i32> {
         let firsts = self.0.iter().dedup_by(|one, next| one.column == next.column);
         firsts.map(|step| step.schema_id).collect_vec().into_iter().rev().collect()
+    }
+
+    /// The step by which its last column joined the line.
+    pub fn last_arrival(&self) -> Step {
+        self.0.iter().find(|step| step.column == self.column()).unwrap_or(self.last()).clone()
+    }
+
+    pub fn extend(&mut self, step: Option<Step>) {
+        self.0.extend(step);
     }
 
     /// What must be noted for the line to outlast the schemas that show it.

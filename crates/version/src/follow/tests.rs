@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use iceberg::spec::{
-    FormatVersion, ListType, NestedField, PrimitiveType, SortOrder, TableMetadataBuilder,
+    FormatVersion, ListType, NestedField, Operation, PrimitiveType, Snapshot, SortOrder, Summary, TableMetadataBuilder,
     UnboundPartitionSpec,
 };
 use lakepin_segment::vector::Metric;
@@ -41,6 +41,13 @@ fn definition_of(columns: &BTreeMap<i32, &str>) -> Definition {
     .unwrap()
 }
 
+/// These tables have no snapshots, so time 0 is before all notes, and any other is after them.
+fn snapshot_at(timestamp_ms: i64) -> Snapshot {
+    let summary = Summary { operation: Operation::Append, additional_properties: [].into() };
+    let builder = Snapshot::builder().with_snapshot_id(1).with_sequence_number(0);
+    builder.with_timestamp_ms(timestamp_ms).with_manifest_list("").with_summary(summary).build()
+}
+
 /// The table as an expiry leaves it that keeps a snapshot of the schema `kept`.
 fn expired(table: &TableMetadata, kept: &Schema) -> TableMetadata {
     let schemas = [kept, table.current_schema()].into_iter().unique_by(|it| it.schema_id());
@@ -59,7 +66,8 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
         let mut definition = definition_of(&columns);
         let mut table = table_of(schema_of(&columns));
         let mut indexed = definition.columns.clone();
-        let mut kept = (table.current_schema().clone(), indexed.clone());
+        let mut kept = (table.current_schema().clone(), indexed.clone(), definition.stand_ins.clone());
+        let mut seen = indexed.fields();
         for step in 0..10 {
             let column = random.choice(columns.keys().copied().collect_vec());
             let free = NAMES.into_iter().filter(|name| !columns.values().contains(name));
@@ -75,13 +83,17 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
             for (old, new) in indexed.vectors.iter().cartesian_product(&now.vectors) {
                 assert!(old.field != new.field || old == new, "seed {seed}, step {step}: {new:?}");
             }
-            assert_eq!(definition.columns_in(&table, &kept.0), kept.1, "seed {seed}, step {step}");
+            let then = Definition { stand_ins: kept.2.clone(), ..definition.clone() };
+            assert_eq!(then.columns_in(&table, &kept.0), kept.1, "seed {seed}, step {step}");
+            let has_left = |it: &i32| columns.contains_key(it) && !now.fields().contains(it);
+            assert!(!seen.iter().any(has_left), "seed {seed}, step {step}");
             indexed = now;
             if random.u8(..4) == 0 {
-                kept = (table.current_schema().clone(), indexed.clone());
+                kept = (table.current_schema().clone(), indexed.clone(), definition.stand_ins.clone());
             }
             if random.bool() {
                 definition.note_columns(&table);
+                seen = indexed.fields();
                 if random.bool() {
                     table = expired(&table, &kept.0);
                 }
@@ -141,19 +153,31 @@ fn nor_is_it_if_no_planner_saw_the_restored_table_before_that() {
 }
 
 #[test]
-#[should_panic(expected = "known bug W65")]
 fn nor_if_the_schema_from_before_the_column_had_expired_too() {
     let before = grown(&[&[(7, "d")]]);
     let before = expired(&before, before.current_schema());
-    assert_eq!(indexed_after_a_restore(false, &before), [11], "known bug W65");
+    assert_eq!(indexed_after_a_restore(false, &before), [0; 0]);
 }
 
 #[test]
-fn no_rename_voids_an_id_although_a_restore_undoes_it_or_its_schemas_expire() {
+fn a_rename_that_left_no_trace_is_in_doubt_unless_the_table_began_with_the_column() {
+    let before = grown(&[&[(7, "d")]]);
+    let definition = declared_in(&before, &[(1, "a"), (7, "d")]);
+    let table = with_columns(before, &[(1, "z"), (7, "e"), (11, "d")]);
+    let table = expired(&table, table.current_schema());
+    assert_eq!(indexed(&definition, &table), [1]);
+    assert_eq!(definition.missing_columns(&table), ["d"]);
+    let (wanted, dropped) = ([(1, "z"), (7, "e")], definition.dropped_columns(&table));
+    let altered = declared_in(&table, &wanted).inheriting(&definition, &dropped, &table);
+    assert_eq!(indexed(&altered, &table), [1, 7]);
+}
+
+#[test]
+fn no_rename_voids_an_id_although_a_restore_undoes_it_or_its_schema_expires() {
     let (added, renamed) = (&[(7, "x")][..], &[(7, "d")][..]);
     let definition = declared_in(&grown(&[added, renamed]), renamed);
     let again = grown(&[added, renamed, &[(7, "e"), (11, "d")]]);
-    let cleaned = expired(&again, again.schema_by_id(0).unwrap());
+    let cleaned = expired(&again, again.schema_by_id(1).unwrap());
     for table in [grown(&[added]), grown(&[added, &[(7, "y")]]), again, cleaned] {
         assert_eq!(indexed(&definition, &table), [7]);
     }
@@ -230,20 +254,24 @@ fn an_alter_leaves_an_older_schema_its_default_column() {
 }
 
 #[test]
-#[should_panic(expected = "known bug B58")]
 fn a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back() {
     let after: [&[_]; 3] = [&[(2, "b")], &[(2, "a")], &[(2, "b")]];
     let (definition, table) = evolved(&[], &[(1, "a")], &after);
-    assert_eq!(indexed(&definition, &table), [2], "known bug B58");
+    assert_eq!(indexed(&definition, &table), [2]);
+    let schema = table.current_schema();
+    let columns_at =
+        |ms| definition.as_of(&table, &snapshot_at(ms)).columns_in(&table, schema).fields();
+    assert_eq!((columns_at(0), columns_at(1)), (vec![], vec![2]));
+    assert_eq!(indexed(&definition, &with_columns(expired(&table, schema), &[(2, "c")])), [2]);
 }
 
 #[test]
-#[should_panic(expected = "known bug B58")]
-fn a_name_counts_that_a_column_got_back_while_no_planner_ran() {
+fn a_column_is_reported_missing_if_its_last_name_came_and_went_unseen() {
     let (first, third) = (&[(1, "a"), (2, "b"), (3, "c")][..], (3, "c"));
     let unseen = [&[(1, "d"), (2, "b"), third], first, &[third], &[third, (7, "a")]];
     let (definition, table) = evolved(&unseen, &[(1, "d")], &[]);
-    assert_eq!(indexed(&definition, &table), [7], "known bug B58");
+    assert_eq!(indexed(&definition, &table), [0; 0]);
+    assert_eq!(definition.missing_columns(&table), ["d"]);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Field ids that a restore of the catalog has made *void*, so that they go to other columns.
 //!
 //! Such a field gets an id that no schema has. It is then a dropped column, followed by its name alone.
+//! Where expiry has removed the schemas that would tell that from a rename, the field is *in doubt*, and
+//! no column stands for it.
 
 use std::borrow::Cow;
 
@@ -39,11 +41,16 @@ impl Birth {
     }
 }
 
+/// The names that the retained schemas give to `field`.
+pub(super) fn names_of(table: &TableMetadata, field: i32) -> impl Iterator<Item = &str> {
+    table.schemas_iter().filter_map(move |schema| schema.name_by_field_id(field))
+}
+
 impl Definition {
-    /// Writes down when its fields were added, where `table` still has the schema from just before.
+    /// Writes down when its fields were added, where `table` shows that no earlier schema had them.
     pub(crate) fn note_births(&mut self, table: &TableMetadata) {
         for field in self.columns.fields().into_iter().map(i32::abs) {
-            let is_birth = |first: &Birth| table.schema_by_id(first.schema_id - 1).is_some();
+            let is_birth = |first: &Birth| first.schema_id == 0 || table.schema_by_id(first.schema_id - 1).is_some();
             self.births
                 .extend(Birth::first_sign(table, field).filter(is_birth).map(|it| (field, it)));
         }
@@ -64,6 +71,25 @@ impl Definition {
         voided
     }
 
+    /// The fields that are in doubt.
+    pub(crate) fn doubts(&self, table: &TableMetadata) -> Vec<i32> {
+        let this = self.voided(table);
+        this.columns.only(|field| this.is_in_doubt(table, field)).fields()
+    }
+
+    /// Whether `table` has `field`, but under none of the names that it is known to have had. No
+    /// restore takes a field that the table began with.
+    pub(super) fn is_in_doubt(&self, table: &TableMetadata, field: i32) -> bool {
+        let birth = self.births.get(&field);
+        let steps = self.followed.get(&field).into_iter().flatten();
+        let noted = steps.filter(|step| step.column == field).map(|step| &step.name);
+        let known = noted.chain(self.names.get(&field)).chain(birth.map(|birth| &birth.name));
+        let mut names = names_of(table, field).peekable();
+        birth.is_none_or(|birth| birth.schema_id > 0)
+            && names.peek().is_some()
+            && names.all(|name| known.clone().all(|known| known != name))
+    }
+
     fn renumber(&mut self, field: i32, id: i32) {
         let vectors = self.columns.vectors.iter_mut().map(|it| &mut it.field);
         let texts = self.columns.texts.iter_mut().map(|it| &mut it.field);
@@ -73,6 +99,7 @@ impl Definition {
         let name = self.names.remove(&field);
         self.names.extend(name.map(|name| (id, name)));
         self.followed.remove(&field);
+        self.stand_ins.remove(&field);
         self.births.remove(&field);
     }
 }

@@ -102,6 +102,10 @@ fn parts(name: &TableName) -> Result<(String, String)> {
 
 #[async_trait]
 impl Pointers for Hive {
+    fn folds_names(&self) -> bool {
+        true
+    }
+
     async fn list(&self) -> Result<Vec<Listed>> {
         super::listing::all(self).await
     }
