@@ -9,7 +9,8 @@ use bytes::Bytes;
 use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_version::{
-    Error as VersionError, Follower, Index, IndexState, IndexStore, Timing, finish_drop,
+    Error as VersionError, Follower, Index, IndexState, IndexStore, Registration, Timing,
+    finish_drops,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -29,10 +30,9 @@ const IDLE_PLANNER_POLL_PAUSE: Duration = Duration::from_secs(1);
 const IDLE_WORKER_POLL_PAUSE: Duration = Duration::from_secs(5);
 /// An indexer that has not reached the catalog for this long leaves the planning to others.
 const CATALOG_SILENCE: Duration = Duration::from_secs(8);
-/// How long an indexer keeps away from an index that is in use elsewhere. It leaves the indexers there
-/// the time for a restart.
-const IN_USE_PAUSE: Duration = Duration::from_secs(15);
-/// The pauses before each removal of a dropped index's folder.
+/// How often an indexer looks whether those of an earlier release have left an index.
+const IN_USE_PAUSE: Duration = Duration::from_secs(1);
+/// The pauses before each removal of a purged index's folder.
 const SWEEP_PAUSES_S: [u64; 9] = [0, 1, 2, 4, 8, 15, 30, 60, 120];
 
 /// One index, for as long as it exists.
@@ -51,7 +51,7 @@ pub struct Site {
     pub folder: Folder,
     /// The table and the index's state.
     pub follower: Follower,
-    /// The table as it was last read. It is also sent again for each change of the index's state.
+    /// The table as it was last read. It is also sent again for each change of the index.
     pub table: watch::Sender<Table>,
     /// The folder as it was last listed.
     pub listing: watch::Sender<Option<Arc<Listing>>>,
@@ -64,8 +64,8 @@ pub struct Site {
     /// Whether it does, and its commits to the catalog do not get through.
     pub is_stalled: AtomicBool,
     heard_catalog_at: Mutex<Instant>,
-    /// The generation of the state when `table` was last sent, and when that was.
-    announced: Mutex<(u64, Instant)>,
+    /// The state's generation and the registration when `table` was last sent, and when that was.
+    announced: Mutex<((u64, Arc<Registration>), Instant)>,
 }
 
 impl Site {
@@ -86,10 +86,13 @@ impl Site {
             claimed.map(|()| follower)
         };
         let follower = match open.await.map_err(unless_gone) {
-            Err(Error::Outdated(_)) => return Ok(None),
+            Err(Error::Outdated(_)) => {
+                remove_dropped(catalog, name).await;
+                return Ok(None);
+            }
             follower => follower?,
         };
-        let Index { table, state, store, .. } = follower.latest();
+        let Index { table, registration, state, store, .. } = follower.latest();
         Ok(Some(Arc::new(Self {
             me: ObjectId::random(),
             catalog: catalog.clone(),
@@ -104,7 +107,7 @@ impl Site {
             is_planner: AtomicBool::new(false),
             is_stalled: AtomicBool::new(false),
             heard_catalog_at: Mutex::new(Instant::now()),
-            announced: Mutex::new((state.generation, Instant::now())),
+            announced: Mutex::new(((state.generation, registration), Instant::now())),
             follower,
         })))
     }
@@ -119,6 +122,11 @@ impl Site {
         self.follower.latest().state
     }
 
+    /// The index as it was last read or written.
+    pub fn index(&self) -> Index {
+        self.follower.latest()
+    }
+
     /// Reads the state and the table. Fails with [`Error::Outdated`] once the index is gone.
     pub async fn refresh(&self) -> Result<Index> {
         let index = self.follower.refresh().await.map_err(unless_gone)?;
@@ -130,12 +138,12 @@ impl Site {
     /// Sends the table on, if it or the state has changed.
     pub fn announce(&self) {
         self.table.send_if_modified(|known| {
-            let (Index { table, state, .. }, mut announced) =
-                (self.follower.latest(), self.announced.lock());
-            let is_new = table.metadata_location != known.metadata_location
-                || state.generation != announced.0;
+            let (Index { table, registration, state, .. }, mut announced) =
+                (self.index(), self.announced.lock());
+            let index = (state.generation, registration);
+            let is_new = table.metadata_location != known.metadata_location || index != announced.0;
             if is_new {
-                (*known, *announced) = (table, (state.generation, Instant::now()));
+                (*known, *announced) = (table, (index, Instant::now()));
             }
             is_new
         });
@@ -177,7 +185,7 @@ impl Site {
         }
     }
 
-    /// Leaves an index that is gone from the table. If it was dropped, removes what was written since.
+    /// Leaves an index that is gone from the table. If it was purged, removes what was written since.
     /// A write that was given up may still land, so this goes on for longer than one can take.
     pub async fn remove_late_files(&self) {
         if let Err(error) = Lease(self).release().await {
@@ -185,7 +193,7 @@ impl Site {
         }
         for pause_s in SWEEP_PAUSES_S {
             sleep(Duration::from_secs(pause_s)).await;
-            if let Err(error) = finish_drop(&self.catalog, &self.table().name, &self.store).await {
+            if let Err(error) = self.store.remove_if_dropped().await {
                 tracing::warn!(%error, "cannot remove the files of a dropped index");
             }
         }
@@ -199,10 +207,15 @@ impl Site {
     }
 
     /// Whether the served version is not yet that of the head, the schema and the latest
-    /// definition. A clone's alter counts too, so that the planner shows its indexers that it lives.
+    /// definition.
     pub fn is_behind(&self) -> bool {
-        let Index { table, state, .. } = self.follower.latest();
-        !state.is_caught_up(&table) || state.upcoming().is_some() || state.has_open_alter()
+        let index = self.index();
+        !index.state.is_caught_up(&index.table) || index.pending().is_some()
+    }
+
+    /// Whether indexers at another catalog address have ever planned.
+    pub fn has_rivals(&self) -> bool {
+        self.index().registration.notes.planners.iter().any(|it| it != self.catalog.fingerprint())
     }
 
     /// The latest listing, once there is one.
@@ -254,6 +267,15 @@ impl Site {
             }
             damaged.len() > known
         });
+    }
+}
+
+/// Removes the files of the indexes that the table `name` has dropped, once their time is over.
+async fn remove_dropped(catalog: &Catalog, name: &TableName) {
+    if let Ok(table) = catalog.load(name).await
+        && let Err(error) = finish_drops(catalog, &table).await
+    {
+        tracing::warn!(%error, "cannot remove the files of a dropped index");
     }
 }
 

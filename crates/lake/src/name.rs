@@ -18,7 +18,7 @@ pub struct TableName {
 
 impl TableName {
     /// The name with each of its parts [folded](fold).
-    pub(crate) fn folded(&self) -> String {
+    pub fn folded(&self) -> String {
         let parts = self.namespace.iter().chain([&self.name]);
         parts.map(|part| fold(part)).collect::<Vec<_>>().join(".")
     }

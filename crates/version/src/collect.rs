@@ -171,8 +171,7 @@ impl Collector {
         let (in_force, count) = loop {
             let base = publisher.follower.latest();
             let mut next = self.count(&base).await?;
-            let mut named = next.spare(&base.store).await?;
-            named.extend(next.chunks().chain(next.condemned).map(|it| it.id));
+            let named = next.chunks().chain(next.condemned).map(|it| it.id).collect_vec();
             let is_unused = |object: &&ObjectId| {
                 !(self.census.needs(object) || keep.contains(object) || named.contains(object))
             };

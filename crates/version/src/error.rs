@@ -1,5 +1,7 @@
 //! Why a version cannot be read, published or removed.
 
+use std::fmt;
+
 use lakepin_blocks::ObjectId;
 use lakepin_lake::TableName;
 
@@ -16,19 +18,18 @@ pub enum Error {
     #[error("{0}")]
     Invalid(String),
     /// The table has no index, or no longer.
-    #[error("table {0} has no index")]
-    NotIndexed(TableName),
+    #[error("{0}")]
+    NotIndexed(Unindexed),
     /// The snapshot is unknown, gone or older than the index.
     #[error("{0}")]
     NoSuchSnapshot(String),
     /// The table already has another index.
     #[error("table {0} already has another index: alter or drop it")]
     AlreadyIndexed(TableName),
-    /// The planner of an earlier release or of another catalog tends the index.
+    /// The planner of an earlier release tends the index.
     #[error(
-        "indexers of an earlier release, or at another catalog address, have worked on the index of \
-         {0} in the last 45 s. Upgrade or stop them first. If this catalog is a clone of theirs, \
-         `index drop` and `index create` give it an index of its own"
+        "indexers of an earlier release have worked on the index of {0} in the last 45 s: upgrade or \
+         stop them first"
     )]
     InUse(TableName),
     /// What was to be published rests on a state that has passed. Load the table and plan again.
@@ -37,6 +38,35 @@ pub enum Error {
     /// These objects of the version are gone or about to be. Build them again under new names.
     #[error("{} files of the version were cleaned up or lost before it was published", .0.len())]
     Collected(Vec<ObjectId>),
+}
+
+/// A table that has no index.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Unindexed {
+    /// The table.
+    pub table: TableName,
+    /// The table that has the index which this one names, if any.
+    pub original: Option<TableName>,
+    /// Whether there is an index that it could be bound to.
+    pub is_known: bool,
+}
+
+impl From<TableName> for Unindexed {
+    fn from(table: TableName) -> Self {
+        Self { table, original: None, is_known: false }
+    }
+}
+
+/// Names no other table, since a node shows it to any client that may search this one.
+impl fmt::Display for Unindexed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let table = &self.table;
+        write!(f, "table {table} has no index")?;
+        if self.is_known || self.original.is_some() {
+            write!(f, ": if it should have the one that it had, run `lakepin index bind {table}`")?;
+        }
+        Ok(())
+    }
 }
 
 /// The result of an operation on an index.

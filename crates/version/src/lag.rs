@@ -12,8 +12,7 @@ use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::tags::is_guarded_for;
-use crate::{IndexState, properties};
+use crate::IndexState;
 
 /// A catalog that shows an older table is a replica that lags. If a read still does so after this
 /// long with no one writing the state, it was restored from a backup instead.
@@ -49,11 +48,6 @@ impl Seen {
     pub fn is_logged_by(&self, table: &Table) -> bool {
         *table.metadata_location == *self.file
             || table.metadata.metadata_log().iter().any(|entry| entry.metadata_file == self.file)
-    }
-
-    /// Whether `state` was written for a later table.
-    pub fn is_before(&self, state: &IndexState) -> bool {
-        state.seen_ms() > Some(self.updated_ms)
     }
 
     /// Whether `table` is this state, or logs it as an earlier one. Some catalogs spell a file in two
@@ -115,21 +109,20 @@ impl IndexState {
         !self.is_ahead_of(table) && !self.seen.as_ref().is_some_and(|it| it.is_passed_by(table))
     }
 
-    /// The `last-updated-ms` of the table for which it was written.
-    pub(crate) fn seen_ms(&self) -> Option<i64> {
-        self.seen.as_ref().map(|seen| seen.updated_ms)
-    }
-
-    /// Whether `table` is the one for which it was written, or still remembers that one.
-    pub(crate) fn rests_on_a_commit_of(&self, table: &Table) -> bool {
-        self.seen.as_ref().is_some_and(|seen| seen.is_known_to(table))
+    /// Whether `table` has had the newest indexed snapshot. If that has expired without a trace, it is
+    /// enough that the table has gone on from the one for which the state was written.
+    pub(crate) fn has_its_newest_in(&self, table: &Table) -> bool {
+        let has_had = |id| {
+            let mut snapshots = table.metadata.snapshots();
+            snapshots.any(|it| it.snapshot_id() == id || it.parent_snapshot_id() == Some(id))
+        };
+        self.current.and_then(|entry| entry.snapshot_id).is_some_and(has_had)
+            || self.is_continued_by(table)
     }
 
     /// Notes that it is written for `table`.
     pub(crate) fn rest_on(&mut self, table: &Table) {
         self.table_sequence_number = table.metadata.last_sequence_number();
         self.seen = Some(Seen::of(table));
-        self.seen_record = properties::generation(table);
-        self.seen_guard = is_guarded_for(table, &self.definition.location);
     }
 }

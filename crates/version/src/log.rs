@@ -41,7 +41,11 @@ impl Chunk {
     fn new((entries, links, Reigns(reigns), SideLinks(side_links)): Stored) -> Arc<Self> {
         let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
         Arc::new(Self {
-            entries: entries.into_iter().filter_map(by_snapshot).collect(),
+            entries: entries
+                .into_iter()
+                .filter(|it| it.is_trusted)
+                .filter_map(by_snapshot)
+                .collect(),
             link_of: links.iter().map(|link| (link.id, *link)).collect(),
             links,
             reigns,
@@ -60,7 +64,7 @@ pub struct Versions {
     /// Oldest first. The last is what the state holds itself.
     chunks: Vec<Arc<Chunk>>,
     /// The versions that only tags keep.
-    bound: Vec<Entry>,
+    kept: Vec<Entry>,
     /// The versions that are [set aside](crate::lag).
     aside: Option<Arc<Chunk>>,
 }
@@ -104,11 +108,7 @@ impl Versions {
             Reigns(state.reigns.clone()),
             SideLinks(state.side_links.clone()),
         );
-        Self {
-            chunks: vec![Chunk::new(recent)],
-            bound: state.bound.values().copied().unique().collect(),
-            aside: None,
-        }
+        Self { chunks: vec![Chunk::new(recent)], kept: state.kept.clone(), aside: None }
     }
 
     fn of(state: &IndexState, store: &IndexStore, mut chunks: Vec<Arc<Chunk>>) -> Self {
@@ -119,17 +119,19 @@ impl Versions {
         Self { chunks, aside, ..recent }
     }
 
-    /// Sets aside in `next` the versions of `base` whose snapshots its table lacks, unless clean-up has
-    /// taken them. A table that has gone back sets aside all, since it may be one of two that take turns.
-    ///
-    /// Those of several occasions lapse together, each after at least half the usual time.
-    pub(crate) async fn set_aside(base: &Index, next: &mut IndexState) -> Result<()> {
-        let Index { table, state, store, .. } = base;
+    /// Sets aside the versions of `state` whose snapshots `table` lacks, or all, unless clean-up has taken
+    /// them. Those of several occasions lapse together, each after at least half the usual time.
+    pub(crate) async fn set_aside(
+        state: &IndexState,
+        table: &Table,
+        store: &IndexStore,
+        are_all_in_doubt: bool,
+    ) -> Result<Option<SetAside>> {
         let log = Self::load_what_is_left(&mut state.clone(), store).await?;
         let condemned = HashSet::<_>::from_iter(read_list(store, state.condemned).await?);
         let earlier = state.set_aside.filter(|it| wall_clock_ms() - it.at_ms < LAPSE_MS / 2);
         let is_in_doubt =
-            |&id: &i64| state.is_ahead_of(table) || table.metadata.snapshot_by_id(id).is_none();
+            |&id: &i64| are_all_in_doubt || table.metadata.snapshot_by_id(id).is_none();
         let in_doubt =
             log.chunks.iter().flat_map(|chunk| chunk.entries.keys().copied()).filter(is_in_doubt);
         let aside = log
@@ -148,12 +150,11 @@ impl Versions {
             Reigns::default(),
             SideLinks::default(),
         );
-        if !stored.0.is_empty() {
-            let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
-            next.set_aside =
-                Some(SetAside { at_ms: earlier.map_or_else(wall_clock_ms, |it| it.at_ms), chunk });
+        if stored.0.is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
+        Ok(Some(SetAside { at_ms: earlier.map_or_else(wall_clock_ms, |it| it.at_ms), chunk }))
     }
 
     /// The versions in use that were set aside, and whose snapshots are back in `table`.
@@ -171,8 +172,10 @@ impl Versions {
         if state.set_aside.take_if(|it| wall_clock_ms() - it.at_ms > LAPSE_MS).is_some() {
             state.recent.extend(self.returned(table).filter_map(|it| Some((it.snapshot_id?, it))));
         }
+        state.displaced.retain(|_, _| state.set_aside.is_some());
         let aside = self.aside.iter().filter(|_| state.set_aside.is_some());
-        aside.flat_map(|chunk| chunk.entries.values().chain(&self.bound)).copied().collect()
+        let aside = aside.flat_map(|chunk| chunk.entries.values().chain(&self.kept));
+        aside.chain(state.displaced.values()).copied().collect()
     }
 
     /// Newest first.
@@ -190,9 +193,16 @@ impl Versions {
         state.side_links.extend(new_side_links(table, self, &links));
         state.links.extend(links);
         state.reigns.extend(plain_reigns(table, self));
-        self.chunks.pop();
-        self.chunks.extend(Self::recent(state).chunks);
+        self.follow(state);
         Ok(())
+    }
+
+    /// Takes in the changes to what `state` holds itself.
+    pub(crate) fn follow(&mut self, state: &IndexState) {
+        let recent = Self::recent(state);
+        self.chunks.pop();
+        self.chunks.extend(recent.chunks);
+        self.kept = recent.kept;
     }
 
     /// The version of a snapshot. Its files are kept only while the table retains the snapshot.
@@ -200,18 +210,34 @@ impl Versions {
         self.all_chunks().find_map(|chunk| chunk.entries.get(&snapshot_id)).copied()
     }
 
+    /// The version that serves a tag with this `note`. One with just its snapshot's schema stands in for
+    /// one with a later schema, which may have expired before a repair.
+    pub(crate) fn version_for(&self, note: &TagNote, table: &TableMetadata) -> Option<Entry> {
+        let id = note.snapshot_id;
+        let is_its =
+            |it: &Entry| (it.snapshot_id, Some(it.definition)) == (Some(id), note.definition);
+        let mut versions =
+            self.entry(id).into_iter().chain(self.kept.iter().copied()).filter(is_its);
+        let written_with =
+            table.snapshot_by_id(id).and_then(|it| table.schema_by_id(it.schema_id()?));
+        let has = |schema_id: Option<i32>| {
+            move |it: &Entry| schema_id.is_none_or(|id| id == it.schema_id)
+        };
+        (versions.clone().find(has(note.schema_id)))
+            .or_else(|| versions.find(has(written_with.map(|schema| schema.schema_id()))))
+    }
+
     pub(crate) fn holds(&self, entry: &Entry) -> bool {
-        entry.snapshot_id.and_then(|id| self.entry(id)) == Some(*entry)
-            || self.bound.contains(entry)
+        entry.snapshot_id.and_then(|id| self.entry(id)) == Some(*entry) || self.kept.contains(entry)
     }
 
     /// The versions of the snapshots that `table` retains, oldest first. Where a tag keeps a version
     /// of an earlier definition, its snapshot has several.
     pub fn retained(&self, table: &Table) -> Vec<Entry> {
-        let bound = self.bound.iter().copied().into_group_map_by(|entry| entry.snapshot_id);
+        let kept = self.kept.iter().copied().into_group_map_by(|entry| entry.snapshot_id);
         let versions_of = |id| {
-            let bound = bound.get(&Some(id)).into_iter().flatten().copied();
-            bound.chain(self.entry(id)).dedup()
+            let kept = kept.get(&Some(id)).into_iter().flatten().copied();
+            kept.chain(self.entry(id)).dedup()
         };
         oldest_first(table).into_iter().flat_map(versions_of).collect()
     }
@@ -256,14 +282,13 @@ impl Versions {
         table: &Table,
         store: &IndexStore,
     ) -> Result<()> {
-        let staying = state.kept_readings(table);
-        if state.recent.len() - staying.len() <= MAX_RECENT_ENTRIES
+        if state.recent.len() <= MAX_RECENT_ENTRIES
             && state.links.len().max(state.reigns.len()) + state.side_links.len()
                 <= MAX_RECENT_LINKS
         {
             return Ok(());
         }
-        let mut entries = std::mem::replace(&mut state.recent, staying);
+        let mut entries = std::mem::take(&mut state.recent);
         let mut links = std::mem::take(&mut state.links);
         let mut reigns = std::mem::take(&mut state.reigns);
         let mut side_links = std::mem::take(&mut state.side_links);

@@ -91,7 +91,11 @@ type Choice = Result<Arc<Registration>, Verdict>;
 
 impl Tables<'_> {
     /// Rule 1: the live index that the stamp names, or else the one with the table's name and address.
-    fn candidate<'r>(&self, registry: &'r Registry, table: &Traces) -> Option<&'r Arc<Registration>> {
+    fn candidate<'r>(
+        &self,
+        registry: &'r Registry,
+        table: &Traces,
+    ) -> Option<&'r Arc<Registration>> {
         let live = || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(table, it));
         let is_named = |index: &&Arc<Registration>| {
             let binding = &index.binding;
@@ -146,6 +150,7 @@ impl Tables<'_> {
 /// A replica has its original's UUID, name and stamp, but the index describes none of its files.
 fn is_at_home(table: &Traces, index: &Registration) -> bool {
     let homes = &index.notes.homes;
-    let is_known = |home: &String| homes.iter().any(|it| is_within(it, home) && is_within(home, it));
+    let is_known =
+        |home: &String| homes.iter().any(|it| is_within(it, home) && is_within(home, it));
     homes.is_empty() || table.homes.iter().any(is_known)
 }

@@ -93,6 +93,14 @@ impl Notes {
         self.set_tag(name, first);
     }
 
+    /// Keeps the tags' notes for which `stays` holds, which may also change them.
+    pub fn retain_tags(&mut self, mut stays: impl FnMut(&str, &mut TagNote) -> bool) {
+        self.tags.retain(|name, notes| {
+            notes.retain_mut(|note| stays(name, note));
+            !notes.is_empty()
+        });
+    }
+
     /// Every note of a tag, with its name.
     pub fn all_tags(&self) -> impl Iterator<Item = (&str, &TagNote)> {
         self.tags.iter().flat_map(|(name, notes)| notes.iter().map(move |note| (&**name, note)))
@@ -115,7 +123,8 @@ impl Notes {
             all.takeovers.clone_from(&other.takeovers);
         }
         all.homes.extend(other.homes.iter().cloned());
-        all.planners.extend(other.planners.iter().filter(|it| !self.planners.contains(it)).cloned());
+        all.planners
+            .extend(other.planners.iter().filter(|it| !self.planners.contains(it)).cloned());
         all
     }
 }

@@ -1,221 +1,173 @@
-//! The table properties that name an index and record its state.
+//! The table properties that name an index, and record its registration and its versions.
 //!
-//! The record follows the state file, and stands in for it where that is missing: in an index of
-//! format 1, or after a loss.
+//! The record follows the registry and the state file, and stands in for what those have lost.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use iceberg::TableUpdate;
-use iceberg::spec::TableMetadata;
 use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Properties, Table};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
-use crate::definition::{Retired, is_folder_of};
+use crate::definition::is_folder_of;
+use crate::error::{Error, Result};
 use crate::lineage::Link;
-use crate::owner::Owner;
+use crate::notes::TagNote;
+use crate::parts;
+use crate::registry::Registration;
+use crate::state::{Entry, IndexState, json};
 use crate::state_file::STATE_FORMAT;
-use crate::tagged::Tagged;
-use crate::{Definition, Entry, Error, IndexState, Result, parts};
+use crate::tags::{guarded_index, tagged_snapshot};
 
 pub(crate) const PREFIX: &str = "lakepin.";
-pub(crate) const DEFINITION: &str = "lakepin.index";
-/// Starts the name of a property that holds the folder of a dropped index, until that is removed.
-pub(crate) const DROPPING_PREFIX: &str = "lakepin.dropping.";
-/// Starts the name of a [mark](crate::handover). It stays for as long as the index.
-pub(crate) const MARK_PREFIX: &str = "lakepin.address.";
-/// Likewise for the mark of an [alter](crate::altering), which stays until the next.
-pub(crate) const ALTER_PREFIX: &str = "lakepin.alter.";
-const PENDING: &str = "lakepin.pending";
+/// Holds a [`Stamp`].
+pub(crate) const STAMP: &str = "lakepin.index";
+const RECORD: &str = "lakepin.record";
 const HEAD: &str = "lakepin.head";
 const ERROR: &str = "lakepin.error";
 const VERSION_PREFIX: &str = "lakepin.version.";
-/// Format 1 kept the head of a table without snapshots here.
-const FORMAT_1_EMPTY: &str = "lakepin.empty";
 
+/// Names an index by its folder, in every format.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    location: String,
+}
+
+/// What leads to every version.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 struct Head {
     location: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    owner: Option<Owner>,
     generation: u64,
     current: Option<Entry>,
     links: Vec<Link>,
     log: Vec<ObjectRef>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    retired: Vec<Retired>,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    bound: BTreeMap<String, Entry>,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    tagged: BTreeMap<String, Tagged>,
-    /// Only format 1 recorded it.
-    #[serde(skip_serializing)]
-    condemned: Option<ObjectRef>,
+    kept: Vec<Entry>,
 }
 
-/// A [`Head`] is stored as a pair with its format. Releases up to 0.2.0 wrote it bare, and cannot read
-/// the pair. That stops an indexer of theirs, which would take the files of later versions for garbage.
-fn head_in(table: &Table, key: &str) -> Result<Option<Head>> {
-    if parts::whole(table, key).is_some_and(|json| json.starts_with('{')) {
-        return property(table, key);
+/// The folder of the index that the properties of `table` name, unless they were copied from a table
+/// with another UUID.
+pub(crate) fn folder(table: &Table) -> Option<String> {
+    let Stamp { location } = property(table, STAMP).ok()??;
+    is_folder_of(table, &location).then_some(location)
+}
+
+/// The index that `table` names. Its guard does so too, since tags outlast a reset of the properties.
+pub(crate) fn stamp(table: &Table) -> Option<ObjectId> {
+    let named = folder(table).and_then(|folder| folder.rsplit('/').next()?.parse().ok());
+    named.or_else(|| guarded_index(table))
+}
+
+/// The copy that `table` has of the registration of the index that it names.
+pub(crate) fn record(table: &Table) -> Result<Option<Registration>> {
+    if let Some(format) = format_of(table, RECORD).filter(|&format| format > STATE_FORMAT) {
+        let name = &table.name;
+        return Err(Error::Invalid(format!(
+            "the index of {name} has format {format}: upgrade lakepin"
+        )));
     }
-    match property::<(u32, Head)>(table, key)? {
-        Some((format, _)) if format > STATE_FORMAT => {
-            let name = &table.name;
-            Err(Error::Invalid(format!("the index of {name} has format {format}: upgrade lakepin")))
-        }
-        stored => Ok(stored.map(|(_, head)| head)),
-    }
+    let is_its = |it: &Registration| it.is_sound() && folder(table).as_ref() == Some(&it.location);
+    Ok(with_format(table, RECORD).filter(is_its))
+}
+
+/// The versions that `table` records for the index that it names.
+pub(crate) fn versions(table: &Table) -> Option<IndexState> {
+    format_of(table, HEAD).filter(|format| (4..=STATE_FORMAT).contains(format))?;
+    let Head { location, generation, current, links, log, kept } = with_format(table, HEAD)?;
+    let keys = table.metadata.properties().keys().filter(|key| key.starts_with(VERSION_PREFIX));
+    let entries = keys.filter_map(|key| property::<Entry>(table, key).ok()?);
+    let recent = entries.filter(|it| it.is_trusted).filter_map(|it| Some((it.snapshot_id?, it)));
+    (folder(table)? == location).then(|| IndexState {
+        current: current.filter(|entry| entry.is_trusted),
+        generation,
+        error: property(table, ERROR).ok().flatten(),
+        kept,
+        recent: recent.collect(),
+        links,
+        log,
+        ..IndexState::default()
+    })
 }
 
 /// Whether `table` names an index, and only releases up to 0.3.0 have recorded it.
 pub(crate) fn are_before_format_4(table: &Table) -> bool {
-    let head = property::<(u32, IgnoredAny)>(table, HEAD);
-    folder(table).is_some() && !matches!(head, Ok(Some((4.., _))))
+    folder(table).is_some() && format_of(table, HEAD) < Some(4)
 }
 
-/// The generation of the state that `table` records, or 0.
-pub(crate) fn generation(table: &Table) -> u64 {
-    head_in(table, HEAD).ok().flatten().map_or(0, |head| head.generation)
+/// Whether an indexer has recorded a version in `table`.
+pub(crate) fn have_a_version(table: &Table) -> bool {
+    versions(table).is_some_and(|recorded| recorded.current.is_some())
 }
 
-/// The state that `table` records, if it names an index.
-pub(crate) fn recorded(table: &Table) -> Result<Option<IndexState>> {
-    let definition = property::<Definition>(table, DEFINITION)?;
-    let Some(definition) = definition.filter(|found| is_folder_of(table, &found.location)) else {
-        return Ok(None);
-    };
-    let location = definition.location.clone();
-    let own_head = |key| Ok::<_, Error>(head_in(table, key)?.filter(|it| it.location == location));
-    let (head, of_empty) = (own_head(HEAD)?.unwrap_or_default(), own_head(FORMAT_1_EMPTY)?);
-    let has_versions = head.generation > 0;
-    let of_empty = of_empty.filter(|late| late.generation > head.generation);
-    let (generation, current) =
-        of_empty.map_or((head.generation, head.current), |late| (late.generation, late.current));
-    let mut state = IndexState {
-        pending: property::<Definition>(table, PENDING)?.filter(|it| it.location == location),
-        generation,
-        error: property(table, ERROR)?,
-        owner: head.owner,
-        links: head.links,
-        log: head.log,
-        retired: head.retired,
-        bound: head.bound,
-        tagged: head.tagged,
-        condemned: head.condemned,
-        ..IndexState::new(definition)
-    };
-    if let Some(current) = current.filter(|entry| state.is_defined(entry.definition)) {
-        state.make_current(current, table, &[]);
-    }
-    state.error = state.error.take().filter(|error| state.is_defined(error.definition));
-    let keys = table.metadata.properties().keys().filter(|_| has_versions);
-    for key in keys.filter(|key| key.starts_with(VERSION_PREFIX)) {
-        let entry = property::<Entry>(table, key)?;
-        state.recent.extend(entry.and_then(|entry| Some((entry.snapshot_id?, entry))));
-    }
-    Ok(Some(state))
+/// Whether `table` records `index` and its current snapshot, so that only details are out of date.
+pub(crate) fn record_the_gist(table: &Table, index: &Registration, state: &IndexState) -> bool {
+    let gist = |state: &IndexState| state.current.map(|it| (it.snapshot_id, it.definition));
+    record(table) == Ok(Some(abridged(index, table)))
+        && versions(table).is_some_and(|recorded| gist(&recorded) == gist(state))
 }
 
-/// The definition with this `id`, if an `earlier` state of the table has it in one piece, as in format 1.
-pub(crate) fn definition_in(earlier: &TableMetadata, id: ObjectId) -> Option<Definition> {
-    let parsed = |key| serde_json::from_str::<Definition>(earlier.properties().get(key)?).ok();
-    [DEFINITION, PENDING].into_iter().filter_map(parsed).find(|definition| definition.id == id)
+/// The updates with which a command makes `table` name and record `index`.
+pub(crate) fn stamping(table: &Table, index: &Registration) -> Vec<TableUpdate> {
+    let own = versions(table).filter(|_| folder(table).as_ref() == Some(&index.location));
+    recording(table, index, &own.unwrap_or_default())
 }
 
-/// Whether the record in `table` agrees with `state` in all that indexers could not work out again.
-pub(crate) fn records_the_gist(table: &Table, state: &IndexState) -> bool {
-    let gist = |state: &IndexState| {
-        let current = state.current.map(|entry| (entry.snapshot_id, entry.definition));
-        let pending = state.pending.as_ref().map(|pending| pending.id);
-        let readings = state.kept_readings(table).into_iter().map(|(id, it)| (id, it.schema_id));
-        let tags = (state.bound.clone(), state.tagged.clone(), Vec::from_iter(readings));
-        (current, pending, state.owner.clone(), tags)
-    };
-    recorded(table).ok().flatten().is_some_and(|recorded| gist(&recorded) == gist(state))
-}
-
-/// The folder of the index that `table` names, even if the rest of its definition no longer parses.
-pub(crate) fn folder(table: &Table) -> Option<String> {
-    let definition: serde_json::Value = property(table, DEFINITION).ok()??;
-    Some(definition.get("location")?.as_str()?.to_owned())
-}
-
-/// Whether `table` lacks the definition of any index, even of one that it has inherited.
-pub(crate) fn name_no_index(table: &Table) -> bool {
-    !table.metadata.properties().contains_key(DEFINITION)
-}
-
-/// Whether `table` has none of them, not even a reminder or the mark of an address. An alter may have
-/// marked it since it lost them.
-pub(crate) fn are_absent(table: &Table) -> bool {
-    !table
-        .metadata
-        .properties()
-        .keys()
-        .any(|key| key.starts_with(PREFIX) && !key.starts_with(ALTER_PREFIX))
-}
-
-/// The properties that record `state`.
-pub(crate) fn of(state: &IndexState) -> Properties {
-    let head = Head {
-        location: state.definition.location.clone(),
-        owner: state.owner.clone(),
-        generation: state.generation,
-        current: state.current,
-        links: state.links.clone(),
-        log: state.log.clone(),
-        retired: state.retired.clone(),
-        bound: state.bound.clone(),
-        tagged: state.tagged.clone(),
-        condemned: None,
-    };
-    let versions = state.recent.iter().map(|(id, it)| (format!("{VERSION_PREFIX}{id}"), json(it)));
-    let mut properties: Properties = versions.collect();
-    properties.insert(DEFINITION.to_owned(), json(&state.definition));
-    properties.insert(HEAD.to_owned(), json(&(STATE_FORMAT, head)));
-    properties.extend(state.pending.iter().map(|pending| (PENDING.to_owned(), json(pending))));
-    properties.extend(state.error.iter().map(|error| (ERROR.to_owned(), json(error))));
-    properties
-}
-
-/// The updates that make `table` record `state`. There are none if only the generation differs.
-///
-/// A commit that no guard protects may land after a drop, so it names the index only if `table` has
-/// ceased to. The tombstone keeps even that from bringing it back.
-pub(crate) fn recording(table: &Table, state: &IndexState, is_guarded: bool) -> Vec<TableUpdate> {
-    let updates = |generation| {
-        let mut wanted = of(&IndexState { generation, ..state.clone() });
-        if !is_guarded && folder(table).as_ref() == Some(&state.definition.location) {
-            wanted.extend(parts::whole(table, DEFINITION).map(|it| (DEFINITION.into(), it.into())));
-        }
-        wanted.extend(marks(table));
-        wanted.extend(state.address_marks().filter(|_| name_no_index(table)));
-        replacing(table, wanted)
-    };
-    match head_in(table, HEAD) {
-        Ok(Some(head)) if updates(head.generation).is_empty() => Vec::new(),
+/// The updates that also record the versions in `state`. There are none if only the generation differs.
+pub(crate) fn recording(
+    table: &Table,
+    index: &Registration,
+    state: &IndexState,
+) -> Vec<TableUpdate> {
+    let record = abridged(index, table);
+    let updates = |generation| replacing(table, of(&record, state, generation));
+    match with_format::<Head>(table, HEAD) {
+        Some(head) if updates(head.generation).is_empty() => Vec::new(),
         _ => updates(state.generation),
     }
 }
 
-pub(crate) fn is_mark(key: &str) -> bool {
-    key.starts_with(MARK_PREFIX) || key.starts_with(ALTER_PREFIX)
+/// `index` with just the notes that `table` could not do without, so that few of its tags cost a commit.
+fn abridged(index: &Registration, table: &Table) -> Registration {
+    let is_covered = index.latest().covers(&table.metadata);
+    let is_implied = |note: &TagNote| {
+        (index.definitions.len(), note.definition, note.schema_id)
+            == (1, Some(index.latest().id), None)
+            && table.metadata.snapshot_by_id(note.snapshot_id).is_some_and(|it| is_covered(it))
+    };
+    let mut record = index.clone();
+    record.notes.planners.clear();
+    record.notes.retain_tags(|name, note| {
+        let is_coming = note.gone_at_ms.take().is_none() && note.is_kept;
+        (is_coming || tagged_snapshot(table, name) == Some(note.snapshot_id)) && !is_implied(note)
+    });
+    record
 }
 
-pub(crate) fn marks(table: &Table) -> Properties {
-    let marks = table.metadata.properties().iter().filter(|(key, _)| is_mark(key));
-    marks.map(|(key, value)| (key.clone(), value.clone())).collect()
+fn of(record: &Registration, state: &IndexState, generation: u64) -> Properties {
+    let head = Head {
+        location: record.location.clone(),
+        generation,
+        current: state.current,
+        links: state.links.clone(),
+        log: state.log.clone(),
+        kept: state.kept.clone(),
+    };
+    let versions = state.recent.iter().map(|(id, it)| (format!("{VERSION_PREFIX}{id}"), json(it)));
+    let mut properties: Properties = versions.collect();
+    properties.insert(STAMP.to_owned(), json(&Stamp { location: record.location.clone() }));
+    properties.insert(RECORD.to_owned(), json(&(STATE_FORMAT, record)));
+    properties.insert(HEAD.to_owned(), json(&(STATE_FORMAT, head)));
+    properties.extend(state.error.iter().map(|error| (ERROR.to_owned(), json(error))));
+    properties
 }
 
 /// The updates that make `wanted` all the properties of the index.
 pub(crate) fn replacing(table: &Table, wanted: Properties) -> Vec<TableUpdate> {
     let (present, wanted) = (table.metadata.properties(), parts::split(wanted));
-    let is_ours = |key: &&String| key.starts_with(PREFIX) && !key.starts_with(DROPPING_PREFIX);
-    let unwanted = present.keys().filter(is_ours).filter(|key| !wanted.contains_key(*key));
-    let removals: Vec<_> = unwanted.cloned().collect();
+    let is_unwanted = |key: &&String| key.starts_with(PREFIX) && !wanted.contains_key(*key);
+    let removals: Vec<_> = present.keys().filter(is_unwanted).cloned().collect();
     let updates: HashMap<_, _> =
         wanted.into_iter().filter(|(key, value)| present.get(key) != Some(value)).collect();
     let set = (!updates.is_empty()).then_some(TableUpdate::SetProperties { updates });
@@ -223,14 +175,16 @@ pub(crate) fn replacing(table: &Table, wanted: Properties) -> Vec<TableUpdate> {
     set.into_iter().chain(removed).collect()
 }
 
-fn property<T: DeserializeOwned>(table: &Table, key: &str) -> Result<Option<T>> {
-    let parsed = parts::whole(table, key).map(|json| serde_json::from_str(&json));
-    parsed.transpose().map_err(|cause| {
-        let remedy = "upgrade lakepin, or drop the index and create it again";
-        Error::Invalid(format!("cannot read property {key} of {} ({cause}): {remedy}", table.name))
-    })
+/// The record and the head are each stored as a pair with their format.
+fn format_of(table: &Table, key: &str) -> Option<u32> {
+    property(table, key).ok()?.map(|(format, IgnoredAny)| format)
 }
 
-pub(crate) fn json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("every key is a string or a number")
+/// A copy that is damaged counts as none.
+fn with_format<T: DeserializeOwned>(table: &Table, key: &str) -> Option<T> {
+    property(table, key).ok()?.map(|(IgnoredAny, value)| value)
+}
+
+fn property<T: DeserializeOwned>(table: &Table, key: &str) -> serde_json::Result<Option<T>> {
+    parts::whole(table, key).map(|json| serde_json::from_str(&json)).transpose()
 }

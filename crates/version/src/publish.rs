@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_lake::Table;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -14,8 +13,10 @@ use crate::ages::overdue;
 use crate::collect::read_list;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
+use crate::notes::TagNote;
 use crate::record::Recorder;
 use crate::store::in_parallel;
+use crate::tags::tagged_snapshot;
 use crate::{
     Entry, Error, Follower, Index, IndexState, IndexStore, IndexerError, Result, Root, Timing,
     Versions,
@@ -101,12 +102,9 @@ impl Publisher {
         let storing = roots.iter().map(|root| before.store.keep(root.write())).collect();
         let stored = in_parallel(storing).await?;
         let entries: Vec<_> = roots.iter().zip(&stored).map(|(root, &at)| root.entry(at)).collect();
-        let (older, current) = entries.split_at(publication.older.len());
-        let current = current.first().copied();
+        let current = entries.get(publication.older.len()).copied();
         let mut fence = self.fence.lock().await;
         roots.iter().zip(&stored).for_each(|(root, &at)| fence.graph.learn(at, root));
-        // The generation of a state after which the table has been read.
-        let mut tags_seen_at = None;
         loop {
             let base = self.follower.latest();
             let Index { table, state, store, .. } = &base;
@@ -116,59 +114,30 @@ impl Publisher {
                 return Ok(base.state);
             }
             log.record_ancestry(&mut next, table).await?;
-            if !base.may_lack_alter() {
-                next.settle_alters(table);
-            }
-            publication.older.iter().for_each(|root| next.remember_definition_of(root, &log));
-            next.note_tags(table, &log);
             if let Some(entry) = current {
-                if !state.is_defined(entry.definition) {
+                if !base.is_defined(entry.definition) {
                     return Err(Error::Outdated("the index was altered"));
                 }
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(state, publication.replaces, entry, lineage)?;
-                next.served = base.served_with(entry);
-                let is_takeover = entry.definition != state.definition.id;
-                let retained = if is_takeover { log.retained(table) } else { Vec::new() };
-                next.make_current(entry, table, &retained);
-                for definition in [&mut next.definition].into_iter().chain(&mut next.pending) {
-                    definition.note_columns(&table.metadata);
-                }
-                next.error = next.error.take().filter(|error| {
-                    error.definition != entry.definition && next.is_defined(error.definition)
+                (next.served, next.current) = (base.served_with(entry), current);
+                next.error.take_if(|it| {
+                    it.definition == entry.definition || it.definition != base.latest().id
                 });
             }
-            next.settle_known_alters(table);
-            next.redefining.clear();
-            let has_other_columns =
-                publication.current.is_some_and(|it| it.has_other_columns(state, table));
-            let (added, redefined) = add_entries(
-                &mut next,
-                table,
-                &log,
-                older,
-                current,
-                has_other_columns,
-                publication.repaired,
-            );
+            if let Some(noted) = base.with_due_notes(&log, publication.current) {
+                self.follower.note(&base, noted).await?;
+                continue;
+            }
+            for &entry in &entries {
+                add_entry(&base, &mut next, &mut log, entry, publication.repaired);
+            }
+            release_kept(&base, &mut next, &log);
+            log.follow(&next);
+            let is_added = |entry: &&Entry| Some(**entry) == current || log.holds(entry);
+            let added = entries.iter().filter(is_added).map(|entry| entry.root).collect_vec();
             if added.is_empty() {
                 return Ok(base.state);
-            }
-            if !redefined.is_empty() {
-                // An engine may set a tag at any time. It is either read here and bound, or it has no
-                // version until the state changes again.
-                if !redefined.iter().all(|it| state.is_redefining(it)) {
-                    let mut announced = state.clone();
-                    announced.redefining =
-                        redefined.iter().filter_map(|it| it.snapshot_id).collect();
-                    redefined.iter().for_each(|&replaced| announced.bind_tags(replaced, table));
-                    self.follower.replace(&base, announced).await?;
-                    continue;
-                }
-                if tags_seen_at.replace(state.generation) != Some(state.generation) {
-                    self.follower.refresh_table().await?;
-                    continue;
-                }
             }
             fence.check(store, state, &added).await?;
             log.spill(&mut next, table, store).await?;
@@ -196,29 +165,31 @@ impl Publisher {
         }
     }
 
-    /// Does what has become due: it records the state in the table, moves and releases our tags, binds
+    /// Does what has become due: it records the state in the table, moves and releases our tags, notes
     /// the users' tags, and writes a state file that is missing. A planner calls it several times a
     /// second, and it makes no request while nothing is due.
     pub async fn tend(&self) -> Result<()> {
         let base = self.follower.latest();
         let mut next = base.state.clone();
-        if !base.may_lag() && !base.may_lack_alter() {
-            next.settle_alters(&base.table);
-        }
-        next.forget_tags(&base.table);
-        if !next.redefining.is_empty() || !next.unnoted_tags(&base.table).is_empty() {
-            let log = Versions::load_what_is_left(&mut next, &base.store).await?;
-            let versions = base.state.redefining.iter().filter_map(|&id| log.entry(id));
-            versions.for_each(|entry| next.bind_tags(entry, &base.table));
-            next.note_tags(&base.table, &log);
-        }
+        let noted = self.note_tags(&base, &mut next).await;
+        next.error.take_if(|error| !base.is_defined(error.definition));
         self.forget_superseded(&base, &mut next);
         self.follower.held.readers.lock().age(&mut next, &base.table, self.timing.hold);
-        if !base.has_whole_file() || !self.follower.is_named_in(&base) || next != base.state {
+        if self.follower.owes_a_write(&base) || next != base.state {
             let _turn = self.fence.lock().await;
             self.follower.replace(&base, next).await?;
         }
-        self.recorder.tend().await
+        self.recorder.tend().await.and(noted)
+    }
+
+    /// Writes the notes that are due, and takes the versions that no tag needs out of `next`.
+    async fn note_tags(&self, base: &Index, next: &mut IndexState) -> Result<()> {
+        let log = Versions::load_what_is_left(&mut base.state.clone(), &base.store).await?;
+        match base.with_due_notes(&log, None) {
+            Some(noted) => self.follower.note(base, noted).await?,
+            None => release_kept(base, next, &log),
+        }
+        Ok(())
     }
 
     /// Takes the snapshots that have been superseded for the hold out of `next`.
@@ -238,11 +209,10 @@ impl Publisher {
             *message = message.chars().take(MAX_ERROR_CHARS).collect();
         }
         let _turn = self.fence.lock().await;
-        let change = |state: &mut IndexState, _: &Table| {
-            if error.as_ref().is_none_or(|error| state.is_defined(error.definition)) {
+        let change = |state: &mut IndexState, index: &Index| {
+            if error.as_ref().is_none_or(|error| index.is_defined(error.definition)) {
                 state.error.clone_from(&error);
             }
-            Ok(())
         };
         self.follower.update(change).await
     }
@@ -273,74 +243,55 @@ fn check_succession(
     Ok(())
 }
 
-/// Records those of the entries that still make sense, and returns their roots, and the versions of
-/// other definitions that they replace.
-///
-/// No tag ever gets a version of another definition than it had: when a snapshot is indexed again
-/// with a new one, its tags are bound to the version that they had. So they are when the `current` one
-/// [has other columns](Root::has_other_columns).
-fn add_entries(
-    state: &mut IndexState,
-    table: &Table,
-    log: &Versions,
-    older: &[Entry],
-    current: Option<Entry>,
-    has_other_columns: bool,
+/// Adds `entry` to `next` and to its `log`, unless its snapshot has expired. It becomes that snapshot's own
+/// version, unless it was built for a tag. The one that it replaces is kept, in case a tag needs it.
+fn add_entry(
+    base: &Index,
+    next: &mut IndexState,
+    log: &mut Versions,
+    entry: Entry,
     repaired: &[ObjectRef],
-) -> (Vec<ObjectRef>, Vec<Entry>) {
-    let mut redefined = Vec::new();
-    let served = state.current.and_then(|entry| entry.snapshot_id);
-    let serving = state.definition.id;
-    let mut added = Vec::from_iter(current.map(|entry| entry.root));
-    for &entry in older.iter().chain(&current) {
-        let retained = entry.snapshot_id.filter(|&id| table.metadata.snapshot_by_id(id).is_some());
-        let Some(id) = retained else { continue };
-        // Format 1 kept no retired definitions. The present one may stand in, but not for a tag's.
-        let known = state.retired.iter().map(|old| old.definition.id).collect_vec();
-        // That is only for a lost root, and not when the snapshot's later version is built again.
-        let is_rebuilt = |old: Entry| old.definition == entry.definition && !old.is_trusted;
-        let may_stand_in = Some(entry) != current && !log.entry(id).is_some_and(is_rebuilt);
-        let is_forgotten = |id| may_stand_in && id != serving && !known.contains(&id);
-        let is_alike = |other: &Entry| {
-            other.snapshot_id == Some(id)
-                && (other.definition == entry.definition || is_forgotten(other.definition))
-        };
-        // A version can be read with its snapshot's schema and one later one, which its tags keep.
-        let written_with = table.metadata.snapshot_by_id(id).and_then(|it| it.schema_id());
-        // A repair has that schema again, unless it had to fall back on the snapshot's.
-        let loses_schema = |old: &Entry| {
-            let is_fallback = Some(entry) != current
-                && written_with == Some(entry.schema_id)
-                && repaired.contains(&old.root);
-            let loses_later = !is_fallback
-                && old.schema_id != entry.schema_id
-                && written_with != Some(old.schema_id);
-            loses_later || (Some(entry) == current && has_other_columns)
-        };
-        let mut is_bound = false;
-        let is_same = |it: &Entry| it.snapshot_id == Some(id) && it.definition == entry.definition;
-        for bound in state.bound.values_mut().filter(|it| is_same(it) && !loses_schema(it)) {
-            (*bound, is_bound) = (entry, true);
-        }
-        let of_other_schema = log.entry(id).filter(loses_schema);
-        if let Some(old) = of_other_schema.filter(|_| Some(entry) == current) {
-            state.bind_tags(old, table);
-        }
-        let is_only_for_tags = is_bound && of_other_schema.is_some();
-        let replaced = log.entry(id).filter(|replaced| !is_alike(replaced));
-        is_bound |= replaced.is_some() && state.bind_owed(entry, table);
-        let is_latest = Some(entry) == current
-            || (Some(id) != served
-                && !is_only_for_tags
-                && (replaced.is_none() || state.is_defined(entry.definition)));
-        if is_latest {
-            replaced.into_iter().for_each(|replaced| state.bind_tags(replaced, table));
-            redefined.extend(replaced);
-            state.recent.insert(id, entry);
-        }
-        added.extend((Some(entry) != current && (is_latest || is_bound)).then_some(entry.root));
+) {
+    let metadata = &base.table.metadata;
+    let Some(id) = entry.snapshot_id.filter(|&id| metadata.snapshot_by_id(id).is_some()) else {
+        return;
+    };
+    let is_repaired = |old: &Entry| {
+        (old.snapshot_id, old.definition) == (Some(id), entry.definition)
+            && repaired.contains(&old.root)
+    };
+    let waits_for_it = |(_, note): (&str, &TagNote)| {
+        (note.snapshot_id, note.definition) == (id, Some(entry.definition))
+            && log.version_for(note, metadata).is_none_or(|it| is_repaired(&it))
+    };
+    let is_newer = || {
+        base.is_defined(entry.definition) && !base.registration.notes.all_tags().any(waits_for_it)
+    };
+    let (own, is_served) =
+        (log.entry(id), next.current.is_some_and(|it| it.snapshot_id == Some(id)));
+    if next.current == Some(entry)
+        || (!is_served && own.is_none_or(|it| is_repaired(&it) || is_newer()))
+    {
+        next.recent.insert(id, entry);
+        next.kept.splice(..0, own);
+    } else {
+        next.kept.insert(0, entry);
     }
-    (added, redefined)
+    next.kept.retain(|old| !is_repaired(old));
+    log.follow(next);
+}
+
+/// Takes the kept versions that serve no tag out of `next`, whose `log` this is.
+fn release_kept(base: &Index, next: &mut IndexState, log: &Versions) {
+    // A catalog that has gone back may yet show the tags that it lacks.
+    let may_return = next.set_aside.is_some() || !base.shows_expiry();
+    let is_in_use = |(name, note): &(&str, &TagNote)| {
+        may_return || tagged_snapshot(&base.table, name) == Some(note.snapshot_id)
+    };
+    let notes = base.registration.notes.all_tags().filter(is_in_use);
+    let needed: HashSet<_> =
+        notes.filter_map(|(_, note)| log.version_for(note, &base.table.metadata)).collect();
+    next.kept.retain(|entry| needed.contains(entry));
 }
 
 /// Keeps a version from being published with objects that clean-up has taken.

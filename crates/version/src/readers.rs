@@ -17,8 +17,8 @@ use tokio::time::Instant;
 
 use crate::ages::{Ages, overdue};
 use crate::lineage::Lineage;
-use crate::properties::json;
 use crate::served::{Served, needs_pin, order_of};
+use crate::state::json;
 use crate::tags::{guard_post, readers_pin_name, tags, wall_clock_ms};
 use crate::{
     Index, IndexState, IndexStore, Publisher, Result, Root, SnapshotInfo, Versions, kept,
@@ -129,7 +129,7 @@ impl Index {
         let served = state.current.and_then(|it| it.snapshot_id);
         if !needs_pin(&table.metadata, snapshot_id, served)
             || is_kept_by_a_user(table, snapshot_id)
-            || !gets_tags(table)
+            || !(self.may_commit() && gets_tags(table))
         {
             return Protection::Settled;
         }
@@ -163,8 +163,7 @@ impl Index {
 }
 
 fn gets_tags(table: &Table) -> bool {
-    let recorded = properties::recorded(table).ok().flatten();
-    !tags(table).is_empty() && recorded.is_some_and(|recorded| recorded.current.is_some())
+    !tags(table).is_empty() && properties::have_a_version(table)
 }
 
 fn is_kept_by_a_user(table: &Table, snapshot_id: i64) -> bool {
@@ -213,7 +212,7 @@ impl Publisher {
     async fn open_readings(&self, wanted: &[(i64, Option<ObjectRef>)]) -> Result<()> {
         let _turn = self.fence.lock().await;
         let is_prompt = self.recorder.commits_soon();
-        let open = |state: &mut IndexState, table: &Table| {
+        let open = |state: &mut IndexState, Index { table, .. }: &Index| {
             let mut readers = self.follower.held.readers.lock();
             for &(id, root) in wanted.iter().filter(|it| readers.renew(it.0, self.timing.hold)) {
                 let is_it = |it: &Reading| it.snapshot.snapshot_id == id;
@@ -229,7 +228,6 @@ impl Publisher {
                     reading.roots.extend(root.filter(|root| !reading.roots.contains(root)));
                 }
             }
-            Ok(())
         };
         self.follower.update(open).await
     }

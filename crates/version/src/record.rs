@@ -7,16 +7,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::TableUpdate;
-use lakepin_lake::{Catalog, Error as LakeError, Properties, Table};
+use lakepin_lake::{Catalog, Error as LakeError, Table};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::commits::{commit_guarded, erase};
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
 use crate::pace::{Need, Pace};
 use crate::pins::{Pins, unpinned};
-use crate::tags::{Tag, guard_post, may_tag, tags, wall_clock_ms};
-use crate::{Error, Follower, Index, Result, Timing, keep, properties};
+use crate::tags::{guard_post, may_tag, tags, wall_clock_ms};
+use crate::{Error, Follower, Index, Result, Timing, properties};
 
 /// How often the catalog is asked whether a writer has committed, and how often if it has a quota.
 const POLL: Duration = Duration::from_millis(15);
@@ -69,7 +69,7 @@ impl Books {
     }
 
     fn takes_tags(&self, index: &Index) -> bool {
-        index.is_recorded() && !self.refuses_tags && may_tag(&index.table)
+        index.may_commit() && !self.refuses_tags && may_tag(&index.table)
     }
 
     fn need(&mut self, index: &Index) -> Option<Need> {
@@ -79,16 +79,16 @@ impl Books {
         let is_unseen = |(after, at): &(Table, Instant)| {
             precedes(table, after) && at.elapsed() < LONGEST_CATALOG_LAG
         };
-        if !index.is_recorded() || index.may_lag() || self.committed.as_ref().is_some_and(is_unseen)
+        if !index.may_commit() || index.may_lag() || self.committed.as_ref().is_some_and(is_unseen)
         {
             return None;
         }
         let post = guard_post(table).filter(|_| self.takes_tags(index) && !is_vacant(index));
-        let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
         let may_tidy = self.may_tidy(table);
         let is_outdated = || {
-            !properties::recording(table, &index.state, is_guarded).is_empty()
-                && (may_tidy || !properties::records_the_gist(table, &index.state))
+            !properties::recording(table, &index.registration, &index.state).is_empty()
+                && (may_tidy
+                    || !properties::record_the_gist(table, &index.registration, &index.state))
         };
         match post {
             Some(post) if self.pins.are_missing(index, post) => Some(Need::Pin),
@@ -204,7 +204,7 @@ impl Recorder {
         self.await_opening().await?;
         let index = self.follower.latest();
         let Some(need) = self.books.lock().need(&index) else { return Ok(()) };
-        if properties::recorded(&index.table)?
+        if properties::versions(&index.table)
             .is_some_and(|it| it.generation > index.state.generation)
         {
             // Another planner recorded between our two reads, unless the state file was restored.
@@ -227,9 +227,9 @@ impl Recorder {
         let after = outcome?;
         self.books.lock().committed = Some((after.clone(), Instant::now()));
         self.books.lock().pins.note_commit(&index.table, &after, began);
-        if properties::recorded(&after)?.is_none() {
+        if properties::folder(&after).is_none() {
             // The commit had no guard to assert, and has landed after a drop.
-            erase(&self.follower.catalog, &after, Properties::new()).await?;
+            erase(&self.follower.catalog, &after).await?;
         }
         self.follower.refresh_table().await?;
         self.books.lock().observe(&self.follower.latest().table);
@@ -238,8 +238,7 @@ impl Recorder {
 
     /// Whether an indexer's commit has landed in `table`, and the catalog is of a kind that gets more.
     async fn expects_commits(&self, table: &Table) -> bool {
-        let recorded = properties::recorded(table).ok().flatten();
-        recorded.is_some_and(|state| state.current.is_some())
+        properties::have_a_version(table)
             && self.follower.catalog.checks_commits(&table.name).await != Ok(false)
     }
 
@@ -260,7 +259,7 @@ impl Recorder {
     async fn send(&self, index: &Index, began: Instant) -> lakepin_lake::Result<Table> {
         let (catalog, table) = (&self.follower.catalog, &index.table);
         let is_guarded = tags(table).iter().any(|tag| tag.is_guard);
-        let record = properties::recording(table, &index.state, is_guarded);
+        let record = properties::recording(table, &index.registration, &index.state);
         let post = guard_post(table).filter(|_| may_tag(table) && !is_vacant(index));
         let tagging = post.map(|post| self.books.lock().pins.updates(index, post, began));
         let pins = tags(table).into_iter().filter(|tag| !tag.is_guard && is_vacant(index));
@@ -290,29 +289,4 @@ fn is_vacant(index: &Index) -> bool {
         && index.state.served.is_empty()
         && index.state.readings.is_empty()
         && index.table.metadata.current_snapshot().is_none()
-}
-
-/// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a
-/// tag but not a property, so this is what makes the later of two overlapping commits fail.
-pub(crate) async fn commit_guarded(
-    catalog: &Catalog,
-    table: &Table,
-    mut updates: Vec<TableUpdate>,
-) -> lakepin_lake::Result<Table> {
-    let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
-    updates.extend(guards.iter().map(Tag::removal));
-    let (mut requirements, upgrades): (Vec<_>, Vec<_>) = keep::upgrades(table).into_iter().unzip();
-    requirements.extend(guards.iter().map(Tag::assertion));
-    catalog.commit(table, requirements, [updates, upgrades].concat()).await
-}
-
-/// Removes the index's properties and tags, and leaves just `remains`.
-pub(crate) async fn erase(
-    catalog: &Catalog,
-    table: &Table,
-    remains: Properties,
-) -> lakepin_lake::Result<Table> {
-    let mut updates = properties::replacing(table, remains);
-    updates.extend(tags(table).iter().filter(|tag| !tag.is_guard).map(Tag::removal));
-    commit_guarded(catalog, table, updates).await
 }

@@ -100,6 +100,16 @@ impl Registry {
         }
     }
 
+    /// Whether `record` proves that it has lost a decision.
+    pub fn lacks(&self, record: &Registration) -> bool {
+        self.get(record.id).is_none_or(|stored| stored.revision < record.revision)
+    }
+
+    /// Whether it is as lakepin writes them.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.indexes.iter().all(|index| index.is_sound())
+    }
+
     /// This, with whatever `record` proves that it has lost.
     pub fn with_record(&self, record: &Registration) -> Self {
         let mut healed = self.clone();
@@ -135,6 +145,10 @@ impl Registration {
     /// Whether it has not been dropped.
     pub fn is_live(&self) -> bool {
         self.life == Life::Live
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        !self.definitions.is_empty()
     }
 
     /// The definition that was asked for last.

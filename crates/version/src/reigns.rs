@@ -79,7 +79,7 @@ fn doubts<'a>(index: &'a Index, log: &Versions) -> Vec<(SnapshotLog, Option<&'a 
     let cut_off = (metadata.snapshots())
         .filter(|it| it.timestamp_ms() < log_begins_ms && !known.contains(&it.snapshot_id()))
         .map(|it| SnapshotLog { snapshot_id: it.snapshot_id(), timestamp_ms: it.timestamp_ms() });
-    let is_covered = index.state.definition.covers(metadata);
+    let is_covered = index.latest().covers(metadata);
     let can_be_searched = |id: i64| {
         log.entry(id).is_some() || metadata.snapshot_by_id(id).is_some_and(|it| is_covered(it))
     };

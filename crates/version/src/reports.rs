@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use lakepin_blocks::ObjectId;
 
+use crate::state_file::STATE_FORMAT;
 use crate::{IndexState, IndexStore, Result};
 
 /// A report is an empty file in the indexers' folder, named for the object and with this extension.
@@ -27,7 +28,6 @@ pub async fn report_damage(store: &IndexStore, state: &IndexState, object: Objec
 
 /// Query nodes are upgraded first, so a report goes to the folder of the format that `state` has.
 async fn report(store: &IndexStore, state: &IndexState, name: String) -> Result<()> {
-    let folder =
-        if state.seen.is_some() { store.work_location() } else { store.all_work_location() };
+    let folder = store.work_location_of(state.earlier_format.unwrap_or(STATE_FORMAT));
     Ok(store.storage().put(&format!("{folder}/{name}"), Bytes::new()).await?)
 }

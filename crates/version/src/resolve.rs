@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::as_of::head_at;
 use crate::lineage::Lineage;
-use crate::tags::is_our_name;
+use crate::notes::TagNote;
+use crate::tags::{is_our_name, tagged_snapshot};
 use crate::{Entry, Index, IndexState, Protection, Result, Versions};
 
 /// The snapshot that a query asks for.
@@ -61,6 +62,8 @@ pub enum Resolution {
     BeforeIndex,
     /// For `Protected`, of a retained snapshot.
     Protected(Protection),
+    /// For `Ref`: an earlier format has left no trace of the tag's definition.
+    UnknownDefinition,
 }
 
 /// Resolves `wanted` against `index`. It reads the log only if the state itself does not settle it.
@@ -81,7 +84,7 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
         let lineage = Lineage { table: &table.metadata, log };
         match wanted {
             Wanted::AtLeast(id) => at_least(table, state, lineage, *id),
-            Wanted::Exact(id) => exact(state, lineage, *id),
+            Wanted::Exact(id) => exact(index, lineage, *id),
             Wanted::Line { from, to } => {
                 let main = lineage.line(table.metadata.current_snapshot_id());
                 let leads_there = main.skip_while(|id| id != to).any(|id| id == *from);
@@ -98,30 +101,44 @@ pub async fn resolve(index: &Index, wanted: &Wanted) -> Result<Resolution> {
         return Ok(Resolution::Unknown);
     }
     match (answer(&Versions::recent(state)), wanted) {
-        (found @ Resolution::Root(_), _) => Ok(found),
+        // The log may have a version that suits a tag better than one that the state keeps for another.
+        (Resolution::Root(found), _) if !state.kept.contains(&found) => Ok(Resolution::Root(found)),
         (found @ Resolution::NotIndexedYet(_), Wanted::AtLeast(_)) => Ok(found),
         _ => Ok(answer(&Versions::load(state, store).await?)),
     }
 }
 
 fn by_ref(index: &Index, lineage: Lineage<'_>, name: &str) -> Resolution {
-    let Index { table, state, .. } = index;
+    let (table, notes) = (&index.table, &index.registration.notes);
     let implicit = table.metadata.current_snapshot_id().filter(|_| name == MAIN_BRANCH);
     let Some(id) = table.refs.get(name).map(|found| found.snapshot_id).or(implicit) else {
-        return Resolution::Unknown;
+        // An expiry that raced with `keep` takes the tag with its snapshot.
+        let is_lost = |it: &TagNote| {
+            it.is_kept && exact(index, lineage, it.snapshot_id) == Resolution::Expired
+        };
+        let is_lost =
+            !index.has_older_table() && notes.tags.get(name).into_iter().flatten().any(is_lost);
+        return if is_lost { Resolution::Expired } else { Resolution::Unknown };
     };
-    let is_kept = table.refs.get(name).is_some_and(|it| !it.is_branch()) && !is_our_name(name);
-    let version = match (state.bound_to(name, table), exact(state, lineage, id)) {
-        (Some(bound), _) => Some(bound),
-        _ if is_kept && state.redefining.contains(&id) => None,
-        (_, Resolution::Root(it)) => state.lacked_by(it, name, table).is_none().then_some(it),
-        (_, refusal) => return refusal,
-    };
-    let lasting = version.filter(|it| !(is_kept && index.may_redefine(name, *it)));
-    lasting.map_or(Resolution::NotIndexedYet(id), Resolution::Root)
+    if tagged_snapshot(table, name).is_none() || is_our_name(name) {
+        return exact(index, lineage, id);
+    }
+    // A planner notes a takeover before it looks for the tags that have to keep their definition.
+    let may_be_missed =
+        |it: Entry| notes.takeovers.last().is_some_and(|last| last.definition != it.definition);
+    match (notes.tag(name, id), exact(index, lineage, id)) {
+        (_, refusal @ (Resolution::Expired | Resolution::Unknown)) => refusal,
+        (Some(TagNote { definition: None, .. }), _) => Resolution::UnknownDefinition,
+        (Some(note), _) => (lineage.log.version_for(&note, &table.metadata))
+            .map_or(Resolution::NotIndexedYet(id), Resolution::Root),
+        (None, Resolution::Root(version)) if may_be_missed(version) => {
+            Resolution::NotIndexedYet(id)
+        }
+        (None, resolution) => resolution,
+    }
 }
 
-fn exact(state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {
+fn exact(index: &Index, lineage: Lineage<'_>, id: i64) -> Resolution {
     let Some(snapshot) = lineage.table.snapshot_by_id(id) else {
         let is_known = lineage.link(id).is_some()
             || lineage.log.entry(id).is_some()
@@ -131,7 +148,7 @@ fn exact(state: &IndexState, lineage: Lineage<'_>, id: i64) -> Resolution {
     let is_head = lineage.table.current_snapshot_id() == Some(id);
     match lineage.log.entry(id) {
         Some(entry) => Resolution::Root(entry),
-        None if is_head || state.definition.covers(lineage.table)(snapshot) => {
+        None if is_head || index.latest().covers(lineage.table)(snapshot) => {
             Resolution::NotIndexedYet(id)
         }
         None => Resolution::BeforeIndex,

@@ -14,7 +14,7 @@ use lakepin_pages::{FileFacts, Signature};
 use lakepin_segment::Columns;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, IndexState, Result, Strays};
+use crate::{CellDirectory, ColumnsDigest, Definition, Entry, Error, Result, Strays};
 
 const MAX_ANCESTORS: usize = 128;
 
@@ -296,8 +296,8 @@ impl Root {
     }
 
     /// Whether a later change of the schema has it search its snapshot by fewer or other columns.
-    pub(crate) fn has_other_columns(&self, state: &IndexState, table: &Table) -> bool {
-        let (schema, definition) = (&self.snapshot_schema, state.known(self.definition));
+    pub(crate) fn has_other_columns(&self, definition: Option<&Definition>, table: &Table) -> bool {
+        let schema = &self.snapshot_schema;
         self.declared_as_written.as_ref().is_some_and(|declared| {
             self.lacks_any(schema, declared)
                 || definition.is_some_and(|it| it.columns_in(&table.metadata, schema) != *declared)

@@ -60,7 +60,11 @@ impl IndexStore {
     /// The folder through which the indexers share work. Each format has its own, since an indexer that
     /// cannot read the state must get neither the lease nor a task, nor remove a report.
     pub fn work_location(&self) -> String {
-        format!("{}/{STATE_FORMAT}", self.all_work_location())
+        self.work_location_of(STATE_FORMAT)
+    }
+
+    pub(crate) fn work_location_of(&self, format: u32) -> String {
+        format!("{}/{format}", self.all_work_location())
     }
 
     /// The folder of all such folders. The indexers of formats 1 to 3 work in it directly.
@@ -162,7 +166,8 @@ impl IndexStore {
 
     /// Whether one has that cannot read today's format.
     pub(crate) async fn has_old_planner(&self) -> Result<bool> {
-        self.has_live_lease(|name| name == "planner").await
+        let ours = format!("{STATE_FORMAT}/planner");
+        self.has_live_lease(|name| without_format(name) == "planner" && name != ours).await
     }
 
     /// If our clock is not the store's, we wait for longer, or go by the other safeguards alone.
@@ -175,11 +180,18 @@ impl IndexStore {
     /// Whether the folder has the index's tombstone.
     pub(crate) async fn is_dropped(&self) -> Result<bool> {
         let (contents, _) = Contents::read(&self.storage, &file_in(&self.location)).await?;
-        Ok(contents.has_dropped(&self.location))
+        Ok(contents.dropped.is_some())
+    }
+
+    /// Leaves the tombstone, after which no version can be published, and removes the index's files.
+    pub(crate) async fn purge(&self) -> Result<()> {
+        let tombstone = Contents::tombstone(&self.location).encode();
+        self.storage.put(&file_in(&self.location), tombstone).await?;
+        self.remove_if_dropped().await.map(drop)
     }
 
     /// Removes the index's files if the folder has its tombstone, and says whether it has.
-    pub(crate) async fn remove_if_dropped(&self) -> Result<bool> {
+    pub async fn remove_if_dropped(&self) -> Result<bool> {
         if !self.is_dropped().await? {
             return Ok(false);
         }

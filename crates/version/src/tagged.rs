@@ -1,222 +1,157 @@
-//! The definition that each tag is served with.
-//!
-//! It is written down once the index has more than one, and never derived again: the log can be
-//! lost, and a snapshot's first version may come only after an alter. The table's record holds it
-//! too, so it outlasts the state file, and comes back with the tag when the catalog is restored.
+//! Which version serves a tag, and what has to be noted or built for that to last.
+
+use std::sync::Arc;
 
 use iceberg::spec::Snapshot;
-use lakepin_blocks::ObjectId;
-use lakepin_lake::Table;
-use serde::{Deserialize, Serialize};
+use itertools::Itertools;
 
-use crate::definition::Retired;
-use crate::{Definition, Entry, IndexState, Kept, Root, Versions, kept, properties};
+use crate::definition::{Definition, Since};
+use crate::index::Index;
+use crate::lag::LAPSE_MS;
+use crate::log::Versions;
+use crate::notes::{Notes, TagNote, Takeover};
+use crate::properties;
+use crate::registry::Registration;
+use crate::root::Root;
+use crate::tags::{Kept, kept, tagged_snapshot, wall_clock_ms};
 
-/// What a tag stands for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tagged {
+/// An engine may move a tag with each commit, so only so many notes outlast their tags.
+const MOST_GONE_NOTES: usize = 1000;
+
+/// A version that the index should have, but lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Lacking<'a> {
+    /// Its snapshot.
     pub snapshot_id: i64,
-    pub definition: ObjectId,
+    /// Its definition.
+    pub definition: &'a Definition,
+    /// The later schema that it is to be read with, beside its snapshot's.
+    pub schema_id: Option<i32>,
 }
 
-impl IndexState {
-    pub(crate) fn has_several_definitions(&self) -> bool {
-        !self.retired.is_empty() || self.pending.is_some()
-    }
-
-    /// Whether the index and its tags have the same definitions in both.
-    pub(crate) fn has_the_definitions_of(&self, other: &Self) -> bool {
-        (self.definition.id, self.latest().id, &self.tagged, &self.declared)
-            == (other.definition.id, other.latest().id, &other.tagged, &other.declared)
-    }
-
-    /// The tags whose definitions are yet to be written down.
-    pub(crate) fn unnoted_tags(&self, table: &Table) -> Vec<Kept> {
-        if !self.has_several_definitions() {
-            return Vec::new();
-        }
-        kept(table).into_iter().filter(|tag| self.tagged_as(&tag.name, table).is_none()).collect()
-    }
-
-    /// Writes down the definition that each new tag has, or that its version will be built with.
-    pub(crate) fn note_tags(&mut self, table: &Table, log: &Versions) {
-        for Kept { name, snapshot_id, .. } in self.unnoted_tags(table) {
-            self.note_tag(name, snapshot_id, table, log);
+impl Index {
+    /// What a new tag on a snapshot stands for, unless that gets no version.
+    pub fn note_for(&self, snapshot_id: i64, log: &Versions) -> Option<TagNote> {
+        let metadata = &self.table.metadata;
+        let snapshot = metadata.snapshot_by_id(snapshot_id)?;
+        match log.entry(snapshot_id).filter(|it| self.known(it.definition).is_some()) {
+            Some(version) => Some(TagNote {
+                schema_id: version.later_schema(metadata),
+                ..TagNote::new(snapshot_id, version.definition)
+            }),
+            None => self.latest().covers(metadata)(snapshot)
+                .then(|| TagNote::new(snapshot_id, self.definition_at(snapshot).id)),
         }
     }
 
-    /// Likewise for one, which `table` need not have yet.
-    pub(crate) fn note_tag(
-        &mut self,
-        name: String,
-        snapshot_id: i64,
-        table: &Table,
+    /// The definition that served when `snapshot` was the head.
+    pub fn definition_at(&self, snapshot: &Snapshot) -> &Definition {
+        let id = self.registration.notes.definition_at(&self.table.metadata, snapshot);
+        id.and_then(|id| self.known(id)).unwrap_or_else(|| self.definition())
+    }
+
+    /// The versions that retained snapshots and their tags lack. A snapshot gets its own first.
+    pub fn lacking(&self, log: &Versions) -> Vec<Lacking<'_>> {
+        let unserved = |tag: Kept| {
+            let note = self.registration.notes.tag(&tag.name, tag.snapshot_id)?;
+            let TagNote { snapshot_id, schema_id, .. } = note;
+            let lacking =
+                Lacking { snapshot_id, definition: self.known(note.definition?)?, schema_id };
+            log.version_for(&note, &self.table.metadata).is_none().then_some(lacking)
+        };
+        let of_tags = kept(&self.table).into_iter().filter_map(unserved).collect_vec();
+        let own = |snapshot_id| {
+            let definition = self.definition_at(self.table.metadata.snapshot_by_id(snapshot_id)?);
+            let is_alike =
+                |it: &&Lacking| (it.snapshot_id, it.definition.id) == (snapshot_id, definition.id);
+            let schema_id = of_tags.iter().filter(is_alike).find_map(|it| it.schema_id);
+            Some(Lacking { snapshot_id, definition, schema_id })
+        };
+        let missing = log.missing(&self.table, self.latest()).into_iter().filter_map(own);
+        missing.chain(of_tags.iter().copied()).unique_by(|it| it.snapshot_id).collect()
+    }
+
+    /// Its registration with all that a planner must note now, if there is any. That includes what would be
+    /// lost once the `coming` version is the current one.
+    pub(crate) fn with_due_notes(
+        &self,
         log: &Versions,
-    ) {
-        let Some(snapshot) = table.metadata.snapshot_by_id(snapshot_id) else { return };
-        let definition = match self.bound_to(&name, table).or(log.entry(snapshot_id)) {
-            Some(version) => version.definition,
-            None => self.definition_for(&table.metadata, snapshot, None).id,
-        };
-        let tagged = Tagged { snapshot_id, definition };
-        if properties::are_before_format_4(table) {
-            self.inherited.insert(name.clone(), tagged);
+        coming: Option<&Root>,
+    ) -> Option<Registration> {
+        let (metadata, address) = (&self.table.metadata, self.address().to_owned());
+        let mut noted = Registration::clone(&self.registration);
+        self.note_tags(&mut noted.notes, log, coming);
+        if !noted.notes.planners.contains(&address) {
+            noted.notes.planners.push(address.clone());
         }
-        self.tagged.insert(name, tagged);
-    }
-
-    /// Takes from the record in `table` the definitions of the tags that have come back.
-    ///
-    /// A tag that the record names has its definition from there, since a restore need not show. The
-    /// others have the one of the record's time if the table is known to have gone back.
-    pub(crate) fn recall_tags(&mut self, table: &Table) {
-        let forgotten = self.unnoted_tags(table);
-        if forgotten.is_empty() {
-            return;
-        }
-        let Ok(Some(record)) = properties::recorded(table) else { return };
-        if record.definition.location != self.definition.location {
-            return;
-        }
-        let is_restored = !self.is_continued_by(table) || record.generation < self.seen_record;
-        for Kept { name, snapshot_id, .. } in forgotten {
-            let noted = record.tagged_as(&name, table).map(|it| it.definition);
-            let bound = self.bound_to(&name, table).or(record.bound_to(&name, table));
-            let implied = || self.implied_by(&record, &name, table).filter(|_| is_restored);
-            let Some(definition) = bound.map(|it| it.definition).or(noted).or_else(implied) else {
-                continue;
-            };
-            if self.known(definition).is_none() {
-                let served = Retired::new(record.definition.clone(), table);
-                let mut all = record.retired.iter().cloned().chain([served]);
-                self.retired.splice(..0, all.find(|old| old.definition.id == definition));
+        if !self.may_lag() {
+            noted.notes.homes.insert(metadata.location().to_owned());
+            if self.is_bound() {
+                self.age_notes(&mut noted.notes);
             }
-            self.tagged.insert(name, Tagged { snapshot_id, definition });
         }
-    }
-
-    /// The definition that the tag `name` had at the time of a `record` that does not name it.
-    fn implied_by(&self, record: &Self, name: &str, table: &Table) -> Option<ObjectId> {
-        let (id, is_old) =
-            (table.refs.get(name)?.snapshot_id, properties::are_before_format_4(table));
-        let inherited = self.inherited.get(name).filter(|it| is_old && it.snapshot_id == id);
-        // Format 1 kept no retired definitions.
-        let is_only = record.retired.is_empty() && (!is_old || record.definition.is_first());
-        let of_version = record.recent.get(&id).map(|version| version.definition);
-        (is_only.then_some(record.definition.id))
-            .or(of_version)
-            .or(inherited.map(|it| it.definition))
-    }
-
-    /// Forgets the tags that have gone or moved.
-    pub(crate) fn forget_tags(&mut self, table: &Table) {
-        // A catalog that has gone back may yet show the tags that it lacks.
-        let may_return = self.set_aside.is_some() || !self.is_continued_by(table);
-        let points_at = |name: &String, snapshot_id| {
-            let tag = table.refs.get(name).filter(|found| !found.is_branch());
-            tag.map_or(may_return, |tag| Some(tag.snapshot_id) == snapshot_id)
-        };
-        self.bound.retain(|name, entry| points_at(name, entry.snapshot_id));
-        self.tagged.retain(|name, tagged| points_at(name, Some(tagged.snapshot_id)));
-        let is_retained = |id| may_return || table.metadata.snapshot_by_id(id).is_some();
-        self.inherited.retain(|_, tagged| is_retained(tagged.snapshot_id));
-    }
-
-    /// The definition of the tag `name`, if `version` of its snapshot has another.
-    pub(crate) fn lacked_by(
-        &self,
-        version: Entry,
-        name: &str,
-        table: &Table,
-    ) -> Option<&Definition> {
-        let tagged =
-            self.tagged_as(name, table).filter(|it| it.definition != version.definition)?;
-        self.known(tagged.definition)
-    }
-
-    /// Whether the tag `name`, to which an `earlier` state gives `version`, may have another definition here.
-    pub(crate) fn may_disagree(
-        &self,
-        earlier: &Self,
-        version: Entry,
-        name: &str,
-        table: &Table,
-    ) -> bool {
-        let bound = self.bound_to(name, table).map(|it| it.definition);
-        match bound.or(self.tagged_as(name, table).map(|it| it.definition)) {
-            Some(definition) => definition != version.definition,
-            None => self.definition.id != earlier.definition.id || self.is_redefining(&version),
+        if let Some(root) = coming.filter(|_| !self.may_lag()) {
+            if noted.notes.takeovers.last().is_none_or(|last| last.definition != root.definition) {
+                let (definition, snapshot_id) = (root.definition, root.snapshot_id());
+                noted.notes.takeovers.push(Takeover {
+                    definition,
+                    snapshot_id,
+                    since: Since::of(metadata),
+                });
+            }
+            for definition in [self.definition()].into_iter().chain(self.pending()) {
+                let mut followed = definition.clone();
+                followed.note_columns(metadata);
+                if followed != *definition {
+                    noted.note_columns(Arc::new(followed), &address);
+                }
+            }
         }
+        (noted != *self.registration).then_some(noted)
     }
 
-    /// The snapshots that need a further version, with the definition that a tag has.
-    pub fn owed_to_tags(&self, table: &Table, log: &Versions) -> Vec<(i64, &Definition)> {
-        let unbound = self.tagged.iter().filter(|(name, _)| self.bound_to(name, table).is_none());
-        let mut owed = Vec::new();
-        for (name, &Tagged { snapshot_id, .. }) in unbound {
-            let lacked = log.entry(snapshot_id).and_then(|it| self.lacked_by(it, name, table));
-            owed.extend(lacked.map(|it| (snapshot_id, it)).filter(|it| !owed.contains(it)));
-        }
-        owed
-    }
-
-    /// Lets the tags of `entry`'s snapshot keep that version, unless they keep another already or have
-    /// another definition.
-    pub(crate) fn bind_tags(&mut self, entry: Entry, table: &Table) {
+    /// A tag's schema is noted once its version has a later one than its snapshot, or is about to be
+    /// replaced by one with other columns.
+    fn note_tags(&self, notes: &mut Notes, log: &Versions, coming: Option<&Root>) {
+        let (table, metadata) = (&self.table, &self.table.metadata);
+        let changing =
+            coming.filter(|root| root.has_other_columns(self.known(root.definition), table));
         for Kept { name, snapshot_id, .. } in kept(table) {
-            if Some(snapshot_id) == entry.snapshot_id
-                && self.bound_to(&name, table).is_none()
-                && self.lacked_by(entry, &name, table).is_none()
-            {
-                self.bound.insert(name, entry);
+            let first =
+                || self.restored_note(snapshot_id).or_else(|| self.note_for(snapshot_id, log));
+            let Some(mut note) = notes.tag(&name, snapshot_id).or_else(first) else { continue };
+            if let Some(version) = log.version_for(&note, metadata) {
+                let is_changing = changing.is_some_and(|it| it.snapshot_id() == Some(snapshot_id));
+                let lasting =
+                    version.later_schema(metadata).or(is_changing.then_some(version.schema_id));
+                note.schema_id = note.schema_id.or(lasting);
             }
+            notes.set_tag(&name, note);
         }
     }
 
-    /// Lets the tags that wait for `entry` keep it, and says whether there are any.
-    pub(crate) fn bind_owed(&mut self, entry: Entry, table: &Table) -> bool {
-        let is_owed = |name: &&String| {
-            let tagged =
-                self.tagged_as(name, table).map(|it| (Some(it.snapshot_id), it.definition));
-            tagged == Some((entry.snapshot_id, entry.definition))
-                && self.bound_to(name, table).is_none()
-        };
-        let owed: Vec<_> = self.tagged.keys().filter(is_owed).cloned().collect();
-        self.bound.extend(owed.iter().map(|name| (name.clone(), entry)));
-        !owed.is_empty()
+    /// A tag that comes back with a backup, and that no planner had seen, has the definition of that time.
+    fn restored_note(&self, snapshot_id: i64) -> Option<TagNote> {
+        let table = Some(&self.table).filter(|table| !self.state.is_continued_by(table))?;
+        let (record, metadata) = (properties::record(table).ok()??, &table.metadata);
+        let served = record.notes.definition_at(metadata, metadata.snapshot_by_id(snapshot_id)?)?;
+        let is_covered = record.latest().covers(metadata)(metadata.snapshot_by_id(snapshot_id)?);
+        is_covered.then(|| TagNote::new(snapshot_id, served))
     }
 
-    /// The definition of a tag that `snapshot`'s own version is to serve.
-    pub(crate) fn tagged_definition(&self, snapshot: &Snapshot) -> Option<&Definition> {
-        let mut unbound = self.tagged.iter().filter(|(name, _)| !self.bound.contains_key(*name));
-        let (_, tagged) = unbound.find(|(_, it)| it.snapshot_id == snapshot.snapshot_id())?;
-        self.known(tagged.definition)
-    }
-
-    /// The version that the tag `name` keeps, if it is not its snapshot's latest.
-    pub(crate) fn bound_to(&self, name: &str, table: &Table) -> Option<Entry> {
-        let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
-        self.bound.get(name).copied().filter(|entry| entry.snapshot_id == Some(tag.snapshot_id))
-    }
-
-    fn tagged_as(&self, name: &str, table: &Table) -> Option<Tagged> {
-        let tag = table.refs.get(name).filter(|found| !found.is_branch())?;
-        self.tagged.get(name).copied().filter(|tagged| tagged.snapshot_id == tag.snapshot_id)
-    }
-
-    /// Takes a definition that format 1 has forgotten from a `root` that rebuilds one of its versions.
-    /// Any of those may get a tag later.
-    pub(crate) fn remember_definition_of(&mut self, root: &Root, log: &Versions) {
-        let (id, latest) = (root.definition, root.snapshot_id().and_then(|id| log.entry(id)));
-        let is_in_use = self.bound.values().chain(&latest).any(|entry| entry.definition == id);
-        if is_in_use && !self.is_defined(id) && self.known(id).is_none() {
-            self.retired.insert(0, Retired::first(self.definition.as_in(root)));
+    /// Forgets the notes whose tags and snapshots have gone for longer than a backup is likely to be old.
+    fn age_notes(&self, notes: &mut Notes) {
+        let (table, now_ms) = (&self.table, wall_clock_ms());
+        notes.retain_tags(|name, note| {
+            let is_gone = tagged_snapshot(table, name) != Some(note.snapshot_id);
+            note.gone_at_ms = is_gone.then(|| note.gone_at_ms.unwrap_or(now_ms));
+            note.gone_at_ms.is_none_or(|at_ms| now_ms - at_ms < LAPSE_MS)
+                || table.metadata.snapshot_by_id(note.snapshot_id).is_some()
+        });
+        let gone_at = |note: &TagNote| note.gone_at_ms.filter(|_| !note.is_kept);
+        let times = notes.all_tags().filter_map(|(_, note)| gone_at(note));
+        if let Some(cut_ms) = times.sorted().rev().nth(MOST_GONE_NOTES) {
+            notes.retain_tags(|_, note| gone_at(note).is_none_or(|at_ms| at_ms > cut_ms));
         }
-    }
-
-    /// The served or a retired definition. Format 1 kept no retired ones.
-    pub fn known(&self, id: ObjectId) -> Option<&Definition> {
-        let retired = self.retired.iter().map(|old| &old.definition);
-        retired.chain([&self.definition]).find(|definition| definition.id == id)
     }
 }

@@ -1,10 +1,11 @@
-//! Our tags: the guard, which keeps the head and orders our commits, and the pins, which keep
-//! superseded snapshots.
+//! A table's tags. Ours are the guard, which keeps the head and orders our commits, and the pins, which
+//! keep superseded snapshots.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
+use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
 
 use crate::log::oldest_first;
@@ -16,6 +17,8 @@ const READERS_PIN_PREFIX: &str = "lakepin-pin-read-";
 /// How long an engine's expiry honours a tag that no indexer is left to remove.
 const GUARD_LEASE_MS: i64 = 24 * 3_600_000;
 const PIN_LEASE_MS: i64 = 600_000;
+/// The maximum age of the refs that have none of their own.
+const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
 
 /// A tag of ours on a table.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -71,6 +74,44 @@ pub fn tags(table: &Table) -> Vec<Tag> {
     table.refs.iter().filter_map(ours).collect()
 }
 
+/// A tag that is not an indexer's.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Kept {
+    /// Its name, which a query gives as `ref`.
+    pub name: String,
+    /// The snapshot that it keeps from expiry.
+    pub snapshot_id: i64,
+    /// When that snapshot was committed.
+    pub committed_at_ms: i64,
+    /// When an engine may remove the tag, if ever.
+    pub expires_at_ms: Option<i64>,
+}
+
+/// The tags of `table` that users or engines have set, by name.
+pub fn kept(table: &Table) -> Vec<Kept> {
+    let theirs = |(name, found): (&String, &SnapshotReference)| {
+        let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
+        let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
+        let age_ms = max_ref_age_ms.or(default_age_ms(table));
+        (!is_our_name(name)).then(|| Kept {
+            name: name.clone(),
+            snapshot_id: found.snapshot_id,
+            committed_at_ms,
+            expires_at_ms: age_ms.and_then(|age_ms| committed_at_ms.checked_add(age_ms)),
+        })
+    };
+    table.refs.iter().filter_map(theirs).collect()
+}
+
+fn default_age_ms(table: &Table) -> Option<i64> {
+    table.metadata.properties().get(DEFAULT_AGE_PROPERTY)?.trim().parse().ok()
+}
+
+/// The snapshot of the tag `name`, if `table` has one.
+pub(crate) fn tagged_snapshot(table: &Table, name: &str) -> Option<i64> {
+    table.refs.get(name).filter(|found| !found.is_branch()).map(|tag| tag.snapshot_id)
+}
+
 pub(crate) fn is_our_name(name: &str) -> bool {
     name.starts_with(GUARD_PREFIX) || name.starts_with(PIN_PREFIX)
 }
@@ -97,15 +138,10 @@ pub(crate) fn new_guard(
     new_tag(table, name, snapshot_id, GUARD_LEASE_MS)
 }
 
-/// Whether the guard of `table` was set for the index in `folder`. Those of formats 1 to 3 do not say.
-pub(crate) fn is_guarded_for(table: &Table, folder: &str) -> bool {
-    tags(table).iter().any(|tag| tag.is_guard && tag.name.ends_with(&guard_suffix(folder)))
-}
-
-/// Whether `table` has a guard that names no index, as those of formats 1 to 3 do.
-pub(crate) fn has_silent_guard(table: &Table) -> bool {
-    let is_silent = |rest: &str| rest.split('-').count() < 3;
-    tags(table).iter().any(|tag| tag.name.strip_prefix(GUARD_PREFIX).is_some_and(is_silent))
+/// The index that the guard of `table` was set for. Those of formats 1 to 3 do not say.
+pub(crate) fn guarded_index(table: &Table) -> Option<ObjectId> {
+    let index_of = |name: &String| name.strip_prefix(GUARD_PREFIX)?.split('-').nth(2)?.parse().ok();
+    table.refs.keys().find_map(index_of)
 }
 
 fn guard_suffix(folder: &str) -> String {

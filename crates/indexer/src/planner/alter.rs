@@ -1,5 +1,4 @@
 //! Builds an altered definition in the background, while the old one is served and kept fresh.
-//! An index that an earlier release built is built again in the same way.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,9 +23,9 @@ const HANDOVER_LAG: Duration = Duration::from_secs(5);
 const FUTILE_ROUNDS: u32 = 3;
 
 impl Planner {
-    /// Builds each upcoming definition, and hands it to the pipeline.
+    /// Builds each pending definition, and hands it to the pipeline.
     pub(super) async fn alter(self: &Arc<Self>, handovers: mpsc::Sender<Handover>) -> Infallible {
-        let pending = || self.site.state().upcoming().cloned();
+        let pending = || self.site.index().pending().cloned();
         let mut tables = self.site.table.subscribe();
         loop {
             tables.wait_for(|_| pending().is_some()).await.ok();

@@ -1,5 +1,5 @@
-//! Gives versions to the snapshots that the pipeline skipped, or whose versions are damaged
-//! or not trusted.
+//! Gives versions to the snapshots that the pipeline skipped, or whose versions are damaged, and
+//! to the tags that need another.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -10,7 +10,7 @@ use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Entry, Index, IndexState, Root, Versions};
+use lakepin_version::{Entry, Index, Lacking, Root, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,8 +63,8 @@ impl Planner {
         checked: &mut HashSet<ObjectId>,
         output: &mpsc::Sender<Older>,
     ) -> Result<()> {
-        let (Index { table, mut state, .. }, started) =
-            (self.site.follower.latest(), Instant::now());
+        let (index, started) = (self.site.index(), Instant::now());
+        let (table, mut state) = (&index.table, index.state.clone());
         let Some(current) = state.current else { return Ok(()) };
         let coming = match since(&table.metadata, current.snapshot_id) {
             Some(coming) => coming.iter().map(|snapshot| snapshot.snapshot_id()).collect(),
@@ -78,25 +78,22 @@ impl Planner {
         };
         let left_alone: HashSet<i64> = coming.iter().chain(failed_at.keys()).copied().collect();
         let versions = Versions::load_what_is_left(&mut state, &self.site.store).await?;
-        self.note_narrowed(&table, &state, &versions, checked).await?;
+        self.note_narrowed(&index, &versions, checked).await?;
         let (spoiled, whole): (Vec<Entry>, Vec<Entry>) = {
             let spoiled = self.spoiled_roots.lock();
-            // Older versions are built again after the head's, whose segments they then share.
-            let is_due = |entry: &Entry| current.is_trusted && !entry.is_trusted;
-            let retained = versions.retained(&table).into_iter();
-            retained.partition(|entry| spoiled.contains(&entry.root.id) || is_due(entry))
+            versions.retained(table).into_iter().partition(|it| spoiled.contains(&it.root.id))
         };
-        let missing = versions.missing(&table, &state.definition).into_iter().map(|id| (id, None));
-        let spoiled = spoiled.into_iter().filter(|entry| *entry != current);
-        let spoiled = spoiled.filter_map(|entry| Some((entry.snapshot_id?, Some(entry))));
-        let job = |(id, replaced)| {
-            let snapshot = table.metadata.snapshot_by_id(id)?;
-            Some((snapshot, (state.definition_for(&table.metadata, snapshot, replaced), replaced)))
+        let snapshot_of = |id| table.metadata.snapshot_by_id(id);
+        let repair = |old: Entry| {
+            let (snapshot_id, schema_id) = (old.snapshot_id?, Some(old.schema_id));
+            let snapshot = snapshot_of(snapshot_id)?;
+            let definition = index.known(old.definition).unwrap_or_else(|| index.definition());
+            Some((snapshot, (Lacking { snapshot_id, definition, schema_id }, Some(old))))
         };
-        let owed = state.owed_to_tags(&table, &versions).into_iter();
-        let owed =
-            owed.filter_map(|(id, it)| Some((table.metadata.snapshot_by_id(id)?, (it, None))));
-        let wanted = missing.chain(spoiled).filter_map(job).chain(owed);
+        let lacking = index.lacking(&versions).into_iter();
+        let lacking = lacking.filter_map(|it| Some((snapshot_of(it.snapshot_id)?, (it, None))));
+        let wanted =
+            lacking.chain(spoiled.into_iter().filter(|it| *it != current).filter_map(repair));
         let wanted = wanted.filter(|(snapshot, _)| !left_alone.contains(&snapshot.snapshot_id()));
         let named: HashSet<i64> = table.refs.values().map(|found| found.snapshot_id).collect();
         let priority = |one: &SnapshotRef| (named.contains(&one.snapshot_id()), age_order(one));
@@ -115,18 +112,18 @@ impl Planner {
             let asked = wanted.iter().rposition(|(one, _)| asked_for.contains(&one.snapshot_id()));
             // What a query waits for is handed in at once.
             let next = asked.or(wanted.len().checked_sub(1).filter(|_| !is_awaited));
-            let Some((snapshot, (definition, replaced))) = next.map(|at| wanted.remove(at)) else {
+            let Some((snapshot, (lacking, replaced))) = next.map(|at| wanted.remove(at)) else {
                 break;
             };
             is_awaited |= asked.is_some();
-            let wanted = (snapshot, definition, replaced);
+            let wanted = (snapshot, lacking, replaced);
             let later = whole.partition_point(|entry| {
                 let other = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
                 other.is_none_or(|other| age_order(other) < age_order(snapshot))
             });
             let later = whole.get(later).copied().unwrap_or(current);
             let neighbours = (last.clone(), later, &versions);
-            match self.backfill_one(&table, &state, wanted, neighbours).await {
+            match self.backfill_one(table, wanted, neighbours).await {
                 Ok(mut base) => {
                     tracing::debug!(snapshot = snapshot.snapshot_id(), "built a skipped snapshot");
                     let sealed = base.version.seal(std::mem::take(&mut base.batches));
@@ -157,16 +154,16 @@ impl Planner {
     /// dropped or its values changed. The roots in `checked` are not read again.
     async fn note_narrowed(
         &self,
-        table: &Table,
-        state: &IndexState,
+        index: &Index,
         versions: &Versions,
         checked: &mut HashSet<ObjectId>,
     ) -> Result<()> {
+        let table = &index.table;
         for entry in versions.retained(table) {
             let snapshot = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
             let schema = snapshot.and_then(|one| table.metadata.schema_by_id(one.schema_id()?));
             if let Some(schema) = schema.filter(|schema| schema.schema_id() != entry.schema_id)
-                && let Some(definition) = state.known(entry.definition)
+                && let Some(definition) = index.known(entry.definition)
                 && !checked.contains(&entry.root.id)
             {
                 let root = self.read::<Root>(entry.root).await?;
@@ -183,8 +180,7 @@ impl Planner {
     async fn backfill_one(
         self: &Arc<Self>,
         table: &Table,
-        state: &IndexState,
-        (snapshot, definition, replaced): (&SnapshotRef, &Definition, Option<Entry>),
+        (snapshot, lacking, replaced): (&SnapshotRef, Lacking<'_>, Option<Entry>),
         (at_hand, later, versions): (Option<Base>, Entry, &Versions),
     ) -> Result<Base> {
         let schema = snapshot.schema_id().and_then(|id| table.metadata.schema_by_id(id));
@@ -192,20 +188,10 @@ impl Planner {
             Some(entry) => self.read::<Root>(entry.root).await?,
             None => None,
         };
-        let mut definition = definition.clone();
-        if let Some(old) = old.as_ref().filter(|old| old.definition != definition.id) {
-            definition = definition.as_in(old);
-        } else if let Some(lost) = replaced.filter(|it| it.definition != definition.id) {
-            definition =
-                state.forgotten_definition(lost, table, versions, &self.site.store).await?;
-        } else if let Some(old) = old.as_ref().filter(|old| !old.is_trusted) {
-            // An alter of an earlier release forgot the dropped columns that the version still had.
-            let schema = table.metadata.current_schema();
-            definition.columns = definition.columns.with_dropped(&old.columns, schema);
-        }
+        let definition = lacking.definition;
         let schema = schema.unwrap_or(table.metadata.current_schema());
         let shape_of = |schema| {
-            let mut shape = Shape::new(table, &definition, schema)?;
+            let mut shape = Shape::new(table, definition, schema)?;
             // A repair leaves the values of imported files as the version has served them.
             if let Some(old) = &old {
                 Arc::make_mut(&mut shape).name_mapping.clone_from(&old.name_mapping);
@@ -213,9 +199,7 @@ impl Planner {
             Ok::<_, Error>(shape)
         };
         let as_written = shape_of(schema)?;
-        let mut target =
-            Target::new(table, &definition, as_written.clone(), Some(snapshot)).await?;
-        target.takes_untrusted = state.needs_rebuild();
+        let target = Target::new(table, definition, as_written.clone(), Some(snapshot)).await?;
         let build = async |shape, at_hand| {
             let mut target = target.clone();
             target.shape = shape;
@@ -224,7 +208,7 @@ impl Planner {
         };
 
         // Answers were also read with the later schema that the version had, and can be repeated.
-        let listed = || table.metadata.schema_by_id(replaced?.schema_id);
+        let listed = || table.metadata.schema_by_id(lacking.schema_id?);
         let served = old.as_ref().map(|old| &old.schema).or_else(listed);
         let Some(served) = served.filter(|served| !is_same_schema(served, schema)) else {
             return build(as_written, at_hand).await;

@@ -49,8 +49,6 @@ pub struct Target<'a> {
     pub shape: Arc<Shape>,
     /// The snapshot.
     pub snapshot: Option<&'a SnapshotRef>,
-    /// Whether it may go on from a version that is [not trusted](Root::is_trusted).
-    pub takes_untrusted: bool,
     manifests: Vec<Manifest>,
 }
 
@@ -67,7 +65,6 @@ impl<'a> Target<'a> {
             definition,
             shape,
             snapshot,
-            takes_untrusted: false,
             manifests: manifests(table, snapshot).await?,
         })
     }
@@ -76,11 +73,6 @@ impl<'a> Target<'a> {
     pub async fn head(table: &'a Table, definition: &'a Definition) -> Result<Self> {
         let shape = Shape::new(table, definition, table.metadata.current_schema())?;
         Self::new(table, definition, shape, table.metadata.current_snapshot()).await
-    }
-
-    /// How rows are read and indexed in a version that goes on from `base`.
-    pub fn shape_after(&self, base: &PlannedVersion) -> Arc<Shape> {
-        if base.root.is_trusted { self.shape.clone() } else { self.shape.continuing(&base.root) }
     }
 
     async fn transition_from(&self, base: &PlannedVersion) -> Result<Transition> {
@@ -105,12 +97,8 @@ impl Planner {
         later: Option<Entry>,
         versions: &Versions,
     ) -> Result<Base> {
-        let is_allowed = |is_trusted: bool| is_trusted || target.takes_untrusted;
-        let at_hand = at_hand.filter(|base| is_allowed(base.version.root.is_trusted));
-        let later = later.filter(|entry| is_allowed(entry.is_trusted));
         let ancestors: Vec<Entry> = lineage(&target.table.metadata, target.snapshot)
             .filter_map(|snapshot| versions.entry(snapshot.snapshot_id()))
-            .filter(|entry| is_allowed(entry.is_trusted))
             .collect();
         let snapshot_id = target.snapshot.map(|snapshot| snapshot.snapshot_id());
         let own = ancestors.first().copied().filter(|entry| entry.snapshot_id == snapshot_id);
@@ -138,7 +126,7 @@ impl Planner {
     /// The rows that must be read to get from `base` to `target`, unless that is of no use.
     async fn priced(&self, target: &Target<'_>, base: Option<Base>) -> Result<Option<(u64, Base)>> {
         let Some(base) = base else { return Ok(None) };
-        if !self.can_reuse(&target.shape_after(&base.version), &base.version).await? {
+        if !self.can_reuse(&target.shape, &base.version).await? {
             return Ok(None);
         }
         Ok(Some((target.transition_from(&base.version).await?.diff.rows_to_read(), base)))
@@ -155,7 +143,7 @@ impl Planner {
         let transition = target.transition_from(&version).await?;
         let (table, definition) = (target.table, target.definition);
         let mut root = Root::new(table, definition, target.snapshot.map(|s| s.snapshot_id()))?;
-        let shape = target.shape_after(&version);
+        let shape = target.shape.clone();
         root.declared_as_written =
             Some(definition.columns_served(&table.metadata, &root.snapshot_schema, &shape.schema));
         let tasks = self.tasks(&shape, urgency, &root, &version.contents);

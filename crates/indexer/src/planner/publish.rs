@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{Error as VersionError, IndexState, Publication, Root};
+use lakepin_version::{Error as VersionError, Index, IndexState, Publication, Root};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -23,10 +23,11 @@ impl Planner {
     /// Publishes the versions as they come, all that are waiting at once.
     pub(super) async fn publish(
         &self,
-        state: &IndexState,
+        index: &Index,
         mut fresh: mpsc::UnboundedReceiver<Sealed>,
         older: &mut mpsc::Receiver<Older>,
     ) -> Result<()> {
+        let state = &index.state;
         let mut replaces = state.current.map(|entry| entry.root);
         let mut served = match replaces {
             Some(root) => self.read::<Root>(root).await?,
@@ -66,7 +67,7 @@ impl Planner {
                     served = current;
                 }
                 self.site.announce();
-            } else if state.error.as_ref().is_some_and(|e| e.definition == state.definition.id) {
+            } else if state.error.as_ref().is_some_and(|e| e.definition == index.definition().id) {
                 self.publisher.report_error(None).await?;
             }
             tokio::spawn(async move { join_all(batches.iter().map(|batch| batch.close())).await });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::Table;
-use lakepin_version::{Definition, Index, IndexerError, Versions};
+use lakepin_version::{Definition, IndexerError, Versions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -72,7 +72,7 @@ impl Planner {
                 metrics::counter!("lakepin_indexer_errors_total").increment(1);
             }
             if steps_down || matches!(error, Error::Refused(_) | Error::Bug(_)) {
-                self.record(self.site.state().definition.id, &error).await;
+                self.record(self.site.index().definition().id, &error).await;
             }
             if steps_down {
                 return;
@@ -84,8 +84,7 @@ impl Planner {
     /// Returns when this machine's temporary folder keeps failing.
     pub(super) async fn give_up_without_scratch(&self) {
         let error = self.exchange.scratch_fails(MOST_FAILURES as usize).await;
-        let state = self.site.state();
-        self.record(state.upcoming().unwrap_or(&state.definition).id, &error).await;
+        self.record(self.site.index().latest().id, &error).await;
     }
 
     /// Keeps telling the lease whether our commits get through.
@@ -111,26 +110,25 @@ impl Planner {
         resumes: bool,
         older: &mut mpsc::Receiver<Older>,
     ) -> Result<()> {
-        let Index { table, state, .. } = self.site.refresh().await?;
-        let definition = handover.as_ref().map_or(&state.definition, |new| &new.definition);
+        let index = self.site.refresh().await?;
+        let definition = handover.as_ref().map_or(index.definition(), |new| &new.definition);
         let (at_hand, definition) =
             (handover.as_ref().map(|new| new.base.clone()), definition.clone());
         let _in_use = handover.map(|new| new._in_use);
         let id = definition.id;
         let mut tables = self.site.table.subscribe();
-        let is_replaced = |_: &Table| !self.site.state().is_defined(id);
+        let is_replaced = |_: &Table| !self.site.index().is_defined(id);
         let (output, sealed) = mpsc::unbounded_channel();
         let build = async {
-            let mut target = Target::head(&table, &definition).await?;
-            target.takes_untrusted = state.needs_rebuild() && at_hand.is_none();
+            let target = Target::head(&index.table, &definition).await?;
             let base = self.base_for_head(&target, at_hand, Urgency::Fresh).await?;
-            let (planner, shape) = (self.clone(), target.shape_after(&base.version));
+            let (planner, shape) = (self.clone(), target.shape);
             Pipeline { planner, definition, shape, resumes, output }.run(base).await
         };
         // What was built before an error is still published.
         let build = async { Ok(build.await) };
         tokio::select! {
-            ended = futures::future::try_join(build, self.publish(&state, sealed, older)) => ended?.0,
+            ended = futures::future::try_join(build, self.publish(&index, sealed, older)) => ended?.0,
             _ = async { tables.wait_for(is_replaced).await.map(drop) } => Ok(()),
         }
     }
@@ -158,7 +156,7 @@ impl Planner {
         wide.shape = head.shape.with_dropped(table, &as_written.columns)?;
         if wide.shape.columns != head.shape.columns
             && (base.version.root.snapshot.is_none()
-                || self.can_reuse(&wide.shape_after(&base.version), &base.version).await?)
+                || self.can_reuse(&wide.shape, &base.version).await?)
         {
             return self.derive(base, &wide, urgency).await;
         }

@@ -60,16 +60,12 @@ impl Planner {
         }
     }
 
-    /// Copies what the table or the index's log may lose, as soon as either changes.
+    /// Copies what the table may lose, as soon as it changes.
     async fn write_down_history(&self) -> Infallible {
         let (mut tables, mut tried) = (self.site.table.subscribe(), HashSet::new());
         let mut backoff = Backoff::default();
         loop {
-            let round = async {
-                self.publisher.list_kept_readings().await?;
-                self.publisher.look_up_reigns(&mut tried).await
-            };
-            match round.await {
+            match self.publisher.look_up_reigns(&mut tried).await {
                 Ok(true) => {}
                 Ok(false) => {
                     backoff = Backoff::default();

@@ -1,5 +1,9 @@
 //! Chooses one planner for a table. The last indexer to write the lease holds it.
+//!
+//! Indexers at another catalog address may follow a clone. So those whose address has the better
+//! [rank](lakepin_version::Registration::rank_of) take the lease whenever another holds it.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use lakepin_blocks::ObjectId;
@@ -10,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::folder::{File, Listing};
 use super::pace::Pace;
+use super::worker::IDLE_PAUSE;
 use crate::Result;
 use crate::site::Site;
 
@@ -23,10 +28,14 @@ const TICK: Duration = Duration::from_millis(100);
 /// by the slow pace for a while. Otherwise planners that stall would oust each other without end.
 const LONG_PAUSE: Duration = Duration::from_millis(700);
 const WARY_FOR: Duration = Duration::from_secs(30);
+/// A planner that lives removes a request for this snapshot's version.
+const NO_SNAPSHOT: i64 = -1;
 
 #[derive(Serialize, Deserialize)]
 struct Record {
     holder: ObjectId,
+    /// That of the holder's catalog.
+    address: String,
     /// Makes each write differ from the last.
     beat: ObjectId,
 }
@@ -72,6 +81,7 @@ impl Lease<'_> {
     pub async fn acquire(&self, was_ousted: bool) -> Result<()> {
         let mut listings = self.0.listing.subscribe();
         let mut vigil = Vigil::new(self.0.folder.quick_pace(), was_ousted.then(Instant::now));
+        let mut knocked_at = None;
         loop {
             listings.changed().await.ok();
             let Some(listing) = listings.borrow_and_update().clone() else { continue };
@@ -82,13 +92,42 @@ impl Lease<'_> {
             if !self.0.is_fit_to_plan() {
                 continue;
             }
-            let record = self.record();
-            match is_dead {
-                None if self.0.folder.create(File::Planner, &record).await? => return Ok(()),
-                Some(true) => return self.0.folder.put(File::Planner, &record).await,
-                _ => {}
+            let (folder, record) = (&self.0.folder, self.record());
+            let is_ours = match (is_dead, self.rank_against_holder().await?) {
+                (None, _) if folder.create(File::Planner, &record).await? => return Ok(()),
+                (Some(_), Ordering::Less) | (Some(true), Ordering::Equal) => true,
+                (Some(true), Ordering::Greater) => self.knock(&listing, &mut knocked_at).await?,
+                _ => false,
+            };
+            if is_ours {
+                return folder.put(File::Planner, &record).await;
             }
+            knocked_at.take_if(|_| is_dead != Some(true));
         }
+    }
+
+    /// How our address ranks beside the holder's. It makes no request while no other has planned.
+    async fn rank_against_holder(&self) -> Result<Ordering> {
+        if !self.0.has_rivals() {
+            return Ok(Ordering::Equal);
+        }
+        let (index, ours) = (self.0.index().registration, self.0.catalog.fingerprint());
+        let held = self.0.folder.get::<Record>(File::Planner).await?;
+        let is_bound = |address| index.binding.has_address(address);
+        // Bound addresses lead to one catalog, so their indexers stand in for each other.
+        let rival = held.as_ref().filter(|held| !(is_bound(ours) && is_bound(&held.address)));
+        Ok(rival.map_or(Ordering::Equal, |it| index.rank_of(ours).cmp(&index.rank_of(&it.address))))
+    }
+
+    /// A planner is silent while its own table needs nothing, whatever ours does. So this leaves it a
+    /// request, and says whether that has lain there for longer than an idle planner takes to look.
+    async fn knock(&self, listing: &Listing, knocked_at: &mut Option<Instant>) -> Result<bool> {
+        if let Some(at) = knocked_at.filter(|_| listing.wanted.contains(&NO_SNAPSHOT)) {
+            return Ok(listing.at - at > IDLE_PAUSE + Pace::SLOW.timeout);
+        }
+        self.0.folder.put(File::Wanted(NO_SNAPSHOT), &()).await?;
+        *knocked_at = Some(Instant::now());
+        Ok(false)
     }
 
     /// Renews the lease, and returns when another indexer has taken it.
@@ -162,7 +201,8 @@ impl Lease<'_> {
     }
 
     fn record(&self) -> Record {
-        Record { holder: self.0.me, beat: ObjectId::random() }
+        let address = self.0.catalog.fingerprint().to_owned();
+        Record { holder: self.0.me, address, beat: ObjectId::random() }
     }
 }
 

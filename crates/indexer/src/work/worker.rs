@@ -22,7 +22,7 @@ use crate::site::Site;
 /// The pause between listings while tasks are offered or likely.
 const BUSY_PAUSE: Duration = Duration::from_millis(150);
 /// The pause between listings of an idle table.
-const IDLE_PAUSE: Duration = Duration::from_secs(10);
+pub(super) const IDLE_PAUSE: Duration = Duration::from_secs(10);
 /// The pause between listings while the index is behind but nothing moves, as after an error.
 const STALLED_PAUSE: Duration = Duration::from_secs(1);
 /// How long after a commit tasks are likely.

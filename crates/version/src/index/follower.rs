@@ -3,28 +3,25 @@
 //! The state changes only by a conditional write of its file, so of two changes that overlap in time
 //! one fails. A change is thus a loop: decide, write, and if that fails read and decide again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use lakepin_lake::{Catalog, Error as LakeError, Found, Revision, Table, TableName};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
-use super::{Index, Standing, StateFile};
-use crate::admin::list_in_marker;
-use crate::definition::is_folder_of;
-use crate::dropping::has_given_up;
+use super::Index;
+use super::find::{Source, judge, recorded_versions};
+use crate::error::{Error, Result};
 use crate::lag::{LONGEST_CATALOG_LAG, precedes};
-use crate::owner::{Owner, original};
-use crate::state_file::{Contents, definitions_in, marker_beside, marker_of, record_in};
-use crate::tags::wall_clock_ms;
-use crate::{Entry, Error, IndexState, Result, Versions, properties};
-
-/// How long no planner must tend an index before an indexer takes it from a rival catalog. The rival's
-/// own indexers take a free lease sooner.
-const VACANCY: Duration = Duration::from_secs(10);
+use crate::log::Versions;
+use crate::lookup::{Right, Verdict};
+use crate::properties;
+use crate::registry::{Registration, Registry};
+use crate::registry_file::RegistryFile;
+use crate::state::IndexState;
+use crate::state_file::{Contents, file_in};
+use crate::tags::{tagged_snapshot, wall_clock_ms};
 
 /// Follows one index. It is cheap to clone, and what it knows only ever gets newer.
 ///
@@ -34,36 +31,41 @@ const VACANCY: Duration = Duration::from_secs(10);
 pub struct Follower {
     pub(crate) catalog: Catalog,
     latest: watch::Sender<Index>,
-    /// Keeps an older read of the catalog from replacing a newer one.
-    reading_table: Arc<Mutex<()>>,
-    /// The table as it was known before the last read of the state.
-    table_before_state: Arc<parking_lot::Mutex<Option<Table>>>,
+    reads: Arc<Reads>,
     has_written: Arc<AtomicBool>,
-    /// The [kept versions](crate::readings) in the last state that this process wrote.
-    written_readings: Arc<parking_lot::Mutex<BTreeMap<i64, Entry>>>,
+    /// The revision at which the rules last let indexers follow the table.
+    claimed: Arc<AtomicU64>,
     pub(crate) held: Arc<crate::ages::Held>,
+}
+
+/// What keeps a follower's reads in order.
+struct Reads {
+    /// Keeps an older read of the catalog from replacing a newer one.
+    table_turn: Mutex<()>,
+    /// The registry, and when its read began. It takes effect with the next read of the table.
+    source: parking_lot::Mutex<(Arc<Source>, Instant)>,
+    /// The table as it was known before the last read of the state and the registry.
+    table_before_state: parking_lot::Mutex<Option<Table>>,
+}
+
+impl Index {
+    /// The index of the table `name`. Fails with [`Error::NotIndexed`] if it has none.
+    pub async fn load(catalog: &Catalog, name: &TableName) -> Result<Self> {
+        Ok(Follower::open(catalog, name).await?.latest())
+    }
 }
 
 impl Follower {
     /// Finds and reads the index of the table `name`.
     pub async fn open(catalog: &Catalog, name: &TableName) -> Result<Self> {
-        let Standing::Owns(index) = Index::find(catalog, catalog.load(name).await?).await? else {
-            return Err(Error::NotIndexed(name.clone()));
-        };
+        let index = Index::of(catalog, &catalog.load(name).await?).await?;
         // Before anything is served, and only for a table that exists, since anyone may ask for others.
-        catalog.learn_homes(properties::DEFINITION).await?;
-        let latest = watch::Sender::new(*index);
-        let (reading_table, table_before_state, has_written, written_readings, held) =
-            Default::default();
-        let follower = Self {
-            catalog: catalog.clone(),
-            latest,
-            reading_table,
-            table_before_state,
-            has_written,
-            written_readings,
-            held,
-        };
+        catalog.learn_homes(properties::STAMP).await?;
+        let source = (index.source.clone(), Instant::now()).into();
+        let (table_turn, table_before_state, has_written, claimed, held) = Default::default();
+        let reads = Arc::new(Reads { table_turn, source, table_before_state });
+        let (catalog, latest) = (catalog.clone(), watch::Sender::new(index));
+        let follower = Self { catalog, latest, reads, has_written, claimed, held };
         follower.refresh().await?;
         Ok(follower)
     }
@@ -73,41 +75,43 @@ impl Follower {
         self.latest.borrow().clone()
     }
 
-    /// Whether the state of `index` names its table as that is now, and rests on its history.
-    ///
-    /// Not before this process has written it once: the file may have been put back from a backup, and
-    /// running nodes take only a generation above those that were lost.
-    pub(crate) fn is_named_in(&self, index: &Index) -> bool {
-        let is_fresh = self.has_written.load(Relaxed)
-            && index.state.is_continued_by(&index.table)
-            && !index.state.can_show_its_move(&index.table);
-        index.state.owner == Some(Owner::of(&self.catalog, &index.table))
-            && (is_fresh || index.may_lag())
+    /// Tells of each change to the table, the registration or the state.
+    pub fn subscribe(&self) -> watch::Receiver<Index> {
+        self.latest.subscribe()
     }
 
-    /// Makes the index that of this catalog, or takes it back from a clone. An indexer calls it before
-    /// it works and now and then after, and it makes no request unless there is a doubt to settle.
+    /// Whether the state of `index` must be written although nothing in it has changed.
     ///
-    /// Fails with [`Error::InUse`] while a planner with as good a claim tends the index.
+    /// It must once by each process: the file may have been put back from a backup, and running nodes
+    /// take only a generation above those that were lost.
+    pub(crate) fn owes_a_write(&self, index: &Index) -> bool {
+        let is_fresh = self.has_written.load(Relaxed) && index.shows_expiry();
+        !index.file.is_whole || !(is_fresh || index.may_lag())
+    }
+
+    /// Fails with [`Error::NotIndexed`] unless indexers may follow the table. It stores the index in today's
+    /// format, and at a bound address it records a rename and writes back what the registry has lost.
+    ///
+    /// An indexer calls it before it works and now and then after. It makes no request while none is due.
     pub async fn claim(&self) -> Result<()> {
-        let (address, mut has_waited) = (self.catalog.fingerprint(), false);
-        loop {
-            let base = self.latest();
-            let mut next = base.state.clone();
-            next.settle(address, &base.table);
-            let is_settled = base.file.foreign.is_none() && next == base.state;
-            if is_settled && next.knows(address) {
-                return Ok(());
-            } else if base.may_lag() {
-                self.outwait(Index::may_lag).await?;
-            } else if base.has_rival() && !std::mem::replace(&mut has_waited, true) {
-                base.require_vacancy().await?;
-                tokio::time::sleep(VACANCY).await;
-                self.refresh().await?;
-            } else if self.write(&base, base.state.clone(), true).await? {
-                return Ok(());
-            }
+        let index = self.latest();
+        let Index { registration, table, .. } = &index;
+        if self.claimed.load(Relaxed) != registration.revision
+            && index.right(&self.catalog).await? == Right::Search
+        {
+            self.catalog.pass_over(table);
+            return Err(index.gone());
         }
+        let is_renamed = !registration.binding.has_name(&table.name);
+        if index.is_bound() && (is_renamed || index.source.registry.lacks(registration)) {
+            index.decide(&self.catalog, |_| Ok(())).await?;
+            self.refresh().await?;
+        } else if index.awaits_upgrade() {
+            index.store_upgrade(&self.catalog).await?;
+            self.refresh().await?;
+        }
+        self.claimed.store(registration.revision, Relaxed);
+        Ok(())
     }
 
     /// Waits while the index `shows_lag`, but not for longer than a catalog can lag.
@@ -120,17 +124,7 @@ impl Follower {
         Ok(())
     }
 
-    async fn check_owner(&self, table: &Table, state: &IndexState) -> Result<()> {
-        let original = original(&self.catalog, table, state).await?;
-        original.map_or(Ok(()), |_| Err(Error::NotIndexed(table.name.clone())))
-    }
-
-    /// Tells of each change to the table or the state.
-    pub fn subscribe(&self) -> watch::Receiver<Index> {
-        self.latest.subscribe()
-    }
-
-    /// Reads the state, and then the table.
+    /// Reads the state and the registry, and then the table.
     pub async fn refresh(&self) -> Result<Index> {
         if !self.refresh_state().await? {
             self.refresh_table().await?;
@@ -138,210 +132,228 @@ impl Follower {
         Ok(self.latest())
     }
 
-    /// Reads the table from the catalog, and says whether it has changed.
+    /// Reads the table from the catalog and looks its index up. Says whether the table has changed.
     pub async fn refresh_table(&self) -> Result<bool> {
-        let _turn = self.reading_table.lock().await;
+        let _turn = self.reads.table_turn.lock().await;
         let (known, began) = (self.latest(), Instant::now());
-        let table = self.catalog.load(&known.table.name).await?;
-        if table.metadata_location == known.table.metadata_location {
-            self.latest.send_if_modified(|index| {
-                index.note_order(&table, began);
-                false
-            });
-            return Ok(false);
-        }
-        let location = known.store.location();
-        let recorded = properties::recorded(&table)?;
-        let recorded = recorded.filter(|state| state.definition.location == location);
-        let is_named = recorded.is_some() && !has_given_up(&table, location);
-        if !is_folder_of(&table, location) {
-            return Err(known.dropped());
-        } else if known.is_recorded()
-            && !is_named
-            && !known.outlasts_reset(&self.catalog, &table).await?
-        {
-            let found = Index::find(&self.catalog, table.clone()).await?;
-            if !matches!(found, Standing::Owns(it) if it.store.location() == location) {
-                // A replica of the catalog may show the table from before it had the index.
-                self.latest.send_if_modified(|index| {
-                    if index.receded.as_ref().is_none_or(|(later, _)| precedes(later, &index.table))
-                    {
-                        index.note_order(&table, began);
-                    }
-                    index.table_read_at = began;
-                    false
-                });
-                let may_lag = precedes(&table, &known.table) && self.latest.borrow().may_lag();
-                return if may_lag { Ok(false) } else { Err(known.dropped()) };
+        let (source, table) = loop {
+            let source = self.source();
+            let table = self.catalog.load(&known.table.name).await?;
+            // A command writes the registry before it changes the stamp.
+            if properties::stamp(&table) == properties::stamp(&known.table)
+                || Arc::ptr_eq(&source, &self.read_registry().await?)
+            {
+                break (source, table);
             }
-        }
-        if table.metadata.location() != known.table.metadata.location() {
-            self.check_owner(&table, &known.state).await?;
-        }
-        self.latest.send_modify(|index| {
-            let is_news = |state: &IndexState| state.generation > index.state.generation;
-            if let Some(state) = recorded.filter(|state| !index.file.is_whole && is_news(state)) {
-                (index.state, index.file.foreign) = (state, None);
+        };
+        let has_changed = table.metadata_location != known.table.metadata_location;
+        let is_settled =
+            Arc::ptr_eq(&source, &known.source) && known.registration.binding.has_name(&table.name);
+        let registration = match is_settled && !has_changed {
+            true => Some(known.registration.clone()),
+            false => self.look_up(&known, &source, &table).await?,
+        };
+        let Some(registration) = registration else { return self.lose(&known, &table, began) };
+        self.latest.send_if_modified(|index| {
+            if !index.file.is_whole
+                && let Some(recorded) = recorded_versions(&table, &registration)
+                && recorded.generation > index.state.generation
+            {
+                index.state = recorded;
             }
             index.note_order(&table, began);
-            index.table = table;
-            if let Some(stored) = index.file.foreign.take() {
-                index.choose_state(Arc::unwrap_or_clone(stored));
-            } else if index.state.parked.is_some() {
-                index.choose_state(index.state.clone());
-            }
-            index.state.follow_alters(&index.table);
-            index.state.recall_tags(&index.table);
+            let is_news = has_changed || registration != index.registration;
+            (index.table, index.registration, index.source) = (table, registration, source);
+            is_news
         });
-        Ok(true)
-    }
-
-    /// Reads the state file, and says whether it has changed. If so, it also reads the table.
-    pub async fn refresh_state(&self) -> Result<bool> {
-        let known = self.latest();
-        let has_changed = self.read_state_after(&known).await?;
-        *self.table_before_state.lock() = Some(known.table);
         Ok(has_changed)
     }
 
-    /// Whether the state has been read since the tag `name` was set, if there is one. An earlier
-    /// state may give it a definition that it does not keep.
+    /// The registration of the `known` index, if that still serves `table`. What this process knows
+    /// stands in for what the registry has lost, as a record does.
+    async fn look_up(
+        &self,
+        known: &Index,
+        source: &Source,
+        table: &Table,
+    ) -> Result<Option<Arc<Registration>>> {
+        if table.metadata.uuid() != known.table.metadata.uuid() {
+            return Ok(None);
+        }
+        let registry = match source.registry.lacks(&known.registration) {
+            true => &source.registry.with_record(&known.registration),
+            false => &source.registry,
+        };
+        Ok(match judge(&self.catalog, table, registry).await? {
+            Verdict::Served(index, _) if index.id == known.registration.id => Some(index),
+            _ => None,
+        })
+    }
+
+    /// Fails, since `table` lacks the index, unless a replica may be showing it from before it had that.
+    fn lose(&self, known: &Index, table: &Table, began: Instant) -> Result<bool> {
+        self.latest.send_if_modified(|index| {
+            if index.receded.as_ref().is_none_or(|(later, _)| precedes(later, &index.table)) {
+                index.note_order(table, began);
+            }
+            index.table_read_at = began;
+            false
+        });
+        let may_lag = table.metadata.uuid() == known.table.metadata.uuid()
+            && precedes(table, &known.table)
+            && self.latest.borrow().may_lag();
+        if may_lag { Ok(false) } else { Err(known.gone()) }
+    }
+
+    /// Reads the state file and the registry, and says whether either has changed. If so, it also reads
+    /// the table.
+    pub async fn refresh_state(&self) -> Result<bool> {
+        let known = self.latest();
+        let (mut news, mut source) = futures::try_join!(read_state(&known), self.read_registry())?;
+        let state = news.as_ref().and_then(|(state, _)| state.as_ref());
+        let definition_of = |state: &IndexState| state.current.map(|entry| entry.definition);
+        // The registry knows of a takeover or an upgrade before the state does.
+        if state.is_some_and(|it| {
+            definition_of(it) != definition_of(&known.state) || known.awaits_upgrade()
+        }) {
+            source = self.read_registry().await?;
+        }
+        if let Some(old) = source.old_states.get(&known.registration.id) {
+            news = (*old != known.state).then(|| (Some(old.clone()), None));
+        }
+        let has_changed = news.is_some() || !Arc::ptr_eq(&source, &known.source);
+        if has_changed {
+            self.refresh_table().await?;
+        }
+        if let Some((state, revision)) = news {
+            // An older file that was put back may name objects that are gone, so it counts as lost.
+            let state = state.filter(|state| state.generation >= known.state.generation);
+            self.take(known.file.revision.as_ref(), state, revision);
+        }
+        *self.reads.table_before_state.lock() = Some(known.table);
+        Ok(has_changed)
+    }
+
+    /// Whether the registry has been read since the tag `name` was set, if there is one. An earlier
+    /// one may give it a definition that it does not keep.
     pub fn has_state_for(&self, name: &str) -> bool {
-        let tag = |table: &Table| table.refs.get(name).filter(|it| !it.is_branch()).cloned();
-        let before = self.table_before_state.lock().as_ref().and_then(tag);
+        let tag = |table: &Table| tagged_snapshot(table, name);
+        let before = self.reads.table_before_state.lock().as_ref().and_then(tag);
         before == tag(&self.latest.borrow().table)
     }
 
-    async fn read_state_after(&self, known: &Index) -> Result<bool> {
-        let StateFile { location, revision: before, is_marker, .. } = &known.file;
-        let found = known.storage().get_if_changed(location, before.as_ref()).await;
-        let (contents, revision) = match found.map_err(passing)? {
-            Found::Unchanged => return Ok(false),
-            Found::Nothing if before.is_none() => return Ok(false),
-            Found::Nothing => Default::default(),
-            Found::Changed(bytes, revision) => (Contents::parse(location, &bytes)?, Some(revision)),
+    fn source(&self) -> Arc<Source> {
+        self.reads.source.lock().0.clone()
+    }
+
+    /// The registry as it is now. It is the very same value as before if it has not changed.
+    async fn read_registry(&self) -> Result<Arc<Source>> {
+        let (known, began) = (self.source(), Instant::now());
+        // An earlier format keeps its news in other files.
+        let fetched = match known.old_states.is_empty() {
+            true => known.file.fetch_if_changed(known.revision.as_ref()).await,
+            false => known.file.fetch().await.map(Some),
         };
-        let folder = known.store.location();
-        let is_lost = contents == Contents::default();
-        let is_dropped = contents.has_dropped(folder);
-        let state = contents.state_of(folder);
-        // A drop empties the marker only after it has left a tombstone in the folder.
-        if is_dropped
-            || (*is_marker && state.is_none() && (!is_lost || known.store.is_dropped().await?))
-        {
-            return Err(known.dropped());
+        if let Some(fetched) = fetched.map_err(passing)? {
+            let table = self.latest.borrow().table.clone();
+            let new = Source::new(&self.catalog, &table, known.file.clone(), fetched).await?;
+            let (source, read_at) = &mut *self.reads.source.lock();
+            let is_same = (&new.revision, &new.registry, &new.old_states)
+                == (&source.revision, &source.registry, &source.old_states);
+            if !is_same && (Arc::ptr_eq(source, &known) || began >= *read_at) {
+                (*source, *read_at) = (Arc::new(new), began);
+            }
         }
-        // An older file that was put back may name objects that are gone, so it counts as lost.
-        let state = state.filter(|state| state.generation >= known.state.generation);
-        self.refresh_table().await?;
-        let has_passed = |new: &&IndexState| {
-            new.owner != known.state.owner || new.disowned != known.state.disowned
+        Ok(self.source())
+    }
+
+    /// Replaces the registration of `base` with one that has other notes, unless it has changed. Either way,
+    /// [`Self::latest`] is newer afterwards.
+    pub(crate) async fn note(&self, base: &Index, noted: Registration) -> Result<()> {
+        if noted.notes.homes != base.registration.notes.homes {
+            self.leave_pointer(base).await;
+        }
+        let replace = |index: &mut Registration| {
+            if *index == *base.registration {
+                index.clone_from(&noted);
+            }
+            Ok(())
         };
-        if let Some(state) = state.as_ref().filter(has_passed) {
-            self.check_owner(&self.latest().table, state).await?;
+        let ((), written) = base.amend(&self.catalog, replace).await?;
+        // An address that is not bound cannot write to a registry that has lost the index.
+        let turn = self.reads.table_turn.lock().await;
+        self.latest.send_if_modified(|index| {
+            if index.source.registry.lacks(&written) && index.registration == base.registration {
+                index.registration = written;
+            }
+            false
+        });
+        drop(turn);
+        self.refresh().await.map(drop)
+    }
+
+    /// Lets a table that has moved find its registry after its metadata has forgotten the old location.
+    async fn leave_pointer(&self, Index { table, source, .. }: &Index) {
+        let own = self.catalog.marker_of(table.metadata.uuid(), table.metadata.location());
+        let Some(own) = own.filter(|own| own != source.file.location()) else { return };
+        let point = |it: &mut Registry| Ok(it.earlier.insert(source.file.location().to_owned()));
+        if let Err(error) = RegistryFile::at(table.storage_for(&own), &own).update(point).await {
+            tracing::warn!(%error, "cannot write beside the table's new location");
         }
-        self.take(before.as_ref(), state, revision);
-        Ok(true)
     }
 
     /// Replaces the state of `base` with `next`. False means that the state has changed, perhaps by
     /// this very write, and that [`Self::latest`] is newer now.
-    pub(crate) async fn replace(&self, base: &Index, next: IndexState) -> Result<bool> {
-        self.write(base, next, false).await
-    }
-
-    async fn write(&self, base: &Index, mut next: IndexState, is_claim: bool) -> Result<bool> {
-        let changes_alters = next.last_alter() != base.state.last_alter();
-        if base.may_lag() || (changes_alters && base.may_lack_alter()) {
+    pub(crate) async fn replace(&self, base: &Index, mut next: IndexState) -> Result<bool> {
+        let Index { table, state, store, file, .. } = base;
+        if base.may_lag() {
             let cause = "it shows an older table than the index has seen";
             return Err(LakeError::Catalog(cause.into()).into());
+        } else if base.awaits_upgrade() {
+            return Err(Error::InUse(table.name.clone()));
         }
-        if let Err(error) = base.hand_over(&self.catalog, &mut next, is_claim).await {
-            // Another process at our address may have been quicker.
-            let now = self.refresh().await?;
-            let is_overtaken = now.file.revision != base.file.revision
-                || (matches!(error, Error::Lake(LakeError::Conflict(_)))
-                    && now.table.metadata_location != base.table.metadata_location);
-            return if is_overtaken { Ok(false) } else { Err(error) };
+        if !base.shows_expiry() {
+            // A table that has gone back may be one of two that take turns.
+            let are_all_in_doubt = base.changes_catalog() || base.has_older_table();
+            let set_aside = Versions::set_aside(state, table, store, are_all_in_doubt).await?;
+            next.set_aside = set_aside.or(next.set_aside);
         }
-        // Only an indexer follows a catalog onto another course. Otherwise any command of an outdated
-        // clone would make that seem to have every commit, and so let it drop the index.
-        let is_continued = base.state.is_continued_by(&base.table);
-        let may_follow =
-            is_continued || !self.catalog.is_command() || !base.state.knows(&base.address);
-        // The table of a marked alter may be a clone's, behind which the original's would seem to lag.
-        let is_marked_alter = changes_alters && next.has_open_alter() && next.seen.is_some();
-        let follows = may_follow && !is_marked_alter;
-        if follows && !is_continued {
-            Versions::set_aside(base, &mut next).await?;
+        if base.changes_catalog() {
+            next.displaced.extend(state.planner.clone().zip(state.current));
+            next.displaced.remove(base.address());
         }
-        if next.kept_for(&base.address, &self.latest().table).is_some() {
-            // It was marked just now.
-            self.refresh_table().await?;
-        }
-        let has_moved = |owner: &Owner| owner.folder != base.table.metadata.location();
-        if !base.is_recorded() && base.state.owner.as_ref().is_some_and(has_moved) {
-            list_in_marker(&self.catalog, &base.table, base.store.location()).await?;
-        }
-        if base.is_recorded() && !self.has_written.load(Relaxed) {
-            list_if_beside(&self.catalog, base).await;
-        }
-        if follows {
-            next.rest_on(&base.table);
-        }
-        next.owner = Some(Owner::of(&self.catalog, &base.table));
-        next.replaced = base.state.generation;
+        next.rest_on(table);
+        (next.planner, next.replaced) = (Some(base.address().to_owned()), state.generation);
         // If our clock is behind, that of the table's writers may not be.
-        let now_ms = wall_clock_ms().max(base.table.metadata.last_updated_ms());
+        let now_ms = wall_clock_ms().max(table.metadata.last_updated_ms());
         next.generation = (next.replaced + 1).max(now_ms.unsigned_abs());
-        let StateFile { location, revision: before, .. } = &base.file;
+        let (location, before) = (file_in(store.location()), file.revision.as_ref());
         let bytes = Contents::of(next.clone()).encode();
-        let cause = match base.storage().replace(location, bytes.clone(), before.as_ref()).await {
+        let cause = match store.storage().replace(&location, bytes, before).await {
             Ok(Some(revision)) => {
-                if base.state.has_alter_unknown_to(&base.table) && !next.has_open_alter() {
-                    let table = &base.table.name;
-                    tracing::warn!(%table, "discarded an alter whose commit the catalog does not show");
-                }
-                // The last writer may have died before it had made its copy.
-                let is_first = !self.has_written.swap(true, Relaxed);
-                let readings = next.kept_readings(&base.table);
-                let earlier =
-                    std::mem::replace(&mut *self.written_readings.lock(), readings.clone());
-                let is_due = !next.has_the_definitions_of(&base.state)
-                    || readings != earlier
-                    || properties::name_no_index(&base.table)
-                    || (is_first && next.has_several_definitions());
-                self.take(before.as_ref(), Some(next), Some(revision));
-                let copy = match base.is_recorded() {
-                    true => is_due.then(|| definitions_in(base.store.location())),
-                    false => Some(record_in(base.store.location())),
-                };
-                if let Some(copy) = copy
-                    && let Err(error) = base.store.storage().put(&copy, bytes).await
-                {
-                    tracing::warn!(%error, "cannot keep a copy of the index's state");
-                }
+                self.has_written.store(true, Relaxed);
+                self.take(before, Some(next), Some(revision));
                 return Ok(true);
             }
             Ok(None) => LakeError::Store(format!("{location}: a write met another operation")),
             Err(error) => error,
         };
         self.refresh_state().await?;
-        let has_changed = self.latest.borrow().file.revision != *before;
+        let has_changed = self.latest.borrow().file.revision.as_ref() != before;
         if has_changed { Ok(false) } else { Err(cause.into()) }
     }
 
     /// Applies `change` to the latest state, until that changes nothing or has been written.
-    pub(crate) async fn update<T>(
+    pub(crate) async fn update(
         &self,
-        mut change: impl FnMut(&mut IndexState, &Table) -> Result<T>,
-    ) -> Result<T> {
+        mut change: impl FnMut(&mut IndexState, &Index),
+    ) -> Result<()> {
         loop {
             let base = self.latest();
             let mut next = base.state.clone();
-            let outcome = change(&mut next, &base.table)?;
+            change(&mut next, &base);
             if next == base.state || self.replace(&base, next).await? {
-                return Ok(outcome);
+                return Ok(());
             }
         }
     }
@@ -354,27 +366,32 @@ impl Follower {
             if is_newer {
                 (index.file.revision, index.file.is_whole) = (now, state.is_some());
                 index.file.known_since = Instant::now();
-                state.into_iter().for_each(|state| index.choose_state(state));
+                let state = state.filter(|new| new.generation >= index.state.generation);
+                state.into_iter().for_each(|state| index.state = state);
             }
             is_newer
         });
     }
 }
 
-/// Earlier releases listed no index in its marker, which alone leads to it if its record is reset.
-async fn list_if_beside(catalog: &Catalog, index: &Index) {
-    let (table, folder) = (&index.table, index.store.location());
-    if marker_of(catalog, table) == Some(marker_beside(folder, table.metadata.uuid()))
-        && let Err(error) = list_in_marker(catalog, table, folder).await
-    {
-        tracing::warn!(%error, "cannot list the index in its table's marker");
+/// The state in the file of the `known` index and its revision, if that has changed.
+async fn read_state(known: &Index) -> Result<Option<(Option<IndexState>, Option<Revision>)>> {
+    let (location, before) = (file_in(known.store.location()), known.file.revision.as_ref());
+    let found = known.store.storage().get_if_changed(&location, before).await;
+    match found.map_err(|error| passing(error.into()))? {
+        Found::Unchanged => Ok(None),
+        Found::Nothing => Ok(before.map(|_| (None, None))),
+        Found::Changed(bytes, revision) => match Contents::parse(&location, &bytes)? {
+            Contents { dropped: Some(_), .. } => Err(known.gone()),
+            Contents { state, .. } => Ok(Some((state, Some(revision)))),
+        },
     }
 }
 
 /// A store that refuses us an index that exists is treated like one that fails.
-fn passing(error: LakeError) -> LakeError {
+fn passing(error: Error) -> Error {
     match error {
-        LakeError::Denied(cause) => LakeError::Store(cause),
+        Error::Lake(LakeError::Denied(cause)) => LakeError::Store(cause).into(),
         error => error,
     }
 }

@@ -1,0 +1,56 @@
+//! What the commits of planners and commands have in common.
+
+use iceberg::spec::{SnapshotReference, SnapshotRetention};
+use iceberg::{TableRequirement, TableUpdate};
+use lakepin_lake::{Catalog, Properties, Table};
+
+use crate::properties;
+use crate::tags::{Kept, Tag, kept, tags};
+
+/// A tag without an age of its own would take on whatever default the table gets later.
+pub(crate) const ENDLESS: SnapshotRetention =
+    SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
+
+/// Commits `updates`, and asserts and removes every guard that `table` has. A catalog can assert a
+/// tag but not a property, so this is what makes the later of two overlapping commits fail.
+pub(crate) async fn commit_guarded(
+    catalog: &Catalog,
+    table: &Table,
+    mut updates: Vec<TableUpdate>,
+) -> lakepin_lake::Result<Table> {
+    let guards: Vec<_> = tags(table).into_iter().filter(|tag| tag.is_guard).collect();
+    updates.extend(guards.iter().map(Tag::removal));
+    let (mut requirements, upgrades): (Vec<_>, Vec<_>) = upgrades(table).into_iter().unzip();
+    requirements.extend(guards.iter().map(Tag::assertion));
+    catalog.commit(table, requirements, [updates, upgrades].concat()).await
+}
+
+/// Removes all our properties and tags.
+pub(crate) async fn erase(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
+    let mut updates = properties::replacing(table, Properties::new());
+    updates.extend(tags(table).iter().filter(|tag| !tag.is_guard).map(Tag::removal));
+    commit_guarded(catalog, table, updates).await
+}
+
+/// The changes that keep the tags of releases up to 0.3.0 from ageing out. Those had no age of their
+/// own, and look like an engine's. There are none once a later release has recorded the index.
+pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
+    let is_ageless = |tag: &Kept| {
+        table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
+    };
+    let upgrade = |tag: Kept| (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id));
+    if !properties::are_before_format_4(table) {
+        return Vec::new();
+    }
+    kept(table).into_iter().filter(is_ageless).map(upgrade).collect()
+}
+
+pub(crate) fn endless_tag(name: &str, snapshot_id: i64) -> TableUpdate {
+    let reference = SnapshotReference::new(snapshot_id, ENDLESS);
+    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference }
+}
+
+pub(crate) fn unmoved(table: &Table, name: &str) -> TableRequirement {
+    let snapshot_id = table.refs.get(name).map(|found| found.snapshot_id);
+    TableRequirement::RefSnapshotIdMatch { r#ref: name.to_owned(), snapshot_id }
+}

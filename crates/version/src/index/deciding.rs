@@ -1,0 +1,111 @@
+//! Changes an index's registration.
+
+use std::sync::Arc;
+
+use lakepin_lake::{Catalog, Error as LakeError};
+
+use super::Index;
+use crate::error::{Error, Result};
+use crate::lookup::Right;
+use crate::registry::{Registration, Registry};
+use crate::upgrade;
+
+impl Index {
+    /// Fails unless a command on its table may alter or drop it.
+    pub async fn require_decision(&self, catalog: &Catalog) -> Result<()> {
+        let (name, bound) = (&self.table.name, self.registration.binding.name.as_ref());
+        let bind = format!("`lakepin index bind {name}`");
+        Err(Error::Invalid(match self.right(catalog).await? {
+            right if right.may_decide() => return Ok(()),
+            Right::Search => format!(
+                "{name} may be a copy, since its index is bound to {}: if the index is its own, run {bind}",
+                bound.map_or("no table".into(), ToString::to_string)
+            ),
+            Right::Follow { is_bound: false, .. } => format!(
+                "the index of {name} is bound to another catalog address: if this is the same catalog, \
+                 run {bind}, with --add to keep the other address. If it is a clone, `index create` with \
+                 another --index-location gives it an index of its own"
+            ),
+            Right::Follow { .. } => format!(
+                "{name} lacks commits that its index has seen, so this catalog may lag or be a clone: \
+                 if it was restored, let an indexer catch up, or run {bind}"
+            ),
+        }))
+    }
+
+    /// Makes a decision that [`Self::require_decision`] has allowed. A rename is recorded first, so that
+    /// no other index of that name takes the place of one that is dropped.
+    pub async fn decide<T>(
+        &self,
+        catalog: &Catalog,
+        mut change: impl FnMut(&mut Registration) -> Result<T>,
+    ) -> Result<(T, Arc<Registration>)> {
+        let name = &self.table.name;
+        let decide = |registry: &mut Registry, index: &mut Registration| {
+            let is_named = index.binding.has_name(name);
+            let has_passed = !is_named && index.binding.name != self.registration.binding.name;
+            if has_passed || !index.binding.has_address(&self.address) {
+                return Err(LakeError::Conflict("the index was bound anew meanwhile".into()).into());
+            }
+            if !is_named {
+                index.rename(Some(name.clone()));
+                registry.put(index.clone());
+            }
+            change(index)
+        };
+        self.write_registry(catalog, decide).await
+    }
+
+    /// Changes its notes. `change` runs again if another write gets in between.
+    pub async fn amend<T>(
+        &self,
+        catalog: &Catalog,
+        mut change: impl FnMut(&mut Registration) -> Result<T>,
+    ) -> Result<(T, Arc<Registration>)> {
+        self.write_registry(catalog, |_, index| change(index)).await
+    }
+
+    /// A bound address also writes back what the registry has lost. Another adds nothing but notes, since
+    /// an outdated clone's record could bring back an index that was dropped.
+    async fn write_registry<T>(
+        &self,
+        catalog: &Catalog,
+        mut change: impl FnMut(&mut Registry, &mut Registration) -> Result<T>,
+    ) -> Result<(T, Arc<Registration>)> {
+        self.store_upgrade(catalog).await?;
+        let id = self.registration.id;
+        let update = |registry: &mut Registry| {
+            let mut healed = registry.with_record(&self.registration);
+            let live = healed.get(id).filter(|index| index.is_live());
+            let mut index = Registration::clone(live.ok_or_else(|| self.gone())?);
+            let outcome = change(&mut healed, &mut index)?;
+            if index.binding.has_address(&self.address) {
+                healed.put(index.clone());
+                *registry = healed;
+            } else if let Some(stored) = registry.get(id) {
+                registry.put(Registration {
+                    notes: index.notes.clone(),
+                    ..Registration::clone(stored)
+                });
+            }
+            Ok((outcome, Arc::new(index)))
+        };
+        self.source.file.update(update).await
+    }
+
+    /// Whether it is still stored in an earlier format.
+    pub(super) fn awaits_upgrade(&self) -> bool {
+        self.source.old_states.contains_key(&self.registration.id)
+    }
+
+    pub(super) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
+        if self.awaits_upgrade() {
+            upgrade::store(catalog, &self.table, self.source.file.location()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn gone(&self) -> Error {
+        Error::NotIndexed(self.table.name.clone().into())
+    }
+}

@@ -1,0 +1,327 @@
+//! Reads what [the rules](crate::lookup) need to find a table's index.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Error as LakeError, Revision, Table, TableName};
+use tokio::time::Instant;
+
+use super::{Index, StateFile};
+use crate::error::{Error, Result, Unindexed};
+use crate::lag::Seen;
+use crate::lookup::{Right, Traces, Verdict, look_up};
+use crate::registry::{Life, Registration, Registry};
+use crate::registry_file::{Fetched, RegistryFile};
+use crate::state::IndexState;
+use crate::state_file::{Contents, file_in};
+use crate::store::IndexStore;
+use crate::{properties, upgrade};
+
+const PARALLEL_LOADS: usize = 16;
+
+/// How a table stands to the indexes of its UUID.
+pub enum Standing {
+    /// It has none.
+    Unindexed,
+    /// The index is that of this other table, of which it is a copy.
+    CopyOf(TableName),
+    /// This index serves it.
+    Owns(Box<Index>),
+}
+
+/// A registry as it was read.
+#[derive(Debug, Clone)]
+pub(super) struct Source {
+    pub file: RegistryFile,
+    pub registry: Registry,
+    pub revision: Option<Revision>,
+    /// The states of its indexes that are still stored in an earlier format.
+    pub old_states: BTreeMap<ObjectId, IndexState>,
+}
+
+impl Source {
+    /// What was `fetched` from `file`, or else what an earlier format has left of the indexes of `table`.
+    pub async fn new(
+        catalog: &Catalog,
+        table: &Table,
+        file: RegistryFile,
+        Fetched { registry, revision }: Fetched,
+    ) -> Result<Self> {
+        let lacks_stamp =
+            |it: &Registry| properties::stamp(table).is_some_and(|id| it.get(id).is_none());
+        if registry.as_ref().is_none_or(lacks_stamp)
+            && properties::record(table)?.is_none()
+            && let Some(old) = upgrade::read(catalog, table, file.location()).await?
+        {
+            return Ok(Self { file, registry: old.registry, revision, old_states: old.states });
+        }
+        let registry = registry.unwrap_or_default();
+        Ok(Self { file, registry, revision, old_states: BTreeMap::new() })
+    }
+
+    /// If it has lost what `table` records, the copy in the index's folder may know more than that.
+    async fn consult_copy(&mut self, table: &Table) -> Result<()> {
+        if let Some(record) = properties::record(table)?
+            && self.registry.lacks(&record)
+            && let Some(copy) = unless_closed(self.file.copy(&record.location).await)?
+            && copy.revision >= record.revision
+        {
+            self.registry = self.registry.with_record(&copy);
+        }
+        Ok(())
+    }
+}
+
+/// The registries that may hold a table's index, the likeliest first: the one that its stamp leads to,
+/// its own, and those of its earlier locations.
+struct Sources<'a> {
+    catalog: &'a Catalog,
+    table: &'a Table,
+    unread: VecDeque<String>,
+    read: BTreeSet<String>,
+}
+
+impl<'a> Sources<'a> {
+    fn of(catalog: &'a Catalog, table: &'a Table) -> Self {
+        let beside = |folder: String| RegistryFile::beside(table, &folder).location().to_owned();
+        let homes = homes_of(table, true).into_iter();
+        let own = homes.filter_map(|home| catalog.marker_of(table.metadata.uuid(), &home));
+        let unread = properties::folder(table).map(beside).into_iter().chain(own).collect();
+        Self { catalog, table, unread, read: BTreeSet::new() }
+    }
+
+    async fn next(&mut self) -> Result<Option<Source>> {
+        while let Some(location) = self.unread.pop_front() {
+            if self.read.insert(location.clone()) {
+                let file = RegistryFile::at(self.table.storage_for(&location), &location);
+                let fetched = unless_closed(file.fetch().await)?;
+                let source = Source::new(self.catalog, self.table, file, fetched).await?;
+                self.unread.extend(source.registry.earlier.iter().cloned());
+                return Ok(Some(source));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Every registry that may hold an index of `table`, the likeliest first.
+pub async fn registries_of(
+    catalog: &Catalog,
+    table: &Table,
+) -> Result<Vec<(RegistryFile, Registry)>> {
+    let (mut sources, mut all) = (Sources::of(catalog, table), Vec::new());
+    while let Some(source) = sources.next().await? {
+        all.push((source.file, source.registry));
+    }
+    Ok(all)
+}
+
+impl Index {
+    /// Whether `table` has an index. The state that comes with it may be newer than `table`.
+    pub async fn find(catalog: &Catalog, table: Table) -> Result<Standing> {
+        match Self::of(catalog, &table).await {
+            Ok(index) => Ok(Standing::Owns(Box::new(index))),
+            Err(Error::NotIndexed(it)) => {
+                Ok(it.original.map_or(Standing::Unindexed, Standing::CopyOf))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The index that its stamp names goes before one that another registry has for its name.
+    pub(super) async fn of(catalog: &Catalog, table: &Table) -> Result<Self> {
+        let (mut sources, stamp) = (Sources::of(catalog, table), properties::stamp(table));
+        let (mut by_name, mut refusal) = (None, Unindexed::from(table.name.clone()));
+        while let Some(source) = sources.next().await? {
+            refusal.is_known |= source.registry.indexes().iter().any(|it| it.life != Life::Purged);
+            match Self::among(catalog, table, source).await? {
+                Standing::Owns(index) if stamp.is_none_or(|id| id == index.registration.id) => {
+                    return Ok(*index);
+                }
+                Standing::Owns(index) => by_name = by_name.or(Some(*index)),
+                Standing::CopyOf(original) => {
+                    refusal.original = refusal.original.or(Some(original))
+                }
+                Standing::Unindexed => {}
+            }
+        }
+        by_name.ok_or_else(|| {
+            catalog.pass_over(table);
+            Error::NotIndexed(refusal)
+        })
+    }
+
+    async fn among(catalog: &Catalog, table: &Table, source: Source) -> Result<Standing> {
+        let mut mended = source.clone();
+        mended.consult_copy(table).await?;
+        loop {
+            let registration = match judge(catalog, table, &mended.registry).await? {
+                Verdict::Unindexed => return Ok(Standing::Unindexed),
+                Verdict::CopyOf(original) => return Ok(Standing::CopyOf(original)),
+                Verdict::Served(registration, _) => registration,
+            };
+            let store = IndexStore::new(table, registration.latest());
+            let read = Contents::read(store.storage(), &file_in(store.location())).await;
+            let (contents, revision) = unless_closed(read)?;
+            if contents.dropped.is_some() {
+                // The registry has lost the purge.
+                let purged = Registration::clone(&registration);
+                mended.registry.put(Registration {
+                    life: Life::Purged,
+                    revision: u64::MAX,
+                    ..purged
+                });
+                continue;
+            }
+            let recorded = recorded_versions(table, &registration).unwrap_or_default();
+            // An older file that was put back counts as lost.
+            let stored = contents.state.filter(|it| it.generation >= recorded.generation);
+            let stored = source.old_states.get(&registration.id).cloned().or(stored);
+            let known_since = Instant::now();
+            return Ok(Standing::Owns(Box::new(Self {
+                table: table.clone(),
+                registration,
+                file: StateFile { revision, is_whole: stored.is_some(), known_since },
+                state: stored.unwrap_or(recorded),
+                store,
+                address: catalog.fingerprint().into(),
+                source: Arc::new(source),
+                receded: None,
+                table_read_at: known_since,
+            })));
+        }
+    }
+
+    /// What else its table may do with it. Under another name than the bound one, this loads every table.
+    pub async fn right(&self, catalog: &Catalog) -> Result<Right> {
+        let Self { registration, state, address, .. } = self;
+        let registry = self.source.registry.with_record(registration);
+        let traces = |table: &Table| {
+            let lags = (!state.has_its_newest_in(table)).then_some(registration.id);
+            Result::Ok(Traces {
+                lags: lags.into_iter().collect(),
+                ..traces_of(catalog, table, &registry)?
+            })
+        };
+        let right = |ours: &Traces, twins: &[Traces]| match look_up(&registry, address, ours, twins)
+        {
+            Verdict::Served(index, right) if index.id == registration.id => right,
+            _ => Right::Search,
+        };
+        let ours = traces(&self.table)?;
+        let alone = right(&ours, &[]);
+        if alone == Right::Search || registration.binding.has_name(&ours.name) {
+            return Ok(alone);
+        }
+        let twins: Vec<_> = self.twins(catalog).await?.iter().map(traces).try_collect()?;
+        Ok(right(&ours, &twins))
+    }
+
+    /// The other tables with its table's UUID. An indexer goes by those that can be read, so that no
+    /// stranger holds up a rename.
+    async fn twins(&self, catalog: &Catalog) -> Result<Vec<Table>> {
+        let (table, (mut names, mut gaps)) = (&self.table, catalog.list_with_gaps().await?);
+        // A spelling of its own name that the catalog no longer lists has been renamed.
+        let is_respelled = |bound: &TableName| {
+            bound.folded() == table.name.folded() && names.contains(&table.name)
+        };
+        names.extend(self.registration.binding.name.clone().filter(|it| !is_respelled(it)));
+        let others = names.into_iter().filter(|name| *name != table.name).unique().collect_vec();
+        let loads = stream::iter(others).map(|name| async move { catalog.load(&name).await });
+        let (mut loads, mut twins) = (loads.buffered(PARALLEL_LOADS), Vec::new());
+        while let Some(loaded) = loads.next().await {
+            match loaded {
+                Ok(other) if other.metadata.uuid() == table.metadata.uuid() => twins.push(other),
+                Ok(_) => {}
+                Err(error) => gaps.push(error),
+            }
+        }
+        match gaps.iter().find(|gap| gap.is_transient() && catalog.is_command()) {
+            Some(gap) => {
+                let doubt = format!("cannot tell whether {} has a copy: {gap}", table.name);
+                Err(LakeError::Catalog(doubt).into())
+            }
+            None => Ok(twins),
+        }
+    }
+}
+
+/// Which index of `registry` serves `table`. The right that comes with it does not count.
+pub(super) async fn judge(
+    catalog: &Catalog,
+    table: &Table,
+    registry: &Registry,
+) -> Result<Verdict> {
+    let (address, traces) = (catalog.fingerprint(), traces_of(catalog, table, registry)?);
+    let (mut asked, mut holders) = (BTreeSet::from([table.name.clone()]), Vec::new());
+    loop {
+        let verdict = look_up(registry, address, &traces, &holders);
+        let Verdict::Served(index, _) = &verdict else { return Ok(verdict) };
+        let Some(bound) = index.binding.name.clone().filter(|it| asked.insert(it.clone())) else {
+            return Ok(verdict);
+        };
+        match catalog.load(&bound).await {
+            Ok(holder) if holder.metadata.uuid() == table.metadata.uuid() => {
+                let is_spelling = is_spelling(catalog, table, &holder).await?;
+                holders.push(Traces {
+                    name: bound,
+                    is_spelling,
+                    ..traces_of(catalog, &holder, registry)?
+                });
+            }
+            Ok(_) | Err(LakeError::NoSuchTable(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// Whether the names of `table` and of the `other`, which was read later, differ only in their case and
+/// lead to one metadata file.
+async fn is_spelling(catalog: &Catalog, table: &Table, other: &Table) -> Result<bool> {
+    if table.name.folded() != other.name.folded() {
+        return Ok(false);
+    }
+    let other_file = Seen::of(other);
+    Ok(table.metadata_location == other.metadata_location
+        || (!other_file.is_logged_by(table)
+            && other_file.is_logged_by(&catalog.load(&table.name).await?)))
+}
+
+/// The versions that `table` records for this `index`.
+pub(super) fn recorded_versions(table: &Table, index: &Registration) -> Option<IndexState> {
+    properties::versions(table).filter(|_| properties::stamp(table) == Some(index.id))
+}
+
+fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Traces> {
+    let is_bound =
+        registry.indexes().iter().any(|it| it.binding.has_address(catalog.fingerprint()));
+    Ok(Traces {
+        name: table.name.clone(),
+        stamp: properties::stamp(table),
+        record: properties::record(table)?.map(Arc::new),
+        // A replica in another catalog may go on reading its original's manifests.
+        homes: homes_of(table, is_bound),
+        lags: BTreeSet::new(),
+        is_spelling: false,
+    })
+}
+
+/// The location of `table`, and the earlier ones that its metadata log shows, or also its snapshots.
+fn homes_of(table: &Table, by_snapshots: bool) -> Vec<String> {
+    let metadata = &table.metadata;
+    let logged = metadata.metadata_log().iter().map(|entry| entry.metadata_file.as_str());
+    let lists = metadata.snapshots().map(|it| it.manifest_list()).filter(|_| by_snapshots);
+    let earlier = logged.chain(lists).filter_map(|file| Some(file.rsplit_once("/metadata/")?.0));
+    [metadata.location()].into_iter().chain(earlier).dedup().unique().map(str::to_owned).collect()
+}
+
+/// A replica may be unable to reach its original's index, and no index of ours lies where we may not read.
+fn unless_closed<T: Default>(read: Result<T>) -> Result<T> {
+    match read {
+        Err(Error::Lake(error)) if !error.is_transient() => Ok(T::default()),
+        read => read,
+    }
+}
