@@ -5,6 +5,7 @@
 //! built by tasks (`jobs`) that any indexer may take (`work`), and publishes the result.
 
 mod config;
+mod drops;
 mod error;
 mod fingerprint;
 mod jobs;

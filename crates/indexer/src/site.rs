@@ -10,7 +10,6 @@ use lakepin_blocks::{ObjectId, ObjectRef, Reads};
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use lakepin_version::{
     Error as VersionError, Follower, Index, IndexState, IndexStore, Registration, Timing,
-    finish_drops,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -86,10 +85,7 @@ impl Site {
             claimed.map(|()| follower)
         };
         let follower = match open.await.map_err(unless_gone) {
-            Err(Error::Outdated(_)) => {
-                remove_dropped(catalog, name).await;
-                return Ok(None);
-            }
+            Err(Error::Outdated(_)) => return Ok(None),
             follower => follower?,
         };
         let Index { table, registration, state, store, .. } = follower.latest();
@@ -267,15 +263,6 @@ impl Site {
             }
             damaged.len() > known
         });
-    }
-}
-
-/// Removes the files of the indexes that the table `name` has dropped, once their time is over.
-async fn remove_dropped(catalog: &Catalog, name: &TableName) {
-    if let Ok(table) = catalog.load(name).await
-        && let Err(error) = finish_drops(catalog, &table).await
-    {
-        tracing::warn!(%error, "cannot remove the files of a dropped index");
     }
 }
 

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
+use crate::drops::Drops;
 use crate::machine::Machine;
 use crate::planner::{Backoff, Planner};
 use crate::site::Site;
@@ -36,7 +37,7 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
     let machine = Machine::new(&config)?;
-    let stop = CancellationToken::new();
+    let (stop, drops) = (CancellationToken::new(), Arc::new(Drops::new(catalog.clone())));
     let mut followed: HashMap<TableName, AbortOnDropHandle<()>> = HashMap::new();
     let discover = async {
         loop {
@@ -49,6 +50,7 @@ pub async fn run(
                         catalog.clone(),
                         name.clone(),
                         machine.clone(),
+                        drops.clone(),
                         config.timing,
                         stop.clone(),
                     );
@@ -73,6 +75,7 @@ async fn follow(
     catalog: Catalog,
     name: TableName,
     machine: Arc<Machine>,
+    drops: Arc<Drops>,
     timing: Timing,
     stop: CancellationToken,
 ) {
@@ -80,7 +83,10 @@ async fn follow(
     let open = async {
         loop {
             match Site::open(&catalog, &name, &machine, timing).await {
-                Ok(site) => return site,
+                Ok(site) => {
+                    drops.look_after(&name).await;
+                    return site;
+                }
                 Err(error) => tracing::warn!(%error, "cannot open the index"),
             }
             backoff.wait().await;
@@ -96,6 +102,8 @@ async fn follow(
     };
     drop(worker);
     if was_dropped {
+        // Until this indexer has objected, only its lease keeps a clone from purging the index.
+        drops.look_after(&name).await;
         // Its own task, since the table may get a new index meanwhile.
         let removal = async move { site.remove_late_files().await };
         tokio::spawn(stop.run_until_cancelled_owned(removal).in_current_span());

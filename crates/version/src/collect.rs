@@ -16,6 +16,8 @@ use tokio::time::Instant;
 use crate::census::Census;
 use crate::error::unless_lost;
 use crate::graph::read_roots;
+use crate::registry::GRACE_MS;
+use crate::tags::wall_clock_ms;
 use crate::{Index, IndexState, IndexStore, Publisher, Result, Versions};
 
 /// The folder is listed again after one hold for each so many objects, so listing costs no more in
@@ -139,7 +141,13 @@ impl Collector {
         let mut state = index.state.clone();
         let log = Versions::load_what_is_left(&mut state, &index.store).await?;
         let spared = log.spared(&mut state, &index.table);
-        let entries = log.retained(&index.table).into_iter().chain(state.current).chain(spared);
+        state.altered_away.retain(|(_, at_ms)| wall_clock_ms() - at_ms < GRACE_MS);
+        let entries = log
+            .retained(&index.table)
+            .into_iter()
+            .chain(state.current)
+            .chain(spared)
+            .chain(state.altered_away());
         let read = state.readings.iter().flat_map(|reading| reading.roots.iter().copied());
         let roots = entries.map(|entry| entry.root).chain(read).collect_vec();
         self.census.count(&index.store, &roots).await?;

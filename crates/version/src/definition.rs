@@ -163,8 +163,17 @@ impl Definition {
         let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
         let names = columns.fields().into_iter().filter_map(named).collect();
         let (followed, stand_ins, births) = Default::default();
-        let mut new =
-            Self { id, columns, names, max_segment_rows, location, since, followed, stand_ins, births };
+        let mut new = Self {
+            id,
+            columns,
+            names,
+            max_segment_rows,
+            location,
+            since,
+            followed,
+            stand_ins,
+            births,
+        };
         new.note_births(table);
         Ok(new)
     }

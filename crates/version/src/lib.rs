@@ -48,6 +48,7 @@ mod strays;
 mod tagged;
 mod tags;
 mod upgrade;
+mod witness;
 
 pub use admin::{create, indexed_tables};
 pub use altering::alter;

@@ -14,9 +14,10 @@ use crate::collect::read_list;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
 use crate::notes::TagNote;
+use crate::properties;
 use crate::record::Recorder;
 use crate::store::in_parallel;
-use crate::tags::tagged_snapshot;
+use crate::tags::{tagged_snapshot, wall_clock_ms};
 use crate::{
     Entry, Error, Follower, Index, IndexState, IndexStore, IndexerError, Result, Root, Timing,
     Versions,
@@ -120,6 +121,11 @@ impl Publisher {
                 }
                 let lineage = Lineage { table: &table.metadata, log: &log };
                 check_succession(state, publication.replaces, entry, lineage)?;
+                let is_unchecked = |old: &Entry| {
+                    old.definition != entry.definition && !properties::have_a_version(table)
+                };
+                next.altered_away
+                    .extend(state.current.filter(is_unchecked).map(|it| (it, wall_clock_ms())));
                 (next.served, next.current) = (base.served_with(entry), current);
                 next.error.take_if(|it| {
                     it.definition == entry.definition || it.definition != base.latest().id

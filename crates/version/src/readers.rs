@@ -8,10 +8,9 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use itertools::Itertools;
 use lakepin_blocks::ObjectRef;
-use lakepin_lake::{Found, Table};
+use lakepin_lake::Table;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -22,13 +21,11 @@ use crate::state::json;
 use crate::tags::{guard_post, readers_pin_name, tags, wall_clock_ms};
 use crate::{
     Index, IndexState, IndexStore, Publisher, Result, Root, SnapshotInfo, Versions, kept,
-    properties,
+    properties, witness,
 };
 
 /// Follows the snapshot's id in the name of a request, which holds the root that is being read.
 const REQUEST_SUFFIX: &str = ".read.wanted";
-/// The file that comes with each request, so that an idle planner need not list the folder.
-const BELL: &str = "bell.wanted";
 /// Readers keep one snapshot for at most this many holds in all, so that they cannot stop expiry.
 pub(crate) const LONGEST_READING_HOLDS: u32 = 166;
 /// Each is a tag in the table's metadata.
@@ -173,19 +170,29 @@ fn is_kept_by_a_user(table: &Table, snapshot_id: i64) -> bool {
 }
 
 impl Publisher {
-    /// Takes in the nodes' requests, if there are new ones. [`Self::tend`] then sets the pins.
+    /// Takes in the nodes' requests, if there are new ones. [`Self::tend`] then sets the pins. It also
+    /// answers the commands that ask for a witness.
     pub async fn hear_readers(&self) -> Result<()> {
         let store = self.follower.latest().store;
         let (storage, folder) = (store.storage(), store.work_location());
-        let bell = format!("{folder}/{BELL}");
-        if matches!(storage.get_if_changed(&bell, None).await?, Found::Nothing) {
+        if !store.has_rung().await? {
             return Ok(());
         }
-        storage.delete(&bell).await?;
         let names = storage.list(&folder).await?.into_iter().map(|file| file.name);
+        let proofs = names.clone().filter_map(|name| witness::asked_in(&name)).collect_vec();
         let requests = names.filter_map(|name| Some((requested_in(&name)?, name))).collect_vec();
         // A node may know of a snapshot, or of the end of a tag, that we have yet to see.
         self.follower.refresh_table().await?;
+        for proof in proofs {
+            // A planner at an address that is not bound may be the clone's.
+            let index = self.follower.latest();
+            witness::answer(
+                &store,
+                proof,
+                !index.is_bound() || witness::shows(&index.table, proof),
+            )
+            .await?;
+        }
         let mut wanted = Vec::new();
         for (id, name) in &requests {
             let index = self.follower.latest();
@@ -237,12 +244,7 @@ impl Publisher {
 pub async fn request_pin(store: &IndexStore, snapshot_id: i64, root: ObjectRef) -> Result<()> {
     let (storage, folder) = (store.storage(), store.work_location());
     storage.put(&format!("{folder}/{snapshot_id}{REQUEST_SUFFIX}"), json(&root).into()).await?;
-    Ok(storage.put(&format!("{folder}/{BELL}"), Bytes::new()).await?)
-}
-
-/// Whether [`request_pin`] writes files with this `name`.
-pub(crate) fn is_readers_file(name: &str) -> bool {
-    name == BELL || requested_in(name).is_some()
+    store.ring().await
 }
 
 fn requested_in(name: &str) -> Option<i64> {

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::definition::Definition;
 use crate::notes::Notes;
 
+/// For how long a drop, or an alter that may have been a clone's, can be undone without a rebuild.
+pub(crate) const GRACE_MS: i64 = 7 * 24 * 3_600_000;
+
 /// The indexes of a table and of its copies, oldest first. None is ever removed.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registry {
@@ -73,6 +76,9 @@ pub struct Binding {
     /// Whether the user allows commits under this name and at these addresses, although the table
     /// deletes its old metadata files.
     pub allows_commits: bool,
+    /// The generation of the index's state at the last `bind`. The table need not have what that had seen.
+    #[serde(default)]
+    pub waived_generation: u64,
 }
 
 impl Registry {

@@ -114,6 +114,10 @@ pub struct IndexState {
     pub(crate) set_aside: Option<SetAside>,
     /// The versions that serve only tags, since their snapshots were indexed again in another way.
     pub(crate) kept: Vec<Entry>,
+    /// The last versions from before the alters that no [witness](crate::witness) could check, each with the
+    /// time at which it was replaced. A second alter starts from them, and so undoes a clone's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) altered_away: Vec<(Entry, i64)>,
     /// The snapshots whose files queries may be reading, oldest first.
     pub(crate) served: Vec<Served>,
     /// The snapshots that nodes have asked to keep for their cursors and batches.
@@ -143,9 +147,9 @@ impl IndexState {
         self.current.is_some_and(|current| current.is_of_the_head(table))
     }
 
-    /// The catalog address of the planner that wrote it.
-    pub fn planner(&self) -> Option<&str> {
-        self.planner.as_deref()
+    /// The last versions of earlier definitions, as far as they are kept for undoing an alter.
+    pub fn altered_away(&self) -> impl Iterator<Item = Entry> {
+        self.altered_away.iter().rev().map(|&(entry, _)| entry)
     }
 }
 

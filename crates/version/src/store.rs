@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakepin_blocks::{NoCache, ObjectId, ObjectRef, Reads, Wave};
-use lakepin_lake::{Storage, Table};
+use lakepin_lake::{Found, Storage, Table};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -159,8 +159,34 @@ impl IndexStore {
         Ok(self.storage.delete_in(&format!("{}/objects", self.location), names).await?)
     }
 
-    /// Whether a planner of any release has renewed its lease lately.
+    /// Tells the planner of a new request in its folder, so that it need not list that while it is idle.
+    pub(crate) async fn ring(&self) -> Result<()> {
+        Ok(self.storage.put(&self.bell(), Bytes::new()).await?)
+    }
+
+    /// Whether anyone has rung since the last call.
+    pub(crate) async fn has_rung(&self) -> Result<bool> {
+        if matches!(self.storage.get_if_changed(&self.bell(), None).await?, Found::Nothing) {
+            return Ok(false);
+        }
+        self.storage.delete(&self.bell()).await?;
+        Ok(true)
+    }
+
+    fn bell(&self) -> String {
+        format!("{}/bell.wanted", self.work_location())
+    }
+
+    /// Whether a planner of any release has renewed its lease lately, or an indexer its objection to a purge.
     pub async fn is_tended(&self) -> Result<bool> {
+        self.has_live_lease(|name| {
+            without_format(name) == "planner" || name.ends_with(".objection")
+        })
+        .await
+    }
+
+    /// Whether a planner has.
+    pub(crate) async fn has_planner(&self) -> Result<bool> {
         self.has_live_lease(|name| without_format(name) == "planner").await
     }
 
@@ -214,8 +240,11 @@ pub(crate) fn is_own_file(name: &str) -> bool {
         ("objects", [id]) => is_id(id),
         ("work", ["planner" | "pulse" | "progress"]) => true,
         ("work", [id, "task", ..] | [id, "worker" | "claim" | "done" | "damaged"]) => is_id(id),
-        ("work", [snapshot_id, "wanted"]) => snapshot_id.parse::<i64>().is_ok(),
-        ("work", _) if crate::readers::is_readers_file(file) => true,
+        ("work", [id, "question" | "answer" | "objection"]) => is_id(id),
+        ("work", ["bell", "wanted"]) => true,
+        ("work", [snapshot_id, "wanted"] | [snapshot_id, "read", "wanted"]) => {
+            snapshot_id.parse::<i64>().is_ok()
+        }
         // What a local write leaves if it is cut short.
         ("" | "objects" | "work", ["", staged]) => staged.len() == 9 && staged.starts_with("tmp"),
         _ => false,

@@ -116,6 +116,11 @@ impl Planner {
                 break;
             }
         }
+        for entry in self.site.state().altered_away().collect_vec() {
+            if best.is_none() {
+                best = self.priced(target, self.load(entry.root).await?).await?;
+            }
+        }
         if let Some((_, base)) = best {
             return Ok(base);
         }

@@ -1,8 +1,8 @@
 use std::collections::BTreeMap;
 
 use iceberg::spec::{
-    FormatVersion, ListType, NestedField, Operation, PrimitiveType, Snapshot, SortOrder, Summary, TableMetadataBuilder,
-    UnboundPartitionSpec,
+    FormatVersion, ListType, NestedField, Operation, PrimitiveType, Snapshot, SortOrder, Summary,
+    TableMetadataBuilder, UnboundPartitionSpec,
 };
 use lakepin_segment::vector::Metric;
 
@@ -66,7 +66,8 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
         let mut definition = definition_of(&columns);
         let mut table = table_of(schema_of(&columns));
         let mut indexed = definition.columns.clone();
-        let mut kept = (table.current_schema().clone(), indexed.clone(), definition.stand_ins.clone());
+        let mut kept =
+            (table.current_schema().clone(), indexed.clone(), definition.stand_ins.clone());
         let mut seen = indexed.fields();
         for step in 0..10 {
             let column = random.choice(columns.keys().copied().collect_vec());
@@ -89,7 +90,8 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
             assert!(!seen.iter().any(has_left), "seed {seed}, step {step}");
             indexed = now;
             if random.u8(..4) == 0 {
-                kept = (table.current_schema().clone(), indexed.clone(), definition.stand_ins.clone());
+                kept =
+                    (table.current_schema().clone(), indexed.clone(), definition.stand_ins.clone());
             }
             if random.bool() {
                 definition.note_columns(&table);

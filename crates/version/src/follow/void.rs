@@ -50,7 +50,9 @@ impl Definition {
     /// Writes down when its fields were added, where `table` shows that no earlier schema had them.
     pub(crate) fn note_births(&mut self, table: &TableMetadata) {
         for field in self.columns.fields().into_iter().map(i32::abs) {
-            let is_birth = |first: &Birth| first.schema_id == 0 || table.schema_by_id(first.schema_id - 1).is_some();
+            let is_birth = |first: &Birth| {
+                first.schema_id == 0 || table.schema_by_id(first.schema_id - 1).is_some()
+            };
             self.births
                 .extend(Birth::first_sign(table, field).filter(is_birth).map(|it| (field, it)));
         }

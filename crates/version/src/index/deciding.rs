@@ -9,6 +9,7 @@ use crate::error::{Error, Result};
 use crate::lookup::Right;
 use crate::registry::{Registration, Registry};
 use crate::upgrade;
+use crate::witness::require_witness;
 
 impl Index {
     /// Fails unless a command on its table may alter or drop it.
@@ -16,7 +17,11 @@ impl Index {
         let (name, bound) = (&self.table.name, self.registration.binding.name.as_ref());
         let bind = format!("`lakepin index bind {name}`");
         Err(Error::Invalid(match self.right(catalog).await? {
-            right if right.may_decide() => return Ok(()),
+            right if right.may_decide() && !self.may_commit() => return Ok(()),
+            right if right.may_decide() => {
+                self.store_upgrade(catalog).await?;
+                return require_witness(catalog, &self.table, &self.store).await;
+            }
             Right::Search => format!(
                 "{name} may be a copy, since its index is bound to {}: if the index is its own, run {bind}",
                 bound.map_or("no table".into(), ToString::to_string)

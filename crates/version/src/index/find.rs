@@ -200,7 +200,8 @@ impl Index {
         let Self { registration, state, address, .. } = self;
         let registry = self.source.registry.with_record(registration);
         let traces = |table: &Table| {
-            let lags = (!state.has_its_newest_in(table)).then_some(registration.id);
+            let is_waived = state.generation <= registration.binding.waived_generation;
+            let lags = (!is_waived && !state.has_its_newest_in(table)).then_some(registration.id);
             Result::Ok(Traces {
                 lags: lags.into_iter().collect(),
                 ..traces_of(catalog, table, &registry)?

@@ -1,0 +1,123 @@
+//! Keeps a clone at a bound address from deciding about an index that the original is using.
+//!
+//! No rule can tell such a clone from the original, but a running indexer can: it does not see the
+//! clone's commits. So before an alter or a drop, a command commits a *proof* to its own table, and asks
+//! the planner whether that shows. Where no such commit or no answer comes about, the decision can be
+//! undone, and an indexer whose table may still want a dropped index *objects* to its purge.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use iceberg::TableUpdate;
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Error as LakeError, Found, Table};
+use tokio::time::{Instant, sleep};
+
+use crate::error::{Error, Result};
+use crate::lag::LONGEST_CATALOG_LAG;
+use crate::properties;
+use crate::registry::Registration;
+use crate::store::IndexStore;
+
+/// The property that holds the proof, until the next record replaces it.
+const PROOF: &str = "lakepin.proof";
+/// A planner that has not answered within this time is not running.
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(50);
+const YES: &[u8] = b"yes";
+
+/// Fails if a planner tends the index in `store`, and does not see a commit to `table`.
+pub(crate) async fn require_witness(
+    catalog: &Catalog,
+    table: &Table,
+    store: &IndexStore,
+) -> Result<()> {
+    if !store.has_planner().await? || !catalog.checks_commits(&table.name).await? {
+        return Ok(());
+    }
+    let (proof, mut doubted_since) = (ObjectId::random(), None);
+    while doubted_since.is_none_or(|since: Instant| since.elapsed() < LONGEST_CATALOG_LAG) {
+        match prove(catalog, table, proof).await {
+            Err(LakeError::Denied(_)) if doubted_since.is_none() => return Ok(()),
+            // The planner's answer tells whether it has to be repeated.
+            Ok(()) | Err(LakeError::Conflict(_) | LakeError::CommitUnknown(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        match ask(store, proof).await? {
+            Some(true) => return Ok(()),
+            None if doubted_since.is_none() => return Ok(()),
+            _ => _ = doubted_since.get_or_insert_with(Instant::now),
+        }
+    }
+    Err(Error::Invalid(format!(
+        "the indexers of {} do not see this catalog's commits, so it may be a clone of theirs: stop them \
+         if they are the clone's. `index create` with another --index-location gives a clone an index of \
+         its own",
+        table.name
+    )))
+}
+
+async fn prove(catalog: &Catalog, table: &Table, proof: ObjectId) -> lakepin_lake::Result<()> {
+    if shows(&catalog.load(&table.name).await?, proof) {
+        return Ok(());
+    }
+    let updates = [(PROOF.to_owned(), proof.to_string())].into();
+    catalog.commit(table, Vec::new(), vec![TableUpdate::SetProperties { updates }]).await.map(drop)
+}
+
+/// Whether `table` has the commit of a command that asks with this `proof`.
+pub(crate) fn shows(table: &Table, proof: ObjectId) -> bool {
+    table.metadata.properties().get(PROOF) == Some(&proof.to_string())
+}
+
+async fn ask(store: &IndexStore, proof: ObjectId) -> Result<Option<bool>> {
+    let (storage, until) = (store.storage(), Instant::now() + PATIENCE);
+    let (question, answer) = (file(store, proof, "question"), file(store, proof, "answer"));
+    storage.put(&question, Bytes::new()).await?;
+    store.ring().await?;
+    while Instant::now() < until {
+        sleep(POLL).await;
+        if let Found::Changed(bytes, _) = storage.get_if_changed(&answer, None).await? {
+            storage.delete(&answer).await?;
+            return Ok(Some(bytes == YES));
+        }
+    }
+    storage.delete(&question).await?;
+    Ok(None)
+}
+
+/// The proof that a file of the indexers' folder asks about, if it is a question.
+pub(crate) fn asked_in(name: &str) -> Option<ObjectId> {
+    name.strip_suffix(".question")?.parse().ok()
+}
+
+/// Tells the command that has asked with `proof` whether it may go on.
+pub(crate) async fn answer(store: &IndexStore, proof: ObjectId, agrees: bool) -> Result<()> {
+    store.storage().delete(&file(store, proof, "question")).await?;
+    let answer = Bytes::from_static(if agrees { YES } else { b"no" });
+    Ok(store.storage().put(&file(store, proof, "answer"), answer).await?)
+}
+
+/// Renews or withdraws an `indexer`'s objection to the purge of a `dropped` index, and says whether it
+/// stands. It does unless the drop has removed the stamp from that indexer's own `table`.
+pub(crate) async fn object(
+    table: &Table,
+    dropped: &Registration,
+    indexer: ObjectId,
+) -> Result<bool> {
+    if !dropped.binding.has_name(&table.name) {
+        return Ok(false);
+    }
+    let store = IndexStore::new(table, dropped.latest());
+    let objection = file(&store, indexer, "objection");
+    let stands = !dropped.binding.is_stamped || properties::stamp(table) == Some(dropped.id);
+    match stands {
+        true => store.storage().put(&objection, Bytes::new()).await?,
+        false => store.storage().delete(&objection).await?,
+    }
+    Ok(stands)
+}
+
+fn file(store: &IndexStore, id: ObjectId, extension: &str) -> String {
+    format!("{}/{id}.{extension}", store.work_location())
+}
