@@ -1,266 +1,189 @@
-//! Creates an index.
+//! Creates and alters an index.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::TableUpdate;
-use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, Table, TableName};
 
-use crate::copies::{spare_its_twins, spare_the_original};
-use crate::definition::{is_folder_of, parent_of};
-use crate::dropping::{has_given_up, remove_files};
-use crate::given_up::note_parting;
-use crate::lost::lost_index;
-use crate::owner::Owner;
-use crate::properties::DEFINITION;
-use crate::record::commit_guarded;
-use crate::state_file::{Contents, file_in, marker_beside, marker_of};
-use crate::tags::{guard_post, may_tag, new_guard, tags};
+use crate::bind::{load_as_listed, restore_registries};
+use crate::definition::parent_of;
+use crate::properties::STAMP;
+use crate::registry_file::RegistryFile;
+use crate::stamping::{attach, prepare, stamp};
 use crate::{
-    Definition, Error, Index, IndexSpec, IndexState, IndexStore, Result, Standing, properties,
+    BindOptions, Definition, Error, Index, IndexSpec, Life, Registration, Registry, Result, Right,
+    Standing, bind, properties, upgrade,
 };
-
-/// How often a commit is tried before its caller hears of the failure.
-pub(crate) const MAX_TRIES: u32 = 6;
-/// A catalog takes no commits if it refuses so many, with this pause between them. One refusal may
-/// be a gateway's.
-const DENIALS: u32 = 3;
-const DENIAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// The tables that have an index, sorted by name. It is cheap to call every second or so. After the
 /// first call, a catalog with a quota gets one request for each `spacing`.
 pub async fn indexed_tables(catalog: &Catalog, spacing: Duration) -> Result<Vec<TableName>> {
-    Ok(catalog.indexed_tables(DEFINITION, spacing).await?)
+    Ok(catalog.indexed_tables(STAMP, spacing).await?)
 }
 
-/// Declares the index of a table, for the indexers to build. Declaring the same one again is fine.
+/// Declares the index of a table, for the indexers to build. Declaring the same one again is fine, and
+/// finishes a call that was interrupted.
 ///
-/// If the catalog takes no commit from us, the table's marker holds the index's state instead.
-pub async fn create(catalog: &Catalog, name: &TableName, spec: &IndexSpec) -> Result<Definition> {
-    let (mut written, mut denials): (Option<IndexState>, _) = (None, 0);
-    for tries in 1.. {
-        let table = catalog.load(name).await?;
-        let wanted = Definition::new(catalog, &table, spec)?;
-        match Index::find(catalog, table.clone()).await? {
-            Standing::Owns(index) => match accept(catalog, *index, &wanted).await {
-                Err(Error::Lake(error)) if is_worth_another_try(&error, tries - denials) => {
-                    continue;
-                }
-                accepted => return accepted,
-            },
-            Standing::CopyOf(original) => spare_the_original(catalog, &table, &original)?,
-            Standing::Unindexed if tries == 1 => {
-                spare_its_twins(catalog, &table).await?;
-                if let Some(state) = Index::abandoned(catalog, &table, &wanted).await? {
-                    confirm(catalog, &table, &state).await?;
-                    continue;
-                }
-            }
-            Standing::Unindexed => {}
-        }
-        let mut fresh = IndexState::new(wanted);
-        (fresh.generation, fresh.owner) = (1, Some(Owner::of(catalog, &table)));
-        fresh.rest_on(&table);
-        let declared = if denials < DENIALS {
-            // An earlier try may still land, so every try declares the same index.
-            if let Some(earlier) = &written
-                && IndexStore::new(&table, &earlier.definition).is_dropped().await?
-            {
-                written = None;
-            }
-            let state = written.get_or_insert(fresh);
-            name_in_table(catalog, &table, state).await.map(|()| state.definition.clone())
-        } else {
-            name_in_marker(catalog, &table, fresh, written.as_ref()).await
-        };
-        match declared {
-            Err(Error::Lake(LakeError::Denied(cause))) if denials < DENIALS => {
-                tracing::debug!(cause, "the catalog has refused a commit");
-                denials += 1;
-                tokio::time::sleep(DENIAL_PAUSE * u32::from(denials < DENIALS)).await;
-            }
-            Err(Error::Lake(error)) if is_worth_another_try(&error, tries - denials) => {}
-            declared => return declared,
-        }
+/// A table that deletes its old metadata files gets no commit unless the user `allows_commits`.
+pub async fn create(
+    catalog: &Catalog,
+    name: &TableName,
+    spec: &IndexSpec,
+    allows_commits: bool,
+) -> Result<Definition> {
+    let table = load_as_listed(catalog, name).await?;
+    let wanted = Definition::new(catalog, &table, spec)?;
+    restore_registries(catalog, &table).await?;
+    if let Standing::Owns(index) = Index::find(catalog, table.clone()).await?
+        && !may_part_with(catalog, &index, &wanted).await?
+    {
+        return accept(catalog, &index, &wanted, allows_commits).await;
     }
-    unreachable!("the tries are counted")
+    let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
+    prepare(catalog, &table, &mut new, allows_commits).await?;
+    let file = RegistryFile::beside(&table, &new.location);
+    upgrade::store(catalog, &table, file.location()).await?;
+    let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
+    if attach(catalog, &table, &index).await? {
+        return Ok(index.latest().clone());
+    }
+    file.update(|registry| {
+        if let Some(mut unused) = registry.get(new.id).map(|it| Registration::clone(it)) {
+            unused.end(Life::Purged);
+            registry.put(unused);
+        }
+        Ok(())
+    })
+    .await?;
+    Err(Error::Invalid(format!(
+        "{} names another index, and no commit has changed that: run `lakepin index create` again \
+         with the right to commit, or remove the table's lakepin properties and tags with an engine",
+        table.name
+    )))
+}
+
+/// Whether a table may have the `wanted` index in place of the one that serves it. That is so if it
+/// only borrows that one, or is at an address that is not bound and asks for a registry of its own.
+async fn may_part_with(catalog: &Catalog, index: &Index, wanted: &Definition) -> Result<bool> {
+    let bound_name = index.registration.binding.name.as_ref();
+    let has_its_name = bound_name.is_some_and(|name| name.resembles(&index.table.name));
+    Ok((!index.is_bound() && !lies_as_wanted(index.latest(), wanted))
+        || (!has_its_name && index.right(catalog).await? == Right::Search))
 }
 
 /// The definition of the existing `index`, if it is as `wanted`.
-async fn accept(catalog: &Catalog, index: Index, wanted: &Definition) -> Result<Definition> {
-    if index.has_rival() {
-        index.require_vacancy().await?;
+async fn accept(
+    catalog: &Catalog,
+    index: &Index,
+    wanted: &Definition,
+    allows_commits: bool,
+) -> Result<Definition> {
+    let Index { table, registration, .. } = index;
+    let (name, binding) = (&table.name, &registration.binding);
+    if !is_as_wanted(index.latest(), table, wanted) {
+        return Err(Error::AlreadyIndexed(name.clone()));
     }
-    list_in_marker(catalog, &index.table, index.store.location()).await?;
-    if index.is_recorded() {
-        confirm(catalog, &index.table, &index.state).await?;
-    }
-    if !is_as_wanted(&index, wanted) {
-        return Err(Error::AlreadyIndexed(index.table.name));
-    }
-    Ok(index.state.latest().clone())
-}
-
-/// Whether to declare the `wanted` index would be to declare `index` again.
-pub(crate) fn is_as_wanted(index: &Index, wanted: &Definition) -> bool {
-    let existing = index.state.latest();
-    let parent = parent_of(&wanted.location);
-    let is_there = parent.ends_with("/_lakepin") || existing.lies_under(parent);
-    let (mut declared, table) = (existing.with_newest_words(wanted), &index.table.metadata);
-    declared.columns = declared.columns_in(table, table.current_schema());
-    is_there && declared.without_shapes().is_like(&wanted.without_shapes())
-}
-
-/// Writes the state file, and sets the index's properties. Of two commands that overlap only one may
-/// succeed. A guard ensures that where the table can have one, and else the marker does.
-async fn name_in_table(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
-    let folder = &state.definition.location;
-    let (storage, file) = (table.storage_for(folder), file_in(folder));
-    // This also finds a location that is unsupported or closed to us.
-    storage.replace(&file, Contents::of(state.clone()).encode(), None).await?;
-    list_in_marker(catalog, table, folder).await?;
-    oust_rivals(catalog, table, folder).await?;
-    // A copy names the index of its original until now.
-    let (inherited, table) = (properties::folder(table), guarded(catalog, table).await?);
-    if properties::folder(&table) != inherited {
-        return Err(LakeError::Conflict("another index was declared meanwhile".into()).into());
-    }
-    let mut updates = properties::replacing(&table, properties::of(state));
-    // Where indexers make no commits, a guard would never move, and would keep its snapshot for ever.
-    if has_guard(&table) && catalog.checks_commits(&table.name).await? {
-        updates.extend(next_guard(&table, Some(folder)));
-    }
-    let named = commit_guarded(catalog, &table, updates).await?;
-    confirm(catalog, &named, state).await?;
-    note_parting(catalog, &table, &named).await
-}
-
-/// Leaves a tombstone on each index that another command has begun to declare in `table`, so that its
-/// commit does no harm if it lands after that of the index in `own`.
-async fn oust_rivals(catalog: &Catalog, table: &Table, own: &str) -> Result<()> {
-    let Some(marker) = marker_of(catalog, table) else { return Ok(()) };
-    let taken = || LakeError::Conflict("another index was declared meanwhile".into());
-    let (listed, _) = Contents::read(&table.storage_for(&marker), &marker).await?;
-    for folder in listed.folders.iter().filter(|it| *it != own && is_folder_of(table, it)) {
-        let (store, file) = (IndexStore::at(table.storage_for(folder), folder), file_in(folder));
-        let (contents, revision) = Contents::read(store.storage(), &file).await?;
-        let is_rival = |state: &IndexState| state.owner.as_ref().is_some_and(|it| it.is(table));
-        let Some(rival) = contents.state_of(folder).filter(is_rival) else { continue };
-        if properties::folder(&catalog.load(&table.name).await?) != properties::folder(table) {
-            return Err(taken().into());
+    let is_bound = index.is_bound() && binding.has_name(name);
+    if allows_commits && !(index.may_commit() && binding.allows_commits) {
+        if !is_bound {
+            return Err(Error::Invalid(format!(
+                "the index of {name} is bound to another name or catalog address: if this is its \
+                 table, run `lakepin index bind {name} --allow-commits`"
+            )));
         }
-        if !rival.is_confirmed() {
-            let tombstone = Contents::tombstone(folder).encode();
-            store
-                .storage()
-                .replace(&file, tombstone, revision.as_ref())
-                .await?
-                .ok_or_else(taken)?;
-            remove_files(&store, table.metadata.uuid()).await?;
-        }
+        let options = BindOptions { index: Some(registration.id), adds: true, allows_commits };
+        bind(catalog, name, options).await?;
+    } else if is_bound && index.may_commit() && properties::folder(table).as_ref() != Some(&registration.location) {
+        attach(catalog, table, &index.amend(catalog, |_| Ok(())).await?.1).await?;
     }
-    Ok(())
+    Ok(index.latest().clone())
 }
 
-/// Puts the index with this `state`, which `table` has named, beyond the reach of its rivals. If a late
-/// commit has taken its properties since, they are set again.
-pub(crate) async fn confirm(catalog: &Catalog, table: &Table, state: &IndexState) -> Result<()> {
-    let folder = &state.definition.location;
-    let confirmed = |found: &Contents| {
-        let mut new = found.state.clone().filter(|state| !state.is_confirmed())?;
-        // Until now it rests on a commit that the table may share with its original.
-        if properties::folder(table).as_ref() == Some(folder) {
-            new.rest_on(table);
-        }
-        Some(Contents::of(IndexState { replaced: new.generation, generation: 2, ..new }))
-    };
-    let held = Contents::update(&table.storage_for(folder), &file_in(folder), confirmed).await?;
-    if held.has_dropped(folder) {
-        return Err(LakeError::Conflict("the new index was removed meanwhile".into()).into());
-    }
-    let table = catalog.load(&table.name).await?;
-    let is_erased =
-        properties::folder(&table).as_ref() != Some(folder) && !has_given_up(&table, folder);
-    if is_erased && is_folder_of(&table, folder) && !has_another(catalog, &table, folder).await? {
-        let held = held.state.unwrap_or_else(|| state.clone());
-        let held = held.kept_for(catalog.fingerprint(), &table).unwrap_or(held);
-        let record = properties::recording(&table, &held, false);
-        catalog.commit(&table, Vec::new(), record).await?;
-    }
-    Ok(())
-}
-
-async fn has_another(catalog: &Catalog, table: &Table, folder: &str) -> Result<bool> {
-    let found = Index::find(catalog, table.clone()).await?;
-    Ok(matches!(found, Standing::Owns(index) if index.store.location() != folder))
-}
-
-impl IndexState {
-    /// Whether a table is known to have named it. Until then it has its first generation.
-    pub(crate) fn is_confirmed(&self) -> bool {
-        self.generation > 1
-    }
-}
-
-/// Lets running processes find the index in `folder` sooner, and find it at all if a late commit
-/// replaces its properties with those of a dropped one, or if its state is in an earlier marker.
-pub(crate) async fn list_in_marker(catalog: &Catalog, table: &Table, folder: &str) -> Result<()> {
-    let Some(marker) = marker_of(catalog, table) else { return Ok(()) };
-    let with_it = |found: &Contents| {
-        let is_due = found.state.is_none() && !found.folders.iter().any(|listed| listed == folder);
-        let folders = found.folders.iter().cloned().chain([folder.to_owned()]).collect();
-        is_due.then(|| Contents { folders, dropped: None, ..found.clone() })
-    };
-    Contents::update(&table.storage_for(&marker), &marker, with_it).await.map(drop)
-}
-
-/// The table with a guard for the next commit to assert, if it can have one.
-pub(crate) async fn guarded(catalog: &Catalog, table: &Table) -> lakepin_lake::Result<Table> {
-    let Some(guard) = next_guard(table, None).filter(|_| may_tag(table) && !has_guard(table))
-    else {
-        return Ok(table.clone());
-    };
-    match catalog.commit(table, Vec::new(), vec![guard]).await {
-        Err(LakeError::Denied(_)) => Ok(table.clone()),
-        guarded => guarded,
-    }
-}
-
-pub(crate) fn next_guard(table: &Table, folder: Option<&str>) -> Option<TableUpdate> {
-    guard_post(table).map(|post| new_guard(table, folder, 1, post))
-}
-
-pub(crate) fn has_guard(table: &Table) -> bool {
-    tags(table).iter().any(|tag| tag.is_guard)
-}
-
-/// The index whose commit was `refused` gets a tombstone first, in case that commit lands after all.
-async fn name_in_marker(
+/// Adds the `new` index, unless an overlapping or interrupted call has added its like.
+fn register(
     catalog: &Catalog,
     table: &Table,
-    state: IndexState,
-    refused: Option<&IndexState>,
-) -> Result<Definition> {
-    if let Some(folder) = refused.map(|state| &state.definition.location) {
-        let bury = |found: &Contents| {
-            let is_unused = found.state.as_ref().is_some_and(|it| !it.is_confirmed());
-            is_unused.then(|| Contents::tombstone(folder))
-        };
-        Contents::update(&table.storage_for(folder), &file_in(folder), bury).await?;
+    registry: &mut Registry,
+    new: &Registration,
+) -> Result<Arc<Registration>> {
+    let (name, address) = (&table.name, catalog.fingerprint());
+    let record = properties::record(table).ok().flatten();
+    let record = record.filter(|it| it.latest().lies_under(parent_of(&new.location)));
+    let known = record.map_or_else(|| registry.clone(), |it| registry.with_record(&it));
+    let mut ours = known.indexes().iter().filter(|it| it.binding.has_address(address)).peekable();
+    if ours.peek().is_none() && known.indexes().iter().any(|it| it.is_live()) {
+        return Err(Error::Invalid(format!(
+            "the indexes of {name} and its copies are bound to another catalog address. If the \
+             catalog has moved, run `lakepin index bind` on the table that had one. If this is a \
+             clone, give it an --index-location of its own"
+        )));
     }
-    if let Standing::CopyOf(original) = Index::find(catalog, table.clone()).await? {
-        let (name, remedy) = (&table.name, "allow commits, or give an --index-location of its own");
-        let cause = format!("{name} is a copy of {original}, and the catalog takes no commit");
-        return Err(Error::Invalid(format!("{cause}: {remedy}")));
+    match ours.find(|it| it.is_live() && it.binding.has_name(name)) {
+        Some(first) if is_as_wanted(first.latest(), table, new.latest()) => Ok(first.clone()),
+        Some(first) => Err(Error::Invalid(format!(
+            "table {name} already has another index: alter or drop it, if need be after `lakepin \
+             index bind {name} --index {}`",
+            first.id
+        ))),
+        None => {
+            registry.put(new.clone());
+            Ok(Arc::new(new.clone()))
+        }
     }
-    // The caller's next try finds an index that has come back, and compares it with the wanted one.
-    let declared = lost_index(catalog, table).await?.unwrap_or_else(|| state.clone());
-    let marker = marker_beside(&declared.definition.location, table.metadata.uuid());
-    let declare = |found: &Contents| found.state.is_none().then(|| Contents::of(declared.clone()));
-    let held = Contents::update(&table.storage_for(&marker), &marker, declare).await?;
-    let ours = held.state_of(&state.definition.location).map(|_| state.definition);
-    ours.ok_or_else(|| LakeError::Conflict("another index was declared meanwhile".into()).into())
 }
 
-pub(crate) fn is_worth_another_try(error: &LakeError, tries: u32) -> bool {
-    matches!(error, LakeError::Conflict(_) | LakeError::CommitUnknown(_)) && tries < MAX_TRIES
+/// Whether to declare the `wanted` index would be to declare the `existing` one again.
+fn is_as_wanted(existing: &Definition, table: &Table, wanted: &Definition) -> bool {
+    let mut declared = existing.with_newest_words(wanted);
+    declared.columns = declared.columns_in(&table.metadata, table.metadata.current_schema());
+    lies_as_wanted(existing, wanted) && declared.without_shapes().is_like(&wanted.without_shapes())
+}
+
+/// Without an `--index-location`, any place will do.
+fn lies_as_wanted(existing: &Definition, wanted: &Definition) -> bool {
+    let parent = parent_of(&wanted.location);
+    parent.ends_with("/_lakepin") || existing.lies_under(parent)
+}
+
+/// Declares the definition that replaces the index's present one, which serves until the new one
+/// is built. Asking for the present one calls off a pending change.
+///
+/// `edit` turns the latest definition into the wanted one. It runs again if another change gets in
+/// between, so that none is lost. Returns the definitions before and after.
+pub async fn alter(
+    catalog: &Catalog,
+    name: &TableName,
+    edit: impl Fn(IndexSpec, &Table) -> Result<IndexSpec>,
+) -> Result<(Definition, Definition)> {
+    let index = Index::load(catalog, name).await?;
+    let (table, serving) = (&index.table, index.definition());
+    let wanted = |latest: &Definition| {
+        let altered = serving.altered(table, latest, &edit(latest.spec(&table.metadata), table)?)?;
+        Result::Ok(Some(altered).filter(|it| !latest.gives_all_of(it, &table.metadata)))
+    };
+    if wanted(index.latest())?.is_none() {
+        return Ok((index.latest().clone(), index.latest().clone()));
+    }
+    let mut last_try: Option<(Definition, ObjectId)> = None;
+    let change = |registration: &mut Registration| {
+        let latest = registration.latest().clone();
+        // After a write whose reply was lost, the edit is in the registry already.
+        if let Some((before, _)) = last_try.as_ref().filter(|(_, id)| *id == latest.id) {
+            return Ok(before.clone());
+        }
+        if let Some(altered) = wanted(&latest)? {
+            let calls_off = serving.gives_all_of(&altered, &table.metadata);
+            registration.alter(if calls_off { serving.clone() } else { altered });
+            last_try = Some((latest.clone(), registration.latest().id));
+        }
+        Ok(latest)
+    };
+    let (before, altered) = index.decide(catalog, change).await?;
+    if index.may_commit()
+        && let Err(error) = stamp(catalog, table, &altered).await
+    {
+        tracing::warn!(%error, "the alter holds, but the table does not record it yet");
+    }
+    Ok((before, altered.latest().clone()))
 }

@@ -102,11 +102,22 @@ impl Definition {
         dropped
     }
 
+    /// Whether to declare `wanted` in its place would change nothing.
+    pub(crate) fn gives_all_of(&self, wanted: &Self, table: &TableMetadata) -> bool {
+        self.voided(table).is_like(wanted) && self.doubts(table).is_empty()
+    }
+
     /// The declared names of the columns that cannot be searched in the table's current schema.
     pub fn missing_columns(&self, table: &TableMetadata) -> Vec<String> {
         let this = self.voided(table);
-        let missing = this.dropped_columns(table).fields().into_iter().chain(this.doubts(table));
-        missing.filter_map(|field| this.names.get(&field).cloned()).unique().collect()
+        let dropped = this.dropped_columns(table).fields().into_iter();
+        let dropped = dropped.filter_map(|field| this.names.get(&field).cloned());
+        dropped.chain(self.columns_in_doubt(table)).unique().collect()
+    }
+
+    /// Those of them whose field ids the table has, but perhaps for other columns. An alter removes them.
+    pub fn columns_in_doubt(&self, table: &TableMetadata) -> Vec<String> {
+        self.doubts(table).iter().filter_map(|field| self.names.get(field).cloned()).collect()
     }
 
     /// This, with those columns of an `earlier` definition that the table has dropped, in the places

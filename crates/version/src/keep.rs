@@ -6,12 +6,12 @@ use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use iceberg::{TableRequirement, TableUpdate};
 use lakepin_lake::{Catalog, Table};
 
-use crate::admin::is_worth_another_try;
-use crate::copies::spare_others;
+use crate::bind::indexes_of;
+use crate::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
 use crate::tags::{is_our_name, may_tag};
 use crate::{
-    Entry, Error, Follower, Index, IndexState, IndexStore, Resolution, Result, Versions, Wanted,
-    properties, resolve,
+    Error, Index, Registration, Resolution, Result, Right, Standing, Versions, Wanted, properties,
+    resolve,
 };
 
 /// The maximum age of the refs that have none of their own.
@@ -48,6 +48,18 @@ pub fn kept(table: &Table) -> Vec<Kept> {
     table.refs.iter().filter_map(theirs).collect()
 }
 
+impl Index {
+    /// The names that [`keep`] has confirmed and nobody has released, but which the table has lost
+    /// together with their snapshots.
+    pub fn lost_tags(&self) -> Vec<(&str, i64)> {
+        let kept = self.registration.notes.all_tags().filter(|(_, note)| note.is_kept);
+        let is_lost = |(name, id): &(&str, i64)| {
+            !self.table.refs.contains_key(*name) && self.table.metadata.snapshot_by_id(*id).is_none()
+        };
+        kept.map(|(name, note)| (name, note.snapshot_id)).filter(is_lost).collect()
+    }
+}
+
 /// Tags a snapshot that the index serves or will, by default the newest indexed, and returns its
 /// id. A name never moves to another snapshot, and asking twice is fine. From now on the name also
 /// keeps the definition that the snapshot is served with.
@@ -65,177 +77,159 @@ pub async fn keep(
         let tag = kept(table).into_iter().find(|tag| tag.name == name);
         snapshot_id.filter(|id| tag.is_some_and(|tag| tag.snapshot_id == *id))
     };
-    let follower = match (Follower::open(catalog, &table.name).await, named(table)) {
+    let index = match (Index::load(catalog, &table.name).await, named(table)) {
         (Err(Error::NotIndexed(_)), Some(named)) => {
-            spare_others(catalog, table).await?;
+            require_consent(catalog, table, None).await?;
             return set_tag(catalog, table, None, name, named).await.map(|()| named);
         }
-        (follower, _) => follower?,
+        (index, _) => index?,
     };
-    let index = follower.latest();
-    let snapshot_id = match named(&index.table) {
+    let table = &index.table;
+    require_consent(catalog, table, Some(&index)).await?;
+    let snapshot_id = match named(table) {
         Some(named) => named,
         None => servable(&index, snapshot_id).await?,
     };
-    require_bindable(catalog, &index, name, snapshot_id).await?;
-    set_tag(catalog, &index.table, Some(&index), name, snapshot_id).await?;
-    bind(&follower, name, snapshot_id, !index.table.refs.contains_key(name)).await?;
+    require_free(table, name, snapshot_id)?;
+    let noted = note(catalog, &index, name, snapshot_id).await?;
+    set_tag(catalog, table, index.may_commit().then_some(&noted), name, snapshot_id).await?;
+    // The real table would seem to have lost a tag that only a clone has had.
+    if index.is_bound() {
+        mark_as_kept(catalog, &index, name, Some(snapshot_id)).await?;
+    }
     Ok(snapshot_id)
 }
 
-/// A REST catalog leaves it to its client to repeat a commit that has lost a race.
-async fn set_tag(
-    catalog: &Catalog,
-    table: &Table,
-    index: Option<&Index>,
-    name: &str,
-    snapshot_id: i64,
-) -> Result<()> {
-    let (mut table, mut index) = (table.clone(), index.cloned());
-    for tries in 1.. {
-        match try_to_set_tag(catalog, &table, index.as_ref(), name, snapshot_id).await {
-            Err(Error::Lake(error)) if is_worth_another_try(&error, tries) => {}
-            outcome => return outcome,
-        }
-        table = match &mut index {
-            Some(index) => {
-                *index = Index::load(catalog, &table.name).await?;
-                index.table.clone()
-            }
-            None => catalog.load(&table.name).await?,
-        };
+/// Writes down what the tag is searched with. That comes before the tag, so no alter can get in between.
+async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<Arc<Registration>> {
+    let Index { table, registration, state, store, .. } = index;
+    let is_spelling = registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
+    if !is_spelling && index.right(catalog).await? == Right::Search {
+        return Err(Error::Invalid(format!(
+            "indexers do not follow {0}, which may be a copy: if the index is its own, run `lakepin \
+             index bind {0}`",
+            table.name
+        )));
     }
-    unreachable!("the tries are counted")
+    let note = index.note_for(id, &Versions::load(state, store).await?);
+    let outdated = registration.notes.tag(name, id).filter(|old| {
+        old.definition.is_none() || (index.is_bound() && !table.refs.contains_key(name))
+    });
+    let write = |stored: &mut Registration| {
+        let present = stored.notes.tag(name, id).map(|it| (it.definition, it.is_kept));
+        match note {
+            Some(note) if present == outdated.map(|it| (it.definition, it.is_kept)) => {
+                stored.notes.set_tag(name, note);
+            }
+            Some(note) => stored.notes.add_tag(name, note),
+            None => {}
+        }
+        Ok(())
+    };
+    Ok(index.amend(catalog, write).await?.1)
 }
 
-async fn try_to_set_tag(
-    catalog: &Catalog,
-    table: &Table,
-    index: Option<&Index>,
-    name: &str,
-    snapshot_id: i64,
-) -> Result<()> {
+/// Notes which snapshot `name` is owed to the user on, if any.
+async fn mark_as_kept(catalog: &Catalog, index: &Index, name: &str, id: Option<i64>) -> Result<()> {
+    let mark = |stored: &mut Registration| {
+        let notes = stored.notes.tags.get_mut(name).into_iter().flatten();
+        notes.for_each(|note| note.is_kept = Some(note.snapshot_id) == id);
+        Ok(())
+    };
+    index.amend(catalog, mark).await.map(drop)
+}
+
+/// Without an `index`, the consent of a dropped one counts.
+async fn require_consent(catalog: &Catalog, table: &Table, index: Option<&Index>) -> Result<()> {
+    let (indexes, remedy) = match index {
+        Some(index) => (
+            vec![index.registration.clone()],
+            format!("if none does, run `lakepin index bind {} --allow-commits`", table.name),
+        ),
+        None => (indexes_of(catalog, table).await?, "change the tag with an engine".to_owned()),
+    };
+    let is_allowed = has_consent(catalog, table, indexes.iter().map(|index| &**index));
+    is_allowed.then_some(()).ok_or_else(|| no_consent(table, remedy))
+}
+
+fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
     if !may_tag(table) {
         return Err(Error::Invalid("in S3 Tables, a tag would stop all expiry".into()));
     }
-    let existing = table.refs.get(name);
-    if let Some(taken) = existing.filter(|it| it.is_branch() || it.snapshot_id != snapshot_id) {
-        let id = taken.snapshot_id;
-        return Err(Error::Invalid(format!("`{name}` already names snapshot {id}")));
-    }
-    if existing.is_none_or(|tag| tag.retention != ENDLESS) {
-        let record = match index {
-            Some(index) => record_for_tag(index, name, snapshot_id).await?,
-            None => Vec::new(),
-        };
-        // No later commit would make the upgrades, once the record is of today's format.
-        let upgrades = upgrades(table).into_iter().filter(|_| !record.is_empty());
-        let (requirements, tags): (_, Vec<_>) =
-            upgrades.chain([(unmoved(table, name), endless_tag(name, snapshot_id))]).unzip();
-        let tagged = catalog.commit(table, requirements, [record, tags].concat()).await?;
-        if !tagged.refs.contains_key(name) {
-            return Err(Error::Invalid("the catalog does not keep tags".into()));
-        }
-    }
-    Ok(())
-}
-
-/// The updates that record the state with the new tag, if what that is read with would otherwise be lost
-/// with the index's folder. Indexers record it only later, or never where they may not commit.
-async fn record_for_tag(index: &Index, name: &str, id: i64) -> Result<Vec<TableUpdate>> {
-    let Index { table, state, store, .. } = index;
-    let is_its = |record: &IndexState| {
-        record.definition.location == state.definition.location && state.seen.is_some()
-    };
-    let Some(recorded) = properties::recorded(table)?.filter(is_its) else { return Ok(Vec::new()) };
-    let log = Versions::load(state, store).await?;
-    let irreplaceable = state.irreplaceable(table, Some(id), |id| log.entry(id));
-    let is_recorded = |(id, entry): (&i64, &Entry)| {
-        recorded.recent.get(id).is_some_and(|it| it.schema_id == entry.schema_id)
-    };
-    let is_left_behind =
-        recorded.current.is_none() || recorded.definition.id != state.definition.id;
-    // An alter before the first version retires no definition.
-    let is_altered = state.has_several_definitions() || recorded.latest().id != state.latest().id;
-    if !(is_altered && is_left_behind) && irreplaceable.iter().all(is_recorded) {
-        return Ok(Vec::new());
-    }
-    // It names no current version, which may never be brought up to date.
-    let mut record = IndexState { current: None, error: None, ..state.clone() };
-    record.recent.extend(irreplaceable);
-    record.note_tags(table, &log);
-    if is_altered && !table.refs.contains_key(name) {
-        record.note_tag(name.to_owned(), id, table, &log);
-    }
-    Ok(properties::recording(table, &record, true))
-}
-
-/// A planner binds the tags that it sees when it indexes a snapshot again. It reads the table after
-/// it learns of an alter, so it can miss a new tag only if the alter came first.
-async fn bind(follower: &Follower, name: &str, snapshot_id: i64, is_new: bool) -> Result<()> {
-    let stale = follower.latest().state.bound.get(name).copied().filter(|_| is_new);
-    let note_in = |state: &IndexState| state.tagged.get(name).copied().filter(|_| is_new);
-    let Index { table: before, state, .. } = follower.latest();
-    let recorded = properties::recorded(&before)?;
-    let stale_notes = [note_in(&state), recorded.as_ref().and_then(note_in)];
-    follower.refresh().await?;
-    loop {
-        let base = follower.latest();
-        let mut next = base.state.clone();
-        next.bound.retain(|bound, entry| bound != name || Some(*entry) != stale);
-        next.tagged.retain(|noted, tagged| noted != name || !stale_notes.contains(&Some(*tagged)));
-        let next = with_tags(next, &base.table, &base.store, snapshot_id).await?;
-        if next == base.state || follower.replace(&base, next).await? {
-            return Ok(());
-        }
+    match table.refs.get(name).filter(|it| it.is_branch() || it.snapshot_id != snapshot_id) {
+        Some(it) => Err(Error::Invalid(format!("`{name}` already names snapshot {}", it.snapshot_id))),
+        None => Ok(()),
     }
 }
 
-/// `state` with the tags of `table` noted, and with those of one snapshot bound if they need it.
-async fn with_tags(
-    mut state: IndexState,
+/// The same commit brings the table's `record` of the index up to date, so that the tag's note outlasts
+/// the registry.
+async fn set_tag(
+    catalog: &Catalog,
     table: &Table,
-    store: &IndexStore,
+    record: Option<&Registration>,
+    name: &str,
     snapshot_id: i64,
-) -> Result<IndexState> {
-    let latest = state.latest().id;
-    let log = Versions::load(&state, store).await?;
-    // The planner that upgrades an earlier format notes all tags.
-    if state.seen.is_some() {
-        state.note_tags(table, &log);
-    }
-    if let Some(entry) = log.entry(snapshot_id).filter(|entry| entry.definition != latest) {
-        state.bind_tags(entry, table);
-    }
-    Ok(state)
-}
-
-/// Fails before the tag is set if [`bind`] would have to take the index from another planner.
-async fn require_bindable(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<()> {
-    let (mut table, mut next) = (index.table.clone(), index.state.clone());
-    if !table.refs.contains_key(name) {
-        next.bound.remove(name);
-        next.tagged.remove(name);
-        Arc::make_mut(&mut table.refs).insert(name.to_owned(), SnapshotReference::new(id, ENDLESS));
-    }
-    if with_tags(next, &table, &index.store, id).await? != index.state {
-        index.require_free_hand(catalog).await?;
+) -> Result<()> {
+    let mut table = table.clone();
+    for tries in 1.. {
+        require_free(&table, name, snapshot_id)?;
+        if table.refs.get(name).is_some_and(|tag| tag.retention == ENDLESS) {
+            break;
+        }
+        let record = record.filter(|it| properties::stamp(&table) == Some(it.id));
+        let record = record.map(|it| properties::stamping(&table, it)).unwrap_or_default();
+        // No later commit would make the upgrades, once the record is of today's format.
+        let upgrades = upgrades(&table).into_iter().filter(|_| !record.is_empty());
+        let (requirements, tags): (_, Vec<_>) =
+            upgrades.chain([(unmoved(&table, name), endless_tag(name, snapshot_id))]).unzip();
+        match catalog.commit(&table, requirements, [record, tags].concat()).await {
+            Ok(tagged) if tagged.refs.contains_key(name) => break,
+            Ok(_) => return Err(Error::Invalid("the catalog does not keep tags".into())),
+            // A REST catalog leaves it to its client to repeat a commit that has lost a race.
+            Err(error) if is_worth_another_try(&error, tries) => {}
+            Err(error) => return Err(error.into()),
+        }
+        table = reloaded(catalog, &table).await?;
     }
     Ok(())
 }
 
-/// Removes one of the [`kept`] tags, so that its snapshot may expire.
-pub async fn release(catalog: &Catalog, table: &Table, tag: &Kept) -> Result<()> {
-    spare_others(catalog, table).await?;
-    let update = TableUpdate::RemoveSnapshotRef { ref_name: tag.name.clone() };
+/// Removes one of the [`kept`] tags, so that its snapshot may expire, or forgets a
+/// [lost](Index::lost_tags) one. Returns its snapshot.
+pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64> {
+    let index = match Index::find(catalog, table.clone()).await? {
+        Standing::Owns(index) => Some(*index),
+        _ => None,
+    };
+    let tagged = kept(table).into_iter().find(|tag| tag.name == name).map(|tag| tag.snapshot_id);
+    let notes = index.iter().flat_map(|index| index.registration.notes.tags.get(name)).flatten();
+    let noted = notes.filter(|note| note.is_kept).map(|note| note.snapshot_id).next();
+    let Some(snapshot_id) = tagged.or(noted) else {
+        return Err(Error::NoSuchSnapshot(format!("{} keeps no `{name}`", table.name)));
+    };
+    if tagged.is_some() {
+        require_consent(catalog, table, index.as_ref()).await?;
+    }
+    if let Some(index) = index.filter(|_| noted.is_some()) {
+        mark_as_kept(catalog, &index, name, None).await?;
+    }
+    if tagged.is_some() {
+        remove_tag(catalog, table, name).await?;
+    }
+    Ok(snapshot_id)
+}
+
+async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<()> {
+    let update = TableUpdate::RemoveSnapshotRef { ref_name: name.to_owned() };
     for tries in 1.. {
-        match catalog.commit(table, vec![unmoved(table, &tag.name)], vec![update.clone()]).await {
+        match catalog.commit(table, vec![unmoved(table, name)], vec![update.clone()]).await {
             Ok(_) => break,
             Err(error) if is_worth_another_try(&error, tries) => {}
             Err(error) => return Err(error.into()),
         }
         // The commit may have landed, although its reply did not say so.
-        if !catalog.load(&table.name).await?.refs.contains_key(&tag.name) {
+        if !catalog.load(&table.name).await?.refs.contains_key(name) {
             break;
         }
     }

@@ -4,18 +4,18 @@
 //! only if two complete looks at the catalog agree, and nothing wrote to its folder between them.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakepin_blocks::ObjectId;
-use lakepin_lake::{Catalog, Error as LakeError, Revision, Storage, StoredFile, Table, TableName};
+use lakepin_lake::{Catalog, Error as LakeError, Storage, StoredFile, Table, TableName};
 use uuid::Uuid;
 
-use crate::dropping::{has_given_up, remove_files};
-use crate::owner::original;
-use crate::state_file::{Contents, file_in, is_same_index};
+use crate::dropping::purge;
+use crate::registry_file::RegistryFile;
 use crate::store::is_own_file;
-use crate::{Error, Index, IndexState, IndexStore, Kept, Result, Standing, kept, properties};
+use crate::{Index, IndexStore, Kept, Life, Registration, Result, Standing, kept, properties};
 
 const PARALLEL_LOOKS: usize = 16;
 
@@ -24,29 +24,21 @@ const PARALLEL_LOOKS: usize = 16;
 pub struct Orphan {
     /// Where its files lie.
     pub folder: String,
-    /// The table that it served, if its state says.
+    /// The table that it served, unless it is of an earlier format or its registration is lost.
     pub table: Option<TableName>,
     /// The size of its files.
     pub bytes: u64,
-    /// Whether it was dropped, or served only this catalog, of whose tables none could need it and all
-    /// can be read. If not, it may still be in use.
+    /// Whether it was dropped.
+    pub life: Life,
+    /// Whether it was dropped over seven days ago, or served only this catalog, of whose tables none
+    /// could need it and all can be read. If not, it may still be wanted.
     pub is_ours: bool,
+    id: ObjectId,
     uuid: Uuid,
+    registry: String,
+    registration: Option<Arc<Registration>>,
     store: IndexStore,
-    source: Source,
     files: Vec<StoredFile>,
-}
-
-/// What the folder or the marker says of an index.
-#[derive(Debug, Clone, PartialEq)]
-struct Source {
-    /// None if the index is dropped, of format 1, or has lost its state.
-    state: Option<IndexState>,
-    is_dropped: bool,
-    is_marker: bool,
-    /// The file that a tombstone has to replace.
-    file: String,
-    revision: Option<Revision>,
 }
 
 /// The orphans under `parent`, which is a `_lakepin` folder or an `--index-location`. It fails if any
@@ -70,7 +62,7 @@ pub async fn remove_orphans(
     watch: Duration,
     force: bool,
 ) -> Result<Vec<String>> {
-    if orphans.iter().any(|orphan| !orphan.source.is_dropped) {
+    if orphans.iter().any(|orphan| orphan.life == Life::Live) {
         tokio::time::sleep(watch).await;
     }
     let mut removed = Vec::new();
@@ -83,90 +75,64 @@ pub async fn remove_orphans(
 }
 
 impl Orphan {
-    /// Does nothing, and says so, if a file has changed since it was found.
+    /// Does nothing, and says so, if a file has changed since it was found or an indexer holds on to it.
     async fn remove(&self) -> Result<bool> {
-        let (storage, Source { file, revision, .. }) = (self.store.storage(), &self.source);
-        let tombstone = Contents::tombstone(&self.folder).encode();
-        if !self.source.is_dropped
-            && (files_of(&self.store).await? != self.files
-                || storage.replace(file, tombstone.clone(), revision.as_ref()).await?.is_none())
-        {
+        if self.life != Life::Purged && files_of(&self.store).await? != self.files {
             return Ok(false);
         }
-        if self.source.is_marker {
-            storage.put(&file_in(&self.folder), tombstone).await?;
-        }
-        remove_files(&self.store, self.uuid).await
+        let Some(index) = &self.registration else { return self.store.purge().await.map(|_| true) };
+        let file = RegistryFile::at(self.store.storage().clone(), &self.registry);
+        purge(&file, &self.store, index).await
     }
 
     /// Takes in the `tables` that have its UUID, and says whether one of them has it.
     async fn is_used_by(&mut self, catalog: &Catalog, tables: &[&Table]) -> Result<bool> {
-        let Source { state, is_marker, .. } = &self.source;
-        self.is_ours = state.as_ref().is_some_and(|it| it.was_left_by(catalog.fingerprint()));
+        let index = self.registration.as_deref();
+        self.is_ours = index.is_some_and(|it| it.binding.has_address(catalog.fingerprint()))
+            && index.iter().flat_map(|it| it.binding.addresses.iter().chain(it.notes.planners.last())).all(|it| it == catalog.fingerprint());
         for &table in tables {
-            let another = match Index::find(catalog, table.clone()).await? {
-                Standing::Owns(index) if is_same_index(index.store.location(), &self.folder) => {
-                    return Ok(true);
-                }
-                Standing::Owns(index) => Some(index.state.definition),
-                _ => None,
+            let its = index_of(catalog, table.clone()).await?;
+            // Its processes may have another --index-location, or read what this one may not.
+            let may_have_it = match index {
+                Some(index) => !index.binding.is_stamped && index.binding.has_name(&table.name),
+                None => properties::stamp(table) == Some(self.id),
             };
-            let is_owner = match state {
-                Some(state) => original(catalog, table, state).await?.is_none(),
-                None => {
-                    properties::folder(table).is_some_and(|it| is_same_index(&it, &self.folder))
-                }
-            };
-            // Its processes have another --index-location, or may read what this one may not.
-            if is_owner && (*is_marker || state.is_none()) {
+            if may_have_it || its.as_ref().is_some_and(|its| its.id == self.id) {
                 return Ok(true);
             }
-            let is_current = state.as_ref().is_some_and(|state| state.is_continued_by(table));
-            let is_done_with_it = is_current && has_given_up(table, &self.folder);
-            // Only this index may serve the tags that a table has from before its present one.
-            let is_kept = |tag: &Kept| {
-                let snapshot = table.metadata.snapshot_by_id(tag.snapshot_id);
-                state
-                    .as_ref()
-                    .zip(snapshot)
-                    .is_some_and(|(state, it)| state.definition.covers(&table.metadata)(it))
-                    && another
-                        .as_ref()
-                        .zip(snapshot)
-                        .is_some_and(|(own, it)| !own.covers(&table.metadata)(it))
-            };
-            let is_replaced = !is_owner || (is_current && !kept(table).iter().any(is_kept));
-            self.is_ours &= is_done_with_it || (another.is_some() && is_replaced);
+            self.is_ours &= index.zip(its).is_some_and(|(old, new)| replaces(&new, old, table));
         }
         Ok(false)
     }
 }
 
+/// Whether the `new` index can serve every kept snapshot of `table` that the `old` one could.
+fn replaces(new: &Registration, old: &Registration, table: &Table) -> bool {
+    let (is_old, is_new) = (old.latest().covers(&table.metadata), new.latest().covers(&table.metadata));
+    let snapshot = |tag: Kept| table.metadata.snapshot_by_id(tag.snapshot_id);
+    kept(table).into_iter().filter_map(snapshot).all(|it| is_new(it) || !is_old(it))
+}
+
 /// Those of the `suspects` that no table has. Any table may, since it may have been renamed.
 async fn unused(catalog: &Catalog, suspects: Vec<Orphan>) -> Result<Vec<Orphan>> {
-    let living = suspects.iter().filter(|suspect| !suspect.source.is_dropped);
+    let living = suspects.iter().filter(|suspect| suspect.life == Life::Live);
     let uuids = living.map(|suspect| suspect.uuid).collect();
-    let (tables, has_gaps) =
-        tables_with(catalog, uuids, "cannot tell which indexes are in use").await?;
+    let (tables, has_gaps) = tables_with(catalog, uuids).await?;
     let mut orphans = Vec::new();
     for mut suspect in suspects {
         let tables: Vec<_> =
             tables.iter().filter(|it| it.metadata.uuid() == suspect.uuid).collect();
-        if suspect.source.is_dropped || !suspect.is_used_by(catalog, &tables).await? {
-            suspect.is_ours &= suspect.source.is_dropped || !has_gaps;
+        if suspect.life != Life::Live || !suspect.is_used_by(catalog, &tables).await? {
+            suspect.is_ours &= suspect.life != Life::Live || !has_gaps;
             orphans.push(suspect);
         }
     }
     Ok(orphans)
 }
 
-/// The tables with one of the `uuids`, and whether there are others that we can never read. If one
-/// cannot be read for now, it fails with the `doubt` that this leaves.
-pub(crate) async fn tables_with(
-    catalog: &Catalog,
-    uuids: HashSet<Uuid>,
-    doubt: &str,
-) -> Result<(Vec<Table>, bool)> {
+/// The tables with one of the `uuids`, and whether there are others that we can never read. It fails if
+/// one cannot be read for now.
+async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Table>, bool)> {
     if uuids.is_empty() {
         return Ok(Default::default());
     }
@@ -186,7 +152,7 @@ pub(crate) async fn tables_with(
     let may_pass =
         |gap: &&LakeError| gap.is_transient() || matches!(gap, LakeError::NoSuchTable(_));
     if let Some(gap) = gaps.iter().find(may_pass) {
-        return Err(LakeError::Catalog(format!("{doubt}: {gap}")).into());
+        return Err(LakeError::Catalog(format!("cannot tell which indexes are in use: {gap}")).into());
     }
     for error in &gaps {
         tracing::warn!(%error, "a table cannot be read, and is left out");
@@ -194,7 +160,7 @@ pub(crate) async fn tables_with(
     Ok((tables, !gaps.is_empty()))
 }
 
-/// The indexes in one table's folder under `parent`, but for those that the table in their state has.
+/// The indexes in one table's folder under `parent`, but for those that their bound table has.
 async fn suspects_in(
     catalog: &Catalog,
     storage: &Storage,
@@ -205,47 +171,42 @@ async fn suspects_in(
     let Some(uuid) = uuid.filter(|uuid| name.ends_with(&uuid.to_string())) else {
         return Ok(Vec::new());
     };
+    let registry = format!("{parent}/{uuid}.json");
+    let file = RegistryFile::at(storage.clone(), &registry);
+    let mut indexes = file.read().await?.indexes().to_vec();
+    if indexes.is_empty() {
+        indexes = file.recover(uuid).await?;
+    }
     let mut suspects = Vec::new();
     let ids = storage.folders_in(&format!("{parent}/{name}")).await?;
-    for id in ids.iter().filter(|id| id.parse::<ObjectId>().is_ok()) {
-        let folder = format!("{parent}/{name}/{id}");
-        let source = Source::of(storage, &folder, format!("{parent}/{uuid}.json")).await?;
-        let table = source.state.as_ref().and_then(|it| Some(it.owner.as_ref()?.table.clone()));
+    for id in ids.iter().filter_map(|id| id.parse::<ObjectId>().ok()) {
+        let registration = indexes.iter().find(|index| index.id == id).cloned();
+        let table = registration.as_ref().map(|it| it.binding.name.as_ref().unwrap_or(&it.created_in).clone());
         if let Some(table) = &table
-            && has_index(catalog, table, &folder).await?
+            && has_index(catalog, table, id).await?
         {
             continue;
         }
+        let folder = format!("{parent}/{name}/{id}");
         let store = IndexStore::at(storage.clone(), &folder);
         let files = files_of(&store).await?;
+        let life = match store.is_dropped().await? {
+            true => Life::Purged,
+            false => registration.as_ref().map_or(Life::Live, |index| index.life),
+        };
         let own = files.iter().filter(|file| is_own_file(&file.name));
-        let is_index = match &source {
-            Source { state: Some(_), .. } => true,
-            Source { is_dropped: true, .. } => own.clone().next().is_some(),
+        let is_index = match life {
+            Life::Purged => own.clone().next().is_some(),
+            _ if registration.is_some() => true,
             _ => files.iter().all(|it| is_own_file(&it.name) || it.name == "state.json"),
         };
         if is_index && !files.is_empty() {
-            let (bytes, is_ours) = (own.map(|file| file.size).sum(), source.is_dropped);
-            suspects.push(Orphan { folder, table, bytes, is_ours, uuid, store, source, files });
+            let (bytes, is_ours) = (own.map(|file| file.size).sum(), life.is_over());
+            let registry = registry.clone();
+            suspects.push(Orphan { folder, table, bytes, life, is_ours, id, uuid, registry, registration, store, files });
         }
     }
     Ok(suspects)
-}
-
-impl Source {
-    async fn of(storage: &Storage, folder: &str, marker: String) -> Result<Self> {
-        let read = async |file: String, is_marker| {
-            let (contents, revision) = Contents::read(storage, &file).await?;
-            let (is_dropped, state) = (contents.has_dropped(folder), contents.state_of(folder));
-            Ok::<_, Error>(Self { state, is_dropped, is_marker, file, revision })
-        };
-        let says_something = |source: &Self| source.is_dropped || source.state.is_some();
-        let own = read(file_in(folder), false).await?;
-        if says_something(&own) {
-            return Ok(own);
-        }
-        Ok(Some(read(marker, true).await?).filter(says_something).unwrap_or(own))
-    }
 }
 
 async fn files_of(store: &IndexStore) -> Result<Vec<StoredFile>> {
@@ -254,11 +215,17 @@ async fn files_of(store: &IndexStore) -> Result<Vec<StoredFile>> {
     Ok(files)
 }
 
-async fn has_index(catalog: &Catalog, name: &TableName, folder: &str) -> Result<bool> {
+async fn has_index(catalog: &Catalog, name: &TableName, id: ObjectId) -> Result<bool> {
     let table = match catalog.load(name).await {
         Err(LakeError::NoSuchTable(_)) => return Ok(false),
         table => table?,
     };
-    let found = Index::find(catalog, table).await?;
-    Ok(matches!(found, Standing::Owns(index) if is_same_index(index.store.location(), folder)))
+    Ok(index_of(catalog, table).await?.is_some_and(|index| index.id == id))
+}
+
+async fn index_of(catalog: &Catalog, table: Table) -> Result<Option<Arc<Registration>>> {
+    Ok(match Index::find(catalog, table).await? {
+        Standing::Owns(index) => Some(index.registration),
+        _ => None,
+    })
 }

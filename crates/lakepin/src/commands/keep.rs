@@ -2,14 +2,13 @@
 
 use std::io::Write;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use chrono::{DateTime, SecondsFormat};
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::ErrorCode;
-use lakepin_version::{Error, Index, Kept, Standing};
+use lakepin_version::{Error, Index, Kept, Resolution, Standing, Wanted, resolve};
 
 use super::{announce, plain_table};
-use crate::exit;
 use crate::settings::Settings;
 
 #[derive(clap::Args)]
@@ -35,7 +34,11 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     let table = catalog.load(&args.table).await?;
     match args.name {
         None => list(&catalog, &table).await,
-        Some(name) if args.release => release(&catalog, &table, &name).await,
+        Some(name) if args.release => {
+            let id = lakepin_version::release(&catalog, &table, &name).await?;
+            announce(format_args!("released snapshot {id}"));
+            Ok(())
+        }
         Some(name) => {
             let id = keep(&catalog, &table, &name, args.snapshot).await?;
             match obstacle_to_old(&catalog, &table, &name).await? {
@@ -58,7 +61,7 @@ async fn keep(
 ) -> anyhow::Result<i64> {
     let outcome = lakepin_version::keep(catalog, table, name, id).await;
     if let (None, Err(Error::NoSuchSnapshot(cause))) = (id, &outcome) {
-        let current = Index::load(catalog, &table.name).await?.state.current;
+        let current = Index::load(catalog, &table.name).await?.current();
         let behind =
             ErrorCode::IndexBehind.because(format!("{cause}: try again when the next is indexed"));
         ensure!(current.and_then(|entry| entry.snapshot_id).is_none(), behind);
@@ -73,8 +76,11 @@ pub fn confirmation(snapshot_id: i64, name: &str) -> String {
 /// Why a tag cannot be searched, if it cannot.
 async fn obstacle(standing: &Standing, tag: &Kept) -> anyhow::Result<Option<&'static str>> {
     Ok(match standing {
-        Standing::Owns(index) if super::index::is_searchable(index, tag).await? => None,
-        Standing::Owns(_) => Some("older than the index"),
+        Standing::Owns(index) => match resolve(index, &Wanted::Ref(tag.name.clone())).await? {
+            Resolution::Root(_) | Resolution::NotIndexedYet(_) => None,
+            Resolution::UnknownDefinition => Some("its definition is unknown, so keep it again"),
+            _ => Some("older than the index"),
+        },
         _ => Some("the table has no index"),
     })
 }
@@ -89,14 +95,6 @@ async fn obstacle_to_old(
         Some(tag) => obstacle(&Index::find(catalog, table.clone()).await?, &tag).await,
         None => Ok(None),
     }
-}
-
-async fn release(catalog: &Catalog, table: &Table, name: &str) -> anyhow::Result<()> {
-    let tag = lakepin_version::kept(table).into_iter().find(|tag| tag.name == name);
-    let tag = tag.context(exit::not_found(format!("{} keeps no `{name}`", table.name)))?;
-    lakepin_version::release(catalog, table, &tag).await?;
-    announce(format_args!("released snapshot {}", tag.snapshot_id));
-    Ok(())
 }
 
 async fn list(catalog: &Catalog, table: &Table) -> anyhow::Result<()> {
@@ -116,6 +114,12 @@ async fn list(catalog: &Catalog, table: &Table) -> anyhow::Result<()> {
             tag.expires_at_ms.and_then(time).unwrap_or_else(|| "you release it".into()),
             obstacle.map_or("yes".into(), |why| format!("no: {why}")),
         ]);
+    }
+    if let Standing::Owns(index) = &standing {
+        for (name, snapshot_id) in index.lost_tags() {
+            let (name, id) = (name.escape_debug().to_string(), snapshot_id.to_string());
+            listing.add_row([&*name, &id, "", "", "no: its tag was lost"]);
+        }
     }
     Ok(writeln!(std::io::stdout(), "{}", listing.trim_fmt())?)
 }

@@ -8,7 +8,7 @@ use lakepin_blocks::{NoCache, Reads};
 use lakepin_lake::Table;
 use lakepin_pages::{Fetched, Fetcher, MappedFile, PageMap, Projection};
 use lakepin_segment::{Address, Mask, RowMap};
-use lakepin_version::{FileEntry, FileList, IndexState, IndexStore, Root, SegmentEntry};
+use lakepin_version::{FileEntry, FileList, Index, IndexStore, Root, SegmentEntry};
 
 pub struct Published {
     pub table: Table,
@@ -20,9 +20,9 @@ pub struct Published {
 
 impl Published {
     /// `None` until a first version is published.
-    pub async fn open(table: &Table, state: &IndexState) -> anyhow::Result<Option<Self>> {
-        let Some(entry) = state.current else { return Ok(None) };
-        let store = IndexStore::new(table, &state.definition);
+    pub async fn open(index: &Index) -> anyhow::Result<Option<Self>> {
+        let Some(entry) = index.current() else { return Ok(None) };
+        let (table, store) = (&index.table, index.store.clone());
         let root = store.run(|reads| Root::open(reads, entry.root)).await?;
         let lists = &root.file_lists;
         let files = store

@@ -106,7 +106,7 @@ impl Table {
         // A known version has the right rows, and will do unless its snapshot is about to get one of another definition.
         let mut resolution = resolve().await;
         let is_settled = matches!(resolution, Ok(Resolution::Root(_)))
-            && follower.latest().state.pending.is_none()
+            && follower.latest().pending().is_none()
             && has_state;
         let is_polled =
             matches!(wanted, Wanted::AtLeast(_) | Wanted::Line { .. }) && resolution.is_ok();

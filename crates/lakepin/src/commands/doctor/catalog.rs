@@ -54,16 +54,13 @@ fn snapshots(table: &Table) -> Finding {
 
 fn tags(catalog: &Catalog, index: &Index) -> Option<Finding> {
     let table = &index.table;
-    index.state.current?.snapshot_id.filter(|_| may_tag(table))?;
+    index.current()?.snapshot_id.filter(|_| may_tag(table) && index.may_commit())?;
     let (check, tags) = (Check("tags"), lakepin_version::tags(table));
     // Where the catalog stamps commits, an indexer leaves a pin until the writers' next snapshot.
     let is_due = |tag: &&Tag| tag.is_stale() && (tag.is_guard || !catalog.stamps_commits());
     let stale: Vec<_> = tags.iter().filter(is_due).map(|tag| &*tag.name).collect();
     let has_no_age = |tag: &Tag| tag.expires_at_ms.is_none();
-    Some(if !index.is_recorded() {
-        let finding = format!("the catalog took no commit from `index create`, {UNPROTECTED}");
-        check.warning(finding, EXPIRY_REMEDY)
-    } else if !tags.iter().any(|tag| tag.is_guard) {
+    Some(if !tags.iter().any(|tag| tag.is_guard) {
         check.warning(
             format!("the lakepin-head tag is gone, {UNPROTECTED}"),
             format!(

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use indicatif::HumanDuration;
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_version::{IndexState, IndexStore, Root};
+use lakepin_version::{Index, Root};
 
 use super::lag::{self, SLOW_LAG};
 use super::{Check, Finding};
-use crate::commands::index::{REBUILDING, is_rebuilding, progress};
+use crate::commands::index::{bind_command, progress};
 use crate::commands::shell_word;
 use crate::commands::vectorless::Vectorless;
 
@@ -20,27 +20,58 @@ const USUAL_PERCENT_WITHOUT_VECTOR: u64 = 10;
 pub async fn check(
     catalog: &Catalog,
     table: &Table,
-    state: Option<&IndexState>,
+    index: Option<&Index>,
     original: Option<TableName>,
 ) -> Vec<Finding> {
-    let Some(state) = state else {
+    let Some(index) = index else {
         let name = shell_word(&table.name.to_string());
-        let remedy = format!("lakepin index create {name} --vector … --text … --filter …");
+        let remedy = format!(
+            "lakepin index create {name} --vector … --text … --filter …, or `lakepin index bind \
+             {name}` if it has lost its own"
+        );
         let why =
             original.map(|it| format!(": it is a copy of {it}, whose index it does not share"));
         let finding = format!("the table has no index{}", why.unwrap_or_default());
         return vec![Check("indexer").warning(finding, remedy)];
     };
-    let store = IndexStore::new(table, &state.definition);
-    let is_at_work = progress(&store).await.is_some();
-    let lag = lag::measure(catalog, table, state).await;
-    let is_rebuilding = is_rebuilding(table, state, &store).await;
+    let is_at_work = progress(&index.store).await.is_some();
+    let lag = lag::measure(catalog, index).await;
     let mut findings = vec![
-        indexer(state, lag, is_at_work, is_rebuilding),
-        location(table, &state.definition.location),
+        indexer(index, lag, is_at_work),
+        binding(index),
+        location(table, &index.registration.location),
     ];
-    findings.extend(vectors(state, &store).await.unwrap_or_default());
+    findings.extend(lost_tags(index));
+    findings.extend(vectors(index).await.unwrap_or_default());
     findings
+}
+
+fn binding(index: &Index) -> Finding {
+    let binding = &index.registration.binding;
+    let (check, bind) = (Check("binding"), bind_command(index));
+    let at_address = format!("run `{bind}` there, with --add if the earlier address stays in use");
+    if !index.is_bound() {
+        let finding = "this catalog address is not bound, so `alter` and `drop` are refused";
+        check.warning(finding, format!("unless it leads to a clone, {at_address}"))
+    } else if !binding.has_name(&index.table.name) {
+        let remedy = format!("if the index is this table's own, run `{bind}`");
+        check.warning("the index is not bound to this name", remedy)
+    } else if index.state.planner.as_ref().is_some_and(|it| !binding.has_address(it)) {
+        let finding = "the last indexer used a catalog address that is not bound";
+        check.warning(finding, format!("stop it if that leads to a clone, or else {at_address}"))
+    } else {
+        check.ok("the index is bound to this name and catalog address")
+    }
+}
+
+fn lost_tags(index: &Index) -> Option<Finding> {
+    let names: Vec<_> = index.lost_tags().into_iter().map(|(name, _)| shell_word(name)).collect();
+    (!names.is_empty()).then(|| {
+        Check("kept").warning(
+            format!("the table has lost these kept tags with their snapshots: {}", names.join(", ")),
+            "keep no old snapshot while an expiry runs. `lakepin keep --release` forgets a lost name",
+        )
+    })
 }
 
 /// The indexes beside this table's whose own table is gone. Other checks name a lack of rights.
@@ -63,8 +94,9 @@ pub async fn orphans(catalog: &Catalog, table: &Table) -> Option<Finding> {
 }
 
 /// Other checks name the trouble if the version cannot be read.
-async fn vectors(state: &IndexState, store: &IndexStore) -> Option<Vec<Finding>> {
-    let (check, root) = (Check("vectors"), store.header::<Root>(state.current?.root).await.ok()?);
+async fn vectors(index: &Index) -> Option<Vec<Finding>> {
+    let store = &index.store;
+    let (check, root) = (Check("vectors"), store.header::<Root>(index.current()?.root).await.ok()?);
     let strays = root.describe_strays(store).await.ok()?.into_iter();
     let strays = strays.map(|found| check.warning(found, "rewrite or delete those rows"));
     let without_vector = Vectorless::count(&root, store).await.unwrap_or_default();
@@ -79,13 +111,12 @@ async fn vectors(state: &IndexState, store: &IndexStore) -> Option<Vec<Finding>>
 }
 
 fn indexer(
-    state: &IndexState,
+    index: &Index,
     lag: Option<Duration>,
     is_at_work: bool,
-    is_rebuilding: bool,
 ) -> Finding {
     let check = Check("indexer");
-    if let Some(error) = &state.error {
+    if let Some(error) = &index.state.error {
         let remedy = "remove that cause, or `lakepin index alter`. Indexers keep trying";
         return check.fault(format!("failing: {}", error.message), remedy);
     }
@@ -94,7 +125,7 @@ fn indexer(
     } else {
         "start `lakepin indexer`, or read its log"
     };
-    if state.current.is_none() {
+    if index.current().is_none() {
         return check.fault("no version is published yet, so queries are refused", remedy);
     }
     let behind =
@@ -104,7 +135,6 @@ fn indexer(
             check.fault(behind(lag) + ", so queries are refused", remedy)
         }
         Some(lag) if lag > SLOW_LAG => check.warning(behind(lag), remedy),
-        _ if is_rebuilding => check.warning(REBUILDING, remedy),
         None => check.ok("the table's head is indexed"),
         Some(lag) => check.ok(behind(lag)),
     }

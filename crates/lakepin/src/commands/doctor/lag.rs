@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lakepin_lake::{Catalog, Table};
-use lakepin_version::{ColumnsDigest, Entry, Index, IndexState};
+use lakepin_version::{ColumnsDigest, Entry, Index};
 use tokio::time::{Instant, sleep};
 
 pub const SLOW_LAG: Duration = Duration::from_secs(15);
@@ -13,16 +13,17 @@ const POLL_PAUSE: Duration = Duration::from_millis(500);
 ///
 /// The table keeps no time for a change of its columns, nor for a commit that has expired. In those
 /// cases this watches the index until it moves, or has proved slow.
-pub async fn measure(catalog: &Catalog, table: &Table, state: &IndexState) -> Option<Duration> {
-    let current = state.current.filter(|_| !state.is_caught_up(table))?;
+pub async fn measure(catalog: &Catalog, index: &Index) -> Option<Duration> {
+    let Index { table, state, .. } = index;
+    let current = index.current().filter(|_| !state.is_caught_up(table))?;
     let (shown, is_exact) = shown_by(table, current);
     let (began, head_of) = (Instant::now(), |it: Entry| (it.snapshot_id, it.schema_id, it.columns));
     while !is_exact && shown + began.elapsed() <= SLOW_LAG {
         sleep(POLL_PAUSE).await;
-        if let Ok(Index { table, state, .. }) = Index::load(catalog, &table.name).await
-            && let Some(later) = state.current.filter(|it| head_of(*it) != head_of(current))
+        if let Ok(now) = Index::load(catalog, &table.name).await
+            && let Some(later) = now.current().filter(|it| head_of(*it) != head_of(current))
         {
-            return (!state.is_caught_up(&table)).then(|| shown_by(&table, later).0);
+            return (!now.state.is_caught_up(&now.table)).then(|| shown_by(&now.table, later).0);
         }
     }
     Some(shown + began.elapsed())

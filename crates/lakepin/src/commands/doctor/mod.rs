@@ -83,22 +83,22 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         Standing::Owns(_) => (Some(Index::load(&catalog, &args.table).await?), None),
     };
     let table = index.as_ref().map_or(table, |index| index.table.clone());
-    let state = index.as_ref().map(|index| &index.state);
-    let of_catalog = catalog::check(&catalog, &table, index.as_ref(), reload_time);
+    let index = index.as_ref();
+    let of_catalog = catalog::check(&catalog, &table, index, reload_time);
 
     let is_copy = original.is_some();
     let latency = store::latency(&table).await;
-    let (index, orphans, listing, commits, writes, files, row_fetch) = tokio::join!(
-        index::check(&catalog, &table, state, original),
+    let (of_index, orphans, listing, commits, writes, files, row_fetch) = tokio::join!(
+        index::check(&catalog, &table, index, original),
         index::orphans(&catalog, &table),
         rights::listing(&catalog, &table),
-        rights::commits(&catalog, &table, state.is_some(), is_copy),
-        store::writes(&catalog, &table, state),
+        rights::commits(&catalog, &table, index, is_copy),
+        store::writes(&catalog, &table, index),
         files::check(&table),
-        files::row_fetch(&table, state),
+        files::row_fetch(&table, index),
     );
     let findings: Vec<_> =
-        (index.into_iter().chain(orphans).chain(of_catalog).chain([listing]).chain(commits))
+        (of_index.into_iter().chain(orphans).chain(of_catalog).chain([listing]).chain(commits))
             .chain(rights::ignored_properties(&table))
             .chain([latency, writes].into_iter().chain(files).chain(row_fetch))
             .collect();

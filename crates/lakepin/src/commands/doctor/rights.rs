@@ -6,10 +6,11 @@ use iceberg::TableUpdate;
 use iceberg::spec::{SnapshotReference, SnapshotRetention};
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Table, is_ignored_in_tables};
-use lakepin_version::may_tag;
+use lakepin_version::{Index, may_tag};
 
 use super::catalog::{EXPIRY_REMEDY, UNPROTECTED};
 use super::{Check, Finding};
+use crate::commands::index::obstacle_to_commits;
 
 const PROBE_PROPERTY: &str = "lakepin-doctor";
 /// If this command is killed, the table's own expiry removes the tag after this long.
@@ -49,16 +50,20 @@ pub fn ignored_properties(table: &Table) -> Option<Finding> {
 pub async fn commits(
     catalog: &Catalog,
     table: &Table,
-    is_indexed: bool,
+    index: Option<&Index>,
     is_copy: bool,
 ) -> Option<Finding> {
     let check = Check("commits");
+    if let Some((cause, remedy)) = index.and_then(obstacle_to_commits) {
+        let finding = format!("lakepin makes no commits to the table, {UNPROTECTED}: {cause}");
+        return Some(check.warning(finding, format!("{remedy}. Until then, {EXPIRY_REMEDY}")));
+    }
     match catalog.checks_commits(&table.name).await {
         Ok(false) => Some(check.warning(
             format!("the metastore lacks HIVE-26882, so indexers set no tags, {UNPROTECTED}"),
             format!("upgrade it, for example to Hive 2.3.10 or 4, or {EXPIRY_REMEDY}"),
         )),
-        _ if is_indexed => None,
+        _ if index.is_some() => None,
         Err(error) => Some(refusal(error)),
         _ if is_copy => Some(check.ok("not tried, since the table is a copy")),
         // It may be a copy all the same, whose original needs those files.

@@ -35,6 +35,9 @@ pub fn between(before: &Definition, after: &Definition, table: &Table) -> Vec<St
             name.map(|it| format!("removes {kind} column {it}, which the table has dropped")),
         );
     }
+    for name in before.columns_in_doubt(&table.metadata) {
+        lines.push(format!("removes column {name}, which the table no longer shows"));
+    }
     let defaults = |spec: &IndexSpec| {
         [spec.vectors.first().map(|it| plain(&it.0)), spec.texts.first().map(|it| plain(&it.0))]
     };

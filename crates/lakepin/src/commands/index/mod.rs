@@ -1,34 +1,36 @@
 //! `lakepin index`: a table's index is declared in the catalog, where indexers and nodes find it.
 
+mod binding;
 mod changes;
 mod columns;
+mod dropping;
 mod orphans;
 mod status;
 mod wait;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_version::{
-    Definition, Error, Follower, Index, IndexSpec, Kept, Resolution, Standing, Wanted, resolve,
+    Definition, Error, Follower, Index, IndexSpec,
 };
 
 use super::{announce, shell_word};
 use crate::cli::variable_for;
 use crate::exit::usage;
 use crate::settings::Settings;
+pub use binding::{bind_command, obstacle_to_commits};
 use columns::{ColumnFlags, EditFlags};
-pub use status::{REBUILDING, is_rebuilding, progress};
-
-const UNRECORDED: &str = "the catalog takes no commit from lakepin, so the table does not record the \
-    index: give every process the same --index-location, if any, and let expiry spare the snapshots \
-    of the last five minutes";
-const STAYS: &str = "stays, since a catalog at another address or a later state of this one may use \
-    it. If none does, `lakepin index orphans --delete --force` removes it";
+pub use status::progress;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Declare the index of an existing table
-    Create(Declaration),
+    Create {
+        #[command(flatten)]
+        declaration: Declaration,
+        #[command(flatten)]
+        consent: binding::Consent,
+    },
     /// Show what is indexed and how far, for one table or for all
     Status {
         /// namespace.table
@@ -47,14 +49,11 @@ pub enum Command {
         #[command(flatten)]
         edits: EditFlags,
     },
-    /// Remove an index, with its files, tags and properties. The table's data is untouched
-    Drop {
-        /// namespace.table
-        table: TableName,
-        /// Drop it although kept snapshots can then never be searched again
-        #[arg(long)]
-        force: bool,
-    },
+    /// Say that an index belongs to this table in this catalog. That also undoes a drop
+    Bind(binding::Args),
+    /// Remove an index with its tags and properties, and its files seven days later. The table's data
+    /// is untouched
+    Drop(dropping::Args),
     /// List or remove the indexes whose table is gone
     Orphans(orphans::Args),
 }
@@ -73,19 +72,17 @@ pub struct Declaration {
 pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
     let catalog = settings.connect().await?;
     match command {
-        Command::Create(declaration) => {
+        Command::Create { declaration, consent } => {
             let table = catalog.load(&declaration.table).await?;
             let (columns, schema) = (&declaration.columns, table.metadata.current_schema());
             let spec = columns.applied_to(IndexSpec::default(), &EditFlags::default(), schema)?;
-            let definition = lakepin_version::create(&catalog, &table.name, &spec).await?;
+            let definition = lakepin_version::create(&catalog, &table.name, &spec, consent.allow_commits).await?;
             announce(format_args!(
                 "declared the index of {} in {}",
                 table.name, definition.location
             ));
-            let follower = Follower::open(&catalog, &table.name).await?;
-            if !follower.latest().is_recorded() {
-                announce(format_args!("{UNRECORDED}"));
-            }
+            let follower = Follower::open(&catalog, &catalog.listed_name(&table.name).await).await?;
+            binding::warn_without_commits(&follower.latest());
             declaration.conclude(&catalog, &follower, &definition).await
         }
         Command::Alter { declaration, edits } => {
@@ -108,50 +105,9 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
         }
         Command::Status { table, json } => status::print(&catalog, table, json).await,
         Command::Orphans(args) => orphans::run(args, &catalog, settings).await,
-        Command::Drop { table, force } => {
-            if !force {
-                refuse_to_strand_kept_snapshots(&catalog, &table).await?;
-            }
-            let staying = lakepin_version::drop_index(&catalog, &table).await?;
-            announce(format_args!("dropped the index of {table}"));
-            staying.iter().for_each(|folder| announce(format_args!("{folder} {STAYS}")));
-            Ok(())
-        }
+        Command::Bind(args) => binding::run(args, &catalog).await,
+        Command::Drop(args) => dropping::run(args, &catalog).await,
     }
-}
-
-/// Whether a query on `tag` is answered, or will be once its version is built.
-pub async fn is_searchable(index: &Index, tag: &Kept) -> lakepin_version::Result<bool> {
-    let resolution = resolve(index, &Wanted::Ref(tag.name.clone())).await?;
-    Ok(matches!(resolution, Resolution::Root(_) | Resolution::NotIndexedYet(_)))
-}
-
-/// A later index serves nothing older than itself.
-async fn refuse_to_strand_kept_snapshots(
-    catalog: &Catalog,
-    name: &TableName,
-) -> anyhow::Result<()> {
-    let table = catalog.load(name).await?;
-    let kept = lakepin_version::kept(&table);
-    if kept.is_empty() {
-        return Ok(());
-    }
-    let unknown = "cannot tell what it serves: --force drops it anyway";
-    let Standing::Owns(index) = Index::find(catalog, table).await.context(unknown)? else {
-        return Ok(());
-    };
-    let mut names = Vec::new();
-    for tag in &kept {
-        if is_searchable(&index, tag).await.context(unknown)? {
-            names.push(shell_word(&tag.name));
-        }
-    }
-    ensure!(
-        names.is_empty(),
-        "no later index could search the kept snapshots {}: use `index alter`, release them, or give --force",
-        names.join(", ")
-    );
-    Ok(())
 }
 
 /// The variable only says where new indexes go, since it is usually set for every command.
@@ -161,7 +117,7 @@ async fn refuse_to_move(
     settings: &Settings,
 ) -> anyhow::Result<()> {
     let Some(wanted) = &settings.catalog.index_location else { return Ok(()) };
-    let definition = Index::load(catalog, name).await?.state.definition;
+    let definition = Index::load(catalog, name).await?.latest().clone();
     if definition.lies_under(wanted) {
         return Ok(());
     }

@@ -9,13 +9,13 @@ use indicatif::HumanCount;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_query::api::{IndexStatus, SnapshotId};
 use lakepin_version::Error::NotIndexed;
-use lakepin_version::{Definition, Index, IndexState, IndexStore, Progress, Root, Versions};
+use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
 
 use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
-/// What to say of an index that [`is_rebuilding`].
-pub const REBUILDING: &str = "an earlier release built some versions, whose rows may be wrong until the indexers have built them again";
+const REBUILDING: &str = "an earlier release built it, so the indexers have to build it again";
+const MISSING: &str = "dropped, or renamed without a trace. `lakepin index alter` adds a column";
 const DAMAGED: &str = "the current version is damaged until an indexer has repaired it";
 
 #[derive(serde::Serialize)]
@@ -26,8 +26,21 @@ struct Status {
     index: IndexStatus,
     /// What replaces `index` once it is built.
     pending: Option<IndexStatus>,
-    /// Whether an earlier release built any of its versions, which is therefore built again.
+    /// Whether it is of an earlier release whose versions are not served, and has no new one yet.
     rebuilding: bool,
+    id: String,
+    /// Rises with each create, alter, drop, rename and bind.
+    revision: u64,
+    bound_to: Option<String>,
+    created_as: String,
+    /// Whether this address of the catalog is bound.
+    is_bound_here: bool,
+    /// Whether lakepin may commit to the table.
+    commits: bool,
+    /// The kept tags that the table has lost.
+    lost_tags: Vec<String>,
+    /// The declared columns that no column of the table is known to stand for.
+    missing_columns: Vec<String>,
     location: String,
     table_snapshot: Option<SnapshotId>,
     indexed_snapshot: Option<SnapshotId>,
@@ -78,16 +91,10 @@ pub async fn progress(store: &IndexStore) -> Option<[u64; 2]> {
     amounts.into_iter().find(|[_, rows]| *rows > 0)
 }
 
-/// Whether any version is not trusted yet. The snapshots of a lost log have no version to distrust.
-pub async fn is_rebuilding(table: &Table, state: &IndexState, store: &IndexStore) -> bool {
-    let versions = Versions::load(state, store).await;
-    let older = versions.map(|versions| versions.retained(table)).unwrap_or_default();
-    older.iter().chain(&state.current).any(|entry| !entry.is_trusted)
-}
-
 impl Status {
     async fn of(index: Index) -> anyhow::Result<Self> {
-        let Index { ref table, state, store, .. } = index;
+        let Index { table, registration, state, store, .. } = &index;
+        let current = index.current();
         let mut error = state.error.as_ref().map(|error| error.message.clone());
         let mut note_loss = |cause: lakepin_version::Error| {
             if !cause.is_loss() {
@@ -96,7 +103,7 @@ impl Status {
             error.get_or_insert_with(|| format!("{DAMAGED}: {cause}"));
             Ok(())
         };
-        let root = match state.current {
+        let root = match current {
             Some(entry) => {
                 let root = store.run(|reads| Root::open(reads, entry.root)).await;
                 root.map(Some).or_else(|cause| note_loss(cause).map(|()| None))?
@@ -105,12 +112,12 @@ impl Status {
         };
         let head = table.metadata.current_snapshot_id();
         let is_current = state.is_caught_up(table);
-        let is_settled = is_current && root.is_some() && state.upcoming().is_none();
+        let is_settled = is_current && root.is_some() && index.pending().is_none();
         let (warnings, without_vector) = match &root {
             Some(root) => {
                 // A damaged segment is for `error` to tell of.
-                let without_vector = Vectorless::count(root, &store).await.unwrap_or_default();
-                let strays = root.describe_strays(&store).await;
+                let without_vector = Vectorless::count(root, store).await.unwrap_or_default();
+                let strays = root.describe_strays(store).await;
                 (strays.or_else(|cause| note_loss(cause).map(|()| Vec::new()))?, without_vector)
             }
             None => Default::default(),
@@ -119,24 +126,43 @@ impl Status {
             warnings,
             without_vector,
             name: table.name.to_string(),
-            state: match state.current {
+            state: match current {
                 _ if error.is_some() => "failing",
                 None => "building",
                 Some(_) if is_current => "current",
                 Some(_) => "behind",
             },
-            index: columns(&state.definition, table, root.as_ref()),
-            rebuilding: is_rebuilding(table, &state, &store).await,
-            pending: state.pending.map(|pending| columns(&pending, table, root.as_ref())),
-            location: state.definition.location,
+            index: columns(index.definition(), table, root.as_ref()),
+            rebuilding: current.is_none() && state.earlier_format.is_some_and(|format| format < 4),
+            pending: index.pending().map(|pending| columns(pending, table, root.as_ref())),
+            id: registration.id.to_string(),
+            revision: registration.revision,
+            bound_to: registration.binding.name.as_ref().map(ToString::to_string),
+            created_as: registration.created_in.to_string(),
+            is_bound_here: index.is_bound(),
+            commits: index.may_commit(),
+            lost_tags: index.lost_tags().into_iter().map(|(name, _)| name.to_owned()).collect(),
+            missing_columns: index.latest().missing_columns(&table.metadata),
+            location: registration.location.clone(),
             table_snapshot: head.map(SnapshotId),
-            indexed_snapshot: state.current.and_then(|entry| entry.snapshot_id).map(SnapshotId),
+            indexed_snapshot: current.and_then(|entry| entry.snapshot_id).map(SnapshotId),
             rows: root.as_ref().map_or(0, Root::live_rows),
             segments: root.as_ref().map_or(0, |root| root.segments.len()),
             index_bytes: root.as_ref().map_or(0, |root| root.index_bytes),
-            progress: if is_settled { None } else { progress(&store).await },
+            progress: if is_settled { None } else { progress(store).await },
             error,
         })
+    }
+
+    /// How the binding differs from this table and address, if it does.
+    fn binding(&self) -> Option<String> {
+        let other = match &self.bound_to {
+            None => "no table",
+            Some(name) if *name != self.name => name,
+            Some(_) if self.is_bound_here => return None,
+            Some(_) => "another catalog address",
+        };
+        Some(format!("to {other}: `lakepin index bind` changes that"))
     }
 
     fn to_text(&self) -> String {
@@ -147,13 +173,18 @@ impl Status {
             self.segments,
             ByteSize(self.index_bytes)
         );
+        let list = |names: &[String]| (!names.is_empty()).then(|| names.join(", "));
         let lines = [
             ("table", Some(self.name.clone())),
             ("state", Some(self.state.to_owned())),
             ("error", self.error.clone()),
             ("warning", (!self.warnings.is_empty()).then(|| self.warnings.join("; "))),
             ("upgrade", self.rebuilding.then(|| REBUILDING.to_owned())),
+            ("binding", self.binding()),
+            ("commits", (!self.commits).then(|| "none: `lakepin doctor` says why".to_owned())),
+            ("lost tags", list(&self.lost_tags)),
             ("index", Some(describe(&self.index))),
+            ("missing", list(&self.missing_columns).map(|it| format!("{it}: {MISSING}"))),
             ("becoming", self.pending.as_ref().map(describe)),
             (
                 "snapshot",
@@ -174,6 +205,7 @@ impl Status {
                     format!("{} of {} rows", HumanCount(done), HumanCount(rows))
                 }),
             ),
+            ("id", Some(format!("{} (created in {})", self.id, self.created_as))),
             ("location", Some(self.location.clone())),
         ];
         lines

@@ -32,18 +32,19 @@ pub async fn until_published(follower: &Follower, definition: &Definition) -> an
             loaded => loaded?,
         };
         last_load = Instant::now();
-        let Index { state, store, .. } = follower.latest();
-        if state.current.is_some_and(|entry| entry.definition == definition.id) {
+        let index = follower.latest();
+        let Index { state, store, .. } = &index;
+        if index.current().is_some_and(|entry| entry.definition == definition.id) {
             return Ok(());
         }
         ensure!(
-            state.latest().id == definition.id,
-            "the index was altered again meanwhile, or its indexers follow another catalog"
+            index.latest().id == definition.id,
+            "the index was altered again meanwhile"
         );
-        if let Some(error) = state.error.filter(|error| error.definition == definition.id) {
+        if let Some(error) = state.error.as_ref().filter(|error| error.definition == definition.id) {
             bail!("the indexer cannot build the index, and keeps trying: {}", error.message);
         }
-        if let Some([done, rows]) = super::status::progress(&store).await {
+        if let Some([done, rows]) = super::status::progress(store).await {
             bar.set_length(rows);
             bar.set_position(done);
             hint_at = None;

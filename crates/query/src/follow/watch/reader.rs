@@ -6,7 +6,7 @@ use std::time::Duration;
 use iceberg::spec::{MAIN_BRANCH, SnapshotRef};
 use itertools::Itertools;
 use lakepin_blocks::ObjectId;
-use lakepin_lake::TableName;
+use lakepin_lake::{Catalog, TableName};
 use lakepin_version::{ColumnsDigest, Follower, Index, IndexStore, Progress};
 use tokio::time::{Instant, sleep_until};
 
@@ -52,7 +52,7 @@ pub struct Reader {
 impl Reader {
     pub async fn open(tables: &Tables, name: &TableName) -> Result<(Self, Observation)> {
         let (catalog, began) = (&tables.catalog, Instant::now());
-        let follower = Follower::open(catalog, name).await.map_err(failure_of)?;
+        let follower = follower_of(catalog, name).await?;
         let Index { table, store, .. } = follower.latest();
         let mut reader = Self {
             table,
@@ -118,7 +118,8 @@ impl Reader {
     }
 
     fn observation(&mut self) -> Observation {
-        let Index { table, state, .. } = self.follower.latest();
+        let index = self.follower.latest();
+        let (current, Index { table, registration, state, .. }) = (index.current(), index);
         let metadata = &table.metadata;
         let earlier = metadata.metadata_log().iter().rev().map(|it| it.metadata_file.as_str());
         let lineage = [&*table.metadata_location].into_iter().chain(earlier);
@@ -130,7 +131,7 @@ impl Reader {
         };
         let last_sequence_number = metadata.last_sequence_number();
         self.heads.note(Sighting { head, last_sequence_number }, self.table_read_at);
-        let indexed = state.current.map(|entry| {
+        let indexed = current.map(|entry| {
             let snapshot = entry.snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
             Indexed {
                 head: Head {
@@ -160,11 +161,11 @@ impl Reader {
             .map(|(name, snapshot)| TagStatus { name: name.clone(), snapshot: name_of(snapshot) });
         let commits = metadata.snapshots().map(|snapshot| snapshot.timestamp_ms());
         let facts = Facts {
-            identity: ObjectId::derived((metadata.uuid(), &state.definition.location)),
+            identity: ObjectId::derived((metadata.uuid(), &registration.location)),
             metadata_file: ObjectId::derived(&table.metadata_location),
             last_commit_ms: commits.fold(metadata.last_updated_ms(), i64::max),
             generation: state.generation,
-            root: state.current.map(|entry| entry.root),
+            root: current.map(|entry| entry.root),
             indexed,
             up_to_date: indexed.is_some_and(|indexed| indexed.head == head),
             snapshots: snapshots.collect(),
@@ -181,15 +182,28 @@ impl Reader {
     }
 }
 
+/// Follows the table `name` under the bound name, if the catalog shows that to be its own spelling.
+async fn follower_of(catalog: &Catalog, name: &TableName) -> Result<Follower> {
+    let follower = Follower::open(catalog, name).await.map_err(failure_of)?;
+    let Index { table, registration, .. } = follower.latest();
+    match &registration.binding.name {
+        Some(bound)
+            if *bound != table.name
+                && bound.resembles(&table.name)
+                && catalog.listed_name(&table.name).await == *bound =>
+        {
+            Follower::open(catalog, bound).await.map_err(failure_of)
+        }
+        _ => Ok(follower),
+    }
+}
+
 /// The table's metadata and the index's state count as the catalog, although a store holds them.
 pub fn failure_of(error: lakepin_version::Error) -> Failure {
     use lakepin_lake::Error::NoSuchTable;
     use lakepin_version::Error::{Lake, NotIndexed};
     Failure::from(match error {
-        NotIndexed(_) => {
-            ErrorCode::NotFound.because(format!("{error}: declare one with `lakepin index create`"))
-        }
-        Lake(NoSuchTable(_)) => ErrorCode::NotFound.because(error),
+        NotIndexed(_) | Lake(NoSuchTable(_)) => ErrorCode::NotFound.because(error),
         _ => ErrorCode::CatalogUnavailable.because(error),
     })
 }

@@ -1,0 +1,79 @@
+//! `lakepin index bind`, and what a binding means for lakepin's commits.
+
+use lakepin_blocks::ObjectId;
+use lakepin_lake::{Catalog, TableName};
+use lakepin_version::{BindOptions, Index};
+
+use crate::commands::{announce, shell_word};
+
+const COST: &str = "so expiry can delete files that queries are reading, and `lakepin keep` cannot \
+    work. Let expiry spare the snapshots of the last five minutes, and give every process the same \
+    --index-location, if any";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// namespace.table
+    table: TableName,
+    /// The index, if the table could have several. The refusal lists them
+    #[arg(long, value_name = "ID")]
+    index: Option<ObjectId>,
+    /// Leave the catalog's other addresses bound
+    #[arg(long)]
+    add: bool,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+#[derive(clap::Args)]
+pub struct Consent {
+    /// Commit to the table although it deletes its old metadata files. Give this only if no copy or
+    /// clone of it shares them
+    #[arg(long)]
+    pub allow_commits: bool,
+}
+
+pub async fn run(args: Args, catalog: &Catalog) -> anyhow::Result<()> {
+    let Args { table, index, add, consent } = args;
+    let options = BindOptions { index, adds: add, allows_commits: consent.allow_commits };
+    let before = lakepin_version::bind(catalog, &table, options).await?;
+    let index = Index::load(catalog, &catalog.listed_name(&table).await).await?;
+    let (old, new) = (&before.binding, &index.registration.binding);
+    announce(format_args!("bound index {} to {}", before.id, index.table.name));
+    if !before.is_live() {
+        announce(format_args!("  undoes its drop"));
+    } else if let Some(name) = old.name.as_ref().filter(|_| old.name != new.name) {
+        announce(format_args!("  takes it from {name}"));
+    }
+    if old.addresses.iter().any(|address| !new.has_address(address)) {
+        announce(format_args!("  unbinds the catalog's other addresses, which --add would leave"));
+    }
+    warn_without_commits(&index);
+    Ok(())
+}
+
+/// The command that binds `index` to its table.
+pub fn bind_command(index: &Index) -> String {
+    format!("lakepin index bind {}", shell_word(&index.table.name.to_string()))
+}
+
+/// Why lakepin makes no commits to the table, and how to change that.
+pub fn obstacle_to_commits(index: &Index) -> Option<(&'static str, String)> {
+    let bind = bind_command(index);
+    let was_denied = !index.registration.binding.is_stamped && index.registration.binding.allows_commits;
+    match index.table.deletes_metadata_files() && !was_denied {
+        _ if index.may_commit() => None,
+        true => Some((
+            "it has write.metadata.delete-after-commit.enabled",
+            format!("if no copy or clone shares its metadata files, run `{bind} --allow-commits`"),
+        )),
+        false => Some(("none was allowed when the index was bound", format!("once they are, run `{bind}`"))),
+    }
+}
+
+pub fn warn_without_commits(index: &Index) {
+    if let Some((cause, remedy)) = obstacle_to_commits(index) {
+        let name = &index.table.name;
+        announce(format_args!("lakepin makes no commits to {name}, since {cause}: {remedy}"));
+        announce(format_args!("until then it sets no tags, {COST}"));
+    }
+}
