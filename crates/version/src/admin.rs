@@ -165,6 +165,7 @@ pub async fn alter(
     if wanted(index.latest())?.is_none() {
         return Ok((index.latest().clone(), index.latest().clone()));
     }
+    index.require_decision(catalog).await?;
     let mut last_try: Option<(Definition, ObjectId)> = None;
     let change = |registration: &mut Registration| {
         let latest = registration.latest().clone();
@@ -181,6 +182,7 @@ pub async fn alter(
     };
     let (before, altered) = index.decide(catalog, change).await?;
     if index.may_commit()
+        && catalog.checks_commits(name).await != Ok(false)
         && let Err(error) = stamp(catalog, table, &altered).await
     {
         tracing::warn!(%error, "the alter holds, but the table does not record it yet");

@@ -6,7 +6,10 @@ use itertools::Itertools;
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Table, TableName};
 
-use crate::registry_file::{RegistryFile, registries_of};
+use crate::index::{homes_of, registries_of};
+use crate::lookup::is_at_home;
+use crate::state_file::{Contents, file_in};
+use crate::registry_file::RegistryFile;
 use crate::stamping::{attach, prepare};
 use crate::{Error, Life, Registration, Registry, Result, properties, upgrade};
 
@@ -32,16 +35,24 @@ pub async fn bind(
     let (name, address) = (&table.name, catalog.fingerprint());
     restore_registries(catalog, &table).await?;
     let chosen = choose(&table, indexes_of(catalog, &table).await?, options.index)?;
+    if !is_at_home(&homes_of(&table, true), &chosen) {
+        return Err(Error::Invalid(format!(
+            "{name} shares no folder with the table of that index, which describes other files: give \
+             it its own with `lakepin index create`"
+        )));
+    }
+    let generation = generation_of(&table, &chosen).await?;
     let allows_commits = options.allows_commits || chosen.binding.has_consent(name, address);
     let mut planned = Registration::clone(&chosen);
     planned.bind(name.clone(), address, options.adds);
     prepare(catalog, &table, &mut planned, allows_commits).await?;
     let decide = |registry: &mut Registry| {
         let stored = registry.with_record(&chosen).get(chosen.id).cloned();
-        let mut index = stored.filter(|it| it.life != Life::Purged).map(Arc::unwrap_or_clone).ok_or_else(|| Error::NotIndexed(name.clone()))?;
+        let mut index = stored.filter(|it| it.life != Life::Purged).map(Arc::unwrap_or_clone).ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
         index.bind(name.clone(), address, options.adds);
         index.binding.allows_commits = allows_commits;
         index.binding.is_stamped = planned.binding.is_stamped;
+        index.binding.waived_generation = generation;
         index.notes.homes.extend(planned.notes.homes.iter().cloned());
         registry.put(index.clone());
         Ok(index)
@@ -56,6 +67,12 @@ pub async fn bind(
         )));
     }
     Ok(chosen)
+}
+
+async fn generation_of(table: &Table, index: &Registration) -> Result<u64> {
+    let file = file_in(&index.location);
+    let (contents, _) = Contents::read(&table.storage_for(&file), &file).await?;
+    Ok(contents.state.map_or(0, |state| state.generation))
 }
 
 /// The indexes of `table` and of its copies, dropped and purged ones included.
@@ -83,8 +100,7 @@ fn choose(
     indexes.retain(|index| index.life != Life::Purged);
     let (name, stamp) = (&table.name, properties::stamp(table));
     if indexes.is_empty() {
-        let remedy = "declare one with `lakepin index create`, or give its --index-location";
-        return Err(Error::Invalid(format!("there is no index that {name} could have: {remedy}")));
+        return Err(Error::NotIndexed(name.clone().into()));
     }
     let is_meant = |index: &&Arc<Registration>| match wanted {
         Some(id) => index.id == id,

@@ -6,18 +6,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error as LakeError, Table, TableName};
 use tokio::time::{Instant, sleep};
 
 use crate::bind::indexes_of;
+use crate::registry::GRACE_MS;
+use crate::witness;
 use crate::registry_file::RegistryFile;
 use crate::stamping::{has_consent, has_traces, no_consent, strip};
 use crate::store::LEASE_LIFE;
 use crate::tags::wall_clock_ms;
 use crate::{Error, Index, IndexStore, Life, Registration, Registry, Result, Standing, properties};
 
-/// For how long the files of a dropped index stay.
-const GRACE_MS: i64 = 7 * 24 * 3_600_000;
 /// Running indexers and nodes learn of a drop within this time, and use its files until then.
 const DROP_NOTICE: Duration = Duration::from_secs(2);
 
@@ -55,6 +56,7 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     let mut stamp = properties::stamp(&table);
     let (has_dropped, is_copy) = match Index::find(catalog, table.clone()).await? {
         Standing::Owns(index) => {
+            index.require_decision(catalog).await?;
             let life = Life::Dropped { at_ms: wall_clock_ms() };
             let end = |index: &mut Registration| {
                 index.end(life);
@@ -76,7 +78,7 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     let is_own = has_dropped || (!is_copy && !dropped.is_empty() && (purges || has_traces(&table)));
     let may_commit = has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
     if !is_own && !has_traces(&table) {
-        return Err(Error::NotIndexed(table.name));
+        return Err(Error::NotIndexed(table.name.into()));
     } else if !is_own && !may_commit {
         return Err(no_consent(&table, "turn that property off first"));
     }
@@ -105,11 +107,32 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     Ok(Dropped { staying: dropped, leaves_traces })
 }
 
-/// Removes the files of the indexes that were dropped from `table` or its copies over seven days ago.
-pub async fn finish_drops(catalog: &Catalog, table: &Table) -> Result<()> {
-    let mut due = indexes_of(catalog, table).await?;
-    due.retain(|index| index.life != Life::Purged && index.life.is_over());
-    purge_all(table, due).await.map(drop)
+/// What is left to do for a table's dropped indexes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Remains {
+    /// None has its files.
+    Nothing,
+    /// Their files are yet to be purged.
+    Waiting,
+    /// An objection to a purge has to be renewed, since a clone of the catalog may have made the drop.
+    Disputed,
+}
+
+/// An `indexer`'s care for the indexes that were dropped from the table `name` or from its copies. It
+/// purges those whose seven days are over.
+pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) -> Result<Remains> {
+    let table = catalog.load(name).await?;
+    let mut dropped = indexes_of(catalog, &table).await?;
+    dropped.retain(|index| index.life.dropped_at_ms().is_some());
+    let (due, waiting): (_, Vec<_>) = dropped.into_iter().partition(|index| index.life.is_over());
+    let is_done = purge_all(&table, due).await?.is_empty() && waiting.is_empty();
+    let mut remains = if is_done { Remains::Nothing } else { Remains::Waiting };
+    for index in &waiting {
+        if witness::object(&table, index, indexer).await? {
+            remains = Remains::Disputed;
+        }
+    }
+    Ok(remains)
 }
 
 /// Returns the `indexes` that stay.

@@ -61,9 +61,9 @@ impl From<TableName> for Unindexed {
 impl fmt::Display for Unindexed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let table = &self.table;
-        write!(f, "table {table} has no index")?;
+        write!(f, "table {table} has no index: declare one with `lakepin index create`")?;
         if self.is_known || self.original.is_some() {
-            write!(f, ": if it should have the one that it had, run `lakepin index bind {table}`")?;
+            write!(f, ". If it should have the one that it had, run `lakepin index bind {table}`")?;
         }
         Ok(())
     }

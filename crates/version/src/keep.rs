@@ -2,51 +2,17 @@
 
 use std::sync::Arc;
 
-use iceberg::spec::{SnapshotReference, SnapshotRetention};
-use iceberg::{TableRequirement, TableUpdate};
+use iceberg::TableUpdate;
 use lakepin_lake::{Catalog, Table};
 
 use crate::bind::indexes_of;
+use crate::commits::{ENDLESS, endless_tag, unmoved, upgrades};
 use crate::stamping::{has_consent, is_worth_another_try, no_consent, reloaded};
-use crate::tags::{is_our_name, may_tag};
+use crate::tags::{is_our_name, kept, may_tag};
 use crate::{
     Error, Index, Registration, Resolution, Result, Right, Standing, Versions, Wanted, properties,
     resolve,
 };
-
-/// The maximum age of the refs that have none of their own.
-const DEFAULT_AGE_PROPERTY: &str = "history.expire.max-ref-age-ms";
-/// A tag without an age of its own would take on whatever default the table gets later.
-const ENDLESS: SnapshotRetention = SnapshotRetention::Tag { max_ref_age_ms: Some(i64::MAX) };
-
-/// A tag that is not an indexer's.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Kept {
-    /// Its name, which a query gives as `ref`.
-    pub name: String,
-    /// The snapshot that it keeps from expiry.
-    pub snapshot_id: i64,
-    /// When that snapshot was committed.
-    pub committed_at_ms: i64,
-    /// When an engine may remove the tag, if ever.
-    pub expires_at_ms: Option<i64>,
-}
-
-/// The tags of `table` that users or engines have set, by name.
-pub fn kept(table: &Table) -> Vec<Kept> {
-    let theirs = |(name, found): (&String, &SnapshotReference)| {
-        let SnapshotRetention::Tag { max_ref_age_ms } = found.retention else { return None };
-        let committed_at_ms = table.metadata.snapshot_by_id(found.snapshot_id)?.timestamp_ms();
-        let age_ms = max_ref_age_ms.or(default_age_ms(table));
-        (!is_our_name(name)).then(|| Kept {
-            name: name.clone(),
-            snapshot_id: found.snapshot_id,
-            committed_at_ms,
-            expires_at_ms: age_ms.and_then(|age_ms| committed_at_ms.checked_add(age_ms)),
-        })
-    };
-    table.refs.iter().filter_map(theirs).collect()
-}
 
 impl Index {
     /// The names that [`keep`] has confirmed and nobody has released, but which the table has lost
@@ -91,11 +57,12 @@ pub async fn keep(
         None => servable(&index, snapshot_id).await?,
     };
     require_free(table, name, snapshot_id)?;
-    let noted = note(catalog, &index, name, snapshot_id).await?;
+    let mut noted = Arc::unwrap_or_clone(note(catalog, &index, name, snapshot_id).await?);
+    mark(&mut noted, name, Some(snapshot_id));
     set_tag(catalog, table, index.may_commit().then_some(&noted), name, snapshot_id).await?;
     // The real table would seem to have lost a tag that only a clone has had.
     if index.is_bound() {
-        mark_as_kept(catalog, &index, name, Some(snapshot_id)).await?;
+        store_mark(catalog, &index, name, Some(snapshot_id)).await?;
     }
     Ok(snapshot_id)
 }
@@ -130,13 +97,17 @@ async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<A
 }
 
 /// Notes which snapshot `name` is owed to the user on, if any.
-async fn mark_as_kept(catalog: &Catalog, index: &Index, name: &str, id: Option<i64>) -> Result<()> {
-    let mark = |stored: &mut Registration| {
-        let notes = stored.notes.tags.get_mut(name).into_iter().flatten();
-        notes.for_each(|note| note.is_kept = Some(note.snapshot_id) == id);
+fn mark(index: &mut Registration, name: &str, id: Option<i64>) {
+    let notes = index.notes.tags.get_mut(name).into_iter().flatten();
+    notes.for_each(|note| note.is_kept = Some(note.snapshot_id) == id);
+}
+
+async fn store_mark(catalog: &Catalog, index: &Index, name: &str, id: Option<i64>) -> Result<()> {
+    let change = |stored: &mut Registration| {
+        mark(stored, name, id);
         Ok(())
     };
-    index.amend(catalog, mark).await.map(drop)
+    index.amend(catalog, change).await.map(drop)
 }
 
 /// Without an `index`, the consent of a dropped one counts.
@@ -212,7 +183,7 @@ pub async fn release(catalog: &Catalog, table: &Table, name: &str) -> Result<i64
         require_consent(catalog, table, index.as_ref()).await?;
     }
     if let Some(index) = index.filter(|_| noted.is_some()) {
-        mark_as_kept(catalog, &index, name, None).await?;
+        store_mark(catalog, &index, name, None).await?;
     }
     if tagged.is_some() {
         remove_tag(catalog, table, name).await?;
@@ -236,30 +207,12 @@ async fn remove_tag(catalog: &Catalog, table: &Table, name: &str) -> Result<()> 
     Ok(())
 }
 
-/// The changes that keep the tags of releases up to 0.3.0 from ageing out. Those had no age of their
-/// own, and look like an engine's. There are none once a later release has recorded the index.
-pub(crate) fn upgrades(table: &Table) -> Vec<(TableRequirement, TableUpdate)> {
-    let is_ageless = |tag: &Kept| {
-        table.refs[&tag.name].retention == SnapshotRetention::Tag { max_ref_age_ms: None }
-    };
-    let upgrade = |tag: Kept| (unmoved(table, &tag.name), endless_tag(&tag.name, tag.snapshot_id));
-    if !properties::are_before_format_4(table) {
-        return Vec::new();
-    }
-    kept(table).into_iter().filter(is_ageless).map(upgrade).collect()
-}
-
-fn endless_tag(name: &str, snapshot_id: i64) -> TableUpdate {
-    let reference = SnapshotReference::new(snapshot_id, ENDLESS);
-    TableUpdate::SetSnapshotRef { ref_name: name.to_owned(), reference }
-}
-
 async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {
-    let id = snapshot_id.or(index.state.current.and_then(|entry| entry.snapshot_id));
+    let id = snapshot_id.or(index.current().and_then(|entry| entry.snapshot_id));
     let id = id.ok_or_else(|| Error::NoSuchSnapshot("no snapshot is indexed yet".into()))?;
     let snapshot = index.table.metadata.snapshot_by_id(id);
     let is_covered =
-        snapshot.is_some_and(|it| index.state.definition.covers(&index.table.metadata)(it));
+        snapshot.is_some_and(|it| index.latest().covers(&index.table.metadata)(it));
     let cause = match resolve(index, &Wanted::Exact(id)).await? {
         // It gets a version only if it is still the head when an indexer looks.
         Resolution::NotIndexedYet(_) if !is_covered => {
@@ -271,13 +224,4 @@ async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {
         _ => "is not one of the table's",
     };
     Err(Error::NoSuchSnapshot(format!("snapshot {id} {cause}")))
-}
-
-fn unmoved(table: &Table, name: &str) -> TableRequirement {
-    let snapshot_id = table.refs.get(name).map(|found| found.snapshot_id);
-    TableRequirement::RefSnapshotIdMatch { r#ref: name.to_owned(), snapshot_id }
-}
-
-fn default_age_ms(table: &Table) -> Option<i64> {
-    table.metadata.properties().get(DEFAULT_AGE_PROPERTY)?.trim().parse().ok()
 }

@@ -96,7 +96,7 @@ impl Tables<'_> {
         registry: &'r Registry,
         table: &Traces,
     ) -> Option<&'r Arc<Registration>> {
-        let live = || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(table, it));
+        let live = || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(&table.homes, it));
         let is_named = |index: &&Arc<Registration>| {
             let binding = &index.binding;
             binding.has_name(&table.name)
@@ -148,9 +148,9 @@ impl Tables<'_> {
 }
 
 /// A replica has its original's UUID, name and stamp, but the index describes none of its files.
-fn is_at_home(table: &Traces, index: &Registration) -> bool {
+pub(crate) fn is_at_home(shown: &[String], index: &Registration) -> bool {
     let homes = &index.notes.homes;
     let is_known =
         |home: &String| homes.iter().any(|it| is_within(it, home) && is_within(home, it));
-    homes.is_empty() || table.homes.iter().any(is_known)
+    homes.is_empty() || shown.iter().any(is_known)
 }

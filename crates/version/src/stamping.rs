@@ -7,7 +7,8 @@ use std::time::Duration;
 use lakepin_lake::{Catalog, Error as LakeError, Table};
 
 use crate::commits::{commit_guarded, erase};
-use crate::registry_file::{RegistryFile, registries_of};
+use crate::index::registries_of;
+use crate::registry_file::RegistryFile;
 use crate::tags::{Tag, guard_post, is_guarded_for, may_tag, new_guard, tags};
 use crate::{Error, Index, Registration, Registry, Result, Standing, properties};
 

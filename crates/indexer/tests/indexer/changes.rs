@@ -142,7 +142,7 @@ async fn segments_may_be_capped_below_the_size_of_a_file() {
     writer.append(0..130).await;
     writer.append(130..250).await;
     let capped = IndexSpec { max_segment_rows: Some(100), ..spec() };
-    lakepin_version::create(&lake.catalog, &writer.name, &capped).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, &capped, false).await.unwrap();
     let _indexer = lake.indexer().await;
     assert_eq!(live_rows(&writer.checked_head().await), [100, 100, 50]);
 }
@@ -172,8 +172,8 @@ async fn a_table_or_an_index_may_be_dropped_and_made_again() {
 
     let store = Index::of(&lake.catalog, &writer.name).await.store;
     writer.append(15..20).await;
-    lakepin_version::drop_index(&lake.catalog, &writer.name).await.unwrap();
-    lakepin_version::create(&lake.catalog, &writer.name, &spec()).await.unwrap();
+    lakepin_version::drop_index(&lake.catalog, &writer.name, true).await.unwrap();
+    lakepin_version::create(&lake.catalog, &writer.name, &spec(), false).await.unwrap();
     assert_eq!(live_rows(&writer.checked_head().await), [10]);
     let left = store.storage().list(store.location()).await.unwrap();
     assert_eq!(left.iter().map(|file| &*file.name).collect::<Vec<_>>(), ["state.json"]);

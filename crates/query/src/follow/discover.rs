@@ -39,9 +39,11 @@ impl Tables {
                 Ok(Listing { names, is_from_peer }) => {
                     let found = join_all(names.iter().map(|name| self.table_named(name))).await;
                     let mut is_behind_peer = false;
-                    for error in found.iter().filter_map(|table| table.as_ref().err()) {
+                    let errors = found.iter().filter_map(|table| table.as_ref().err());
+                    // A copy, or a table whose index was dropped, only seems to have one.
+                    for error in errors.filter(|error| error.code != ErrorCode::NotFound) {
                         tracing::warn!(%error, "cannot follow a table");
-                        is_behind_peer |= is_from_peer && error.code != ErrorCode::NotFound;
+                        is_behind_peer |= is_from_peer;
                     }
                     self.listed.fetch_or(!is_behind_peer, Relaxed);
                     self.has_started();

@@ -20,6 +20,8 @@ use crate::failure::{Failure, Result};
 use crate::follow::Tables;
 
 const READ_EVERY: Duration = Duration::from_millis(200);
+/// A drop or a bind that the table does not show is noticed within so many reads of the state.
+const TURNS_PER_REGISTRY_READ: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A watcher holds a peer's call this long, unless a new version comes.
 pub(super) const OBSERVATION_HELD: Duration = Duration::from_secs(1);
@@ -38,9 +40,10 @@ impl Table {
         // The store is read beside the catalog, so that neither can hold the other up.
         let state_is_due = Notify::new();
         let read_state = async {
-            loop {
+            for turn in (0..TURNS_PER_REGISTRY_READ).cycle() {
                 state_is_due.notified().await;
-                if self.read_state(tables).await.is_err() {
+                // The first turn makes two requests, so the second makes none.
+                if turn != 1 && self.read_store(tables, turn == 0).await.is_err() {
                     sleep(RETRY_AFTER).await;
                 }
             }
@@ -156,8 +159,16 @@ impl Table {
     }
 
     pub(super) async fn read_state(&self, tables: &Tables) -> Result<()> {
+        self.read_store(tables, true).await
+    }
+
+    async fn read_store(&self, tables: &Tables, with_registry: bool) -> Result<()> {
         let (follower, began) = (self.reader.lock().await.follower.clone(), Instant::now());
-        let read = match follower.refresh_state().await {
+        let read = match with_registry {
+            true => follower.refresh_state().await,
+            false => follower.refresh_versions().await,
+        };
+        let read = match read {
             Ok(has_changed) => Ok(self.reader.lock().await.note_state_read(began, has_changed)),
             Err(error) => Err(failure_of(error)),
         };

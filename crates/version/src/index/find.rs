@@ -311,7 +311,7 @@ fn traces_of(catalog: &Catalog, table: &Table, registry: &Registry) -> Result<Tr
 }
 
 /// The location of `table`, and the earlier ones that its metadata log shows, or also its snapshots.
-fn homes_of(table: &Table, by_snapshots: bool) -> Vec<String> {
+pub(crate) fn homes_of(table: &Table, by_snapshots: bool) -> Vec<String> {
     let metadata = &table.metadata;
     let logged = metadata.metadata_log().iter().map(|entry| entry.metadata_file.as_str());
     let lists = metadata.snapshots().map(|it| it.manifest_list()).filter(|_| by_snapshots);

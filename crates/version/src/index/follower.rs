@@ -209,7 +209,25 @@ impl Follower {
     /// the table.
     pub async fn refresh_state(&self) -> Result<bool> {
         let known = self.latest();
-        let (mut news, mut source) = futures::try_join!(read_state(&known), self.read_registry())?;
+        let has_changed = self.refresh_after(&known, self.read_registry()).await?;
+        *self.reads.table_before_state.lock() = Some(known.table);
+        Ok(has_changed)
+    }
+
+    /// Likewise in one request, since it reads the registry only if the state depends on that.
+    pub async fn refresh_versions(&self) -> Result<bool> {
+        match self.latest() {
+            known if known.awaits_upgrade() => self.refresh_state().await,
+            known => self.refresh_after(&known, async { Ok(self.source()) }).await,
+        }
+    }
+
+    async fn refresh_after(
+        &self,
+        known: &Index,
+        source: impl Future<Output = Result<Arc<Source>>>,
+    ) -> Result<bool> {
+        let (mut news, mut source) = futures::try_join!(read_state(known), source)?;
         let state = news.as_ref().and_then(|(state, _)| state.as_ref());
         let definition_of = |state: &IndexState| state.current.map(|entry| entry.definition);
         // The registry knows of a takeover or an upgrade before the state does.
@@ -230,7 +248,6 @@ impl Follower {
             let state = state.filter(|state| state.generation >= known.state.generation);
             self.take(known.file.revision.as_ref(), state, revision);
         }
-        *self.reads.table_before_state.lock() = Some(known.table);
         Ok(has_changed)
     }
 

@@ -11,6 +11,7 @@ use lakepin_lake::{Revision, Table};
 use tokio::time::Instant;
 
 use self::find::Source;
+pub(crate) use self::find::homes_of;
 pub use self::find::{Standing, registries_of};
 pub use self::follower::Follower;
 use crate::definition::Definition;

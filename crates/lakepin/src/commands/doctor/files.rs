@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use indicatif::HumanCount;
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::Projection;
-use lakepin_version::{IndexState, Root};
+use lakepin_version::{Index, Root};
 
 use super::{Check, Finding};
 use crate::commands::published::Published;
@@ -63,17 +63,17 @@ fn sizes(check: Check, files: &[LiveFile]) -> Finding {
 }
 
 /// Reads the current version, and some rows through it.
-pub async fn row_fetch(table: &Table, state: Option<&IndexState>) -> Vec<Finding> {
-    let probe = async |state| {
-        let Some(version) = Published::open(table, state).await? else { return Ok(Vec::new()) };
+pub async fn row_fetch(table: &Table, index: Option<&Index>) -> Vec<Finding> {
+    let probe = async |index| {
+        let Some(version) = Published::open(index).await? else { return Ok(Vec::new()) };
         let mut findings = vec![segments(&version.root)];
         for column in &version.root.columns.vectors {
             findings.extend(vector_cost(&version, column.field).await?);
         }
         anyhow::Ok(findings)
     };
-    let Some(state) = state else { return Vec::new() };
-    probe(state).await.unwrap_or_else(|error| {
+    let Some(index) = index else { return Vec::new() };
+    probe(index).await.unwrap_or_else(|error| {
         let remedy = "check the right to read the index's folder, then run `lakepin verify`";
         vec![Check("index").fault(format!("{error:#}"), remedy)]
     })

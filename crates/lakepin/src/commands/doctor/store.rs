@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use lakepin_blocks::ObjectId;
 use lakepin_lake::{Catalog, Error, Found, Revision, Storage, Table};
-use lakepin_version::IndexState;
+use lakepin_version::Index;
 
 use super::{Check, Finding};
 
@@ -35,9 +35,9 @@ pub async fn latency(table: &Table) -> Finding {
 }
 
 /// Writes, lists, reads and removes one small file where the index is, or would be.
-pub async fn writes(catalog: &Catalog, table: &Table, state: Option<&IndexState>) -> Finding {
+pub async fn writes(catalog: &Catalog, table: &Table, index: Option<&Index>) -> Finding {
     let (check, own) = (Check("writes"), table.metadata.location());
-    let folder = state.map(|state| state.definition.location.clone());
+    let folder = index.map(|index| index.registration.location.clone());
     let Some(folder) = folder.or_else(|| catalog.index_location_of(own)) else {
         return check.fault(format!("there is no room beside {own}"), "give --index-location");
     };
@@ -55,7 +55,7 @@ pub async fn writes(catalog: &Catalog, table: &Table, state: Option<&IndexState>
             "the store ignores If-None-Match or If-Match, so one indexer can undo the work of another",
             "run one indexer, or use a store with conditional writes",
         ),
-        Err((call, error)) if state.is_some() => check.warning(
+        Err((call, error)) if index.is_some() => check.warning(
             format!("cannot {call} in the index's folder: {error}"),
             "indexers need that right, and query nodes do without: run this with an indexer's keys",
         ),

@@ -74,7 +74,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
     if problems.is_empty() && args.queries > 0 {
         progress.set_message("comparing searches with a full scan");
         let measure = async |index: Index| {
-            let version = Published::open(&index.table, &index.state).await?;
+            let version = Published::open(&index).await?;
             let version = version.with_context(unpublished)?;
             recall::measure(catalog.clone(), &version, args.queries.into(), args.seed).await
         };
