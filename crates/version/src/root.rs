@@ -298,6 +298,8 @@ impl Root {
     /// Whether a later change of the schema has it search its snapshot by fewer or other columns.
     pub(crate) fn has_other_columns(&self, definition: Option<&Definition>, table: &Table) -> bool {
         let schema = &self.snapshot_schema;
+        let snapshot = self.snapshot_id().and_then(|id| table.metadata.snapshot_by_id(id));
+        let definition = definition.zip(snapshot).map(|(it, at)| it.as_of(&table.metadata, at));
         self.declared_as_written.as_ref().is_some_and(|declared| {
             self.lacks_any(schema, declared)
                 || definition.is_some_and(|it| it.columns_in(&table.metadata, schema) != *declared)

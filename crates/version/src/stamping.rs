@@ -9,7 +9,7 @@ use lakepin_lake::{Catalog, Error as LakeError, Table};
 use crate::commits::{commit_guarded, erase};
 use crate::index::registries_of;
 use crate::registry_file::RegistryFile;
-use crate::tags::{Tag, guard_post, is_guarded_for, may_tag, new_guard, tags};
+use crate::tags::{Tag, guard_post, guarded_index, may_tag, new_guard, tags};
 use crate::{Error, Index, Registration, Registry, Result, Standing, properties};
 
 /// How often a commit is tried before its caller hears of the failure.
@@ -128,7 +128,7 @@ async fn try_to_stamp(
         return Ok(());
     }
     // Only the planner may move its guard, which protects the snapshots that are being served.
-    if is_guarded_for(table, &index.location) {
+    if guarded_index(table) == Some(index.id) {
         let guards = tags(table).iter().filter(|tag| tag.is_guard).map(Tag::assertion).collect();
         return catalog.commit(table, guards, updates).await.map(drop);
     }

@@ -163,11 +163,12 @@ impl Planner {
             let snapshot = entry.snapshot_id.and_then(|id| table.metadata.snapshot_by_id(id));
             let schema = snapshot.and_then(|one| table.metadata.schema_by_id(one.schema_id()?));
             if let Some(schema) = schema.filter(|schema| schema.schema_id() != entry.schema_id)
+                && let Some(snapshot) = snapshot
                 && let Some(definition) = index.known(entry.definition)
                 && !checked.contains(&entry.root.id)
             {
                 let root = self.read::<Root>(entry.root).await?;
-                let wanted = definition.columns_in(&table.metadata, schema);
+                let wanted = definition.as_of(&table.metadata, snapshot).columns_in(&table.metadata, schema);
                 if root.is_some_and(|root| root.lacks_any(schema, &wanted)) {
                     self.spoiled_roots.lock().insert(entry.root.id);
                 }
@@ -188,7 +189,7 @@ impl Planner {
             Some(entry) => self.read::<Root>(entry.root).await?,
             None => None,
         };
-        let definition = lacking.definition;
+        let definition = &*lacking.definition.as_of(&table.metadata, snapshot);
         let schema = schema.unwrap_or(table.metadata.current_schema());
         let shape_of = |schema| {
             let mut shape = Shape::new(table, definition, schema)?;
