@@ -94,7 +94,10 @@ async fn accept(
         }
         let options = BindOptions { index: Some(registration.id), adds: true, allows_commits };
         bind(catalog, name, options).await?;
-    } else if is_bound && index.may_commit() && properties::folder(table).as_ref() != Some(&registration.location) {
+    } else if is_bound
+        && index.may_commit()
+        && properties::folder(table).as_ref() != Some(&registration.location)
+    {
         attach(catalog, table, &index.amend(catalog, |_| Ok(())).await?.1).await?;
     }
     Ok(index.latest().clone())
@@ -159,7 +162,8 @@ pub async fn alter(
     let index = Index::load(catalog, name).await?;
     let (table, serving) = (&index.table, index.definition());
     let wanted = |latest: &Definition| {
-        let altered = serving.altered(table, latest, &edit(latest.spec(&table.metadata), table)?)?;
+        let altered =
+            serving.altered(table, latest, &edit(latest.spec(&table.metadata), table)?)?;
         Result::Ok(Some(altered).filter(|it| !latest.gives_all_of(it, &table.metadata)))
     };
     if wanted(index.latest())?.is_none() {

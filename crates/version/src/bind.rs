@@ -8,9 +8,9 @@ use lakepin_lake::{Catalog, Table, TableName};
 
 use crate::index::{homes_of, registries_of};
 use crate::lookup::is_at_home;
-use crate::state_file::{Contents, file_in};
 use crate::registry_file::RegistryFile;
 use crate::stamping::{attach, prepare};
+use crate::state_file::{Contents, file_in};
 use crate::{Error, Life, Registration, Registry, Result, properties, upgrade};
 
 /// What [`bind`] is asked for.
@@ -48,7 +48,10 @@ pub async fn bind(
     prepare(catalog, &table, &mut planned, allows_commits).await?;
     let decide = |registry: &mut Registry| {
         let stored = registry.with_record(&chosen).get(chosen.id).cloned();
-        let mut index = stored.filter(|it| it.life != Life::Purged).map(Arc::unwrap_or_clone).ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
+        let mut index = stored
+            .filter(|it| it.life != Life::Purged)
+            .map(Arc::unwrap_or_clone)
+            .ok_or_else(|| Error::NotIndexed(name.clone().into()))?;
         index.bind(name.clone(), address, options.adds);
         index.binding.allows_commits = allows_commits;
         index.binding.is_stamped = planned.binding.is_stamped;
@@ -114,7 +117,9 @@ fn choose(
     }
     meant.into_iter().exactly_one().cloned().map_err(|_| {
         let choices = indexes.iter().map(|index| describe(index)).join("; ");
-        Error::Invalid(format!("choose with `lakepin index bind {name} --index ID` from: {choices}"))
+        Error::Invalid(format!(
+            "choose with `lakepin index bind {name} --index ID` from: {choices}"
+        ))
     })
 }
 

@@ -12,11 +12,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::bind::indexes_of;
 use crate::registry::GRACE_MS;
-use crate::witness;
 use crate::registry_file::RegistryFile;
 use crate::stamping::{has_consent, has_traces, no_consent, strip};
 use crate::store::LEASE_LIFE;
 use crate::tags::wall_clock_ms;
+use crate::witness;
 use crate::{Error, Index, IndexStore, Life, Registration, Registry, Result, Standing, properties};
 
 /// Running indexers and nodes learn of a drop within this time, and use its files until then.
@@ -42,7 +42,8 @@ impl Life {
 
     /// Whether nothing is owed to the index any more, so that its files may go.
     pub(crate) fn is_over(self) -> bool {
-        self == Self::Purged || self.dropped_at_ms().is_some_and(|at| wall_clock_ms() - at > GRACE_MS)
+        self == Self::Purged
+            || self.dropped_at_ms().is_some_and(|at| wall_clock_ms() - at > GRACE_MS)
     }
 }
 
@@ -73,10 +74,13 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     };
     let mut dropped = indexes_of(catalog, &table).await?;
     dropped.retain(|it| {
-        !it.is_live() && it.binding.has_name(&table.name) && it.binding.has_address(catalog.fingerprint())
+        !it.is_live()
+            && it.binding.has_name(&table.name)
+            && it.binding.has_address(catalog.fingerprint())
     });
     let is_own = has_dropped || (!is_copy && !dropped.is_empty() && (purges || has_traces(&table)));
-    let may_commit = has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
+    let may_commit =
+        has_consent(catalog, &table, dropped.iter().filter(|_| is_own).map(|it| &**it));
     if !is_own && !has_traces(&table) {
         return Err(Error::NotIndexed(table.name.into()));
     } else if !is_own && !may_commit {
@@ -136,7 +140,10 @@ pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) 
 }
 
 /// Returns the `indexes` that stay.
-async fn purge_all(table: &Table, indexes: Vec<Arc<Registration>>) -> Result<Vec<Arc<Registration>>> {
+async fn purge_all(
+    table: &Table,
+    indexes: Vec<Arc<Registration>>,
+) -> Result<Vec<Arc<Registration>>> {
     let mut staying = Vec::new();
     for index in indexes {
         let store = IndexStore::at(table.storage_for(&index.location), &index.location);

@@ -20,7 +20,8 @@ impl Index {
     pub fn lost_tags(&self) -> Vec<(&str, i64)> {
         let kept = self.registration.notes.all_tags().filter(|(_, note)| note.is_kept);
         let is_lost = |(name, id): &(&str, i64)| {
-            !self.table.refs.contains_key(*name) && self.table.metadata.snapshot_by_id(*id).is_none()
+            !self.table.refs.contains_key(*name)
+                && self.table.metadata.snapshot_by_id(*id).is_none()
         };
         kept.map(|(name, note)| (name, note.snapshot_id)).filter(is_lost).collect()
     }
@@ -70,7 +71,8 @@ pub async fn keep(
 /// Writes down what the tag is searched with. That comes before the tag, so no alter can get in between.
 async fn note(catalog: &Catalog, index: &Index, name: &str, id: i64) -> Result<Arc<Registration>> {
     let Index { table, registration, state, store, .. } = index;
-    let is_spelling = registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
+    let is_spelling =
+        registration.binding.name.as_ref().is_some_and(|it| it.resembles(&table.name));
     if !is_spelling && index.right(catalog).await? == Right::Search {
         return Err(Error::Invalid(format!(
             "indexers do not follow {0}, which may be a copy: if the index is its own, run `lakepin \
@@ -128,7 +130,9 @@ fn require_free(table: &Table, name: &str, snapshot_id: i64) -> Result<()> {
         return Err(Error::Invalid("in S3 Tables, a tag would stop all expiry".into()));
     }
     match table.refs.get(name).filter(|it| it.is_branch() || it.snapshot_id != snapshot_id) {
-        Some(it) => Err(Error::Invalid(format!("`{name}` already names snapshot {}", it.snapshot_id))),
+        Some(it) => {
+            Err(Error::Invalid(format!("`{name}` already names snapshot {}", it.snapshot_id)))
+        }
         None => Ok(()),
     }
 }
@@ -211,8 +215,7 @@ async fn servable(index: &Index, snapshot_id: Option<i64>) -> Result<i64> {
     let id = snapshot_id.or(index.current().and_then(|entry| entry.snapshot_id));
     let id = id.ok_or_else(|| Error::NoSuchSnapshot("no snapshot is indexed yet".into()))?;
     let snapshot = index.table.metadata.snapshot_by_id(id);
-    let is_covered =
-        snapshot.is_some_and(|it| index.latest().covers(&index.table.metadata)(it));
+    let is_covered = snapshot.is_some_and(|it| index.latest().covers(&index.table.metadata)(it));
     let cause = match resolve(index, &Wanted::Exact(id)).await? {
         // It gets a version only if it is still the head when an indexer looks.
         Resolution::NotIndexedYet(_) if !is_covered => {

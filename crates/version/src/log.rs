@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use iceberg::spec::TableMetadata;
 use itertools::Itertools;
 use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
 use lakepin_lake::{Error as LakeError, Table};
@@ -14,6 +15,7 @@ use crate::collect::read_list;
 use crate::error::unless_lost;
 use crate::lag::{LAPSE_MS, SetAside};
 use crate::lineage::{Link, SideLinks, new_links, new_side_links};
+use crate::notes::TagNote;
 use crate::reigns::{Reign, Reigns, plain_reigns};
 use crate::store::in_parallel;
 use crate::tags::wall_clock_ms;

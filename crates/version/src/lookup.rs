@@ -96,7 +96,8 @@ impl Tables<'_> {
         registry: &'r Registry,
         table: &Traces,
     ) -> Option<&'r Arc<Registration>> {
-        let live = || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(&table.homes, it));
+        let live =
+            || registry.indexes().iter().filter(|it| it.is_live() && is_at_home(&table.homes, it));
         let is_named = |index: &&Arc<Registration>| {
             let binding = &index.binding;
             binding.has_name(&table.name)

@@ -89,7 +89,10 @@ impl Orphan {
     async fn is_used_by(&mut self, catalog: &Catalog, tables: &[&Table]) -> Result<bool> {
         let index = self.registration.as_deref();
         self.is_ours = index.is_some_and(|it| it.binding.has_address(catalog.fingerprint()))
-            && index.iter().flat_map(|it| it.binding.addresses.iter().chain(it.notes.planners.last())).all(|it| it == catalog.fingerprint());
+            && index
+                .iter()
+                .flat_map(|it| it.binding.addresses.iter().chain(it.notes.planners.last()))
+                .all(|it| it == catalog.fingerprint());
         for &table in tables {
             let its = index_of(catalog, table.clone()).await?;
             // Its processes may have another --index-location, or read what this one may not.
@@ -108,7 +111,8 @@ impl Orphan {
 
 /// Whether the `new` index can serve every kept snapshot of `table` that the `old` one could.
 fn replaces(new: &Registration, old: &Registration, table: &Table) -> bool {
-    let (is_old, is_new) = (old.latest().covers(&table.metadata), new.latest().covers(&table.metadata));
+    let (is_old, is_new) =
+        (old.latest().covers(&table.metadata), new.latest().covers(&table.metadata));
     let snapshot = |tag: Kept| table.metadata.snapshot_by_id(tag.snapshot_id);
     kept(table).into_iter().filter_map(snapshot).all(|it| is_new(it) || !is_old(it))
 }
@@ -152,7 +156,9 @@ async fn tables_with(catalog: &Catalog, uuids: HashSet<Uuid>) -> Result<(Vec<Tab
     let may_pass =
         |gap: &&LakeError| gap.is_transient() || matches!(gap, LakeError::NoSuchTable(_));
     if let Some(gap) = gaps.iter().find(may_pass) {
-        return Err(LakeError::Catalog(format!("cannot tell which indexes are in use: {gap}")).into());
+        return Err(
+            LakeError::Catalog(format!("cannot tell which indexes are in use: {gap}")).into()
+        );
     }
     for error in &gaps {
         tracing::warn!(%error, "a table cannot be read, and is left out");
@@ -181,7 +187,9 @@ async fn suspects_in(
     let ids = storage.folders_in(&format!("{parent}/{name}")).await?;
     for id in ids.iter().filter_map(|id| id.parse::<ObjectId>().ok()) {
         let registration = indexes.iter().find(|index| index.id == id).cloned();
-        let table = registration.as_ref().map(|it| it.binding.name.as_ref().unwrap_or(&it.created_in).clone());
+        let table = registration
+            .as_ref()
+            .map(|it| it.binding.name.as_ref().unwrap_or(&it.created_in).clone());
         if let Some(table) = &table
             && has_index(catalog, table, id).await?
         {
@@ -203,7 +211,19 @@ async fn suspects_in(
         if is_index && !files.is_empty() {
             let (bytes, is_ours) = (own.map(|file| file.size).sum(), life.is_over());
             let registry = registry.clone();
-            suspects.push(Orphan { folder, table, bytes, life, is_ours, id, uuid, registry, registration, store, files });
+            suspects.push(Orphan {
+                folder,
+                table,
+                bytes,
+                life,
+                is_ours,
+                id,
+                uuid,
+                registry,
+                registration,
+                store,
+                files,
+            });
         }
     }
     Ok(suspects)

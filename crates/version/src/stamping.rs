@@ -123,7 +123,8 @@ async fn try_to_stamp(
 ) -> lakepin_lake::Result<()> {
     let record = properties::record(table).ok().flatten();
     let updates = properties::stamping(table, index);
-    if updates.is_empty() || record.is_some_and(|it| it.id == index.id && it.revision > index.revision)
+    if updates.is_empty()
+        || record.is_some_and(|it| it.id == index.id && it.revision > index.revision)
     {
         return Ok(());
     }

@@ -168,7 +168,8 @@ impl Planner {
                 && !checked.contains(&entry.root.id)
             {
                 let root = self.read::<Root>(entry.root).await?;
-                let wanted = definition.as_of(&table.metadata, snapshot).columns_in(&table.metadata, schema);
+                let wanted =
+                    definition.as_of(&table.metadata, snapshot).columns_in(&table.metadata, schema);
                 if root.is_some_and(|root| root.lacks_any(schema, &wanted)) {
                     self.spoiled_roots.lock().insert(entry.root.id);
                 }

@@ -1,7 +1,7 @@
 //! Finds the indexed tables, at a bounded cost however many the catalog holds.
 //!
-//! A table is indexed if it has a certain property, or if its [marker](Catalog::marker_of) file has
-//! contents. An empty marker only says that the table is worth loading again.
+//! A table is indexed if it has a certain property, or if its [marker](Catalog::marker_of) file lists an
+//! index. Any other marker only says that the table is worth loading again.
 //!
 //! A sweep lists the whole catalog. Each of its listings and loads is a task of its own, so one that
 //! is slow holds up no other. One that fails changes nothing that is known, and is soon repeated.
@@ -272,11 +272,20 @@ impl Search {
             Ok(Found::Unchanged) | Err(_) => return Ok(false),
             Ok(Found::Nothing) => Marker { revision: None, has_contents: false, ..marker },
             Ok(Found::Changed(bytes, new)) => {
-                Marker { revision: Some(new), has_contents: !bytes.is_empty(), ..marker }
+                Marker { revision: Some(new), has_contents: lists_an_index(&bytes), ..marker }
             }
         };
         let is_hint = marker.revision.is_some() && !marker.has_contents;
-        discovery.update(name, |seen| seen.marker = Some(marker));
+        discovery.update(name, |seen| (seen.marker, seen.passed_over) = (Some(marker), None));
         Ok(is_hint)
+    }
+}
+
+/// Whether a marker may lead to an index that has its files. A registry goes on listing the purged ones.
+fn lists_an_index(marker: &[u8]) -> bool {
+    let registry: serde_json::Value = serde_json::from_slice(marker).unwrap_or_default();
+    match registry["indexes"].as_array().filter(|_| registry.get("earlier").is_none()) {
+        Some(indexes) => indexes.iter().any(|index| index["life"] != "purged"),
+        None => !marker.is_empty(),
     }
 }

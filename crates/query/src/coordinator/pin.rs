@@ -257,9 +257,16 @@ fn refusal(table: &Table, wanted: &Wanted, resolution: Resolution) -> Failure {
             "the history between {name} and the head expired before an indexer saw it, so nothing \
              shows that the head descends from it"
         )),
+        (Resolution::Expired, Wanted::Ref(_)) => {
+            ErrorCode::SnapshotExpired.because(format!("{name} has expired, and its tag was lost"))
+        }
         (Resolution::Expired, _) => {
             ErrorCode::SnapshotExpired.because(format!("{name} has expired"))
         }
+        (Resolution::UnknownDefinition, _) => ErrorCode::NotFound.because(format!(
+            "an earlier release left no trace of the definition that {name} was searched with: \
+             `lakepin keep` with that name and snapshot gives it today's"
+        )),
         (Resolution::BeforeIndex, _) => {
             ErrorCode::NotFound.because(format!("{name} is older than the index"))
         }

@@ -84,7 +84,8 @@ fn no_change_of_the_schema_changes_a_metric_or_the_columns_of_a_kept_snapshot() 
             for (old, new) in indexed.vectors.iter().cartesian_product(&now.vectors) {
                 assert!(old.field != new.field || old == new, "seed {seed}, step {step}: {new:?}");
             }
-            let then = Definition { stand_ins: kept.2.clone(), ..definition.clone() };
+            let mut then = definition.clone();
+            then.stand_ins.clone_from(&kept.2);
             assert_eq!(then.columns_in(&table, &kept.0), kept.1, "seed {seed}, step {step}");
             let has_left = |it: &i32| columns.contains_key(it) && !now.fields().contains(it);
             assert!(!seen.iter().any(has_left), "seed {seed}, step {step}");

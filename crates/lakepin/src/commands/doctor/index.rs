@@ -110,11 +110,7 @@ async fn vectors(index: &Index) -> Option<Vec<Finding>> {
     Some(strays.chain(without_vector).collect())
 }
 
-fn indexer(
-    index: &Index,
-    lag: Option<Duration>,
-    is_at_work: bool,
-) -> Finding {
+fn indexer(index: &Index, lag: Option<Duration>, is_at_work: bool) -> Finding {
     let check = Check("indexer");
     if let Some(error) = &index.state.error {
         let remedy = "remove that cause, or `lakepin index alter`. Indexers keep trying";

@@ -59,14 +59,18 @@ pub fn bind_command(index: &Index) -> String {
 /// Why lakepin makes no commits to the table, and how to change that.
 pub fn obstacle_to_commits(index: &Index) -> Option<(&'static str, String)> {
     let bind = bind_command(index);
-    let was_denied = !index.registration.binding.is_stamped && index.registration.binding.allows_commits;
+    let was_denied =
+        !index.registration.binding.is_stamped && index.registration.binding.allows_commits;
     match index.table.deletes_metadata_files() && !was_denied {
         _ if index.may_commit() => None,
         true => Some((
             "it has write.metadata.delete-after-commit.enabled",
             format!("if no copy or clone shares its metadata files, run `{bind} --allow-commits`"),
         )),
-        false => Some(("none was allowed when the index was bound", format!("once they are, run `{bind}`"))),
+        false => Some((
+            "none was allowed when the index was bound",
+            format!("once they are, run `{bind}`"),
+        )),
     }
 }
 

@@ -79,6 +79,8 @@ async fn refuse_to_strand_kept_snapshots(
 /// Whether a query on `tag` is answered, or will be once it has a version.
 async fn is_searchable(index: &Index, tag: &Kept) -> lakepin_version::Result<bool> {
     let resolution = resolve(index, &Wanted::Ref(tag.name.clone())).await?;
-    Ok(matches!(resolution, Resolution::Root(_) | Resolution::NotIndexedYet(_) | Resolution::UnknownDefinition))
+    Ok(matches!(
+        resolution,
+        Resolution::Root(_) | Resolution::NotIndexedYet(_) | Resolution::UnknownDefinition
+    ))
 }
-

@@ -10,9 +10,7 @@ mod wait;
 
 use anyhow::ensure;
 use lakepin_lake::{Catalog, Table, TableName};
-use lakepin_version::{
-    Definition, Error, Follower, Index, IndexSpec,
-};
+use lakepin_version::{Definition, Error, Follower, Index, IndexSpec};
 
 use super::{announce, shell_word};
 use crate::cli::variable_for;
@@ -76,12 +74,15 @@ pub async fn run(command: Command, settings: &Settings) -> anyhow::Result<()> {
             let table = catalog.load(&declaration.table).await?;
             let (columns, schema) = (&declaration.columns, table.metadata.current_schema());
             let spec = columns.applied_to(IndexSpec::default(), &EditFlags::default(), schema)?;
-            let definition = lakepin_version::create(&catalog, &table.name, &spec, consent.allow_commits).await?;
+            let definition =
+                lakepin_version::create(&catalog, &table.name, &spec, consent.allow_commits)
+                    .await?;
             announce(format_args!(
                 "declared the index of {} in {}",
                 table.name, definition.location
             ));
-            let follower = Follower::open(&catalog, &catalog.listed_name(&table.name).await).await?;
+            let follower =
+                Follower::open(&catalog, &catalog.listed_name(&table.name).await).await?;
             binding::warn_without_commits(&follower.latest());
             declaration.conclude(&catalog, &follower, &definition).await
         }

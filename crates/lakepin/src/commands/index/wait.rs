@@ -37,11 +37,9 @@ pub async fn until_published(follower: &Follower, definition: &Definition) -> an
         if index.current().is_some_and(|entry| entry.definition == definition.id) {
             return Ok(());
         }
-        ensure!(
-            index.latest().id == definition.id,
-            "the index was altered again meanwhile"
-        );
-        if let Some(error) = state.error.as_ref().filter(|error| error.definition == definition.id) {
+        ensure!(index.latest().id == definition.id, "the index was altered again meanwhile");
+        if let Some(error) = state.error.as_ref().filter(|error| error.definition == definition.id)
+        {
             bail!("the indexer cannot build the index, and keeps trying: {}", error.message);
         }
         if let Some([done, rows]) = super::status::progress(store).await {
