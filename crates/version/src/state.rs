@@ -102,7 +102,7 @@ pub struct IndexState {
     #[serde(skip)]
     pub(crate) earlier_format: Option<u32>,
     /// The catalog address from which it was written.
-    pub(crate) planner: Option<String>,
+    pub planner: Option<String>,
     /// For each address that may be another catalog's, the current version when it last had the planner.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) displaced: BTreeMap<String, Entry>,

@@ -63,7 +63,7 @@ fn sizes(check: Check, files: &[LiveFile]) -> Finding {
 }
 
 /// Reads the current version, and some rows through it.
-pub async fn row_fetch(table: &Table, index: Option<&Index>) -> Vec<Finding> {
+pub async fn row_fetch(index: Option<&Index>) -> Vec<Finding> {
     let probe = async |index| {
         let Some(version) = Published::open(index).await? else { return Ok(Vec::new()) };
         let mut findings = vec![segments(&version.root)];

@@ -95,7 +95,7 @@ pub async fn run(args: Args, settings: &Settings) -> anyhow::Result<()> {
         rights::commits(&catalog, &table, index, is_copy),
         store::writes(&catalog, &table, index),
         files::check(&table),
-        files::row_fetch(&table, index),
+        files::row_fetch(index),
     );
     let findings: Vec<_> =
         (of_index.into_iter().chain(orphans).chain(of_catalog).chain([listing]).chain(commits))

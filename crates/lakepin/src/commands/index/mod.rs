@@ -12,7 +12,7 @@ use anyhow::ensure;
 use lakepin_lake::{Catalog, Table, TableName};
 use lakepin_version::{Definition, Error, Follower, Index, IndexSpec};
 
-use super::{announce, shell_word};
+use super::announce;
 use crate::cli::variable_for;
 use crate::exit::usage;
 use crate::settings::Settings;

@@ -14,7 +14,7 @@ use lakepin_version::{Definition, Index, IndexStore, Progress, Root};
 use crate::commands::vectorless::Vectorless;
 use crate::exit;
 
-const REBUILDING: &str = "an earlier release built it, so the indexers have to build it again";
+const REBUILDING: &str = "its versions are lost or of an earlier release, so indexers build them again";
 const MISSING: &str = "dropped, or renamed without a trace. `lakepin index alter` adds a column";
 const DAMAGED: &str = "the current version is damaged until an indexer has repaired it";
 
@@ -26,7 +26,7 @@ struct Status {
     index: IndexStatus,
     /// What replaces `index` once it is built.
     pending: Option<IndexStatus>,
-    /// Whether it is of an earlier release whose versions are not served, and has no new one yet.
+    /// Whether it has served before but has no version now, as after the upgrade of formats 1 to 3.
     rebuilding: bool,
     id: String,
     /// Rises with each create, alter, drop, rename and bind.
@@ -133,7 +133,7 @@ impl Status {
                 Some(_) => "behind",
             },
             index: columns(index.definition(), table, root.as_ref()),
-            rebuilding: current.is_none() && state.earlier_format.is_some_and(|format| format < 4),
+            rebuilding: current.is_none() && !registration.notes.takeovers.is_empty(),
             pending: index.pending().map(|pending| columns(pending, table, root.as_ref())),
             id: registration.id.to_string(),
             revision: registration.revision,
