@@ -1,17 +1,43 @@
 //! The formats that this release writes and reads.
 //!
-//! Headers are positional, so a type cannot tell from the bytes whether a later field is there.
-//! While a header is parsed, its format is therefore known to every type inside it.
+//! Each kind of object has a format of its own, which is stored before its header. Headers are
+//! positional, so any change to one needs a new format.
 
 use std::cell::Cell;
+use std::cmp::Ordering;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Error, Result, from_bytes};
 
-/// The format of every object that this release writes. It also reads all earlier ones.
-pub const FORMAT_VERSION: u32 = 4;
+/// The format of this release's indexes. Each kind of object that this release changes takes it.
+pub const FORMAT_VERSION: u32 = 5;
+
+/// The earliest format that a kind of object must read.
+const FIRST_FORMAT: u32 = 4;
+
+/// The header of one kind of object.
+///
+/// To change a kind, freeze a copy of its released structs in a module named for their format, raise
+/// [`FORMAT`](Self::FORMAT) to [`FORMAT_VERSION`], and convert in [`from_earlier`](Self::from_earlier).
+pub trait ObjectKind: Serialize + DeserializeOwned {
+    /// What messages call it.
+    const NAME: &str;
+    /// The format in which it is written: the [`FORMAT_VERSION`] of the release that last changed it.
+    const FORMAT: u32;
+
+    /// Parses a `header` of an earlier `format`.
+    fn from_earlier(format: u32, _header: &[u8]) -> Result<Self> {
+        Err(Error::Corrupt(format!("no {} has format {format}", Self::NAME)))
+    }
+}
+
+/// An object without a header. Another locates its blocks, and that one's format covers them.
+impl ObjectKind for () {
+    const NAME: &str = "body";
+    const FORMAT: u32 = FIRST_FORMAT;
+}
 
 thread_local! {
     static BEING_READ: Cell<u32> = const { Cell::new(FORMAT_VERSION) };
@@ -57,13 +83,15 @@ pub fn only_in_format_1<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
     if format_being_read() == 1 { T::deserialize(from) } else { Ok(T::default()) }
 }
 
-pub(crate) fn parse_header_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
+pub(crate) fn parse_header_payload<T: ObjectKind>(payload: &[u8]) -> Result<T> {
     let (format, header) = postcard::take_from_bytes::<u32>(payload).map_err(Error::corrupt)?;
-    if !(1..=FORMAT_VERSION).contains(&format) {
-        return Err(Error::Format(format));
-    }
+    // The structs of format 4 also read the earlier ones.
     let _restore = scopeguard::guard(BEING_READ.replace(format), |outer| BEING_READ.set(outer));
-    from_bytes(header)
+    match format.max(FIRST_FORMAT).cmp(&T::FORMAT) {
+        Ordering::Equal => from_bytes(header),
+        Ordering::Less => T::from_earlier(format.max(FIRST_FORMAT), header),
+        Ordering::Greater => Err(Error::Format { kind: T::NAME, found: format, known: T::FORMAT }),
+    }
 }
 
 #[cfg(test)]
@@ -71,20 +99,32 @@ mod tests {
     use super::*;
     use crate::to_bytes;
 
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Header {
         first: u8,
-        #[serde(deserialize_with = "since_format_2")]
-        added: u8,
+        added: Option<u8>,
         last: u8,
     }
 
+    impl ObjectKind for Header {
+        const NAME: &str = "sample";
+        const FORMAT: u32 = 5;
+
+        fn from_earlier(_format: u32, header: &[u8]) -> Result<Self> {
+            from_bytes(header).map(|(first, last)| Self { first, added: None, last })
+        }
+    }
+
     #[test]
-    fn a_later_field_has_its_default_in_an_earlier_format() {
-        let old = parse_header_payload(&to_bytes(&(1u32, [5u8, 7])));
-        assert_eq!(old, Ok(Header { first: 5, added: 0, last: 7 }));
-        let current = Ok(Header { first: 5, added: 6, last: 7 });
-        assert_eq!(from_bytes(&[5, 6, 7]), current);
-        assert_eq!(parse_header_payload(&to_bytes(&(2u32, [5u8, 6, 7]))), current);
+    fn each_kind_reads_its_own_formats() {
+        let earlier = parse_header_payload(&to_bytes(&(4u32, [5u8, 7])));
+        assert_eq!(earlier, Ok(Header { first: 5, added: None, last: 7 }));
+        let current = to_bytes(&(5u32, [5u8, 1, 6, 7]));
+        assert_eq!(
+            parse_header_payload(&current),
+            Ok(Header { first: 5, added: Some(6), last: 7 })
+        );
+        let later = Error::Format { kind: "body", found: 5, known: 4 };
+        assert_eq!(parse_header_payload::<()>(&current), Err(later));
     }
 }

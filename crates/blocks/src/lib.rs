@@ -15,8 +15,8 @@ mod reads;
 
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
 pub use format::{
-    FORMAT_VERSION, before_format_3, format_being_read, only_in_format_1, since_format_2,
-    since_format_3, since_format_4,
+    FORMAT_VERSION, ObjectKind, before_format_3, format_being_read, only_in_format_1,
+    since_format_2, since_format_3, since_format_4,
 };
 pub use join::Joining;
 pub use object::{Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};
@@ -36,8 +36,17 @@ pub enum Error {
     #[error("corrupt index data: {0}")]
     Corrupt(String),
     /// The object was written by a later release.
-    #[error("index format {0} is newer than this release, which reads format {FORMAT_VERSION}")]
-    Format(u32),
+    #[error(
+        "a {kind} of index format {found} is newer than this release, which reads format {known}"
+    )]
+    Format {
+        /// Its [`ObjectKind::NAME`].
+        kind: &'static str,
+        /// Its format.
+        found: u32,
+        /// The latest format of that kind that this release reads.
+        known: u32,
+    },
 }
 
 impl Error {

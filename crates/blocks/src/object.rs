@@ -6,11 +6,10 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::format::{FORMAT_VERSION, parse_header_payload};
+use crate::format::{ObjectKind, parse_header_payload};
 use crate::{Error, Result};
 
 const CHECKSUM_BYTES: usize = 4;
@@ -128,7 +127,7 @@ impl ObjectRef {
     }
 
     /// Verifies and parses the `stored` bytes of the header block.
-    pub fn parse_header<T: DeserializeOwned>(self, stored: Bytes) -> Result<T> {
+    pub fn parse_header<T: ObjectKind>(self, stored: Bytes) -> Result<T> {
         parse_header_payload(&self.header.verify(self.id, stored)?)
     }
 
@@ -213,10 +212,10 @@ impl ObjectWriter {
         (std::mem::replace(&mut self.start, end), std::mem::take(&mut self.bytes).into())
     }
 
-    /// Ends the object with its format version, `header`, and a checksum over all earlier blocks.
-    pub fn finish<T: Serialize>(mut self, header: &T) -> (ObjectRef, Bytes) {
+    /// Ends the object with its format, `header`, and a checksum over all earlier blocks.
+    pub fn finish<T: ObjectKind>(mut self, header: &T) -> (ObjectRef, Bytes) {
         let body_checksum = xxh3_64(&self.bytes).to_le_bytes();
-        let header = self.block(&to_bytes(&(FORMAT_VERSION, header, body_checksum)));
+        let header = self.block(&to_bytes(&(T::FORMAT, header, body_checksum)));
         (ObjectRef { id: self.id, header }, self.bytes.into())
     }
 }

@@ -10,9 +10,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
-use serde::de::DeserializeOwned;
 
-use crate::format::parse_header_payload;
+use crate::format::{ObjectKind, parse_header_payload};
 use crate::patience::{ITEM_STEPS, go_on};
 use crate::{Block, Cache, CacheKey, Error, Joining, NoCache, ObjectId, ObjectRef, Result, Weight};
 
@@ -138,7 +137,7 @@ impl Reads {
     }
 
     /// An object's header.
-    pub fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
+    pub fn header<T: ObjectKind>(&self, object: ObjectRef) -> Result<T> {
         parse_header_payload(&self.bytes(object.id, object.header)?)
     }
 

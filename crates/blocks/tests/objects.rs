@@ -13,7 +13,7 @@ fn stored(object: &Bytes, block: Block) -> Bytes {
 fn every_flipped_bit_and_every_cut_is_caught() {
     let mut writer = ObjectWriter::default();
     let blocks = [writer.block(b""), writer.block(b"some payload")];
-    let (object, bytes) = writer.finish(&"header");
+    let (object, bytes) = writer.finish(&());
     assert_eq!(blocks[1].verify(object.id, stored(&bytes, blocks[1])).unwrap(), "some payload");
     assert_eq!(object.verify_whole(&bytes), Ok(()));
     for bit in 0..bytes.len() * 8 {
@@ -44,11 +44,12 @@ fn a_right_block_in_a_wrong_place_fails() {
 fn a_later_format_is_named() {
     let mut writer = ObjectWriter::default();
     let header = writer.block(&to_bytes(&(FORMAT_VERSION + 1, "unknown")));
-    let (object, bytes) = writer.finish(&7u32);
+    let (object, bytes) = writer.finish(&());
     let reads = Reads::of_objects([(object.id, bytes)]);
-    assert_eq!(reads.header(object), Ok(7u32));
+    assert_eq!(reads.header(object), Ok(()));
     let later = ObjectRef { id: object.id, header };
-    assert_eq!(reads.header::<u32>(later), Err(Error::Format(FORMAT_VERSION + 1)));
+    let refusal = Error::Format { kind: "body", found: FORMAT_VERSION + 1, known: 4 };
+    assert_eq!(reads.header::<()>(later), Err(refusal));
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn all_shares_a_wave_that_collect_would_split() {
     let (payloads, waves) = run_in_memory(&objects, together).unwrap();
     assert_eq!(waves, 1);
     assert_eq!(run_in_memory(&objects, in_turn), Ok((payloads, 3)));
-    assert_eq!(all([Err(Error::Pending), Ok(1), Err(Error::Format(9))]), Err(Error::Format(9)));
+    assert_eq!(all([Err(Error::Pending), Ok(1), Err(Error::Late)]), Err(Error::Late));
 }
 
 #[test]

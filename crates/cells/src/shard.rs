@@ -7,7 +7,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, Reads, Result, all};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result, all};
 use lakepin_segment::Dictionary;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,11 @@ pub(crate) struct Header {
     pub outliers: Vec<u8>,
     pub sets: Dictionary,
     pub labels: Vec<Labels>,
+}
+
+impl ObjectKind for Header {
+    const NAME: &str = "shard";
+    const FORMAT: u32 = 4;
 }
 
 /// A mounted shard.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
-use lakepin_blocks::{Error, ObjectRef, ObjectWriter, Reads, Result};
+use lakepin_blocks::{Error, ObjectKind, ObjectRef, ObjectWriter, Reads, Result};
 use lakepin_segment::vector::kernels::{Rows, add_bytes, byte_products, dot, quantise};
 use lakepin_segment::vector::{Effort, Spread};
 use serde::{Deserialize, Serialize};
@@ -261,6 +261,11 @@ pub struct Tree {
     pub(crate) space: Space,
     pub(crate) groups: Groups,
     pub(crate) habits: Habits,
+}
+
+impl ObjectKind for Tree {
+    const NAME: &str = "tree";
+    const FORMAT: u32 = 4;
 }
 
 impl Tree {

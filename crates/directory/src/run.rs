@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, Reads, Result};
+use lakepin_blocks::{Block, Error, ObjectId, ObjectKind, ObjectRef, Reads, Result};
 use lakepin_segment::filter::{Predicate, Test};
 use lakepin_segment::text::{Term, TextQuery};
 use lakepin_segment::{RowSet, Segment};
@@ -30,6 +30,11 @@ pub struct Run {
     /// The head of each text column's postings of rows. A run of format 2 has none.
     #[serde(deserialize_with = "lakepin_blocks::since_format_3")]
     pub(crate) postings: Option<Vec<(i32, Block)>>,
+}
+
+impl ObjectKind for Run {
+    const NAME: &str = "run";
+    const FORMAT: u32 = 4;
 }
 
 /// How much of a run a search may read. More rules out more segments.

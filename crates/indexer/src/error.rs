@@ -52,7 +52,7 @@ impl From<PagesError> for Error {
 impl From<BlocksError> for Error {
     fn from(error: BlocksError) -> Self {
         match error {
-            BlocksError::Format(_) => Self::Refused(error.to_string()),
+            BlocksError::Format { .. } => Self::Refused(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, Reads, Result, all};
+use lakepin_blocks::{ObjectKind, ObjectRef, Reads, Result, all};
 use lakepin_lake::LiveFile;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,11 @@ pub struct RunHeader {
     pub files: Vec<KeyedFile>,
 }
 
+impl ObjectKind for RunHeader {
+    const NAME: &str = "run of keys";
+    const FORMAT: u32 = 4;
+}
+
 impl RunHeader {
     /// The ordinal at which each file starts, then the one at which the last ends.
     pub fn starts(&self) -> Vec<u32> {
@@ -103,6 +108,11 @@ pub fn entries_in(shard: usize, shards: usize) -> RangeInclusive<u128> {
 pub struct Shard {
     /// The leading bits of each block's first entry.
     fences: Vec<u64>,
+}
+
+impl ObjectKind for Shard {
+    const NAME: &str = "shard of keys";
+    const FORMAT: u32 = 4;
 }
 
 impl Shard {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Weight};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Parsed, ensure};
@@ -51,6 +51,11 @@ pub(crate) struct Layout {
     pub schema: FileSchema,
     /// The row groups that have rows.
     pub groups: Vec<Group>,
+}
+
+impl ObjectKind for Layout {
+    const NAME: &str = "page map";
+    const FORMAT: u32 = 4;
 }
 
 impl Layout {

@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use iceberg::spec::{NestedField, PrimitiveType, Schema};
-use lakepin_blocks::{ObjectWriter, Reads, from_bytes, to_bytes};
+use lakepin_blocks::{ObjectKind, ObjectWriter, Reads, from_bytes, to_bytes};
 use lakepin_segment::filter::{Predicate, resolve_column};
 use lakepin_segment::text::{Analyzer, Statistics, TextError, TextQuery};
 use lakepin_segment::{Address, Columns};
 use lakepin_version::{FileEntry, FileList, Root, SegmentEntry};
-use serde::Serialize;
 
 use crate::api::SearchRequest;
 use crate::protocol::{
@@ -55,11 +54,11 @@ fn filter(sql: &str) -> Option<Predicate> {
 }
 
 /// The checksum is made anew, so that the damage reaches the parser.
-fn fuzz_header<T>(
-    header: &impl Serialize,
+fn fuzz_header<H: ObjectKind, T>(
+    header: &H,
     open: fn(&Reads, lakepin_blocks::ObjectRef) -> lakepin_blocks::Result<T>,
 ) {
-    fuzz(&to_bytes(&(lakepin_blocks::FORMAT_VERSION, header)), |payload| {
+    fuzz(&to_bytes(&(H::FORMAT, header)), |payload| {
         let mut writer = ObjectWriter::default();
         let header = writer.block(payload);
         let (object, bytes) = writer.finish(&());
@@ -120,7 +119,7 @@ fn roots_and_file_lists() {
         partition: 7,
         added_by: Some(1),
     };
-    fuzz_header(&vec![file; 3], FileList::open);
+    fuzz_header(&FileList(vec![file; 3]), FileList::open);
 }
 
 fn text(query: &str) -> Result<TextQuery, TextError> {

@@ -67,7 +67,8 @@ fn build(reads: &Reads, rng: &mut Rng, texts: &[String], run_rows: usize) -> any
     let (mut builder, mut out) = (TextBuilder::new(Analyzer::default()), ObjectWriter::default());
     batches.iter().try_for_each(|batch| builder.push(batch))?;
     let part = builder.finish(&numbering, &mut out);
-    let (object, bytes) = out.finish(&part);
+    out.block(&lakepin_blocks::to_bytes(&part));
+    let (object, bytes) = out.finish(&());
     let elapsed = start.elapsed();
 
     let places = numbering.arrival_of.iter().map(|&at| Some((0, at.into()))).collect_vec();

@@ -3,9 +3,19 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter, Reads, Result};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, Result};
+use serde::{Deserialize, Serialize};
 
 use crate::{MAX_SEGMENT_ROWS, RowSet};
+
+/// The encoded set of the dead rows.
+#[derive(Serialize, Deserialize)]
+struct Header(Vec<u8>);
+
+impl ObjectKind for Header {
+    const NAME: &str = "mask";
+    const FORMAT: u32 = 4;
+}
 
 /// A segment's dead rows. The whole object is its header, so one read opens it.
 #[derive(Debug, Clone)]
@@ -24,12 +34,12 @@ impl Hash for Mask {
 impl Mask {
     /// Lays out a mask as a new object.
     pub fn write(dead: &RowSet) -> (ObjectRef, Bytes) {
-        ObjectWriter::default().finish(&dead.encode())
+        ObjectWriter::default().finish(&Header(dead.encode()))
     }
 
     /// Reads a mask, in one wave.
     pub fn open(reads: &Reads, object: ObjectRef) -> Result<Self> {
-        let encoded: Vec<u8> = reads.header(object)?;
+        let Header(encoded) = reads.header(object)?;
         Ok(Self { id: object.id, dead: RowSet::decode(&encoded, MAX_SEGMENT_ROWS)? })
     }
 

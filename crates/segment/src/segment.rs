@@ -4,7 +4,7 @@ use arrow::array::ArrayRef;
 use bytes::Bytes;
 use iceberg::spec::Schema;
 use itertools::Either;
-use lakepin_blocks::{Error, ObjectId, ObjectRef, ObjectWriter, Reads};
+use lakepin_blocks::{Error, ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads};
 use serde::{Deserialize, Serialize};
 
 use crate::filter::{FilterBuilder, FilterPart, Predicate};
@@ -27,6 +27,11 @@ struct Header {
     vectors: Vec<(i32, VectorPart)>,
     texts: Vec<(i32, TextPart)>,
     filters: Vec<(i32, FilterPart)>,
+}
+
+impl ObjectKind for Header {
+    const NAME: &str = "segment";
+    const FORMAT: u32 = 4;
 }
 
 impl Segment {

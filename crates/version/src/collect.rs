@@ -9,8 +9,10 @@
 
 use std::collections::HashSet;
 
+use bytes::Bytes;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::census::Census;
@@ -177,7 +179,8 @@ impl Collector {
                 !(self.census.needs(object) || keep.contains(object) || named.contains(object))
             };
             let candidates = self.strays.iter().chain(&self.census.released);
-            let doomed = candidates.filter(is_unused).chain(reprieved).unique().collect_vec();
+            let doomed =
+                candidates.filter(is_unused).chain(reprieved).unique().copied().collect_vec();
             let is_our_turn = next.condemned == served.state.condemned && base.shows_expiry();
             let has_news = !doomed.is_empty() || next.condemned.is_some() || next != base.state;
             if !(is_our_turn && has_news && self.knows_current(&base).await?) {
@@ -185,7 +188,7 @@ impl Collector {
             }
             next.condemned = match doomed[..] {
                 [] => None,
-                _ => Some(base.store.keep(ObjectWriter::default().finish(&doomed)).await?),
+                _ => Some(base.store.keep(write_list(&doomed)).await?),
             };
             let list = next.condemned;
             lists.extend(list);
@@ -206,11 +209,25 @@ impl Collector {
     }
 }
 
+/// The names of some objects.
+#[derive(Serialize, Deserialize)]
+struct List(Vec<ObjectId>);
+
+impl ObjectKind for List {
+    const NAME: &str = "list of objects";
+    const FORMAT: u32 = 4;
+}
+
+/// A list of `objects`, as a new object.
+pub(crate) fn write_list(objects: &[ObjectId]) -> (ObjectRef, Bytes) {
+    ObjectWriter::default().finish(&List(objects.to_vec()))
+}
+
 /// The objects on a list. A list of condemned ones that is gone has been served and replaced.
 pub(crate) async fn read_list(
     store: &IndexStore,
     list: Option<ObjectRef>,
 ) -> Result<Vec<ObjectId>> {
     let Some(list) = list else { return Ok(Vec::new()) };
-    Ok(unless_lost(store.header(list).await)?.unwrap_or_default())
+    Ok(unless_lost(store.header(list).await)?.map(|List(objects)| objects).unwrap_or_default())
 }

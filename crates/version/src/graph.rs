@@ -3,11 +3,11 @@
 use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef};
 
 use crate::error::unless_lost;
 use crate::store::in_parallel;
-use crate::{FileEntry, IndexStore, Result, Root};
+use crate::{FileList, IndexStore, Result, Root};
 
 /// What the roots and lists that were read so far name. They never change, so each is read once.
 #[derive(Default)]
@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    fn of_files(files: Vec<FileEntry>) -> Self {
+    fn of_files(FileList(files): FileList) -> Self {
         Self { leaves: files.iter().map(|file| file.page_map.id).collect(), ..Self::default() }
     }
 }
@@ -106,7 +106,7 @@ impl Graph {
         reach
     }
 
-    async fn read<T: serde::de::DeserializeOwned>(
+    async fn read<T: ObjectKind>(
         &mut self,
         store: &IndexStore,
         objects: &[ObjectRef],
@@ -130,7 +130,7 @@ pub(crate) async fn read_lists(store: &IndexStore, at: &[ObjectRef]) -> Result<V
     read_nodes(store, at, Node::of_files).await
 }
 
-async fn read_nodes<T: serde::de::DeserializeOwned>(
+async fn read_nodes<T: ObjectKind>(
     store: &IndexStore,
     objects: &[ObjectRef],
     node_of: fn(T) -> Node,

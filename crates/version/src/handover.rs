@@ -16,12 +16,12 @@ use std::collections::HashSet;
 
 use iceberg::TableUpdate;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectRef};
 use lakepin_lake::{Catalog, Error as LakeError, Table, is_same_address, names_only_a_server};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{has_guard, next_guard};
-use crate::collect::read_list;
+use crate::collect::{read_list, write_list};
 use crate::lag::{LAPSE_MS, Seen};
 use crate::properties::{self, MARK_PREFIX};
 use crate::record::commit_guarded;
@@ -197,7 +197,7 @@ impl IndexState {
             let mut objects = read_list(store, *list).await?;
             if objects.is_empty() {
                 objects = store.list().await?.into_iter().map(|(object, _)| object).collect();
-                *list = Some(store.keep(ObjectWriter::default().finish(&objects)).await?);
+                *list = Some(store.keep(write_list(&objects)).await?);
             }
             spared.extend(objects.into_iter().chain(list.map(|list| list.id)));
         }

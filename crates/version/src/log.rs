@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lakepin_blocks::{ObjectId, ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectId, ObjectKind, ObjectRef, ObjectWriter};
 use lakepin_lake::{Error as LakeError, Table};
+use serde::{Deserialize, Serialize};
 
 use crate::collect::read_list;
 use crate::error::unless_lost;
@@ -24,8 +25,14 @@ const MAX_RECENT_LINKS: usize = 32;
 /// A chunk's share of ancestry: over a day of commits a second apart.
 const MAX_LINKS: usize = 100_000;
 
-/// A chunk's header, which is all of it. Links are oldest first.
-type Stored = (Vec<Entry>, Vec<Link>, Reigns, SideLinks);
+/// What the object of a chunk holds.
+#[derive(Serialize, Deserialize)]
+struct Stored(Vec<Entry>, Vec<Link>, Reigns, SideLinks);
+
+impl ObjectKind for Stored {
+    const NAME: &str = "chunk of the log";
+    const FORMAT: u32 = 4;
+}
 
 #[derive(Debug)]
 pub(crate) struct Chunk {
@@ -38,7 +45,7 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    fn new((entries, links, Reigns(reigns), SideLinks(side_links)): Stored) -> Arc<Self> {
+    fn new(Stored(entries, links, Reigns(reigns), SideLinks(side_links)): Stored) -> Arc<Self> {
         let by_snapshot = |entry: Entry| Some((entry.snapshot_id?, entry));
         Arc::new(Self {
             entries: entries.into_iter().filter_map(by_snapshot).collect(),
@@ -98,7 +105,7 @@ impl Versions {
 
     /// Only what the state holds itself.
     pub(crate) fn recent(state: &IndexState) -> Self {
-        let recent = (
+        let recent = Stored(
             state.recent.values().copied().collect(),
             state.links.clone(),
             Reigns(state.reigns.clone()),
@@ -142,7 +149,7 @@ impl Versions {
         let entries = entries.unique().filter(|it| !condemned.contains(&it.root.id));
         let if_stored = async |it: Entry| Ok(store.exists(it.root.id).await?.then_some(it));
         let stored = in_parallel(entries.map(if_stored).collect()).await?;
-        let stored: Stored = (
+        let stored = Stored(
             stored.into_iter().flatten().collect(),
             Vec::new(),
             Reigns::default(),
@@ -284,8 +291,8 @@ impl Versions {
         side_links.retain(|link| self.link(link.id).is_none());
         side_links.drain(..side_links.len().saturating_sub(MAX_LINKS));
         reigns.retain(|reign| table.metadata.snapshot_by_id(reign.snapshot_id).is_some());
-        let stored: Stored =
-            (entries.into_values().collect(), links, Reigns(reigns), SideLinks(side_links));
+        let stored =
+            Stored(entries.into_values().collect(), links, Reigns(reigns), SideLinks(side_links));
         let chunk = store.keep(ObjectWriter::default().finish(&stored)).await?;
         store.log_chunks.lock().insert(chunk.id, Chunk::new(stored));
         state.log.push(chunk);
@@ -304,7 +311,7 @@ impl Publisher {
             if unless_lost(store.header::<Stored>(chunk).await)?.is_some() {
                 continue;
             }
-            let stored: Stored = (
+            let stored = Stored(
                 known.entries.values().copied().collect(),
                 known.links.clone(),
                 Reigns(known.reigns.clone()),

@@ -1,13 +1,15 @@
 //! A version's root, and the lists of data files that it names.
 
+mod format4;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::{NameMapping, Schema, SchemaRef, Snapshot};
 use lakepin_blocks::{
-    ObjectId, ObjectRef, ObjectWriter, Reads, format_being_read, only_in_format_1, since_format_2,
-    since_format_4,
+    ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, format_being_read, from_bytes,
+    only_in_format_1, since_format_2, since_format_4,
 };
 use lakepin_lake::{LiveFile, Table};
 use lakepin_pages::{FileFacts, Signature};
@@ -52,32 +54,33 @@ pub struct Root {
     /// first. They are no part of this version, and clean-up does not keep them for it.
     pub coming: Vec<Coming>,
     /// The chunks of what only the indexers must know to go on from this version, oldest first.
-    #[serde(deserialize_with = "since_format_2")]
     pub ledger: Vec<ObjectRef>,
     /// The objects of each run of the indexers' index of the keys that equality deletes name.
-    #[serde(deserialize_with = "since_format_2")]
     pub key_runs: Vec<Vec<ObjectRef>>,
     /// The runs of the directory. No segment is in two of them, and some segments may be in none.
-    #[serde(deserialize_with = "since_format_2")]
     pub runs: Vec<RunEntry>,
     /// The segments whose vectors have other lengths than `dimensions`.
-    #[serde(deserialize_with = "since_format_2")]
     pub strays: Strays,
     /// The directories of cells, at most one for each vector column.
-    #[serde(deserialize_with = "lakepin_blocks::since_format_3")]
     pub cells: Vec<CellDirectory>,
     /// Large levels that later versions' directories will probably have. They are announced as
     /// `coming` merges are.
-    #[serde(deserialize_with = "lakepin_blocks::since_format_3")]
     pub coming_cells: Vec<CellDirectory>,
     /// False if it holds any work of formats 1 to 3, whose indexers could map or index a row wrongly.
     /// Such a version serves only until it has been built again from the table.
-    #[serde(deserialize_with = "since_format_4")]
     pub is_trusted: bool,
     /// The columns of `snapshot_schema` that it should be searched by, in their order. Its segments
     /// may lack one that was dropped or changed since.
-    #[serde(deserialize_with = "since_format_4")]
     pub declared_as_written: Option<Columns>,
+}
+
+impl ObjectKind for Root {
+    const NAME: &str = "root";
+    const FORMAT: u32 = 5;
+
+    fn from_earlier(_format: u32, header: &[u8]) -> lakepin_blocks::Result<Self> {
+        from_bytes::<format4::Root>(header).map(Self::from)
+    }
 }
 
 /// A merged segment, and the ids of the segments that it replaces.
@@ -360,18 +363,24 @@ impl SegmentEntry {
     }
 }
 
-/// Reads and writes an object that lists data files.
-pub enum FileList {}
+/// An object that lists data files.
+#[derive(Serialize, Deserialize)]
+pub struct FileList(pub Vec<FileEntry>);
+
+impl ObjectKind for FileList {
+    const NAME: &str = "file list";
+    const FORMAT: u32 = 4;
+}
 
 impl FileList {
     /// `files` as a new object.
-    pub fn write(files: &[FileEntry]) -> (ObjectRef, Bytes) {
-        ObjectWriter::default().finish(&files)
+    pub fn write(files: Vec<FileEntry>) -> (ObjectRef, Bytes) {
+        ObjectWriter::default().finish(&Self(files))
     }
 
     /// Reads a list, in one wave.
     pub fn open(reads: &Reads, object: ObjectRef) -> lakepin_blocks::Result<Vec<FileEntry>> {
-        reads.header(object)
+        reads.header(object).map(|Self(files)| files)
     }
 }
 

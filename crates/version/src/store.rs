@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use lakepin_blocks::{NoCache, ObjectId, ObjectRef, Reads, Wave};
+use lakepin_blocks::{NoCache, ObjectId, ObjectKind, ObjectRef, Reads, Wave};
 use lakepin_lake::{Storage, Table};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::error::unless_lost;
@@ -113,7 +112,7 @@ impl IndexStore {
     /// An object's header, verified. That is all of a root or a file list.
     ///
     /// What is lost is no longer protected, so one reply is not enough to believe that.
-    pub async fn header<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<T> {
+    pub async fn header<T: ObjectKind>(&self, object: ObjectRef) -> Result<T> {
         let read = || async {
             Ok(object.parse_header(self.get(object.id, object.header.range()).await?)?)
         };

@@ -118,7 +118,8 @@ fn build(data: &Data, rows: Range<usize>, metric: Metric) -> Built {
         let (start, mut out) = (Instant::now(), ObjectWriter::default());
         let (part, numbering) = builder.finish_first(&mut out).expect("the disk has room");
         seconds += start.elapsed().as_secs_f64();
-        let (object, bytes) = out.finish(&part);
+        out.block(&lakepin_blocks::to_bytes(&part));
+        let (object, bytes) = out.finish(&());
         Built { object: object.id, bytes, part, numbering, rows, seconds }
     })
 }

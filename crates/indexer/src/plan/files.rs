@@ -134,7 +134,7 @@ impl Files {
     }
 
     fn write_list(&mut self, entries: &[Arc<FileEntry>]) -> (ObjectRef, Bytes) {
-        let (object, bytes) = FileList::write(&entries.iter().map(|e| (**e).clone()).collect_vec());
+        let (object, bytes) = FileList::write(entries.iter().map(|e| (**e).clone()).collect_vec());
         for entry in entries {
             self.entries.insert(entry.location.clone(), (entry.clone(), Some(object.id)));
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakepin_blocks::{ObjectRef, ObjectWriter};
+use lakepin_blocks::{ObjectKind, ObjectRef, ObjectWriter};
 use lakepin_lake::Item;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -36,12 +36,28 @@ impl Record {
 /// Records by their keys. `None` withdraws a record of an earlier chunk.
 pub type Changes = BTreeMap<u128, Option<Record>>;
 
+/// What the object of a chunk holds.
+#[derive(Serialize, Deserialize)]
+pub struct StoredChanges(pub Changes);
+
+impl ObjectKind for StoredChanges {
+    const NAME: &str = "chunk of the ledger";
+    const FORMAT: u32 = 4;
+}
+
 /// A stored chunk.
 pub struct Chunk {
     /// Where it is stored.
     pub object: ObjectRef,
     /// What it holds.
     pub changes: Changes,
+}
+
+impl Chunk {
+    /// The chunk that is stored as `object`.
+    pub fn new(object: ObjectRef, StoredChanges(changes): StoredChanges) -> Self {
+        Self { object, changes }
+    }
 }
 
 /// A version's ledger. It is cheap to clone.
@@ -91,8 +107,9 @@ impl Ledger {
         if changes.is_empty() {
             return None;
         }
-        let (object, bytes) = ObjectWriter::default().finish(&changes);
-        self.chunks.push(Arc::new(Chunk { object, changes }));
+        let stored = StoredChanges(changes);
+        let (object, bytes) = ObjectWriter::default().finish(&stored);
+        self.chunks.push(Arc::new(Chunk::new(object, stored)));
         Some((object, bytes))
     }
 }
@@ -126,7 +143,7 @@ mod tests {
             assert!(ledger.chunks().len() <= 10);
         }
         let reads = Reads::of_objects(stored);
-        let read = |&object: &ObjectRef| Chunk { object, changes: reads.header(object).unwrap() };
+        let read = |&object: &ObjectRef| Chunk::new(object, reads.header(object).unwrap());
         let objects = ledger.chunks().iter().map(|chunk| chunk.object).collect_vec();
         let ledger = Ledger::of(objects.iter().map(read).map(Arc::new).collect());
         assert!(ledger.records().eq(model.values()));

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::SnapshotRef;
 use itertools::Itertools;
-use lakepin_blocks::{ObjectRef, Reads};
+use lakepin_blocks::{ObjectKind, ObjectRef, Reads};
 use lakepin_lake::{Manifest, Table};
-use lakepin_version::{Definition, Entry, FileEntry, Root, SegmentEntry, Versions};
-use serde::de::DeserializeOwned;
+use lakepin_version::{Definition, Entry, FileEntry, FileList, Root, SegmentEntry, Versions};
 
 use super::Planner;
 use super::keys::Keys;
@@ -168,7 +167,7 @@ impl Planner {
     }
 
     /// The header of an object, unless it is damaged.
-    pub(super) async fn read<T: DeserializeOwned>(&self, object: ObjectRef) -> Result<Option<T>> {
+    pub(super) async fn read<T: ObjectKind>(&self, object: ObjectRef) -> Result<Option<T>> {
         match self.site.store.header(object).await {
             Err(error) if error.is_loss() => {
                 self.site.note_damage([object.id]);
@@ -179,7 +178,7 @@ impl Planner {
     }
 
     /// Those of `objects` that are not damaged, each as `parse` makes it, unless it is `at_hand`.
-    async fn read_all<H: DeserializeOwned, T>(
+    async fn read_all<H: ObjectKind, T>(
         &self,
         objects: &[ObjectRef],
         at_hand: HashMap<ObjectRef, Arc<T>>,
@@ -206,14 +205,10 @@ impl Planner {
         let lists = nearby.files().lists().iter().map(|list| (list.object, list.clone()));
         let chunks = nearby.ledger().chunks().iter().map(|chunk| (chunk.object, chunk.clone()));
         let (lists, mut chunks) = tokio::try_join!(
-            self.read_all(&root.file_lists, lists.collect(), |object, entries| StoredList {
-                object,
-                entries
+            self.read_all(&root.file_lists, lists.collect(), |object, FileList(files)| {
+                StoredList { object, entries: files.into_iter().map(Arc::new).collect() }
             }),
-            self.read_all(&root.ledger, chunks.collect(), |object, changes| Chunk {
-                object,
-                changes
-            }),
+            self.read_all(&root.ledger, chunks.collect(), Chunk::new),
         )?;
         let has_all_files =
             lists.len() == root.file_lists.len() && chunks.len() == root.ledger.len();

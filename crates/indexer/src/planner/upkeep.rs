@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use lakepin_blocks::{ObjectId, ObjectRef};
-use lakepin_version::{Collector, FileEntry, Index, Root, Versions};
+use lakepin_version::{Collector, FileList, Index, Root, Versions};
 use tokio::time::sleep;
 
 use super::{Backoff, Planner};
@@ -145,7 +145,7 @@ impl Search<'_> {
         if let Some(verdict) = self.verdicts.get(&list.id) {
             return Ok(*verdict);
         }
-        let files = self.planner.read::<Vec<FileEntry>>(list).await?;
+        let files = self.planner.read(list).await?.map(|FileList(files)| files);
         let mut is_damaged = files.is_none();
         for file in files.unwrap_or_default() {
             is_damaged |= self.is_damaged(file.page_map).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakepin_blocks::ObjectRef;
-use lakepin_version::{FileEntry, Root, report_damage};
+use lakepin_version::{FileList, Root, report_damage};
 
 use crate::harness::{Index, Lake, eventually, segment_ids};
 use crate::writer::{Content, Row, Writer};
@@ -91,7 +91,7 @@ async fn is_repaired(writer: &Writer, object: ObjectRef) -> Option<()> {
         let mut objects: Vec<_> = root.segments.iter().flat_map(|entry| entry.objects()).collect();
         objects.extend(&root.ledger);
         for list in root.file_lists {
-            let files: Vec<FileEntry> = index.store.header(list).await.ok()?;
+            let FileList(files) = index.store.header(list).await.ok()?;
             objects.extend(files.iter().map(|file| file.page_map));
         }
         (!objects.contains(&object)).then_some(())?;
@@ -106,7 +106,7 @@ async fn each_kind_of_corrupt_object_is_rebuilt_in_every_version_once_reported()
     let case = async |kind: &str| {
         let (writer, before) = tangled(&lake, kind).await;
         let index = Index::of(&lake.catalog, &writer.name).await;
-        let files: Vec<FileEntry> = index.store.header(before.file_lists[0]).await.unwrap();
+        let FileList(files) = index.store.header(before.file_lists[0]).await.unwrap();
         let object = match kind {
             "segment" => before.segments[0].segment,
             "row_map" => before.segments[0].row_map,

@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
-use lakepin_blocks::{Block, Error, ObjectId, ObjectRef, ObjectWriter, Reads, Result, all};
+use lakepin_blocks::{
+    Block, Error, ObjectId, ObjectKind, ObjectRef, ObjectWriter, Reads, Result, all,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::inlined::Inlined;
@@ -52,6 +54,11 @@ struct Header {
     inlined: Inlined,
     #[serde(deserialize_with = "lakepin_blocks::since_format_2")]
     sorted: SortedSpans,
+}
+
+impl ObjectKind for Header {
+    const NAME: &str = "row map";
+    const FORMAT: u32 = 4;
 }
 
 #[derive(Debug, Serialize, Deserialize)]

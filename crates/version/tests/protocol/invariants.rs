@@ -265,7 +265,7 @@ impl Invariants {
             let mut objects = vec![root];
             objects.extend(read.segments.iter().map(|entry| entry.segment));
             for list in read.file_lists {
-                let files: Vec<FileEntry> = now(store.header(list)).map_err(gone)?;
+                let FileList(files) = now(store.header(list)).map_err(gone)?;
                 objects.extend(files.iter().map(|file| file.page_map).chain([list]));
             }
             let paths = objects.iter().map(|object| path_of(&store.location_of(object.id)));

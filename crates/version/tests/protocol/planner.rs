@@ -128,5 +128,5 @@ async fn run_task(store: &IndexStore) -> Result<(SegmentEntry, ObjectRef)> {
         text_bytes: 0,
         is_format_4: true,
     };
-    Ok((entry, store.keep(FileList::write(&[file])).await?))
+    Ok((entry, store.keep(FileList::write(vec![file])).await?))
 }

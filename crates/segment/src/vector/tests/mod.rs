@@ -202,8 +202,8 @@ impl Table {
                 let numbering = Numbering::new((0..rows.len() as u32).rev().collect());
                 (builder.finish(&numbering, &mut out).unwrap(), numbering)
             };
-            let (object, bytes) = out.finish(&part);
-            let part = Reads::of_objects([(object.id, bytes.clone())]).header(object).unwrap();
+            let (object, bytes) = out.finish(&());
+            let part = lakepin_blocks::from_bytes(&lakepin_blocks::to_bytes(&part)).unwrap();
             let vectors =
                 numbering.arrival_of.iter().map(|&row| rows[row as usize].clone()).collect();
             Segment { object: object.id, bytes, part, vectors }

@@ -75,7 +75,7 @@ async fn clean_up_bounds_the_size_and_spares_what_is_kept() {
     }
     assert!(sizes[100..].iter().max() <= sizes[..100].iter().max().map(|most| most + 10).as_ref());
     let (root, replaces, store) = scene.next_root().await;
-    let files: Vec<FileEntry> = store.header(root.file_lists[0]).await.unwrap();
+    let FileList(files) = store.header(root.file_lists[0]).await.unwrap();
     let keep =
         [root.segments[0].segment, root.file_lists[0], files[0].page_map].map(|object| object.id);
     for _ in 0..5 {
