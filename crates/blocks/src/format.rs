@@ -3,19 +3,15 @@
 //! Each kind of object has a format of its own, which is stored before its header. Headers are
 //! positional, so any change to one needs a new format.
 
-use std::cell::Cell;
 use std::cmp::Ordering;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::Serialize;
 
 use crate::{Error, Result, from_bytes};
 
 /// The format of this release's indexes. Each kind of object that this release changes takes it.
 pub const FORMAT_VERSION: u32 = 5;
-
-/// The earliest format that a kind of object must read.
-const FIRST_FORMAT: u32 = 4;
 
 /// The header of one kind of object.
 ///
@@ -26,76 +22,39 @@ pub trait ObjectKind: Serialize + DeserializeOwned {
     const NAME: &str;
     /// The format in which it is written: the [`FORMAT_VERSION`] of the release that last changed it.
     const FORMAT: u32;
+    /// The earliest format that it reads. An object from before counts as lost, and so is built again.
+    const FIRST_FORMAT: u32 = 4;
 
     /// Parses a `header` of an earlier `format`.
     fn from_earlier(format: u32, _header: &[u8]) -> Result<Self> {
-        Err(Error::Corrupt(format!("no {} has format {format}", Self::NAME)))
+        Err(obsolete::<Self>(format))
     }
 }
 
 /// An object without a header. Another locates its blocks, and that one's format covers them.
 impl ObjectKind for () {
     const NAME: &str = "body";
-    const FORMAT: u32 = FIRST_FORMAT;
-}
-
-thread_local! {
-    static BEING_READ: Cell<u32> = const { Cell::new(FORMAT_VERSION) };
-}
-
-/// The format of the header that is being parsed. Outside a header it is the current one.
-pub fn format_being_read() -> u32 {
-    BEING_READ.get()
-}
-
-/// For `deserialize_with` on a field that format 1 lacks, and that then has its default.
-pub fn since_format_2<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<T, D::Error> {
-    if format_being_read() < 2 { Ok(T::default()) } else { T::deserialize(from) }
-}
-
-/// The same for a field that formats 1 and 2 lack.
-pub fn since_format_3<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<T, D::Error> {
-    if format_being_read() < 3 { Ok(T::default()) } else { T::deserialize(from) }
-}
-
-/// The same for a field that formats 1 to 3 lack.
-pub fn since_format_4<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<T, D::Error> {
-    if format_being_read() < 4 { Ok(T::default()) } else { T::deserialize(from) }
-}
-
-/// For `deserialize_with` on a field that format 3 lacks, beside `skip_serializing`.
-pub fn before_format_3<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<T, D::Error> {
-    if format_being_read() < 3 { T::deserialize(from) } else { Ok(T::default()) }
-}
-
-/// For `deserialize_with` on a field that only format 1 has, beside `skip_serializing`.
-pub fn only_in_format_1<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<T, D::Error> {
-    if format_being_read() == 1 { T::deserialize(from) } else { Ok(T::default()) }
+    const FORMAT: u32 = 4;
 }
 
 pub(crate) fn parse_header_payload<T: ObjectKind>(payload: &[u8]) -> Result<T> {
     let (format, header) = postcard::take_from_bytes::<u32>(payload).map_err(Error::corrupt)?;
-    // The structs of format 4 also read the earlier ones.
-    let _restore = scopeguard::guard(BEING_READ.replace(format), |outer| BEING_READ.set(outer));
-    match format.max(FIRST_FORMAT).cmp(&T::FORMAT) {
+    match format.cmp(&T::FORMAT) {
         Ordering::Equal => from_bytes(header),
-        Ordering::Less => T::from_earlier(format.max(FIRST_FORMAT), header),
+        Ordering::Less if format < T::FIRST_FORMAT => Err(obsolete::<T>(format)),
+        Ordering::Less => T::from_earlier(format, header),
         Ordering::Greater => Err(Error::Format { kind: T::NAME, found: format, known: T::FORMAT }),
     }
 }
 
+fn obsolete<T: ObjectKind>(format: u32) -> Error {
+    Error::Corrupt(format!("a {} of format {format} is no longer read", T::NAME))
+}
+
 #[cfg(test)]
 mod tests {
+    use serde::Deserialize;
+
     use super::*;
     use crate::to_bytes;
 
@@ -124,6 +83,8 @@ mod tests {
             parse_header_payload(&current),
             Ok(Header { first: 5, added: Some(6), last: 7 })
         );
+        let obsolete = parse_header_payload::<Header>(&to_bytes(&(3u32, [5u8, 7])));
+        assert!(matches!(obsolete, Err(Error::Corrupt(_))));
         let later = Error::Format { kind: "body", found: 5, known: 4 };
         assert_eq!(parse_header_payload::<()>(&current), Err(later));
     }

@@ -14,10 +14,7 @@ mod patience;
 mod reads;
 
 pub use cache::{Cache, CacheKey, NoCache, UnboundedCache, Weight};
-pub use format::{
-    FORMAT_VERSION, ObjectKind, before_format_3, format_being_read, only_in_format_1,
-    since_format_2, since_format_3, since_format_4,
-};
+pub use format::{FORMAT_VERSION, ObjectKind};
 pub use join::Joining;
 pub use object::{Block, ObjectId, ObjectRef, ObjectWriter, from_bytes, to_bytes};
 pub use patience::{ITEM_STEPS, Patience, go_on};

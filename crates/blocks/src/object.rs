@@ -131,6 +131,14 @@ impl ObjectRef {
         parse_header_payload(&self.header.verify(self.id, stored)?)
     }
 
+    /// The format of the whole `stored` object and its verified header, for a reader of frozen formats.
+    pub fn unparsed_header(self, stored: Bytes) -> Result<(u32, Bytes)> {
+        self.verify_whole(&stored)?;
+        let payload = &stored[self.header.offset as usize..];
+        let (format, header) = postcard::take_from_bytes(payload).map_err(Error::corrupt)?;
+        Ok((format, stored.slice_ref(header)))
+    }
+
     /// Verifies every byte of the `stored` object, without knowing where its blocks lie.
     pub fn verify_whole(self, stored: &Bytes) -> Result<()> {
         if stored.len() as u64 != self.size() {

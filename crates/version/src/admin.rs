@@ -11,6 +11,7 @@ use crate::definition::parent_of;
 use crate::properties::STAMP;
 use crate::registry_file::RegistryFile;
 use crate::stamping::{attach, prepare, stamp};
+use crate::upgrade::Occasion;
 use crate::{
     BindOptions, Definition, Error, Index, IndexSpec, Life, Registration, Registry, Result, Right,
     Standing, bind, properties, upgrade,
@@ -43,7 +44,7 @@ pub async fn create(
     let mut new = Registration::new(wanted, table.name.clone(), catalog.fingerprint());
     prepare(catalog, &table, &mut new, allows_commits).await?;
     let file = RegistryFile::beside(&table, &new.location);
-    upgrade::store(catalog, &table, file.location()).await?;
+    upgrade::store(catalog, &table, &file, Occasion::Create).await?;
     let index = file.update(|registry| register(catalog, &table, registry, &new)).await?;
     if attach(catalog, &table, &index).await? {
         return Ok(index.latest().clone());

@@ -11,6 +11,7 @@ use crate::lookup::is_at_home;
 use crate::registry_file::RegistryFile;
 use crate::stamping::{attach, prepare};
 use crate::state_file::{Contents, file_in};
+use crate::upgrade::Occasion;
 use crate::{Error, Life, Registration, Registry, Result, properties, upgrade};
 
 /// What [`bind`] is asked for.
@@ -41,6 +42,8 @@ pub async fn bind(
              it its own with `lakepin index create`"
         )));
     }
+    let file = RegistryFile::beside(&table, &chosen.location);
+    upgrade::store(catalog, &table, &file, Occasion::Bind(chosen.id)).await?;
     let generation = generation_of(&table, &chosen).await?;
     let allows_commits = options.allows_commits || chosen.binding.has_consent(name, address);
     let mut planned = Registration::clone(&chosen);
@@ -60,8 +63,6 @@ pub async fn bind(
         registry.put(index.clone());
         Ok(index)
     };
-    let file = RegistryFile::beside(&table, &chosen.location);
-    upgrade::store(catalog, &table, file.location()).await?;
     if !attach(catalog, &table, &file.update(decide).await?).await? {
         return Err(Error::Invalid(format!(
             "{name} names another index, and no commit has changed that: run `lakepin index bind \
@@ -151,10 +152,12 @@ pub(crate) async fn restore_registries(catalog: &Catalog, table: &Table) -> Resu
             copies => copies?,
         };
         let restore = |registry: &mut Registry| {
-            copies.iter().for_each(|copy| *registry = registry.with_record(copy));
+            copies.indexes().iter().for_each(|copy| *registry = registry.with_record(copy));
+registry.unmigrated.extend(copies.unmigrated.iter().cloned());
             Ok(())
         };
-        if !copies.is_empty() {
+        if copies != Registry::default() {
+upgrade::store(catalog, table, &file, Occasion::Create).await?;
             file.update(restore).await?;
         }
     }

@@ -16,6 +16,7 @@ use crate::registry_file::RegistryFile;
 use crate::stamping::{has_consent, has_traces, no_consent, strip};
 use crate::store::LEASE_LIFE;
 use crate::tags::wall_clock_ms;
+use crate::upgrade::{self, Occasion};
 use crate::witness;
 use crate::{Error, Index, IndexStore, Life, Registration, Registry, Result, Standing, properties};
 
@@ -97,14 +98,14 @@ pub async fn drop_index(catalog: &Catalog, name: &TableName, purges: bool) -> Re
     if purges && !dropped.is_empty() {
         let until = Instant::now() + LEASE_LIFE + DROP_NOTICE;
         sleep(DROP_NOTICE).await;
-        dropped = purge_all(&table, dropped).await?;
+        dropped = purge_all(catalog, &table, dropped).await?;
         while !dropped.is_empty() && Instant::now() < until {
             sleep(DROP_NOTICE / 4).await;
             // An indexer's last commit may have landed after ours.
             if !leaves_traces {
                 unstamp().await?;
             }
-            dropped = purge_all(&table, dropped).await?;
+            dropped = purge_all(catalog, &table, dropped).await?;
         }
     }
     dropped.retain(|index| index.life != Life::Purged);
@@ -129,7 +130,7 @@ pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) 
     let mut dropped = indexes_of(catalog, &table).await?;
     dropped.retain(|index| index.life.dropped_at_ms().is_some());
     let (due, waiting): (_, Vec<_>) = dropped.into_iter().partition(|index| index.life.is_over());
-    let is_done = purge_all(&table, due).await?.is_empty() && waiting.is_empty();
+    let is_done = purge_all(catalog, &table, due).await?.is_empty() && waiting.is_empty();
     let mut remains = if is_done { Remains::Nothing } else { Remains::Waiting };
     for index in &waiting {
         if witness::object(&table, index, indexer).await? {
@@ -141,13 +142,19 @@ pub async fn tend_drops(catalog: &Catalog, name: &TableName, indexer: ObjectId) 
 
 /// Returns the `indexes` that stay.
 async fn purge_all(
+    catalog: &Catalog,
     table: &Table,
     indexes: Vec<Arc<Registration>>,
 ) -> Result<Vec<Arc<Registration>>> {
     let mut staying = Vec::new();
     for index in indexes {
         let store = IndexStore::at(table.storage_for(&index.location), &index.location);
-        if !purge(&RegistryFile::beside(table, &index.location), &store, &index).await? {
+        let file = RegistryFile::beside(table, &index.location);
+        let is_free = match upgrade::store(catalog, table, &file, Occasion::Change(index.id)).await {
+            Err(Error::InUse(_)) => false,
+            stored => stored.map(|()| true)?,
+        };
+        if !(is_free && purge(&file, &store, &index).await?) {
             staying.push(index);
         }
     }

@@ -23,6 +23,9 @@ pub struct Registry {
     /// The registries from before the table got a new location.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub earlier: BTreeSet<String>,
+    /// The folders of the indexes that are still [stored in an earlier format](crate::upgrade).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) unmigrated: BTreeSet<String>,
 }
 
 /// All that the registry says of one index. The table's *record* is a copy of it.
@@ -104,6 +107,19 @@ impl Registry {
             Some(index) => *index = Arc::new(new),
             None => self.indexes.push(Arc::new(new)),
         }
+    }
+
+    /// Adds an index of an earlier format. That is no decision, so it takes the name from no other.
+    pub(crate) fn add_migrated(&mut self, mut new: Registration) {
+        let has_its_place = |other: &Arc<Registration>| {
+            let (theirs, ours) = (&other.binding, &new.binding);
+            let are_apart = ours.is_stamped && !ours.addresses.iter().any(|it| theirs.has_address(it));
+            other.is_live() && theirs.name == ours.name && !are_apart
+        };
+        if new.is_live() && self.indexes.iter().any(has_its_place) {
+            new.binding.earlier_names.extend(new.binding.name.take());
+        }
+        self.indexes.push(Arc::new(new));
     }
 
     /// Whether `record` proves that it has lost a decision.

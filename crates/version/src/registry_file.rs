@@ -87,14 +87,21 @@ impl RegistryFile {
                 let cause = format!("{}: a write met another operation", self.location);
                 return Err(LakeError::Store(cause).into());
             }
-            let written = self.storage.replace(&self.location, encode(&next), revision.as_ref());
-            if written.await?.is_some() {
-                for index in next.indexes().iter().filter(|it| found.get(it.id) != Some(it)) {
-                    self.keep_copy(index).await;
-                }
+            if self.replace(&found, &next, revision.as_ref()).await? {
                 return Ok(outcome);
             }
         }
+    }
+
+    /// Replaces what was `found` at this `revision` with `next`. False means that the file has changed.
+    pub(crate) async fn replace(&self, found: &Registry, next: &Registry, revision: Option<&Revision>) -> Result<bool> {
+        if self.storage.replace(&self.location, encode(next), revision).await?.is_none() {
+            return Ok(false);
+        }
+        for index in next.indexes().iter().filter(|it| found.get(it.id) != Some(it)) {
+            self.keep_copy(index).await;
+        }
+        Ok(true)
     }
 
     /// The copy in an index's folder outlasts the registry where the table has no record, or an old one.
@@ -118,16 +125,19 @@ impl RegistryFile {
     }
 
     /// The copies in the folders that were made for the tables with this `uuid`, and are not purged.
-    /// It lists the folders of all tables.
-    pub async fn recover(&self, uuid: Uuid) -> Result<Vec<Arc<Registration>>> {
+    /// A folder without one counts as of an earlier format. It lists the folders of all tables.
+    pub async fn recover(&self, uuid: Uuid) -> Result<Registry> {
         let parent = self.location.rsplit_once('/').map_or("", |(parent, _)| parent);
-        let (mut names, mut found) = (self.storage.folders_in(parent).await?, Vec::new());
+        let (mut names, mut found) = (self.storage.folders_in(parent).await?, Registry::default());
         names.retain(|name| name.ends_with(&uuid.to_string()));
         for name in names {
             for id in self.storage.folders_in(&format!("{parent}/{name}")).await? {
                 let folder = format!("{parent}/{name}/{id}");
                 if Contents::read(&self.storage, &file_in(&folder)).await?.0.dropped.is_none() {
-                    found.extend(self.copy(&folder).await?.map(Arc::new));
+                    match self.copy(&folder).await? {
+Some(copy) => found = found.with_record(&copy),
+None => _ = found.unmigrated.insert(folder),
+}
                 }
             }
         }

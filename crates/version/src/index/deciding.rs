@@ -8,7 +8,7 @@ use super::Index;
 use crate::error::{Error, Result};
 use crate::lookup::Right;
 use crate::registry::{Registration, Registry};
-use crate::upgrade;
+use crate::upgrade::{self, Occasion};
 use crate::witness::require_witness;
 
 impl Index {
@@ -105,7 +105,8 @@ impl Index {
 
     pub(super) async fn store_upgrade(&self, catalog: &Catalog) -> Result<()> {
         if self.awaits_upgrade() {
-            upgrade::store(catalog, &self.table, self.source.file.location()).await?;
+            let occasion = Occasion::Change(self.registration.id);
+upgrade::store(catalog, &self.table, &self.source.file, occasion).await?;
         }
         Ok(())
     }

@@ -50,11 +50,11 @@ impl Source {
         file: RegistryFile,
         Fetched { registry, revision }: Fetched,
     ) -> Result<Self> {
-        let lacks_stamp =
-            |it: &Registry| properties::stamp(table).is_some_and(|id| it.get(id).is_none());
-        if registry.as_ref().is_none_or(lacks_stamp)
-            && properties::record(table)?.is_none()
-            && let Some(old) = upgrade::read(catalog, table, file.location()).await?
+        let lacks = |id| registry.as_ref().is_none_or(|it| it.get(id).is_none());
+        let may_name_one = properties::stamp(table).is_some_and(lacks) && properties::record(table)?.is_none();
+        let may_list_one = registry.as_ref().map_or(revision.is_some(), |it| !it.unmigrated.is_empty());
+        if (may_name_one || may_list_one)
+            && let Some(old) = unless_closed(upgrade::read(catalog, table, &file).await)?
         {
             return Ok(Self { file, registry: old.registry, revision, old_states: old.states });
         }
@@ -179,7 +179,8 @@ impl Index {
             let recorded = recorded_versions(table, &registration).unwrap_or_default();
             // An older file that was put back counts as lost.
             let stored = contents.state.filter(|it| it.generation >= recorded.generation);
-            let stored = source.old_states.get(&registration.id).cloned().or(stored);
+            let old = source.old_states.get(&registration.id).cloned();
+let stored = old.into_iter().chain(stored).max_by_key(|it| it.generation);
             let known_since = Instant::now();
             return Ok(Standing::Owns(Box::new(Self {
                 table: table.clone(),

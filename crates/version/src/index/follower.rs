@@ -266,10 +266,11 @@ impl Follower {
     /// The registry as it is now. It is the very same value as before if it has not changed.
     async fn read_registry(&self) -> Result<Arc<Source>> {
         let (known, began) = (self.source(), Instant::now());
+        let id = self.latest.borrow().registration.id;
         // An earlier format keeps its news in other files.
-        let fetched = match known.old_states.is_empty() {
-            true => known.file.fetch_if_changed(known.revision.as_ref()).await,
-            false => known.file.fetch().await.map(Some),
+        let fetched = match known.old_states.contains_key(&id) {
+            false => known.file.fetch_if_changed(known.revision.as_ref()).await,
+            true => known.file.fetch_if_changed(None).await.map(|it| Some(it.unwrap_or_default())),
         };
         if let Some(fetched) = fetched.map_err(passing)? {
             let table = self.latest.borrow().table.clone();

@@ -1,0 +1,73 @@
+//! The two kinds of object that tell which definition a snapshot had.
+
+use iceberg::spec::Schema;
+use lakepin_blocks::{Error, ObjectId, ObjectRef, Result, from_bytes};
+use serde::Deserialize;
+
+use crate::old::{Analyzer, Columns, Definition, Entry, TextColumn, Words};
+
+/// A snapshot's id, its parent's, and its sequence number.
+type Link = (i64, Option<i64>, i64);
+
+/// A chunk of the log. The log of a migrated index goes on naming its old chunks.
+#[derive(Debug, Default, Deserialize)]
+pub struct LogChunk {
+    /// Its versions.
+    pub entries: Vec<Entry>,
+    /// The ancestry of `main`.
+    pub links: Vec<Link>,
+    /// Snapshots, each with the times from and until which it was the head.
+    pub reigns: Vec<(i64, i64, i64)>,
+    /// The ancestry of other snapshots.
+    pub side_links: Vec<Link>,
+}
+
+impl LogChunk {
+    /// Parses a `header` of formats 1 to 4.
+    pub fn parse(format: u32, header: &[u8]) -> Result<Self> {
+        if format >= 4 {
+            return from_bytes(header);
+        }
+        let (entries, links): (Vec<(_, _, _, ObjectRef)>, _) = from_bytes(header)?;
+        let entry = |(snapshot_id, schema_id, definition, root)| Entry {
+            snapshot_id, schema_id, definition, root, columns: None, is_trusted: false,
+        };
+        Ok(Self { entries: entries.into_iter().map(entry).collect(), links, ..Self::default() })
+    }
+}
+
+/// The fields with which a root begins in every format. Its columns follow.
+#[derive(Deserialize)]
+struct RootStart {
+    definition: ObjectId,
+    _snapshot: Option<(i64, i64, i64)>,
+    _ancestors: Vec<i64>,
+    schema: String,
+    _snapshot_schema: String,
+    _last_column_id: i32,
+    _name_mapping: String,
+}
+
+/// The definition that a root was built with. What its `header` does not tell is as in the `later` one.
+pub(crate) fn definition_of_root(format: u32, header: &[u8], later: &Definition) -> Result<Definition> {
+    let (start, columns): (RootStart, Columns) = match format {
+        1 => from_bytes(header).map(|(start, columns)| (start, with_words(columns)))?,
+        _ => from_bytes(header)?,
+    };
+    let schema: Schema = serde_json::from_str(&start.schema).map_err(Error::corrupt)?;
+    let fields = (columns.vectors.iter().map(|column| column.field))
+        .chain(columns.texts.iter().map(|column| column.field))
+        .chain(columns.filters.iter().copied());
+    let named = |field| Some((field, schema.name_by_field_id(field)?.to_owned()));
+    let names = fields.filter_map(named).chain(later.names.clone()).collect();
+    Ok(Definition { id: start.definition, columns, names, ..later.clone() })
+}
+
+/// An analyzer of format 1 says only whether it stems.
+fn with_words(Columns { vectors, texts, filters }: Columns<bool>) -> Columns {
+    let text = |TextColumn { field, analyzer: stem }| TextColumn {
+        field,
+        analyzer: Analyzer { stem, words: Words::Format1 },
+    };
+    Columns { vectors, texts: texts.into_iter().map(text).collect(), filters }
+}
