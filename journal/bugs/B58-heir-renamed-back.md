@@ -1,4 +1,4 @@
-# B58: a column that is renamed back leaves the index (partly open)
+# B58: a column that is renamed back left the index
 
 **Found by** a model that tested the fix of [W56](W56-rename-changes-a-kept-tag.md), which causes it.
 
@@ -8,11 +8,12 @@
 
 The tester showed two twins. A name that a column gets back in this way counts only if a planner has seen it. And `index alter --remove` missed one of two entries for a dropped column, since their last names then differed.
 
-**Fixed.** `--remove` now knows an entry by its last name both in the current schema and in the newest. It costs nothing.
+**Fix.** A snapshot from before the rename and one from after its undoing name the same schema, so only their order tells them apart. The planner notes each column that it has seen renamed into an indexed one's place, with the table's newest snapshot at that time.
+That column stays indexed in all later snapshots, whatever their schema's id. Earlier snapshots do not get it, since W56 changed kept snapshots in that way.
+An alter by the planner itself was weighed and left: it rebuilds the index unasked, and still lacks the column meanwhile.
 
-**Why it is open.** A snapshot from before the rename and one from after its undoing name the same schema, so they must be told apart by something else, such as their times. W56 changed kept snapshots, which is worse.
-The planner could instead alter the index by itself when a column would leave it, since tags keep their definitions. That was weighed and left: it rebuilds the index unasked, still lacks the column meanwhile, and needs the marks that tell a clone's alter.
-For the first twin, the table's metadata is the same whether or not the column has had its earlier name again.
+For the first twin, the table's metadata is the same whether or not the column has had its earlier name again. `index status` therefore names the missing column.
+For the second, `--remove` knows an entry by its last name both in the current schema and in the newest.
 
-**Tests.** `test_remove_forgets_a_column_whose_drop_brought_back_an_earlier_schema` in `tests/changes/test_definitions.py` shows the fix.
-`a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/follow/tests.rs` and the next one are expected to panic.
+**Tests.** `a_column_that_has_taken_an_indexed_ones_name_stays_indexed_when_it_is_renamed_back` in `crates/version/src/follow/tests.rs` and the next one. The property test there checks that no column which a planner has seen indexed leaves the index.
+`test_remove_forgets_a_column_whose_drop_brought_back_an_earlier_schema` is in `tests/changes/test_definitions.py`.

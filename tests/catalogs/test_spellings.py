@@ -2,7 +2,7 @@
 
 import pytest
 import requests
-from harness import Refused, Service, frames, free_ports, known_bug
+from harness import Refused, Service, frames, free_ports
 from harness.rest import RestCatalog
 from pyiceberg.table.update import SetLocationUpdate
 
@@ -85,11 +85,11 @@ def test_hive_is_asked_for_a_name_as_it_spells_it(own_lake, table, metastore):
     assert locked == {("robots", "frames")}
 
 
-@known_bug("B76")
 def test_a_table_is_listed_once(own_lake, table, rest):
     service = Service(own_lake, nodes=1)
     service.index(table, "--filter=frame_id")
-    service.status("robots.Frames")
+    cursor = service.search("robots.Frames", limit=6)["next_cursor"]
+    assert len(service.search("robots.Frames", limit=6, cursor=cursor)["hits"]) == 4
     listed = requests.get(f"{service.urls[0]}/v1/tables").json()["tables"]
     assert [it["name"] for it in listed] == ["robots.frames"]
 
