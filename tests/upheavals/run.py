@@ -13,11 +13,14 @@ from changes.catalogs import NAME, rename_together
 from changes.checks import near, outcome
 from harness import FRAME_INDEX, Refused, Service, eventually
 from harness.queries import FILTERS, TEXTS
+from requests.adapters import HTTPAdapter
 
 from .table import Ledger, Table, Timeline
 
 METRICS = ["cosine", "l2", "dot"]
 NODES, INDEXERS, WRITERS, QUERIES_PER_SECOND = 3, 2, 2, 10
+# Enough for every query to wait for a minute.
+THREADS = 700
 
 
 @dataclass
@@ -49,6 +52,7 @@ class Run:
         self.turns = [threading.Lock() for _ in range(WRITERS)]
         self.is_over = threading.Event()
         self.service = Service(lake, NODES, INDEXERS, LAKEPIN_THREADS="2")
+        self.service.http.mount("http://", HTTPAdapter(pool_maxsize=THREADS))
 
     def go(self, rounds):
         for _ in range(10):
@@ -56,7 +60,7 @@ class Run:
         self.create(self.table, METRICS[0])
         self.settle()
         upheavals = [self.rename, self.replace, self.copy, self.swap, self.restore]
-        with ThreadPoolExecutor(200) as pool:
+        with ThreadPoolExecutor(THREADS) as pool:
             work = [pool.submit(self.write, number) for number in range(WRITERS)]
             work.append(pool.submit(self.send_queries, pool))
             try:
@@ -77,6 +81,7 @@ class Run:
         killing = pool.submit(self.kill, victims, self.rng.uniform(0, 3))
         upheaval()
         killing.result()
+        self.await_commits()
         self.settle()
         with self.writers_held():
             writer.expire(self.table.load())
@@ -99,8 +104,9 @@ class Run:
         with self.writers_held():
             self.keep()
             backup = self.table.load()
-        self.alter(self.table)
         self.await_commits()
+        self.await_service(self.table)
+        self.alter(self.table)
         with self.writers_held():
             self.table.restore(backup)
 

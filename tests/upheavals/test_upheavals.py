@@ -1,6 +1,7 @@
 """No answer is wrong, and no confirmed commit, alter or kept snapshot is lost."""
 
 import os
+from collections import Counter
 from contextlib import ExitStack
 from dataclasses import replace
 from statistics import mean
@@ -35,9 +36,10 @@ def test_the_main_job_goes_on_through_upheavals(tmp_path, catalog, report_figure
         assert mean(checker.recalls) >= 0.95
         answered = [it for it in run.exchanges if not isinstance(it.answer, Refused)]
         check_that_planted_bugs_are_caught(checker, answered)
+        outcomes = Counter(getattr(it.answer, "code", "right") for it in run.exchanges)
         report_figure(
-            f"upheavals on {catalog}: {len(answered)} of {len(run.exchanges)} queries answered, "
-            f"{len(run.ledger.parent_of)} commits, {run.kills} indexers killed"
+            f"upheavals on {catalog}: {len(run.ledger.parent_of)} commits, "
+            f"{run.kills} indexers killed, answers {dict(outcomes.most_common())}"
         )
         check_that_sail_finds_every_commit(run)
 
