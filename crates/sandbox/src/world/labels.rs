@@ -127,7 +127,7 @@ impl Episode {
     }
 
     /// The episode's instruction and topic, then words that differ from frame to frame.
-    pub(super) fn notes(&self, frame_id: u64, revision: u64, out: &mut String) {
+    pub fn notes(&self, frame_id: u64, revision: u64, out: &mut String) {
         out.clone_from(&self.instruction);
         if self.slip.contains(&frame_id) {
             out.extend([", ", self.object, " slipped"]);

@@ -176,6 +176,8 @@ pub(super) struct Lifts {
     pub gains: Vec<f32>,
     /// How far the rows lie from their entries at most.
     pub radii: Vec<f32>,
+    /// How many entries were scored.
+    pub scored: u64,
 }
 
 /// The lifts of `cells`, which are in ascending order, in one wave.
@@ -199,6 +201,7 @@ pub(super) fn lifts(reads: &Reads, target: &Target, is_dot: bool, cells: &[u32])
             |cell: u32, end: usize| entries.starts[cell as usize % BLOCK_CELLS + end] as usize;
         for cells in cells.chunk_by(|a, b| a + 1 == *b) {
             let own = start(cells[0], 0)..start(cells[cells.len() - 1], 1);
+            lifts.scored += own.len() as u64;
             picks.clear();
             picks.extend(own.start as u32..own.end as u32);
             sums.resize(own.len(), 0);

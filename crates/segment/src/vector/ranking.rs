@@ -89,7 +89,7 @@ pub(super) struct Listed<'a> {
     /// Absent if so many do that it is cheaper to find out later.
     cells: Option<Vec<u32>>,
     /// Present if the cells are ranked by their entries.
-    lifts: Option<Lifts>,
+    pub lifts: Option<Lifts>,
 }
 
 impl<'a> Listed<'a> {
@@ -224,7 +224,7 @@ fn add_keys(
         }
         let hope = match lifts {
             None => query.hope(pivot, [stored.inner, stored.outer]),
-            Some(Lifts { gains, radii }) => {
+            Some(Lifts { gains, radii, .. }) => {
                 let unit = f64::from(target.part.typical_length);
                 let unit = unit * if query.is_dot { query.length } else { unit };
                 query.hope(pivot, [0.0, radii[at]]) - f64::from(gains[at]) * unit
@@ -334,7 +334,7 @@ impl Scorer {
             let [lengths, scales, radii, norms, overlaps] = columns;
             let columns = match &listed.lifts {
                 None => [lengths, scales, radii, &[0.0; CHUNK], norms, overlaps],
-                Some(Lifts { gains, radii }) => {
+                Some(Lifts { gains, radii, .. }) => {
                     [lengths, scales, &radii[chunk.clone()], &gains[chunk], norms, &[0.0; CHUNK]]
                 }
             };

@@ -116,6 +116,17 @@ pub struct Found {
     pub(super) glimpses: Vec<Glimpse>,
     /// How many cells' signs were scanned.
     pub(super) scanned: u64,
+    /// What else was scored.
+    pub scored: Scored,
+}
+
+/// The records whose signs a round scored.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Scored {
+    /// In its scans.
+    pub rows: u64,
+    /// In a closer look.
+    pub stretches: u64,
 }
 
 /// Segments that have matches which were not scanned.
@@ -158,6 +169,8 @@ impl Found {
         self.yields.extend(other.yields);
         self.glimpses.extend(other.glimpses);
         self.scanned += other.scanned;
+        self.scored.rows += other.scored.rows;
+        self.scored.stretches += other.scored.stretches;
         if !other.candidates.is_empty() {
             self.candidates.extend(other.candidates);
             let cut = Candidate::keep_best(&mut self.candidates, request.limit);

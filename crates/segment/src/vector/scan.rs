@@ -12,7 +12,7 @@ use super::metric::dot;
 use super::part::{FINE_BLOCK_ROWS, VectorPart};
 use super::query::{Query, Visit};
 use super::resident::Layer;
-use super::rounds::{CellId, Found, Yield};
+use super::rounds::{CellId, Found, Scored, Yield};
 use super::shortlist::Cuts;
 use super::signs::Signs;
 
@@ -64,6 +64,7 @@ struct Scan<'a> {
     /// No row whose signs score above this is glimpsed.
     last_glimpse: f64,
     yields: Vec<Yield>,
+    scored: Scored,
     /// Once a block is missing, the scan only works out which further ones the wave should bring.
     is_cold: bool,
     /// Those of the second layer, each after the least floor of its rows.
@@ -94,6 +95,7 @@ pub(super) fn scan(
             f64::NEG_INFINITY
         },
         yields: Vec::with_capacity(cells.len()),
+        scored: Scored::default(),
         is_cold: false,
         unread: Vec::new(),
         arm: vec![0.0; query.width],
@@ -150,6 +152,7 @@ impl<'a> Scan<'a> {
                 rows_ahead += next.matches;
             }
             rows_ahead -= visit.matches;
+            self.scored.rows += u64::from(visit.matches);
             let (cell, reach) = (visit.id(), cut.min(self.bar).max(self.last_glimpse));
             let [best, floor] =
                 self.signs.scan(query, visit, layer, reach, |index, score, floor| {
@@ -317,6 +320,6 @@ impl<'a> Scan<'a> {
         });
         let (candidates, scanned) = (candidates.collect(), self.yields.len() as u64);
         let (yields, glimpses) = (self.yields, self.glimpses);
-        Ok(Found { candidates, yields, glimpses, scanned, ..Found::default() })
+        Ok(Found { candidates, yields, glimpses, scanned, scored: self.scored, ..Found::default() })
     }
 }

@@ -85,6 +85,8 @@ impl Segments<'_> {
                 if by_entries {
                     open = all(open.into_iter().map(|listed| listed.by_entries(reads, &query)))?;
                 }
+                found.scored.stretches =
+                    open.iter().flat_map(|it| &it.lifts).map(|it| it.scored).sum();
                 let best = ranking::best_cells(&query, &open, cells);
                 (found.ranked, found.surrounding) = (best.ranked, best.surrounding);
                 quick.extend(best.blurred);

@@ -1,0 +1,106 @@
+//! Names a table, and how it is stored and measured.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result};
+use lakepin_segment::vector::Metric;
+
+/// Every case that needs no outside data. `real` and `blends` do.
+#[rustfmt::skip]
+pub const CASES: &[&str] = &[
+    "reference", "curved", "reference:768", "reference:64", "reference:l2:lengths",
+    "reference:dot:lengths", "reference:streams", "reference:shuffled", "reference:deletes",
+    "reference:commits", "reference:relabels",
+    "scenes", "scenes:768", "scenes:l2", "scenes:dot", "scenes:streams", "scenes:shuffled",
+    "scenes:deletes", "popular", "labels", "cameras-2", "cameras-13", "cameras-100", "far-camera",
+    "quiet",
+    "events", "events:shuffled", "events:streams=20", "events:l2:lengths", "events:dot:lengths",
+    "borderline", "lasting", "glitches", "faint", "fades", "cuts", "cuts:l2:lengths", "dissolves",
+    "close-calls", "hubs", "still", "noisy-stills",
+    "clutter", "concepts", "concepts:dot:shuffled", "conveyor", "pans",
+    "two-models", "activations", "activations:dot", "sensors", "sensors:l2", "switch", "switch:l2",
+    "gauge", "gauge:l2:512", "long-noise", "long-noise:dot", "heavy-tails",
+    "noise", "mixture", "documents", "snapshots",
+    "clips:commits", "clips:l2:relabels", "clips:dot:commits", "fleet:streams:moved",
+    "fleet:dot:streams:moved", "common-mean:commits", "common-mean:l2:commits",
+    "common-mean:dot:commits", "tight-clips:shuffled:moved", "sites", "busy-scene", "tight-scene",
+];
+
+/// A table's name and some options, with colons between them.
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub(crate) table: String,
+    pub(crate) metric: Metric,
+    pub(crate) dimensions: Option<usize>,
+    pub(crate) order: Order,
+    pub(crate) commits: Option<Commits>,
+    pub(crate) has_deletes: bool,
+    pub(crate) varies_lengths: bool,
+    pub(crate) has_moved_kinds: bool,
+}
+
+/// The order in which rows arrive.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Order {
+    /// So many episodes are under way at once.
+    Streams(usize),
+    Shuffled,
+}
+
+/// What some small commits at the table's end hold.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Commits {
+    NewClips,
+    Relabels,
+}
+
+impl Case {
+    /// What each option does.
+    pub const OPTIONS: &str = "\
+l2, dot      The metric, in place of cosine
+768          Any number gives the dimensions
+lengths      Lengths differ by half between episodes, and by a tenth within
+shuffled     Rows arrive in no order
+streams[=N]  6,667 robots, or N, send their frames in turn
+commits      Small commits of clips come last, and more kinds aim at them
+relabels     The same with single rows, whose first copies are then dead
+deletes      A third of the rows are deleted, half of them as whole episodes
+moved        More kinds, which start at a row and move away from it";
+}
+
+impl FromStr for Case {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let mut parts = name.split(':');
+        let mut case = Self {
+            table: parts.next().unwrap_or_default().into(),
+            metric: Metric::Cosine,
+            dimensions: None,
+            order: Order::Streams(1),
+            commits: None,
+            has_deletes: false,
+            varies_lengths: false,
+            has_moved_kinds: false,
+        };
+        for option in parts {
+            let number = |text: &str| text.parse().context(format!("unknown option {option:?}"));
+            match option {
+                "l2" => case.metric = Metric::L2,
+                "dot" => case.metric = Metric::Dot,
+                "lengths" => case.varies_lengths = true,
+                "shuffled" => case.order = Order::Shuffled,
+                "streams" => case.order = Order::Streams(6667),
+                "commits" => case.commits = Some(Commits::NewClips),
+                "relabels" => case.commits = Some(Commits::Relabels),
+                "deletes" => case.has_deletes = true,
+                "moved" => case.has_moved_kinds = true,
+                _ => match option.strip_prefix("streams=") {
+                    Some(count) => case.order = Order::Streams(number(count)?),
+                    None => case.dimensions = Some(number(option)?),
+                },
+            }
+        }
+        Ok(case)
+    }
+}

@@ -1,0 +1,177 @@
+//! A table's segments, and which of their rows a query matches.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use itertools::Itertools;
+use lakepin_blocks::{Reads, Result, UnboundedCache};
+use lakepin_segment::filter::{Column, Predicate};
+use lakepin_segment::text::TextQuery;
+use lakepin_segment::vector::{Approximate, FirstLayer, Metric, Request, VectorPart};
+use lakepin_segment::{BuiltSegment, RowSet, Segment, SegmentBuilder};
+use rayon::prelude::*;
+
+use crate::labels::{self, SCHEMA, VECTOR};
+use crate::layout::Layout;
+use crate::query::Query;
+use crate::table::Table;
+
+const BATCH_ROWS: usize = 8000;
+
+/// A segment, as a node holds it.
+pub struct Mounted {
+    pub segment: Segment,
+    /// The table's row for each of the segment's numbers.
+    pub rows: Vec<u32>,
+    live: RowSet,
+    _signs: Option<Arc<FirstLayer>>,
+}
+
+impl Mounted {
+    pub fn part(&self) -> &VectorPart {
+        self.segment.vector(VECTOR).expect("every segment has vectors")
+    }
+}
+
+pub struct Index {
+    pub metric: Metric,
+    pub segments: Vec<Mounted>,
+    /// It holds every object.
+    pub cache: Arc<UnboundedCache>,
+    /// For each row of the table, the segment of its last copy and its number there.
+    pub places: Vec<(u32, u32)>,
+}
+
+/// A query, as a coordinator passes it on.
+pub struct Prepared {
+    pub request: Request,
+    pub filter: Option<Predicate>,
+    pub text: Option<TextQuery>,
+    /// Each segment's column for `distinct_by`.
+    pub groups: Option<Vec<Arc<Column>>>,
+    /// The places of its examples.
+    pub examples: Vec<(u32, u32)>,
+}
+
+impl Index {
+    pub fn build(table: &Table, layout: &Layout, metric: Metric) -> anyhow::Result<Self> {
+        let cache = Arc::new(UnboundedCache::default());
+        // A worker that waited for a build's own parallel work would start further builds meanwhile.
+        let build_alone = |rows: &Vec<usize>| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+            let build = || pool.install(|| build(table, rows, metric, &cache));
+            std::thread::scope(|scope| scope.spawn(build).join().expect("the build ends"))
+        };
+        let built = layout.segments.par_iter().with_max_len(1).map(build_alone);
+        let mut segments = built.collect::<anyhow::Result<Vec<_>>>()?;
+        let (mut places, mut dead) = (vec![None; table.rows()], vec![Vec::new(); segments.len()]);
+        for (segment, mounted) in (0..).zip(&segments) {
+            for (number, &row) in (0..).zip(&mounted.rows) {
+                if let Some((earlier, number)) = places[row as usize].replace((segment, number)) {
+                    dead[earlier as usize].push(number);
+                }
+            }
+        }
+        let places: Vec<_> = places.into_iter().collect::<Option<_>>().context("a row is lost")?;
+        for (segment, number) in layout.deleted.iter().map(|row| places[*row]) {
+            dead[segment as usize].push(number);
+        }
+        for (mounted, dead) in segments.iter_mut().zip(dead) {
+            mounted.live = mounted.live.and_not(&dead.into_iter().collect());
+        }
+        Ok(Self { metric, segments, cache, places })
+    }
+
+    pub fn reads(&self) -> Reads {
+        Reads::new(self.cache.clone())
+    }
+
+    /// Dead ones count too.
+    pub fn rows(&self) -> u64 {
+        self.segments.iter().map(|mounted| mounted.rows.len() as u64).sum()
+    }
+
+    pub fn prepare(&self, table: &Table, query: &Query) -> anyhow::Result<Prepared> {
+        let (reads, metric, columns) = (self.reads(), self.metric, labels::columns(self.metric));
+        let examples = query.examples().map(|row| self.places[row]).collect_vec();
+        let mut vector = Approximate { values: query.values.clone(), error: 0.0 };
+        let gaps = query.like.iter().map(|row| metric.gap(&query.values, &table.vector(*row)));
+        let mut from_examples = gaps.reduce(f64::max);
+        if let [(segment, number)] = examples[..] {
+            let mounted = &self.segments[segment as usize];
+            let code = mounted.part().approximate(&reads, mounted.segment.id(), number)?;
+            (vector, from_examples) = (code.context("an example has no vector")?, Some(0.0));
+        }
+        // One more hit tells whether there is a next page.
+        let (limit, ceiling) = (query.limit + 1, f64::INFINITY);
+        let request =
+            Request { query: vector, from_examples, metric, limit, ceiling, exhaustive: false };
+        let sql = Some(query.filter.join(" AND ")).filter(|sql| !sql.is_empty());
+        let filter =
+            sql.map(|sql| Predicate::parse(&sql, &SCHEMA, &columns.filters)).transpose()?;
+        let text =
+            query.text.as_ref().map(|it| TextQuery::parse(it, &columns.texts)).transpose()?;
+        let groups = query.distinct.map(|distinct| {
+            let column = |Mounted { segment, .. }: &Mounted| {
+                segment
+                    .filter(distinct.field())
+                    .expect("it is indexed")
+                    .column(&reads, segment.id())
+            };
+            self.segments.iter().map(column).try_collect()
+        });
+        Ok(Prepared { request, filter, text, groups: groups.transpose()?, examples })
+    }
+
+    /// The rows of a segment that a query matches: all of them, or those among a `few`.
+    pub fn matches(
+        &self,
+        reads: &Reads,
+        prepared: &Prepared,
+        index: u32,
+        few: Option<RowSet>,
+    ) -> Result<RowSet> {
+        let Mounted { segment, live, .. } = &self.segments[index as usize];
+        let (filter, text) = (prepared.filter.as_ref(), prepared.text.as_ref());
+        let mut sets = Vec::new();
+        if let Some(few) = few {
+            sets.push(segment.matches_among(reads, few, filter, text)?);
+        } else {
+            let (object, rows, part_of) = (segment.id(), segment.rows(), |id| segment.filter(id));
+            sets.extend(filter.map(|it| it.evaluate(reads, object, rows, &part_of)).transpose()?);
+            sets.extend(text.map(|it| segment.texts().matches(reads, it)).transpose()?);
+        }
+        if sets.is_empty() || live.len() < segment.rows() {
+            sets.push(live.clone());
+        }
+        let rows = RowSet::intersection(&sets);
+        let own = prepared.examples.iter().filter(|it| it.0 == index && rows.contains(it.1));
+        let own: RowSet = own.map(|(_, number)| *number).collect();
+        Ok(if own.is_empty() { rows } else { rows.and_not(&own) })
+    }
+}
+
+fn build(
+    table: &Table,
+    rows: &[usize],
+    metric: Metric,
+    cache: &Arc<UnboundedCache>,
+) -> anyhow::Result<Mounted> {
+    let mut builder = SegmentBuilder::new(&labels::columns(metric), &SCHEMA)?;
+    for rows in rows.chunks(BATCH_ROWS) {
+        builder.push(&labels::batch(table, rows))?;
+    }
+    let BuiltSegment { object, bytes, numbering } = builder.finish()?;
+    cache.disk.write().insert(object.id, bytes);
+    let reads = Reads::new(cache.clone());
+    let segment = Segment::open(&reads, object)?;
+    let part = segment.vector(VECTOR).context("the segment has no vectors")?;
+    let mut signs = FirstLayer::new(part);
+    signs.extend(&reads, object.id, part, u64::MAX)?;
+    Ok(Mounted {
+        _signs: signs.share_with(part),
+        rows: numbering.arrival_of.iter().map(|arrival| rows[*arrival as usize] as u32).collect(),
+        live: RowSet::all(segment.rows()),
+        segment,
+    })
+}

@@ -1,0 +1,73 @@
+//! Prints the recall and the counted work of each kind of query, on tables that are hard for an index.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use itertools::Itertools;
+use lakepin_corpus::{CASES, Case, Measured, Report, Settings, Work, measure};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+const PROMISED_RECALL: f64 = 0.95;
+
+/// Searches hard tables in one process. The exit code is 1 if any kind's recall is under 0.95.
+#[derive(Parser)]
+#[command(after_help = format!("Options of a case:\n{}\n\nCases: {}", Case::OPTIONS, CASES.join(" ")))]
+struct Args {
+    /// Tables with their options, such as `events:dot:lengths`. `real` and `blends` need
+    /// LAKEPIN_TEST_DATA [default: all other cases]
+    cases: Vec<String>,
+    #[command(flatten)]
+    settings: Settings,
+    /// Print only each case's mean, its worst kind, and the kinds under 0.95
+    #[arg(long)]
+    brief: bool,
+}
+
+fn main() -> Result<ExitCode> {
+    let Args { mut cases, settings, brief } = Args::parse();
+    if cases.is_empty() {
+        cases.extend(CASES.iter().map(ToString::to_string));
+    }
+    println!(
+        "{:48} recall    marks  entries stretches   cells     rows candidates rounds looked  CPU ms",
+        "kind"
+    );
+    let mut outcome = ExitCode::SUCCESS;
+    for name in &cases {
+        let Report { rows, segments, cells, bytes, ways } =
+            measure(&name.parse()?, &settings).context(name.clone())?;
+        let bytes = bytes as f64 / rows as f64;
+        println!(
+            "\n{name}: {rows} rows, {segments} segments, {cells} cells, {bytes:.1} bytes a row"
+        );
+        for (way, kinds) in &ways {
+            if ways.len() > 1 {
+                println!("{way}");
+            }
+            let worst = kinds.iter().position_min_by(|a, b| a.recall.total_cmp(&b.recall));
+            for (place, kind) in kinds.iter().enumerate() {
+                let has_failed = kind.recall < PROMISED_RECALL;
+                if has_failed {
+                    outcome = ExitCode::FAILURE;
+                }
+                if has_failed || !brief || Some(place) == worst {
+                    print(kind);
+                }
+            }
+            print(&Measured::mean("(mean)", kinds));
+        }
+    }
+    Ok(outcome)
+}
+
+fn print(Measured { kind, recall, work, cpu_ms }: &Measured) {
+    let Work { marks, entries, stretches, cells, rows, candidates, rounds, looked } = work;
+    let sign = if *recall < PROMISED_RECALL { '!' } else { ' ' };
+    println!(
+        "{kind:48} {recall:6.3}{sign}{marks:8.0} {entries:8.0} {stretches:9.0} {cells:7.0} {rows:8.0} \
+         {candidates:10.1} {rounds:6.2} {looked:6.2} {cpu_ms:7.2}"
+    );
+}

@@ -1,0 +1,71 @@
+//! The tables, each with the kinds of query that make it hard.
+
+mod events;
+mod fleets;
+mod objects;
+mod readings;
+mod real;
+mod reference;
+mod unordered;
+mod video;
+
+use anyhow::{Result, bail};
+use lakepin_sandbox::world::Vectors;
+
+use crate::random::Seed;
+use crate::table::{Size, Table};
+
+/// The table of this `name`. It has its usual `dimensions` unless others are given.
+pub fn table(name: &str, rows: usize, dimensions: Option<usize>, seed: Seed) -> Result<Table> {
+    let [short, size, long] =
+        [128, 256, 512].map(|usual| Size { rows, dimensions: dimensions.unwrap_or(usual), seed });
+    Ok(match name {
+        "reference" => reference::reference(size, Vectors::Gaussian),
+        "curved" => reference::reference(size, Vectors::Curved),
+        "scenes" => objects::scenes(short, rows / 120),
+        "popular" => objects::scenes(short, 4000),
+        "labels" => objects::labels(short),
+        "cameras-2" => objects::cameras(short, 2),
+        "cameras-13" => objects::cameras(short, 13),
+        "cameras-100" => objects::cameras(short, 100),
+        "far-camera" => objects::far_camera(short),
+        "quiet" => objects::quiet(size),
+        "events" => events::events(size, [1, 6, 40], &[0.25, 0.45, 1.2], 12),
+        "borderline" => events::events(size, [1, 8, 60], &[0.55, 0.7], 20),
+        "lasting" => events::lasting(size),
+        "glitches" => events::glitches(size),
+        "faint" => events::faint(size),
+        "fades" => events::fades(size),
+        "cuts" => events::cuts(size),
+        "dissolves" => events::dissolves(size),
+        "close-calls" => events::close_calls(size),
+        "hubs" => events::hubs(size),
+        "still" => events::still(size),
+        "noisy-stills" => events::noisy_stills(size),
+        "clutter" => video::clutter(size),
+        "concepts" => video::concepts(size),
+        "conveyor" => video::conveyor(size),
+        "pans" => video::pans(size),
+        "two-models" => readings::two_models(size),
+        "activations" => readings::activations(size),
+        "sensors" => readings::sensors(size),
+        "switch" => readings::switch(size),
+        "gauge" => readings::gauge(size),
+        "long-noise" => readings::long_noise(size),
+        "heavy-tails" => readings::heavy_tails(size),
+        "noise" => unordered::noise(size),
+        "mixture" => unordered::mixture(size),
+        "documents" => unordered::documents(size),
+        "snapshots" => unordered::snapshots(size),
+        "clips" => fleets::clips(short),
+        "fleet" => fleets::fleet(short),
+        "common-mean" => fleets::common_mean(short),
+        "tight-clips" => fleets::tight_clips(size),
+        "sites" => fleets::sites(short),
+        "busy-scene" => fleets::busy_scene(short),
+        "tight-scene" => fleets::tight_scene(short),
+        "real" => real::real(long)?,
+        "blends" => real::blends(long)?,
+        _ => bail!("there is no table {name:?}"),
+    })
+}

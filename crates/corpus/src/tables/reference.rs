@@ -1,0 +1,38 @@
+//! The sandbox's table, with the reference mix.
+
+use clap::ValueEnum;
+use lakepin_sandbox::mix::Kind;
+use lakepin_sandbox::world::{Vectors, World};
+
+use crate::labels::episode_of;
+use crate::query::{Distinct, Query};
+use crate::table::{Size, Table};
+
+pub fn frames(size: Size, vectors: Vectors) -> Table {
+    let [world, embedder] = [(); 2].map(|()| World::new(size.seed.0, size.dimensions, vectors));
+    let frames = move |number| {
+        let episode = episode_of(&embedder, number);
+        let mut rows = vec![0.0; episode.frames.clone().count() * size.dimensions];
+        for (frame, row) in episode.frames.clone().zip(rows.chunks_mut(size.dimensions)) {
+            embedder.embed(&episode, frame, row);
+        }
+        rows
+    };
+    let mut table = Table::uneven(size, |number| episode_of(&world, number).frames.count(), frames);
+    table.world = world;
+    table
+}
+
+pub fn reference(size: Size, vectors: Vectors) -> Table {
+    let kinds = Kind::value_variants().iter().filter(|it| !matches!(it, Kind::Bm25 | Kind::Key));
+    kinds.fold(frames(size, vectors), |table, &kind| {
+        table.kind(format!("mix: {kind}"), move |table, rng| {
+            let asked = table.of_the_mix(kind, rng);
+            let target = asked.vector.clone().expect("the kind has a vector");
+            let [like, unlike] = [target.like, target.unlike]
+                .map(|frames| frames.into_iter().map(|frame| frame as usize).collect());
+            let distinct = asked.is_one_an_episode.then_some(Distinct::Episode);
+            Query { like, unlike, distinct, ..Query::values(target.values) }.matching(&asked)
+        })
+    })
+}
